@@ -1,0 +1,159 @@
+// The commands that an application gives a client, and the replies and events that it receives.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace cedarline {
+
+/// Identifies a call at both of its ends. The caller draws it at random, below 2^53.
+enum class CallId : std::uint64_t {};
+
+/// Numbers a user's sessions. Every sign-in advances it; 0 means that there has been none.
+enum class Epoch : std::uint64_t {};
+
+/// Contacts see `invisible` as `offline`. `offline` cannot be set.
+enum class Presence : std::uint8_t { offline, online, away, busy, invisible };
+
+enum class Role : std::uint8_t {
+  client,
+  candidate,  ///< Reachable and proven, held in reserve.
+  supernode,
+  draining,  ///< Still serves its clients and calls while they move to other supernodes.
+};
+
+/// The values are sent on the wire: append only.
+enum class ErrorCode : std::uint8_t {
+  invalid_argument,
+  limit_exceeded,
+  not_signed_in,
+  account_exists,
+  unknown_user,
+  wrong_password,
+  superseded,  ///< A newer login owns the session.
+  overloaded,
+  rate_limited,
+  unavailable,      ///< The directory did not answer, and the command had no effect.
+  outcome_unknown,  ///< A write that may or may not have been applied.
+  unreachable,      ///< The callee did not ring before the deadline.
+  busy,
+  blocked,
+  unknown_call,
+  cancelled,
+  storage_failure,
+};
+
+struct Error {
+  ErrorCode code{};
+  std::string message;
+  std::chrono::milliseconds retry_after{0};
+};
+
+enum class CommandKind : std::uint8_t {
+  create_account,  ///< user, password
+  sign_in,         ///< user, password
+  sign_out,
+  get_status,
+  change_password,  ///< password (the old one), new_password
+  update_profile,   ///< display_name
+  get_profile,
+  add_contact,     ///< user
+  remove_contact,  ///< user
+  block_user,      ///< user
+  unblock_user,    ///< user
+  list_contacts,
+  set_presence,  ///< presence
+  call,          ///< user; call_id is drawn at random unless it is given
+  answer,        ///< call_id
+  reject,        ///< call_id
+  hang_up,       ///< call_id
+};
+
+/// CommandKind lists the fields that each command reads.
+struct Command {
+  CommandKind kind{};
+  std::string user;
+  std::string password;
+  std::string new_password;
+  std::string display_name;
+  Presence presence = Presence::online;
+  CallId call_id{};
+};
+
+struct Contact {
+  std::string user;
+  Presence presence = Presence::offline;
+  bool operator==(const Contact&) const = default;
+};
+
+struct Status {
+  std::string user;  ///< Empty when the device has no session to use or resume.
+  bool is_signed_in = false;
+  Epoch epoch{};
+  Presence presence = Presence::offline;
+  Role role = Role::client;
+  std::vector<std::string> supernodes;  ///< Addresses of the attachments, the primary first.
+  std::uint32_t primary_client_count = 0;
+  std::uint64_t malformed_datagram_count = 0;
+  std::uint64_t unauthenticated_datagram_count = 0;
+};
+
+/// Every command gets exactly one reply within 5 s. It succeeded unless `error` is set.
+struct Reply {
+  std::optional<Error> error;
+  Epoch epoch{};                           ///< sign_in
+  CallId call_id{};                        ///< call
+  std::string display_name;                ///< get_profile
+  std::vector<Contact> contacts;           ///< list_contacts
+  std::vector<std::string> blocked_users;  ///< list_contacts
+  Status status;                           ///< get_status
+};
+
+enum class CallEndReason : std::uint8_t {
+  hung_up,         ///< By this end.
+  remote_hung_up,  ///< By the other end, before or after the answer.
+  rejected,
+  no_answer,
+  superseded,      ///< The session of either end was replaced.
+  permit_expired,  ///< The callee could not renew its ring permit.
+  connection_lost,
+  signed_out,
+};
+
+enum class EventKind : std::uint8_t {
+  signed_in,         ///< user, epoch
+  sign_in_refused,   ///< user, error
+  superseded,        ///< epoch (of the session that ended)
+  ringing,           ///< call_id, user (the caller), epoch (of this session); only at the callee
+  call_connected,    ///< call_id, user
+  call_ended,        ///< call_id, reason
+  presence_changed,  ///< user, presence
+  role_changed,      ///< role
+};
+
+/// EventKind lists the fields that each event sets.
+struct Event {
+  EventKind kind{};
+  std::chrono::nanoseconds time{0};  ///< CLOCK_BOOTTIME
+  std::string user;
+  Epoch epoch{};
+  CallId call_id{};
+  Presence presence = Presence::offline;
+  Role role = Role::client;
+  CallEndReason reason{};
+  Error error;
+};
+
+/// Each returns the enumerator's name, as the JSON interface spells it.
+std::string_view to_string(Presence value);
+std::string_view to_string(Role value);
+std::string_view to_string(ErrorCode value);
+std::string_view to_string(CommandKind value);
+std::string_view to_string(CallEndReason value);
+std::string_view to_string(EventKind value);
+
+}  // namespace cedarline

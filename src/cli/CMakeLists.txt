@@ -1,0 +1,10 @@
+find_package(CLI11 REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(cedarline ${sources})
+target_compile_definitions(cedarline PRIVATE CEDARLINE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(
+  cedarline
+  PRIVATE CLI11::CLI11
+          cedarline_base
+)

@@ -1,0 +1,15 @@
+// Each function adds one subcommand. Its callback throws CLI::RuntimeError(status) for a nonzero
+// exit status, and InputError for bad input.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace cedarline::cli {
+
+// Users
+
+// Operators
+
+// Harness
+
+}  // namespace cedarline::cli

@@ -1,0 +1,42 @@
+#include <cstdio>
+#include <exception>
+
+#include "cli/commands.hpp"
+
+namespace cedarline::cli {
+namespace {
+
+constexpr int bad_input_status = 2;
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App app("Cedarline's sign-in and call-setup network", "cedarline");
+  app.set_version_flag("--version", CEDARLINE_VERSION);
+  app.require_subcommand(1);
+
+  // Users
+
+  // Operators
+
+  // Harness
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : bad_input_status;
+  }
+  return 0;
+}
+
+}  // namespace
+}  // namespace cedarline::cli
+
+int main(int argument_count, char** arguments) {
+  try {
+    return cedarline::cli::run_command_line(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "cedarline: %s\n", error.what());
+    return cedarline::cli::bad_input_status;
+  }
+}

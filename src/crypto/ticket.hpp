@@ -1,0 +1,62 @@
+// A ticket is the directory's statement that two public keys belong to one session. Anyone verifies
+// it offline. It has no expiry time: a ticket with a higher epoch replaces it.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/random.hpp"
+#include "crypto/suite.hpp"
+#include "wire/codec.hpp"
+
+namespace cedarline::crypto {
+
+/// A peer draws these at each process start and never stores them.
+struct SessionKeys {
+  ExchangeKeyPair exchange;
+  SigningKeyPair signing;
+};
+
+SessionKeys generate_session_keys(const Suite& suite, Random& random);
+
+struct TicketClaims {
+  UserId user{};
+  Epoch epoch{};
+  PublicKey exchange_key{};
+  PublicKey signing_key{};
+  bool operator==(const TicketClaims&) const = default;
+};
+
+using MerkleNode = ByteArray<16>;
+inline constexpr std::size_t ticket_depth_max = 6;
+
+/// One signature covers the Merkle root of up to 2^ticket_depth_max claims. The directory draws
+/// `salt` after the claims are fixed, so a forgery needs a second preimage, not a collision.
+struct Ticket {
+  TicketClaims claims;
+  Salt salt{};
+  std::uint8_t leaf_index = 0;
+  std::uint8_t depth = 0;
+  std::array<MerkleNode, ticket_depth_max> path{};
+  Signature signature{};
+  bool operator==(const Ticket&) const = default;
+};
+
+inline constexpr std::size_t ticket_size_max = sizeof(TicketClaims) + sizeof(Salt) + 2 +
+                                               ticket_depth_max * sizeof(MerkleNode) +
+                                               sizeof(Signature);
+
+/// Returns one ticket for each element of `claims`, in order.
+std::vector<Ticket> issue_tickets(const Suite& suite, const SigningKeyPair& directory_keys,
+                                  Random& random, std::span<const TicketClaims> claims);
+
+/// Returns whether one of `trusted_keys` signed the ticket.
+bool verify_ticket(const Suite& suite, std::span<const PublicKey> trusted_keys,
+                   const Ticket& ticket);
+
+void write_ticket(wire::Writer& writer, const Ticket& ticket);
+std::optional<Ticket> read_ticket(wire::Reader& reader);
+
+}  // namespace cedarline::crypto

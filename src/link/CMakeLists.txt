@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_link cedarline_crypto absl::node_hash_map)

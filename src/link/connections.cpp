@@ -1,0 +1,379 @@
+#include "link/connections.hpp"
+
+namespace cedarline::link {
+namespace {
+
+/// Each costs about 0.2 ms of public-key work, so a flood takes at most a fifth of a core.
+constexpr Rate open_rate{.units_per_second = 1000, .burst_units = 1000};
+/// Later hellos go over both UDP and TCP.
+constexpr std::uint8_t single_protocol_hello_count = 2;
+/// Keeps concurrent transmissions on one link from each sending a hello.
+constexpr Duration hello_interval_min = 100ms;
+constexpr Duration sweep_interval = 15s;
+constexpr ByteArray<1> empty_frame{to_underlying(FrameType::empty)};
+
+template <typename Map>
+Link* find_or_null(const Map& map, const typename Map::key_type& key) {
+  const auto entry = map.find(key);
+  return entry == map.end() ? nullptr : entry->second;
+}
+
+}  // namespace
+
+Connections::Connections(const Dependencies& dependencies, Owner& owner)
+    : dependencies_(dependencies),
+      owner_(owner),
+      cookie_key_(dependencies.random.draw_bytes<sizeof(crypto::ShortKey)>()) {}
+
+void Connections::set_ticket(const crypto::Ticket* ticket) {
+  ticket_ = ticket;
+  for (const auto& [address, link] : initiated_by_address_) {
+    reset_link(*link);
+  }
+}
+
+Link& Connections::connect(TimePoint now, const Address& address) {
+  Link*& link = initiated_by_address_[address];
+  if (link == nullptr) {
+    const LinkId id{++created_link_count_};
+    link = &(links_[id] = Link{.id = id,
+                               .is_initiator = true,
+                               .remote = {address},
+                               .receive_time = now,
+                               .send_time = now});
+  }
+  return *link;
+}
+
+Link* Connections::find_link(LinkId id) {
+  const auto entry = links_.find(id);
+  return entry == links_.end() ? nullptr : &entry->second;
+}
+
+void Connections::reset_link(Link& link) {
+  initiated_.erase(link.connection_id);
+  link.state = Link::State::idle;
+}
+
+void Connections::erase_idle_links(TimePoint now) {
+  if (now < next_sweep_time_) {
+    return;
+  }
+  next_sweep_time_ = now + sweep_interval;
+  absl::erase_if(links_, [&](const auto& entry) {
+    const Link& link = entry.second;
+    if (now - link.receive_time < link_idle_timeout ||
+        (link.is_initiator && now - link.send_time < link_idle_timeout)) {
+      return false;
+    }
+    if (link.is_initiator) {
+      initiated_.erase(link.connection_id);
+      initiated_by_address_.erase(link.remote.address);
+    } else {
+      accepted_.erase(link.connection_id);
+      anonymous_link_count_ -= link.remote_session ? 0 : 1;
+    }
+    return true;
+  });
+}
+
+void Connections::handle_unanswered_request(TimePoint now, Link& link) {
+  if (link.is_initiator && link.state != Link::State::awaiting_cookie &&
+      now - link.receive_time >= nat_timeout_min) {
+    reset_link(link);
+  }
+}
+
+bool Connections::prepare_to_send(TimePoint now, Link& link) {
+  if (link.is_initiator && now - link.send_time >= link_idle_timeout - 1s) {
+    reset_link(link);  // The responder may have forgotten it.
+  }
+  if (link.state == Link::State::idle) {
+    link.state = Link::State::awaiting_cookie;
+    link.connection_id = ConnectionId{dependencies_.random()};
+    link.hello_count = 0;
+    initiated_[link.connection_id] = &link;
+  }
+  if (link.state != Link::State::awaiting_cookie) {
+    return true;
+  }
+  if (link.hello_count == 0 || now - link.send_time >= hello_interval_min) {
+    send_hello(now, link);
+  }
+  return false;
+}
+
+void Connections::send_hello(TimePoint now, Link& link) {
+  wire::Writer hello;
+  write_prefix(hello, DatagramType::hello, link.connection_id);
+  hello.pad_to(cookie_datagram_size);
+  for (const Protocol protocol : {Protocol::udp, Protocol::tcp}) {
+    if (protocol == dependencies_.preferred_protocol ||
+        link.hello_count >= single_protocol_hello_count) {
+      dependencies_.transport.send({link.remote.address, protocol}, hello.get_view());
+    }
+  }
+  if (link.hello_count == 0) {
+    link.hello_time = now;
+  }
+  link.hello_count = std::min<std::uint8_t>(link.hello_count + 1, single_protocol_hello_count);
+  link.send_time = now;
+}
+
+void Connections::send_notice(const Endpoint& destination, DatagramType type,
+                              ConnectionId connection_id) {
+  wire::Writer notice;
+  write_prefix(notice, type, connection_id);
+  dependencies_.transport.send(destination, notice.get_view());
+}
+
+void Connections::send_frame(TimePoint now, Link& link, ByteView frame) {
+  link.send_time = now;
+  if (link.state == Link::State::opening) {
+    wire::Writer open;
+    write_prefix(open, DatagramType::open, link.connection_id);
+    open.write(link.cookie, static_cast<std::uint8_t>(ticket_ != nullptr));
+    if (ticket_ != nullptr) {
+      crypto::write_ticket(open, *ticket_);
+    } else {
+      open.write(dependencies_.exchange_keys.public_key);
+    }
+    if (packet_overhead + frame.size() <= open.get_free_size()) {
+      send_packet(link, link.remote, open, frame);
+      return;
+    }
+    send_packet(link, link.remote, open, empty_frame);
+  }
+  wire::Writer datagram;
+  write_prefix(datagram,
+               link.is_initiator ? DatagramType::to_responder : DatagramType::to_initiator,
+               link.connection_id);
+  send_packet(link, link.remote, datagram, frame);
+}
+
+// The keys depend on the connection id and the direction, so no associated data is needed.
+void Connections::send_packet(Link& link, const Endpoint& destination, wire::Writer& datagram,
+                              ByteView frame) {
+  datagram.write(++link.sent_packet_count);
+  dependencies_.suite.encrypt_message(link.send_key, link.sent_packet_count, {}, frame,
+                                      datagram.extend(frame.size() + crypto::aead_tag_size));
+  dependencies_.transport.send(destination, datagram.get_view());
+}
+
+std::uint64_t Connections::compute_cookie(TimePoint time, const Endpoint& source,
+                                          ConnectionId connection_id) const {
+  wire::Writer input;
+  input.write(time.time_since_epoch() / link_cookie_period, source.to_integer(), connection_id);
+  return crypto::compute_short_tag(cookie_key_, input.get_view());
+}
+
+bool Connections::derive_keys(Link& link, const crypto::PublicKey& remote_key) const {
+  const crypto::Suite& suite = dependencies_.suite;
+  const auto secret = suite.compute_shared_secret(dependencies_.exchange_keys, remote_key);
+  if (!secret) {
+    return false;
+  }
+  const crypto::PublicKey& local_key = dependencies_.exchange_keys.public_key;
+  wire::Writer transcript;
+  transcript.write(link.connection_id, link.cookie, link.is_initiator ? local_key : remote_key,
+                   link.is_initiator ? remote_key : local_key);
+  link.send_key = suite.derive_key(*secret, "link initiator", transcript.get_view());
+  link.receive_key = suite.derive_key(*secret, "link responder", transcript.get_view());
+  if (!link.is_initiator) {
+    std::swap(link.send_key, link.receive_key);
+  }
+  link.sent_packet_count = 0;
+  link.replay_window = {};
+  return true;
+}
+
+void Connections::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  erase_idle_links(now);
+  wire::Reader reader(datagram);
+  reader.read_bytes(wire::header_size - sizeof(DatagramType));
+  const auto type = reader.read<DatagramType>();
+  const auto connection_id = reader.read<ConnectionId>();
+  if (!reader.is_valid() || type > DatagramType::cookie_rejected) {
+    ++dependencies_.drops.malformed;
+  } else if (type == DatagramType::hello || type == DatagramType::open ||
+             type == DatagramType::to_responder) {
+    handle_responder_datagram(now, source, type, connection_id, reader);
+  } else {
+    handle_initiator_datagram(now, source, type, connection_id, reader);
+  }
+}
+
+void Connections::handle_responder_datagram(TimePoint now, const Endpoint& source,
+                                            DatagramType type, ConnectionId connection_id,
+                                            wire::Reader& reader) {
+  if (!dependencies_.accepts_links) {
+    ++dependencies_.drops.unauthenticated;
+  } else if (type == DatagramType::open) {
+    handle_open(now, source, connection_id, reader);
+  } else if (type == DatagramType::to_responder) {
+    Link* link = find_or_null(accepted_, connection_id);
+    wire::Writer frame;
+    if (link == nullptr) {
+      ++dependencies_.drops.unauthenticated;
+      send_notice(source, DatagramType::unknown_link, connection_id);
+    } else if (decrypt_packet(*link, reader, frame)) {
+      handle_frame(now, source, *link, frame.get_view());
+    }
+  } else if (prefix_size + reader.get_remaining_size() < cookie_datagram_size) {
+    ++dependencies_.drops.malformed;
+  } else {
+    wire::Writer cookie;
+    write_prefix(cookie, DatagramType::cookie, connection_id);
+    cookie.write(compute_cookie(now, source, connection_id),
+                 dependencies_.exchange_keys.public_key);
+    dependencies_.transport.send(source, cookie.get_view());
+  }
+}
+
+void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& source,
+                                            DatagramType type, ConnectionId connection_id,
+                                            wire::Reader& reader) {
+  Link* link = find_or_null(initiated_, connection_id);
+  if (link == nullptr || source.address != link->remote.address) {
+    ++dependencies_.drops.unauthenticated;
+    return;
+  }
+  using enum Link::State;
+  if (type == DatagramType::cookie && link->state == awaiting_cookie) {
+    handle_cookie(now, source, *link, reader);
+  } else if (type == DatagramType::to_initiator && link->state != awaiting_cookie) {
+    if (wire::Writer frame; decrypt_packet(*link, reader, frame)) {
+      handle_frame(now, source, *link, frame.get_view());
+    }
+  } else if ((type == DatagramType::unknown_link && link->state == established) ||
+             (type == DatagramType::cookie_rejected && link->state == opening)) {
+    reset_link(*link);
+    prepare_to_send(now, *link);
+  }
+}
+
+void Connections::handle_cookie(TimePoint now, const Endpoint& source, Link& link,
+                                wire::Reader& reader) {
+  link.cookie = reader.read<std::uint64_t>();
+  const auto remote_key = reader.read<crypto::PublicKey>();
+  if (!reader.is_complete() || !derive_keys(link, remote_key)) {
+    ++dependencies_.drops.malformed;
+    return;
+  }
+  // The first exchange over TCP includes the connection's own handshake.
+  if (link.hello_count == 1 && source.protocol == Protocol::udp) {
+    link.rtt.add_sample(now - link.hello_time);
+  }
+  link.remote = source;
+  link.state = Link::State::opening;
+  link.receive_time = now;
+  owner_.handle_link_writable(now, link);
+}
+
+void Connections::handle_open(TimePoint now, const Endpoint& source, ConnectionId connection_id,
+                              wire::Reader& reader) {
+  const auto cookie = reader.read<std::uint64_t>();
+  const bool has_ticket = reader.read<std::uint8_t>() != 0;
+  const auto ticket = has_ticket ? crypto::read_ticket(reader) : std::nullopt;
+  const auto remote_key = ticket ? ticket->claims.exchange_key : reader.read<crypto::PublicKey>();
+  if (!reader.is_valid() || has_ticket != ticket.has_value()) {
+    ++dependencies_.drops.malformed;
+    return;
+  }
+  wire::Writer frame;
+  Link* link = find_or_null(accepted_, connection_id);
+  if (link == nullptr) {
+    if (cookie != compute_cookie(now, source, connection_id) &&
+        cookie != compute_cookie(now - link_cookie_period, source, connection_id)) {
+      ++dependencies_.drops.unauthenticated;
+      send_notice(source, DatagramType::cookie_rejected, connection_id);
+      return;
+    }
+    if (accepted_.size() >= accepted_links_max ||
+        (!ticket && anonymous_link_count_ >= anonymous_links_max) ||
+        !open_limiter_.try_consume(now, open_rate)) {
+      return;
+    }
+    Link candidate{.remote = source, .connection_id = connection_id, .cookie = cookie};
+    if (!derive_keys(candidate, remote_key) ||
+        (ticket &&
+         !crypto::verify_ticket(dependencies_.suite, dependencies_.ticket_keys, *ticket))) {
+      ++dependencies_.drops.unauthenticated;
+      return;
+    }
+    // Decryption proves that the sender holds the secret key that the ticket names.
+    if (!decrypt_packet(candidate, reader, frame)) {
+      return;
+    }
+    if (ticket) {
+      candidate.remote_session = SessionId{ticket->claims.user, ticket->claims.epoch};
+    } else {
+      ++anonymous_link_count_;
+    }
+    candidate.id = LinkId{++created_link_count_};
+    link = accepted_[connection_id] = &(links_[candidate.id] = candidate);
+  } else if (!decrypt_packet(*link, reader, frame)) {
+    return;
+  }
+  const std::uint64_t sent_packet_count = link->sent_packet_count;
+  handle_frame(now, source, *link, frame.get_view());
+  if (link->sent_packet_count == sent_packet_count) {
+    send_frame(now, *link, empty_frame);
+  }
+}
+
+bool Connections::decrypt_packet(Link& link, wire::Reader& packet, wire::Writer& frame) {
+  const auto packet_number = packet.read<std::uint64_t>();
+  const ByteView ciphertext = packet.read_remaining();
+  if (ciphertext.size() <= crypto::aead_tag_size || ciphertext.size() > datagram_size_max) {
+    ++dependencies_.drops.malformed;
+    return false;
+  }
+  if (!dependencies_.suite.decrypt_message(
+          link.receive_key, packet_number, {}, ciphertext,
+          frame.extend(ciphertext.size() - crypto::aead_tag_size)) ||
+      !link.replay_window.try_accept(packet_number)) {
+    ++dependencies_.drops.unauthenticated;
+    return false;
+  }
+  return true;
+}
+
+void Connections::handle_frame(TimePoint now, const Endpoint& source, Link& link, ByteView frame) {
+  link.receive_time = now;
+  link.state = Link::State::established;
+  // An unvalidated address is never sent more bytes than came from it.
+  if (!link.is_initiator && source != link.remote &&
+      frame.size() >= sizeof(FrameType) + sizeof(PathToken)) {
+    challenge_path(source, link);
+  }
+  wire::Reader reader(frame);
+  const auto type = reader.read<FrameType>();
+  if (type == FrameType::path_challenge && link.is_initiator) {
+    wire::Writer response;
+    send_frame(now, link,
+               response.write(FrameType::path_response, reader.read<PathToken>()).get_view());
+  } else if (type == FrameType::path_response) {
+    // A wrong token ends the challenge too, so each token can be guessed once.
+    if (link.unvalidated_remote && reader.read<PathToken>() == link.path_token) {
+      link.remote = *link.unvalidated_remote;
+    }
+    link.unvalidated_remote.reset();
+  } else if (type != FrameType::empty && !owner_.handle_frame(now, link, type, reader)) {
+    ++dependencies_.drops.malformed;
+  }
+}
+
+void Connections::challenge_path(const Endpoint& source, Link& link) {
+  if (link.unvalidated_remote != source) {
+    link.unvalidated_remote = source;
+    link.path_token = dependencies_.random.draw_bytes<sizeof(PathToken)>();
+  }
+  wire::Writer frame;
+  frame.write(FrameType::path_challenge, link.path_token);
+  wire::Writer datagram;
+  write_prefix(datagram, DatagramType::to_initiator, link.connection_id);
+  send_packet(link, source, datagram, frame.get_view());
+}
+
+}  // namespace cedarline::link

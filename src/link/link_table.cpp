@@ -1,0 +1,147 @@
+#include "link/link_table.hpp"
+
+#include <algorithm>
+
+namespace cedarline::link {
+namespace {
+
+/// Most losses are isolated, so the first retransmissions do not back off.
+constexpr int constant_interval_count = 3;
+constexpr int backoff_exponent_max = 6;
+constexpr Duration retransmit_interval_max = 2s;
+
+Duration get_retransmit_interval(const Link& link, int timeout_count) {
+  const int exponent =
+      std::clamp(timeout_count + 1 - constant_interval_count, 0, backoff_exponent_max);
+  return std::min(link.rtt.get_retransmit_timeout() * (1 << exponent), retransmit_interval_max);
+}
+
+void increment_saturating(std::uint8_t& counter) { counter += counter < UINT8_MAX ? 1 : 0; }
+
+}  // namespace
+
+void LinkTable::send_message(TimePoint now, Link& link, Channel destination, ByteView payload) {
+  wire::Writer frame;
+  frame.write(FrameType::message, destination).write_bytes(payload);
+  connections_.send_frame(now, link, frame.get_view());
+}
+
+void LinkTable::start_transmission(TimePoint now, Transmission transmission) {
+  CEDARLINE_CHECK(transmission.payload.size() <= payload_size_max);
+  transmissions_[++request_count_] = std::move(transmission);
+  transmit(now, request_count_);
+}
+
+void LinkTable::transmit(TimePoint now, std::uint32_t request_id) {
+  Transmission& transmission = transmissions_.at(request_id);
+  Link* link = connections_.find_link(transmission.link);
+  timers_.erase({transmission.timer, request_id});
+  transmission.timer =
+      link == nullptr ? transmission.deadline
+                      : std::min(transmission.deadline,
+                                 now + get_retransmit_interval(*link, transmission.timeout_count));
+  timers_.emplace(transmission.timer, request_id);
+  if (link == nullptr) {
+    return;
+  }
+  if (!connections_.prepare_to_send(now, *link)) {
+    awaiting_handshake_.emplace(link->id, request_id);
+    return;
+  }
+  if (!transmission.is_request) {
+    send_message(now, *link, transmission.destination, transmission.payload);
+    finish_transmission(request_id);
+    return;
+  }
+  if (transmission.attempt == 0) {
+    transmission.first_send_time = now;
+  }
+  transmission.last_send_time = now;
+  increment_saturating(transmission.attempt);
+  wire::Writer frame;
+  frame.write(FrameType::request, transmission.destination, request_id, transmission.attempt)
+      .write_bytes(transmission.payload);
+  connections_.send_frame(now, *link, frame.get_view());
+}
+
+ResponseCallback LinkTable::finish_transmission(std::uint32_t request_id) {
+  auto entry = transmissions_.extract(request_id);
+  timers_.erase({entry.mapped().timer, request_id});
+  awaiting_handshake_.erase({entry.mapped().link, request_id});
+  return std::move(entry.mapped().callback);
+}
+
+void LinkTable::handle_timeout(TimePoint now) {
+  connections_.erase_idle_links(now);
+  while (poll_timeout() <= now) {
+    const std::uint32_t request_id = timers_.begin()->second;
+    Transmission& transmission = transmissions_.at(request_id);
+    if (now < transmission.deadline) {
+      increment_saturating(transmission.timeout_count);
+      transmit(now, request_id);
+      continue;
+    }
+    if (Link* link = connections_.find_link(transmission.link)) {
+      connections_.handle_unanswered_request(now, *link);
+    }
+    if (const ResponseCallback callback = finish_transmission(request_id)) {
+      callback(now, std::nullopt);
+    }
+  }
+}
+
+void LinkTable::handle_link_writable(TimePoint now, Link& link) {
+  while (true) {
+    const auto entry = awaiting_handshake_.lower_bound({link.id, 0});
+    if (entry == awaiting_handshake_.end() || entry->first != link.id) {
+      return;
+    }
+    transmit(now, awaiting_handshake_.extract(entry).value().second);
+  }
+}
+
+void LinkTable::handle_response(TimePoint now, Link& link, const RequestHandle& request,
+                                ByteView payload) {
+  const auto entry = transmissions_.find(request.request_id);
+  if (entry == transmissions_.end() || entry->second.link != link.id) {
+    return;
+  }
+  const Transmission& transmission = entry->second;
+  if (request.attempt == 1) {
+    link.rtt.add_sample(now - transmission.first_send_time);
+  } else if (request.attempt > 1 && request.attempt == transmission.attempt) {
+    link.rtt.add_sample(now - transmission.last_send_time);
+  }
+  if (const ResponseCallback callback = finish_transmission(request.request_id)) {
+    callback(now, payload);
+  }
+}
+
+bool LinkTable::handle_frame(TimePoint now, Link& link, FrameType type, wire::Reader& frame) {
+  if (type != FrameType::message && type != FrameType::request && type != FrameType::response) {
+    return false;
+  }
+  const Channel channel = type == FrameType::response ? Channel{} : frame.read<Channel>();
+  Message message{.link = link.id, .source = link.remote, .session = link.remote_session};
+  if (type != FrameType::message) {
+    message.request =
+        RequestHandle{link.id, frame.read<std::uint32_t>(), frame.read<std::uint8_t>()};
+  }
+  message.payload = frame.read_remaining();
+  if (!frame.is_valid() || to_underlying(channel) >= channel_count ||
+      message.payload.size() > payload_size_max) {
+    return false;
+  }
+  if (type == FrameType::response) {
+    handle_response(now, link, *message.request, message.payload);
+  } else if (!link.is_initiator && !link.remote_session && channel != Channel::tunnel_server) {
+    ++drops_.unauthenticated;
+  } else if (Handler* handler = handlers_[to_underlying(channel)]) {
+    current_request_ = message.request ? &*message.request : nullptr;
+    handler->handle_message(now, message);
+    current_request_ = nullptr;
+  }
+  return true;
+}
+
+}  // namespace cedarline::link

@@ -1,0 +1,72 @@
+// The upper half of the link layer: channels, requests and retransmission.
+#pragma once
+
+#include <array>
+#include <utility>
+
+#include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include "link/connections.hpp"
+
+namespace cedarline::link {
+
+/// All links of one peer. Components use it through a Port.
+class LinkTable final : public Node, private Connections::Owner {
+ public:
+  explicit LinkTable(const Dependencies& dependencies)
+      : connections_(dependencies, *this), drops_(dependencies.drops) {}
+
+  /// Sets the ticket that initiated links present, or null. It stays valid until the next call.
+  void set_ticket(const crypto::Ticket* ticket) { connections_.set_ticket(ticket); }
+
+  /// Takes the datagrams of wire::Family::link.
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
+    connections_.handle_datagram(now, source, datagram);
+  }
+  void handle_timeout(TimePoint now) override;
+  TimePoint poll_timeout() const override {
+    return timers_.empty() ? no_deadline : timers_.begin()->first;
+  }
+
+ private:
+  friend class Port;
+
+  /// An open request, or a message that waits for a handshake.
+  struct Transmission {
+    LinkId link{};
+    Channel source{};
+    Channel destination{};
+    bool is_request = false;
+    std::uint8_t timeout_count = 0;
+    std::uint8_t attempt = 0;
+    TimePoint deadline;
+    TimePoint timer;
+    TimePoint first_send_time;
+    TimePoint last_send_time;
+    Bytes payload;
+    ResponseCallback callback;
+  };
+
+  void send_message(TimePoint now, Link& link, Channel destination, ByteView payload);
+  void start_transmission(TimePoint now, Transmission transmission);
+  void transmit(TimePoint now, std::uint32_t request_id);
+  /// Removes the transmission and returns its callback.
+  ResponseCallback finish_transmission(std::uint32_t request_id);
+  void handle_response(TimePoint now, Link& link, const RequestHandle& request, ByteView payload);
+
+  void handle_link_writable(TimePoint now, Link& link) override;
+  bool handle_frame(TimePoint now, Link& link, FrameType type, wire::Reader& frame) override;
+
+  Connections connections_;
+  DropCounters& drops_;
+  std::array<Handler*, channel_count> handlers_{};
+  absl::node_hash_map<std::uint32_t, Transmission> transmissions_;
+  absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;
+  absl::btree_set<std::pair<LinkId, std::uint32_t>> awaiting_handshake_;
+  std::uint32_t request_count_ = 0;
+  /// The request whose handler is running. Only a response to it measures the round trip.
+  const RequestHandle* current_request_ = nullptr;
+};
+
+}  // namespace cedarline::link

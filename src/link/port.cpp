@@ -1,0 +1,85 @@
+#include "link/port.hpp"
+
+#include "link/link_table.hpp"
+
+namespace cedarline::link {
+namespace {
+
+constexpr Duration queued_message_timeout = 3s;
+constexpr std::ptrdiff_t queued_messages_max = 32;
+
+}  // namespace
+
+Port::Port(LinkTable& table, Channel channel, Handler& handler) : table_(table), channel_(channel) {
+  CEDARLINE_CHECK(table_.handlers_.at(to_underlying(channel)) == nullptr);
+  table_.handlers_[to_underlying(channel)] = &handler;
+}
+
+Port::~Port() {
+  table_.handlers_[to_underlying(channel_)] = nullptr;
+  for (auto& [request_id, transmission] : table_.transmissions_) {
+    if (transmission.source == channel_) {
+      transmission.callback = nullptr;
+    }
+  }
+}
+
+LinkId Port::connect(TimePoint now, const Address& address) {
+  return table_.connections_.connect(now, address).id;
+}
+
+void Port::send_message(TimePoint now, LinkId link, Channel destination, ByteView payload) {
+  CEDARLINE_CHECK(payload.size() <= payload_size_max);
+  Link* state = table_.connections_.find_link(link);
+  if (state == nullptr) {
+    return;
+  }
+  if (table_.connections_.prepare_to_send(now, *state)) {
+    table_.send_message(now, *state, destination, payload);
+    return;
+  }
+  const auto& queue = table_.awaiting_handshake_;
+  if (std::distance(queue.lower_bound({link, 0}), queue.upper_bound({link, UINT32_MAX})) <
+      queued_messages_max) {
+    table_.start_transmission(now, {.link = link,
+                                    .source = channel_,
+                                    .destination = destination,
+                                    .deadline = now + queued_message_timeout,
+                                    .payload = to_bytes(payload)});
+  }
+}
+
+void Port::send_request(TimePoint now, LinkId link, Channel destination, ByteView payload,
+                        Duration timeout, ResponseCallback callback) {
+  table_.start_transmission(now, {.link = link,
+                                  .source = channel_,
+                                  .destination = destination,
+                                  .is_request = true,
+                                  .deadline = now + timeout,
+                                  .payload = to_bytes(payload),
+                                  .callback = std::move(callback)});
+}
+
+void Port::send_response(TimePoint now, const RequestHandle& request, ByteView payload) {
+  CEDARLINE_CHECK(payload.size() <= payload_size_max);
+  Link* link = table_.connections_.find_link(request.link);
+  if (link == nullptr || !table_.connections_.prepare_to_send(now, *link)) {
+    return;
+  }
+  const RequestHandle* current = table_.current_request_;
+  const bool is_immediate = current != nullptr && current->link == request.link &&
+                            current->request_id == request.request_id;
+  wire::Writer frame;
+  frame
+      .write(FrameType::response, request.request_id,
+             is_immediate ? current->attempt : std::uint8_t{0})
+      .write_bytes(payload);
+  table_.connections_.send_frame(now, *link, frame.get_view());
+}
+
+Duration Port::get_rtt(LinkId link) const {
+  const Link* state = table_.connections_.find_link(link);
+  return (state != nullptr ? state->rtt : RttEstimator{}).get_rtt();
+}
+
+}  // namespace cedarline::link

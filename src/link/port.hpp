@@ -1,0 +1,112 @@
+// What a component sees of the link layer.
+//
+// A link is an encrypted, replay-protected association from any peer (the initiator) to a publicly
+// reachable one (the responder). The first message leaves after one round trip. The responder
+// learns the initiator's verified session and validated address; the initiator trusts the responder
+// with nothing and knows it by address alone. Either end may then send. A link falls back to TCP,
+// follows the initiator to a new address, and repeats its handshake if the responder restarts. It
+// sends no keepalives and reports no closure: each component has its own liveness timers.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
+
+namespace cedarline::link {
+
+/// Local to one process, never 0 and never reused.
+enum class LinkId : std::uint32_t {};
+
+/// The component that receives a message. The values are sent on the wire: append only.
+enum class Channel : std::uint8_t {
+  tunnel_client,
+  tunnel_server,  ///< The only channel open to an initiator without a ticket.
+  attachment_client,
+  attachment_server,
+  presence_client,
+  presence_server,
+  call_client,
+  call_router,
+  relay_server,
+  reachability,
+  pool_gossip,
+  index_membership,
+  index_records,
+  index_queries,
+};
+inline constexpr std::size_t channel_count = to_underlying(Channel::index_queries) + 1;
+
+inline constexpr std::size_t payload_size_max = 1150;
+
+struct SessionId {
+  UserId user{};
+  Epoch epoch{};
+  auto operator<=>(const SessionId&) const = default;
+};
+
+/// What a response needs of its request. Copy it to respond after the handler has returned.
+struct RequestHandle {
+  LinkId link{};
+  std::uint32_t request_id = 0;  ///< Equal in all transmissions of a request; rises per sender.
+  std::uint8_t attempt = 0;
+};
+
+struct Message {
+  LinkId link{};
+  /// The validated endpoint of the sender. For a supernode that sends over UDP, `source.address`
+  /// is the address that it listens on.
+  Endpoint source;
+  /// The sender's verified session, if the sender initiated the link with a ticket.
+  std::optional<SessionId> session;
+  /// Set if the sender awaits a response. Retransmissions reach the handler: keep it idempotent.
+  std::optional<RequestHandle> request;
+  ByteView payload;
+};
+
+class Handler {
+ public:
+  virtual ~Handler() = default;
+  virtual void handle_message(TimePoint now, const Message& message) = 0;
+};
+
+/// Receives the response, or nothing at the timeout. Never called from within send_request.
+using ResponseCallback = std::function<void(TimePoint now, std::optional<ByteView> response)>;
+
+class LinkTable;
+
+/// Binds a handler to a channel. Destroying the port discards the callbacks of its open requests.
+class Port {
+ public:
+  Port(LinkTable& table, Channel channel, Handler& handler);
+  ~Port();
+  Port(const Port&) = delete;
+  Port& operator=(const Port&) = delete;
+
+  /// Returns the link that this peer initiates to `address`, which all components share. It is a
+  /// hash lookup, and an idle link expires, so call it before each send. The first send starts the
+  /// handshake.
+  LinkId connect(TimePoint now, const Address& address);
+
+  /// Sends once. During a handshake, a few messages are queued for a few seconds.
+  void send_message(TimePoint now, LinkId link, Channel destination, ByteView payload);
+
+  /// Retransmits on the measured round-trip time until the response arrives or `timeout` passes.
+  /// `callback` may be empty.
+  void send_request(TimePoint now, LinkId link, Channel destination, ByteView payload,
+                    Duration timeout, ResponseCallback callback);
+
+  void send_response(TimePoint now, const RequestHandle& request, ByteView payload);
+
+  /// Returns the smoothed round-trip time, or a conservative default before the first sample.
+  Duration get_rtt(LinkId link) const;
+
+ private:
+  LinkTable& table_;
+  Channel channel_;
+};
+
+}  // namespace cedarline::link

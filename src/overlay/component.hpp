@@ -1,0 +1,68 @@
+// A peer is a set of components that share a Context and reach each other through the interfaces in
+// services.hpp.
+#pragma once
+
+#include <utility>
+
+#include "base/result.hpp"
+#include "crypto/ticket.hpp"
+#include "link/port.hpp"
+#include "overlay/config.hpp"
+#include "overlay/environment.hpp"
+
+namespace cedarline::overlay {
+
+enum class Change : std::uint8_t {
+  started,              ///< Every component has been constructed. Constructors send nothing.
+  signed_in,            ///< There is a new session, and links now present its ticket.
+  session_ending,       ///< The last chance to send a goodbye: sign-out or graceful shutdown.
+  signed_out,           ///< The session has ended by this device's decision.
+  superseded,           ///< The session has been replaced.
+  attachments_changed,  ///< The set of attachments, or its primary, has changed.
+  shutdown_requested,   ///< The process exits once every component is ready to.
+};
+
+/// Receives the notifications that components broadcast through Context::broadcast.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  virtual void handle_change(TimePoint /*now*/, Change /*change*/) {}
+
+  /// A verified ticket or the directory has shown that `session` exists, so every session of that
+  /// user with a lower epoch has been replaced.
+  virtual void handle_session_seen(TimePoint /*now*/, const link::SessionId& /*session*/) {}
+};
+
+/// The timer contract is that of Node, except that handle_timeout is called only when it is due.
+class Component : public Listener {
+ public:
+  Component() = default;
+  Component(const Component&) = delete;
+  Component& operator=(const Component&) = delete;
+
+  virtual void handle_timeout(TimePoint now) = 0;
+  virtual TimePoint poll_timeout() const = 0;
+  virtual bool is_ready_to_exit() const { return true; }
+};
+
+struct Context : Environment {
+  const PeerConfig& config;
+  const crypto::SessionKeys& keys;
+  link::LinkTable& links;
+  /// Calls every component, the caller included, before it returns.
+  Listener& broadcast;
+  DropCounters& drops;
+  /// What to try first, udp or tcp. The session learns and stores it; links read it.
+  Protocol& preferred_protocol;
+
+  void emit_event(TimePoint now, Event event) const {
+    event.time = now.time_since_epoch();
+    observer.handle_event(event);
+  }
+
+  void fail_command(CommandId id, Error error) const {
+    observer.handle_reply(id, Reply{.error = std::move(error)});
+  }
+};
+
+}  // namespace cedarline::overlay

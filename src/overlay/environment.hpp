@@ -1,0 +1,67 @@
+// What a peer needs from whatever runs it: the client library, the swarm or the simulator.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/ids.hpp"
+#include "base/node.hpp"
+#include "base/random.hpp"
+#include "crypto/suite.hpp"
+#include "overlay/trace.hpp"
+
+namespace cedarline::overlay {
+
+/// Each record starts with its own format version. Only `session` cannot be recomputed.
+enum class StateKey : std::uint8_t { session, contacts, presence, supernode_cache, uptime_history };
+inline constexpr std::size_t state_key_count = to_underlying(StateKey::uptime_history) + 1;
+
+/// The peer's state directory.
+class StateStore {
+ public:
+  virtual ~StateStore() = default;
+  virtual std::optional<Bytes> load_record(StateKey key) = 0;
+
+  /// Replaces the record atomically, and returns false if it could not. StateKey::session is
+  /// durable on return; a power loss may leave an older version of the others.
+  virtual bool store_record(StateKey key, ByteView record) = 0;
+};
+
+/// Runs Argon2id off the peer's thread.
+class PasswordHasher {
+ public:
+  using Callback = std::function<void(TimePoint now, const crypto::Key& hash)>;
+
+  virtual ~PasswordHasher() = default;
+
+  /// `callback` is a later input of the peer, on its thread, and is dropped if the peer is gone.
+  virtual void hash_password(std::string password, const crypto::Salt& salt,
+                             const crypto::PasswordCost& cost, Callback callback) = 0;
+};
+
+/// Receives the peer's output. It must not call into the peer from these functions.
+class Observer {
+ public:
+  virtual ~Observer() = default;
+  virtual void handle_reply(CommandId id, const Reply& reply) = 0;
+  virtual void handle_event(const Event& event) = 0;
+
+  /// `sequence` counts the sender's frames from 0. A frame arrives at most once, in any order.
+  virtual void handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) = 0;
+  virtual void handle_trace(const Trace& trace) = 0;
+};
+
+struct Environment {
+  Transport& transport;
+  Random& random;
+  const crypto::Suite& suite;
+  StateStore& state_store;
+  PasswordHasher& password_hasher;
+  Observer& observer;
+  /// Fault injection: as a supernode, the peer answers attaches and keepalives but forwards no
+  /// signal, media, record, query or tunnelled datagram. Set by `silent_drop_fraction` only.
+  bool drops_forwarded_traffic = false;
+};
+
+}  // namespace cedarline::overlay

@@ -1,0 +1,152 @@
+// What the client-side components of a peer offer each other.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "overlay/component.hpp"
+
+namespace cedarline::overlay {
+
+/// Called exactly once, within command_timeout, and never from within the call that takes it.
+template <typename Value = void>
+using Callback = std::function<void(TimePoint now, Result<Value> result)>;
+
+struct Location {
+  Epoch epoch{};
+  AddressList supernodes;  ///< Empty when the user is not known to be attached.
+};
+
+/// A random sample of the peers that report to one replica.
+struct PoolSample {
+  /// Serving supernodes that reported lately, favouring those with free slots, in distinct failure
+  /// domains where possible.
+  std::vector<Address> supernodes;
+  /// Other reporting peers of any role, as dial-back partners. Only in reply to report_role.
+  std::vector<Address> partners;
+  /// An estimate of the serving supernodes in the whole network.
+  std::uint32_t supernode_count = 0;
+};
+
+struct SessionInfo {
+  std::string user_name;
+  crypto::Ticket ticket;
+  /// Handed out at sign-in. Its first attachments_max supernodes are the location hint.
+  PoolSample pool;
+  /// At sign-in. It advances with every change to the user's contact or block list.
+  std::uint32_t list_version = 0;
+};
+
+struct RoleReport {
+  Role role = Role::client;
+  std::uint32_t primary_client_count = 0;
+  std::uint32_t free_slot_count = 0;
+};
+
+/// Encrypts one user's presence. Only that user, and mutual contacts that the user does not block,
+/// can obtain it. Its version advances when the user removes or blocks a contact.
+struct PresenceKey {
+  std::uint32_t version = 0;
+  crypto::ShortKey key{};
+};
+
+/// What the signed-in user may know about one contact.
+struct ContactAccess {
+  UserId user{};
+  std::uint32_t list_version = 0;           ///< The contact's, when access was evaluated.
+  std::optional<PresenceKey> presence_key;  ///< Set between mutual contacts.
+};
+
+struct ContactEntry {
+  std::string user_name;
+  ContactAccess access;
+};
+
+struct ContactList {
+  std::uint32_t list_version = 0;
+  PresenceKey own_presence_key;
+  std::vector<ContactEntry> contacts;
+  std::vector<std::string> blocked_users;
+};
+
+struct ListChangeResult {
+  std::uint32_t list_version = 0;
+  PresenceKey own_presence_key;
+  ContactAccess access;
+};
+
+struct RingPermit {
+  /// permit_lifetime after the request was first sent. It may already have passed.
+  TimePoint expiry;
+};
+
+/// The directory, as the signed-in session sees it. Requests are retransmitted and fail over
+/// between replicas; without a session they fail with not_signed_in. List reads and permits are
+/// linearizable.
+class DirectoryService {
+ public:
+  virtual ~DirectoryService() = default;
+
+  /// Returns null unless signed in.
+  virtual const SessionInfo* get_session() const = 0;
+
+  /// Returns whether a sign-in or resume is in progress or waiting for its retry.
+  virtual bool is_signing_in() const = 0;
+
+  /// Drops the session and resumes. Only for a policy without ticket_reattach.
+  virtual void restart_session(TimePoint now) = 0;
+
+  /// Fails with `blocked`, or with `superseded` if either epoch is not current. If this session is
+  /// the replaced one, Change::superseded is broadcast too.
+  virtual void request_permit(TimePoint now, const link::SessionId& caller,
+                              Callback<RingPermit> callback) = 0;
+
+  /// Rate-limited per caller. Fails with unknown_user if there is no such account.
+  virtual void fetch_location_hint(TimePoint now, UserId user, Callback<Location> callback) = 0;
+
+  /// The last resort of re-attachment, traced as AttemptKind::reattach. The location hint becomes
+  /// `attachments`, filled up with the first supernodes of the sample.
+  virtual void fetch_supernodes(TimePoint now, const AddressList& attachments,
+                                Callback<PoolSample> callback) = 0;
+
+  /// Offers this peer's validated UDP source address for other peers' samples.
+  virtual void report_role(TimePoint now, const RoleReport& report,
+                           Callback<PoolSample> callback) = 0;
+
+  virtual void fetch_contact_list(TimePoint now, Callback<ContactList> callback) = 0;
+  virtual void fetch_contact_access(TimePoint now, UserId contact,
+                                    Callback<ContactAccess> callback) = 0;
+
+  /// `kind` is add_contact, remove_contact, block_user or unblock_user.
+  virtual void change_list(TimePoint now, CommandKind kind, const std::string& user_name,
+                           Callback<ListChangeResult> callback) = 0;
+};
+
+class AttachmentService {
+ public:
+  virtual ~AttachmentService() = default;
+
+  /// Returns the confirmed attachments, the primary first.
+  virtual const AddressList& get_attachments() const = 0;
+
+  /// Returns up to `count` cached supernodes at random, attached or not. Works before sign-in.
+  virtual std::vector<Address> sample_supernodes(std::size_t count) = 0;
+
+  /// Reports that `supernode` did not answer. If it is an attachment, it is probed at once.
+  virtual void report_unresponsive(TimePoint now, const Address& supernode) = 0;
+};
+
+class LocationService {
+ public:
+  virtual ~LocationService() = default;
+
+  /// Asks the presence index where `user`, who need not be a contact, is attached. The answer is
+  /// only a routing hint. Fails quickly when this peer has no attachment.
+  virtual void find_user(TimePoint now, UserId user, Callback<Location> callback) = 0;
+
+  /// While set, the other party's new sessions are broadcast through handle_session_seen.
+  virtual void set_call_party(TimePoint now, std::optional<UserId> user) = 0;
+};
+
+}  // namespace cedarline::overlay

@@ -1,0 +1,51 @@
+// What a peer reports about its own activity, for logs and measurements.
+#pragma once
+
+#include <variant>
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/address.hpp"
+#include "base/constants.hpp"
+#include "cedarline/types.hpp"
+
+namespace cedarline::overlay {
+
+/// Supernode addresses. Where they are attachments, the primary is first.
+using AddressList = absl::InlinedVector<Address, attachments_max>;
+
+enum class AttemptKind : std::uint8_t {
+  password_sign_in,
+  resume,
+  reattach,  ///< Any request for supernodes, or update of the location hint.
+};
+
+/// An attempt at the directory has begun. A sign-in attempt ends within reply_deadline, in one
+/// `signed_in` or `sign_in_refused` event.
+struct DirectoryAttemptStarted {
+  AttemptKind kind{};
+};
+
+/// One datagram of an attempt is about to be sent, directly or through a tunnel.
+struct DirectoryDatagramSent {
+  AttemptKind kind{};
+};
+
+struct AttachmentsChanged {
+  AddressList supernodes;
+};
+
+/// The path on which this end sends the call's audio.
+struct MediaPathChanged {
+  CallId call_id{};
+  bool is_direct = false;
+  AddressList relays;  ///< The reserved relays; unless is_direct, the first is in use.
+};
+
+/// This supernode left its role, or dropped attached clients, because of load.
+struct OverloadExit {};
+
+using Trace = std::variant<DirectoryAttemptStarted, DirectoryDatagramSent, AttachmentsChanged,
+                           MediaPathChanged, OverloadExit>;
+
+}  // namespace cedarline::overlay

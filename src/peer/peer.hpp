@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "base/node.hpp"
+#include "overlay/config.hpp"
+#include "overlay/environment.hpp"
+
+namespace cedarline::peer {
+
+/// One client, which may become a supernode. It routes each input to the component that owns it.
+/// Destroying it sends and stores nothing, like a crash.
+class Peer final : public Node {
+ public:
+  /// Loads the stored state. Throws InputError if the session record has an unknown format.
+  Peer(const overlay::PeerConfig& config, const overlay::Environment& environment);
+  ~Peer() override;
+
+  /// The first input. Resumes the stored session, if there is one.
+  void start(TimePoint now);
+
+  /// The reply may be delivered before this returns.
+  void handle_command(TimePoint now, CommandId id, Command command);
+
+  /// Sends one encoded frame of a connected call; the application calls it every
+  /// audio_frame_interval. A call without frames is muted, and stays up on heartbeats.
+  void send_audio(TimePoint now, CallId call_id, ByteView frame);
+
+  /// Ends calls, hands over the supernode role and says goodbye. The session stays resumable.
+  void request_shutdown(TimePoint now);
+  bool is_ready_to_exit() const;
+
+  Status get_status() const;
+
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override;
+  void handle_timeout(TimePoint now) override;
+  TimePoint poll_timeout() const override;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace cedarline::peer

@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_wire cedarline_base protobuf::libprotobuf)

@@ -1,0 +1,1 @@
+cedarline_add_test(crypto_test cedarline_crypto)

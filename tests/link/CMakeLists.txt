@@ -1,0 +1,1 @@
+cedarline_add_test(link_test cedarline_link)

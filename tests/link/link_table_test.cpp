@@ -1,0 +1,207 @@
+#include "link/link_table.hpp"
+
+#include <gtest/gtest.h>
+
+#include "support/test_network.hpp"
+
+namespace cedarline::link {
+namespace {
+
+using test::Packet;
+
+constexpr Address client_address{1, 100};
+constexpr Address server_address{2, 200};
+constexpr Address third_party_address{3, 300};
+constexpr SessionId client_session{UserId{7}, Epoch{3}};
+
+struct World {
+  const crypto::Suite& suite = crypto::get_sodium_suite();
+  SeededRandom random{1};
+  crypto::SigningKeyPair directory_keys = suite.derive_signing_keys({1});
+  test::TestNetwork network;
+};
+
+/// Records messages and echoes requests.
+struct EchoNode final : Handler {
+  EchoNode(World& world, test::TestNetwork::Host& host, Channel channel)
+      : keys(crypto::generate_session_keys(world.suite, world.random)),
+        table({host,
+               world.random,
+               world.suite,
+               keys.exchange,
+               {&world.directory_keys.public_key, 1},
+               preferred_protocol,
+               drops}),
+        port(table, channel, *this) {
+    host.node = &table;
+  }
+
+  void handle_message(TimePoint now, const Message& message) override {
+    payloads.emplace_back(as_string_view(message.payload));
+    last_session = message.session;
+    last_source = message.source;
+    if (message.request) {
+      port.send_response(now, *message.request, message.payload);
+    }
+  }
+
+  crypto::SessionKeys keys;
+  Protocol preferred_protocol = Protocol::udp;
+  DropCounters drops;
+  LinkTable table;
+  Port port;
+  std::vector<std::string> payloads;
+  std::optional<SessionId> last_session;
+  Endpoint last_source;
+};
+
+struct LinkTest : testing::Test, World {
+  LinkTest() { install_ticket(directory_keys, client.keys.exchange.public_key); }
+
+  void install_ticket(const crypto::SigningKeyPair& signer, const crypto::PublicKey& exchange_key) {
+    const crypto::TicketClaims claims{client_session.user, client_session.epoch, exchange_key};
+    ticket = crypto::issue_tickets(suite, signer, random, {&claims, 1}).front();
+    client.table.set_ticket(&ticket);
+  }
+
+  /// Returns whether the server echoed `text` within 3 s.
+  bool exchange_request(const std::string& text) {
+    std::optional<bool> is_echoed;
+    client.port.send_request(network.now, client.port.connect(network.now, server_address),
+                             server_channel, as_byte_view(text), 3s,
+                             [&](TimePoint, std::optional<ByteView> response) {
+                               is_echoed = response && as_string_view(*response) == text;
+                             });
+    EXPECT_TRUE(network.run_until([&] { return is_echoed.has_value(); }, 3s));
+    return is_echoed.value_or(false);
+  }
+
+  void capture_packets() {
+    network.filter = [this](Packet& packet) {
+      packets.push_back(packet);
+      return true;
+    };
+  }
+
+  Channel server_channel = Channel::attachment_server;
+  test::TestNetwork::Host& client_host = network.add_host(client_address);
+  test::TestNetwork::Host& server_host = network.add_host(server_address);
+  EchoNode client{*this, client_host, Channel::attachment_client};
+  std::optional<EchoNode> server{std::in_place, *this, server_host, server_channel};
+  crypto::Ticket ticket;
+  std::vector<Packet> packets;
+};
+
+TEST_F(LinkTest, FirstRequestTakesTwoRoundTripsAndNamesTheSession) {
+  const TimePoint start_time = network.now;
+  ASSERT_TRUE(exchange_request("first"));
+  EXPECT_EQ(network.now - start_time, 100ms);
+  EXPECT_EQ(server->last_session, client_session);
+  EXPECT_EQ(client.port.get_rtt(client.port.connect(network.now, server_address)), 50ms);
+}
+
+TEST_F(LinkTest, LargestPayloadOpensALinkAndIsEncrypted) {
+  capture_packets();
+  ASSERT_TRUE(exchange_request(std::string(payload_size_max, 'x')));
+  for (const Packet& packet : packets) {
+    EXPECT_EQ(as_string_view(packet.datagram).find("xxxxxxxx"), std::string_view::npos);
+  }
+}
+
+TEST_F(LinkTest, RequestsSurviveLoss) {
+  network.filter = [&](Packet&) { return !random.draw_bernoulli(0.15); };
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_TRUE(exchange_request(std::to_string(index)));
+  }
+}
+
+TEST_F(LinkTest, FallsBackToTcpWhereUdpIsBlocked) {
+  network.filter = [](Packet& packet) { return packet.destination.protocol != Protocol::udp; };
+  ASSERT_TRUE(exchange_request("text"));
+  EXPECT_EQ(server->last_source.protocol, Protocol::tcp_accepted);
+}
+
+TEST_F(LinkTest, FollowsTheInitiatorToANewAddress) {
+  ASSERT_TRUE(exchange_request("before"));
+  client_host.address = third_party_address;
+  ASSERT_TRUE(exchange_request(""));
+  EXPECT_EQ(server->last_source.address, third_party_address);
+}
+
+TEST_F(LinkTest, RepeatsTheHandshakeAfterTheResponderRestarts) {
+  ASSERT_TRUE(exchange_request("before"));
+  server.emplace(*this, server_host, server_channel);
+  EXPECT_TRUE(exchange_request("after"));
+}
+
+TEST_F(LinkTest, RejectsATicketFromAnotherSigner) {
+  install_ticket(suite.derive_signing_keys({2}), client.keys.exchange.public_key);
+  EXPECT_FALSE(exchange_request("text"));
+  EXPECT_GT(server->drops.unauthenticated, 0U);
+}
+
+TEST_F(LinkTest, CopiedTicketDoesNotImpersonateItsUser) {
+  install_ticket(directory_keys, suite.derive_exchange_keys({9}).public_key);
+  EXPECT_FALSE(exchange_request("text"));
+  EXPECT_TRUE(server->payloads.empty());
+}
+
+TEST_F(LinkTest, InitiatorWithoutATicketReachesOnlyTheTunnel) {
+  client.table.set_ticket(nullptr);
+  EXPECT_FALSE(exchange_request("text"));
+  server_channel = Channel::tunnel_server;
+  server.emplace(*this, server_host, server_channel);
+  EXPECT_TRUE(exchange_request("text"));
+  EXPECT_EQ(server->last_session, std::nullopt);
+}
+
+TEST_F(LinkTest, ReplayedDatagramsAreNotDeliveredAgain) {
+  capture_packets();
+  ASSERT_TRUE(exchange_request("first"));
+  ASSERT_TRUE(exchange_request("second"));
+  network.filter = nullptr;
+  for (const Duration delay : {Duration(1s), Duration(20s), 2 * link_idle_timeout}) {
+    network.run_for(delay);
+    for (const Packet& packet : packets) {
+      network.send_packet(packet);
+    }
+    network.run_for(1s);
+    EXPECT_EQ(server->payloads.size(), 2U);
+  }
+}
+
+TEST_F(LinkTest, SpoofedSourceReceivesNoMoreBytesThanWereSentInItsName) {
+  ASSERT_TRUE(exchange_request("before"));
+  std::size_t spoofed_size = 0;
+  std::size_t reflected_size = 0;
+  network.filter = [&](Packet& packet) {
+    if (packet.source == client_address) {
+      packet.source = third_party_address;
+      spoofed_size += packet.datagram.size();
+    } else if (packet.destination.address == third_party_address) {
+      reflected_size += packet.datagram.size();
+      EXPECT_LE(reflected_size, spoofed_size);
+    }
+    return true;
+  };
+  exchange_request("");
+  EXPECT_EQ(server->last_source.address, client_address);
+  client.table.set_ticket(&ticket);
+  EXPECT_FALSE(exchange_request("new handshake"));
+  EXPECT_GT(reflected_size, 0U);
+}
+
+TEST_F(LinkTest, DestroyedPortGetsNoCallback) {
+  int callback_count = 0;
+  {
+    Port port(client.table, Channel::call_client, client);
+    port.send_request(network.now, port.connect(network.now, server_address), server_channel, {},
+                      1s, [&](TimePoint, std::optional<ByteView>) { ++callback_count; });
+  }
+  network.run_for(2s);
+  EXPECT_EQ(callback_count, 0);
+  EXPECT_EQ(client.table.poll_timeout(), no_deadline);
+}
+
+}  // namespace
+}  // namespace cedarline::link
