@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_emulator cedarline_base)
+cedarline_add_library(cedarline_emulator cedarline_wire)

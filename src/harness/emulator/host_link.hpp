@@ -1,0 +1,107 @@
+// The emulated access link of one host: NAT, uplink queue, delay, loss and partitions.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+#include "base/random.hpp"
+#include "harness/emulator/link_parameters.hpp"
+
+namespace cedarline::harness {
+
+/// One public source address of a host: a UDP mapping of its NAT, or a TCP connection that it
+/// dialled. A HostLink numbers them from 1 and never reuses a number.
+enum class MappingId : std::uint32_t {};
+
+/// The address on which a public host listens, for UDP and for accepted TCP connections.
+inline constexpr MappingId listening_mapping{0};
+
+/// What carries packets between hosts: real sockets, or the simulator's queues.
+class Fabric {
+ public:
+  virtual ~Fabric() = default;
+
+  /// Delivers `datagram` after `delay`. A new mapping needs a source port that is not in use.
+  virtual void send_packet(MappingId mapping, const Endpoint& destination, Duration delay,
+                           ByteView datagram) = 0;
+  virtual void close_mapping(MappingId mapping) = 0;
+};
+
+/// Common to all hosts of a run, and outlives them.
+struct LinkEnvironment {
+  LinkParameters parameters;
+  std::uint64_t seed = 0;
+  /// Replicas run without an emulator, so a host applies both directions of its path to them.
+  std::vector<Address> replicas;
+};
+
+/// Bytes on the wire, with IP and transport headers, by the datagram's wire::Family.
+struct TrafficCounters {
+  std::uint64_t control_bytes = 0;
+  std::uint64_t media_bytes = 0;
+  std::uint64_t uplink_drop_count = 0;
+};
+
+class HostLink {
+ public:
+  /// Round-trip times are a function of the two hosts' IP addresses.
+  HostLink(const LinkEnvironment& environment, Fabric& fabric, std::uint64_t host_index,
+           std::uint32_t public_ip, NatClass nat_class, std::uint32_t uplink_kbps);
+
+  /// The host's Transport::send.
+  void send_datagram(TimePoint now, const Endpoint& destination, ByteView datagram);
+
+  /// Takes a packet that the fabric delivered to `mapping`. Returns the further delay, usually 0,
+  /// after which the peer receives it, or nothing if it is filtered or lost.
+  std::optional<Duration> admit_packet(TimePoint now, MappingId mapping, const Endpoint& source);
+
+  /// Closes every mapping and dialled connection: a NAT rebinding, or a reboot of the host.
+  void close_mappings();
+
+  void set_impairment(const Impairment& impairment) { impairment_ = impairment; }
+
+  /// Takes `kbps` out of the uplink, for relayed calls whose media is not sampled.
+  void set_background_load(std::uint32_t kbps) { background_kbps_ = kbps; }
+
+  const TrafficCounters& get_sent_traffic() const { return sent_traffic_; }
+
+ private:
+  /// The state for one remote endpoint. A public host has none for UDP.
+  struct Flow {
+    Endpoint remote;
+    MappingId mapping{};
+    TimePoint expiry;
+    /// TCP delivers in order: when the latest packet in each direction arrives.
+    TimePoint outbound_arrival;
+    TimePoint inbound_arrival;
+  };
+
+  bool is_replica(const Address& address) const;
+  bool is_partitioned(Impairment::Partition partition, const Address& remote) const;
+  Duration get_rtt(const Address& remote) const;
+  Duration draw_path_delay(const Address& remote);
+  bool draw_path_loss(const Address& remote, bool is_inbound);
+  std::optional<Duration> enqueue_on_uplink(TimePoint now, Protocol protocol, ByteView datagram);
+  Flow* find_flow(const Endpoint& remote);
+  Flow& open_flow(TimePoint now, const Endpoint& remote);
+  void erase_flows_expired_at(TimePoint time);
+
+  const LinkEnvironment& environment_;
+  Fabric& fabric_;
+  SeededRandom random_;
+  std::uint32_t public_ip_;
+  NatClass nat_class_;
+  std::uint32_t uplink_kbps_;
+  std::uint32_t background_kbps_ = 0;
+  std::uint32_t mapping_count_ = 0;
+  /// The state of the Gilbert loss model: the paths whose last packet was lost.
+  std::vector<std::uint64_t> lossy_paths_;
+  Impairment impairment_;
+  TimePoint uplink_idle_time_;
+  std::vector<Flow> flows_;
+  TrafficCounters sent_traffic_;
+};
+
+}  // namespace cedarline::harness

@@ -1,0 +1,1 @@
+cedarline_add_test(emulator_test cedarline_emulator)

@@ -1,0 +1,136 @@
+#include "harness/emulator/host_link.hpp"
+
+#include <gtest/gtest.h>
+
+namespace cedarline::harness {
+namespace {
+
+constexpr Endpoint first_server{{10, 1}};
+constexpr Endpoint second_server{{11, 1}};
+constexpr Endpoint tcp_server{first_server.address, Protocol::tcp};
+constexpr Endpoint replica{{12, 1}};
+constexpr TimePoint start_time{100s};
+
+struct HostLinkTest : testing::Test, Fabric {
+  struct SentPacket {
+    MappingId mapping;
+    Duration delay;
+  };
+
+  void send_packet(MappingId mapping, const Endpoint& /*destination*/, Duration delay,
+                   ByteView /*datagram*/) override {
+    packets.push_back({mapping, delay});
+  }
+  void close_mapping(MappingId mapping) override { closed_mappings.push_back(mapping); }
+
+  HostLink create_link(NatClass nat_class, std::uint32_t uplink_kbps = 1'000'000) {
+    return {environment, *this, 0, 1, nat_class, uplink_kbps};
+  }
+
+  LinkEnvironment environment{.parameters = {.rtt_min = 100ms, .rtt_max = 100ms},
+                              .replicas = {replica.address}};
+  /// 1,000 bits with the UDP and IP headers.
+  Bytes datagram = Bytes(97);
+  std::vector<SentPacket> packets;
+  std::vector<MappingId> closed_mappings;
+};
+
+TEST_F(HostLinkTest, ConeNatKeepsOneMappingAndFiltersByPort) {
+  HostLink link = create_link(NatClass::cone);
+  link.send_datagram(start_time, first_server, datagram);
+  link.send_datagram(start_time, second_server, datagram);
+  ASSERT_EQ(packets.at(0).mapping, packets.at(1).mapping);
+  EXPECT_TRUE(link.admit_packet(start_time, packets[0].mapping, first_server));
+  EXPECT_FALSE(link.admit_packet(start_time, packets[0].mapping, {{first_server.address.ip, 2}}));
+  EXPECT_FALSE(link.admit_packet(start_time, listening_mapping, first_server));
+}
+
+TEST_F(HostLinkTest, SymmetricNatMapsEachDestinationSeparately) {
+  HostLink link = create_link(NatClass::symmetric);
+  link.send_datagram(start_time, first_server, datagram);
+  link.send_datagram(start_time, second_server, datagram);
+  EXPECT_TRUE(link.admit_packet(start_time, packets.at(1).mapping, second_server));
+  EXPECT_FALSE(link.admit_packet(start_time, packets.at(0).mapping, second_server));
+}
+
+TEST_F(HostLinkTest, MappingExpiresWithoutOutboundTraffic) {
+  HostLink link = create_link(NatClass::cone);
+  link.send_datagram(start_time, first_server, datagram);
+  EXPECT_TRUE(link.admit_packet(start_time + 29s, packets.at(0).mapping, first_server));
+  EXPECT_FALSE(link.admit_packet(start_time + 30s, packets[0].mapping, first_server));
+  link.send_datagram(start_time + 30s, first_server, datagram);
+  EXPECT_NE(packets.at(1).mapping, packets[0].mapping);
+  EXPECT_EQ(closed_mappings, std::vector{packets[0].mapping});
+}
+
+TEST_F(HostLinkTest, BlockedHostSendsOnlyOverTcpAfterAHandshake) {
+  HostLink link = create_link(NatClass::udp_blocked);
+  link.send_datagram(start_time, first_server, datagram);
+  EXPECT_TRUE(packets.empty());
+  link.send_datagram(start_time, tcp_server, datagram);
+  EXPECT_EQ(packets.at(0).delay, 150ms);
+}
+
+TEST_F(HostLinkTest, TcpTurnsLossIntoDelayAndKeepsOrder) {
+  environment.parameters.loss = 0.2;
+  HostLink link = create_link(NatClass::cone);
+  TimePoint previous_arrival;
+  Duration longest_delay{};
+  for (int index = 0; index < 100; ++index) {
+    const TimePoint now = start_time + index * 20ms;
+    link.send_datagram(now, tcp_server, datagram);
+    ASSERT_GE(now + packets.at(index).delay, previous_arrival);
+    previous_arrival = now + packets.back().delay;
+    longest_delay = std::max(longest_delay, packets.back().delay);
+  }
+  EXPECT_GE(longest_delay, 350ms);
+}
+
+TEST_F(HostLinkTest, UplinkQueueDelaysAndThenDrops) {
+  HostLink link = create_link(NatClass::public_address, 150);
+  link.set_background_load(50);
+  for (int index = 0; index < 200; ++index) {
+    link.send_datagram(start_time, first_server, datagram);
+  }
+  EXPECT_EQ(packets.size(), 101U);
+  EXPECT_EQ(packets.at(9).delay, 150ms);
+  EXPECT_EQ(link.get_sent_traffic().uplink_drop_count, 99U);
+}
+
+TEST_F(HostLinkTest, BurstLossHasTheStatedRateAndMeanLength) {
+  environment.parameters.loss = 0.1;
+  environment.parameters.loss_burst_mean = 4;
+  HostLink link = create_link(NatClass::public_address);
+  constexpr int packet_count = 200'000;
+  double lost_count = 0;
+  double burst_count = 0;
+  bool was_lost = false;
+  for (int index = 0; index < packet_count; ++index) {
+    packets.clear();
+    link.send_datagram(start_time + index * 1ms, first_server, datagram);
+    lost_count += packets.empty() ? 1 : 0;
+    burst_count += packets.empty() && !was_lost ? 1 : 0;
+    was_lost = packets.empty();
+  }
+  EXPECT_NEAR(lost_count / packet_count, 0.1, 0.01);
+  EXPECT_NEAR(lost_count / burst_count, 4, 0.2);
+}
+
+TEST_F(HostLinkTest, AppliesTheReturnPathOfReplicasOnly) {
+  HostLink link = create_link(NatClass::public_address);
+  EXPECT_EQ(link.admit_packet(start_time, listening_mapping, replica), 50ms);
+  EXPECT_EQ(link.admit_packet(start_time, listening_mapping, first_server), 0ms);
+}
+
+TEST_F(HostLinkTest, OneWayPartitionFromTheDirectoryLeavesOtherPaths) {
+  HostLink link = create_link(NatClass::public_address);
+  link.set_impairment({.outbound_partition = Impairment::Partition::from_directory});
+  link.send_datagram(start_time, replica, datagram);
+  EXPECT_TRUE(packets.empty());
+  EXPECT_TRUE(link.admit_packet(start_time, listening_mapping, replica));
+  link.send_datagram(start_time, first_server, datagram);
+  EXPECT_EQ(packets.size(), 1U);
+}
+
+}  // namespace
+}  // namespace cedarline::harness
