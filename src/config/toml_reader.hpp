@@ -1,0 +1,132 @@
+// The strict reader of every TOML file that people edit. Each failure is an InputError of the form
+// "FILE:LINE: dotted.key: cause".
+//
+//   auto document = Document::load_file(path);
+//   const Table link = document.get_root().get_table("link");
+//   link.read_number("loss", loss, 0, 1);  // An absent key keeps the variable's value.
+//   document.reject_unknown_keys();        // Fails on the first key that was not looked up.
+#pragma once
+
+#include <concepts>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/bytes.hpp"
+#include "base/enum_names.hpp"
+#include "base/result.hpp"
+
+namespace cedarline::config {
+
+inline constexpr std::size_t file_size_max = std::size_t{1} << 20;
+
+struct Cursor;
+class Table;
+
+/// One value of a document. Bounds are inclusive.
+class Value {
+ public:
+  explicit Value(std::shared_ptr<const Cursor> cursor) : cursor_(std::move(cursor)) {}
+
+  bool is_array() const;
+  bool is_string() const;
+
+  bool to_bool() const;
+  std::int64_t to_integer(std::int64_t min, std::int64_t max) const;
+  /// Accepts an integer too.
+  double to_number(double min, double max) const;
+  /// Without the surrounding white space.
+  std::string to_text() const;
+  Duration to_duration(Duration min, Duration max) const;
+  /// "host:port", where the host is an IPv4 address or a name, which is resolved now.
+  Address to_address() const;
+  /// A relative path is relative to the directory of the file.
+  std::filesystem::path to_path() const;
+  std::vector<Value> to_array(std::size_t size_min, std::size_t size_max) const;
+  Table to_table() const;
+  /// Returns the index of the value in `names`, ignoring letter case.
+  std::size_t to_choice(std::span<const std::string_view> names) const;
+
+  template <typename Enum>
+  Enum to_enum() const {
+    return static_cast<Enum>(to_choice(enum_names<Enum>));
+  }
+
+  /// A string of 2 * Size hexadecimal digits. An error never quotes it.
+  template <std::size_t Size = 32>
+  ByteArray<Size> to_key() const {
+    ByteArray<Size> key{};
+    decode_hex(key);
+    return key;
+  }
+
+  [[noreturn]] void throw_error(std::string_view cause) const;
+
+ private:
+  void decode_hex(MutableByteView output) const;
+
+  std::shared_ptr<const Cursor> cursor_;
+};
+
+/// Looking up a key marks it as known.
+class Table {
+ public:
+  explicit Table(std::shared_ptr<const Cursor> cursor) : cursor_(std::move(cursor)) {}
+
+  std::optional<Value> find_value(std::string_view key) const;
+  /// An absent key is an error.
+  Value get_value(std::string_view key) const;
+  /// An absent table is empty.
+  Table get_table(std::string_view key) const;
+  /// The elements of `[[key]]`; none if it is absent.
+  std::vector<Table> get_tables(std::string_view key, std::size_t count_max) const;
+  /// In the order of the file. It marks none as known.
+  std::vector<std::string> list_keys() const;
+
+  /// Each leaves `output` unchanged if the key is absent.
+  void read_bool(std::string_view key, bool& output) const;
+  void read_text(std::string_view key, std::string& output) const;
+  void read_number(std::string_view key, double& output, double min, double max) const;
+  void read_duration(std::string_view key, Duration& output, Duration min, Duration max) const;
+  template <std::integral Integer>
+  void read_integer(std::string_view key, Integer& output, std::int64_t min,
+                    std::int64_t max) const {
+    if (const auto value = find_value(key)) {
+      output = static_cast<Integer>(value->to_integer(min, max));
+    }
+  }
+
+  [[noreturn]] void throw_error(std::string_view cause) const;
+
+ private:
+  std::shared_ptr<const Cursor> cursor_;
+};
+
+class Document {
+ public:
+  struct State;
+
+  static Document load_file(const std::filesystem::path& path);
+  /// `path` names the text in errors.
+  static Document parse_text(std::string_view text, const std::filesystem::path& path);
+
+  /// Applies a `--set` argument, "dotted.key=value", before any reading. A number in the key
+  /// indexes an array, or appends if it is the array's size. A value that is not TOML is a string.
+  void apply_override(std::string_view assignment);
+
+  Table get_root() const;
+  void reject_unknown_keys() const;
+
+  /// The document as TOML, with its overrides.
+  std::string format_text() const;
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace cedarline::config

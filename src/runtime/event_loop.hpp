@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <initializer_list>
+#include <memory>
+
+#include "runtime/clock.hpp"
+
+namespace asio {
+class io_context;  // NOLINT(readability-identifier-naming)
+}
+
+namespace cedarline::runtime {
+
+/// Runs callbacks on one thread. Only post() and stop() may be called from other threads. The loop
+/// outlives everything that is constructed with it. An exception from a callback leaves run().
+class EventLoop {
+ public:
+  EventLoop();
+  ~EventLoop();
+
+  /// Each returns after stop(), even one that came before the call, and may be called again.
+  void run();
+  void run_for(Duration duration);
+  void stop();
+
+  void post(std::function<void()> callback);
+
+  /// Calls `callback` on the loop for each delivery of one of `signal_numbers` to the process.
+  void watch_signals(std::initializer_list<int> signal_numbers, std::function<void(int)> callback);
+
+  asio::io_context& get_io_context();
+
+ private:
+  friend class Timer;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+/// A one-shot timer on CLOCK_BOOTTIME. It may be set or destroyed from its own callback.
+class Timer {
+ public:
+  Timer(EventLoop& loop, std::function<void(TimePoint now)> callback);
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer();
+
+  /// Replaces the deadline; no_deadline cancels it. A past deadline fires on the next iteration.
+  void set_deadline(TimePoint deadline);
+  TimePoint get_deadline() const { return deadline_; }
+
+ private:
+  friend class EventLoop;
+  EventLoop& loop_;
+  std::function<void(TimePoint)> callback_;
+  TimePoint deadline_ = no_deadline;
+  std::uint64_t sequence_ = 0;
+};
+
+}  // namespace cedarline::runtime

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/event_loop.hpp"
+#include "runtime/transport_options.hpp"
+
+namespace cedarline::runtime {
+
+class TcpConnections;
+class UdpSocket;
+
+/// UDP and length-prefixed TCP on one address. The transports of a thread share their receive
+/// buffers, so a process can run tens of thousands.
+class SocketTransport final : public Transport {
+ public:
+  /// Throws std::system_error if the address cannot be bound.
+  SocketTransport(EventLoop& loop, const TransportOptions& options);
+  SocketTransport(const SocketTransport&) = delete;
+  SocketTransport& operator=(const SocketTransport&) = delete;
+  ~SocketTransport() override;
+
+  /// Without a receiver, datagrams are discarded. Not to be called from the receiver.
+  void set_receiver(Receiver receiver) { receiver_ = std::move(receiver); }
+
+  void send(const Endpoint& destination, ByteView datagram) override;
+
+  Address get_local_address() const { return options_.address; }
+  const TransportCounters& get_counters() const { return counters_; }
+
+ private:
+  friend class TcpConnections;
+  friend class UdpSocket;
+
+  void bind_sockets();
+  void deliver_datagram(TimePoint now, const ReceivedDatagram& datagram);
+
+  EventLoop& loop_;
+  TransportOptions options_;
+  TransportCounters counters_;
+  Receiver receiver_;
+  std::unique_ptr<UdpSocket> udp_socket_;
+  std::unique_ptr<TcpConnections> tcp_connections_;  ///< Null until it is needed.
+};
+
+}  // namespace cedarline::runtime
