@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "harness/history/header.hpp"
+#include "harness/history/record.hpp"
+
+namespace cedarline::harness {
+
+/// Writes a history, or one process's part of it. Equal input gives equal bytes. Throws InputError
+/// if the file cannot be written.
+class HistoryWriter final : public RecordSink {
+ public:
+  HistoryWriter(const std::filesystem::path& path, const HistoryHeader& header);
+  ~HistoryWriter() override;
+
+  void add_record(const Record& record) override;
+
+  /// Hands all records to the kernel, so that they survive SIGKILL. Cheap when none is new.
+  void flush_records();
+
+  /// Ends the file. Without this call it reads as truncated after the last flush.
+  void close_file();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace cedarline::harness
