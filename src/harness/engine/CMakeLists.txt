@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_engine cedarline_crypto Threads::Threads)

@@ -1,0 +1,253 @@
+#include "harness/engine/engine.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <barrier>
+#include <mutex>
+#include <stdexcept>
+#include <thread>
+#include <tuple>
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+namespace cedarline::harness {
+namespace {
+
+/// More shards than threads even out a shard that holds a busy actor.
+constexpr std::size_t shards_per_thread = 3;
+/// An actor whose timer is still due after this many calls at one instant never advances.
+constexpr int timeouts_per_instant_max = 100'000;
+constexpr ActorIndex timer_sender = UINT32_MAX;
+
+struct QueuedEvent {
+  TimePoint time;
+  ActorIndex receiver = 0;
+  ActorIndex sender = 0;
+  /// In EventBatch::payloads. Among one sender's packets it is also the send order.
+  std::uint32_t payload_offset = 0;
+  std::uint32_t payload_size = 0;
+  PacketHeader header;
+};
+
+struct EventBatch {
+  void add_event(QueuedEvent event, ByteView payload) {
+    event.payload_offset = static_cast<std::uint32_t>(payloads.size());
+    event.payload_size = static_cast<std::uint32_t>(payload.size());
+    events.push_back(event);
+    payloads.insert(payloads.end(), payload.begin(), payload.end());
+  }
+
+  ByteView get_payload(const QueuedEvent& event) const {
+    return ByteView(payloads).subspan(event.payload_offset, event.payload_size);
+  }
+
+  std::vector<QueuedEvent> events;
+  Bytes payloads;
+};
+
+}  // namespace
+
+class Engine::Shard {
+ public:
+  Shard(Engine& engine, std::size_t index, std::size_t shard_count)
+      : engine_(engine),
+        index_(index),
+        outboxes_{std::vector<EventBatch>(shard_count), std::vector<EventBatch>(shard_count)} {}
+
+  void create_actors(const ActorFactory& create_actor) {
+    now_ = get_window_start();
+    for (std::size_t actor = index_; actor < engine_.actor_count_;
+         actor += engine_.shards_.size()) {
+      slots_.push_back({create_actor(static_cast<ActorIndex>(actor))});
+      schedule_timer(static_cast<ActorIndex>(actor),
+                     std::max(now_, slots_.back().actor->poll_timeout()));
+    }
+  }
+
+  void run_window() {
+    receive_packets();
+    auto entry = calendar_.extract(engine_.window_index_);
+    if (entry.empty()) {
+      return;
+    }
+    EventBatch& batch = entry.mapped();
+    std::erase_if(batch.events, [&](const QueuedEvent& event) {
+      return event.sender == timer_sender && event.time != get_slot(event.receiver).timer;
+    });
+    std::ranges::sort(batch.events, {}, [](const QueuedEvent& event) {
+      return std::tuple(event.receiver, event.time, event.sender, event.payload_offset);
+    });
+    for (auto first = batch.events.begin(); first != batch.events.end();) {
+      const auto last = std::find_if(first, batch.events.end(), [&](const QueuedEvent& event) {
+        return event.receiver != first->receiver;
+      });
+      run_actor(batch, {first, last});
+      first = last;
+    }
+  }
+
+  void send_packet(ActorIndex sender, ActorIndex receiver, Duration delay,
+                   const PacketHeader& header, ByteView datagram) {
+    outboxes_[engine_.window_index_ & 1][engine_.get_shard_index(receiver)].add_event(
+        {.time = now_ + std::max(delay, engine_.window_),
+         .receiver = receiver,
+         .sender = sender,
+         .header = header},
+        datagram);
+  }
+
+  std::uint64_t get_event_count() const { return event_count_; }
+
+ private:
+  struct Slot {
+    std::unique_ptr<Actor> actor;
+    /// The actor's next timeout. Calendar entries for any other time are stale.
+    TimePoint timer = no_deadline;
+  };
+
+  Slot& get_slot(ActorIndex actor) { return slots_[actor / engine_.shards_.size()]; }
+  TimePoint get_window_start() const { return TimePoint(engine_.window_ * engine_.window_index_); }
+  EventBatch& get_batch(TimePoint time) {
+    return calendar_[time.time_since_epoch() / engine_.window_];
+  }
+
+  /// Takes what every shard sent to this one in the previous window.
+  void receive_packets() {
+    for (const auto& shard : engine_.shards_) {
+      EventBatch& outbox = shard->outboxes_[(engine_.window_index_ + 1) & 1][index_];
+      for (const QueuedEvent& event : outbox.events) {
+        get_batch(event.time).add_event(event, outbox.get_payload(event));
+      }
+      if (!outbox.events.empty()) {
+        outbox.events.clear();
+        outbox.payloads.clear();
+      }
+    }
+  }
+
+  void schedule_timer(ActorIndex actor, TimePoint time) {
+    if (std::exchange(get_slot(actor).timer, time) != time && time != no_deadline) {
+      get_batch(time).add_event({.time = time, .receiver = actor, .sender = timer_sender}, {});
+    }
+  }
+
+  /// Runs one actor to the end of the window.
+  void run_actor(const EventBatch& batch, std::span<const QueuedEvent> events) {
+    const ActorIndex index = events.front().receiver;
+    Actor& actor = *get_slot(index).actor;
+    TimePoint timeout = get_slot(index).timer;
+    now_ = get_window_start();
+    for (const QueuedEvent& event : events) {
+      if (event.sender != timer_sender) {
+        run_timers(index, timeout, event.time);
+        now_ = event.time;
+        ++event_count_;
+        actor.handle_packet(now_, event.header, batch.get_payload(event));
+        timeout = actor.poll_timeout();
+      }
+    }
+    schedule_timer(index, run_timers(index, timeout, get_window_start() + engine_.window_ - 1ns));
+  }
+
+  /// Fires the actor's timers from `timeout` to `limit`, and returns the next one.
+  TimePoint run_timers(ActorIndex index, TimePoint timeout, TimePoint limit) {
+    int repeat_count = 0;
+    while (timeout <= limit) {
+      repeat_count = timeout > now_ ? 0 : repeat_count + 1;
+      if (repeat_count > timeouts_per_instant_max) {
+        throw std::logic_error(fmt::format("the timer of actor {} does not advance at {} ns", index,
+                                           now_.time_since_epoch().count()));
+      }
+      now_ = std::max(now_, timeout);
+      ++event_count_;
+      Actor& actor = *get_slot(index).actor;
+      actor.handle_timeout(now_);
+      timeout = actor.poll_timeout();
+    }
+    return timeout;
+  }
+
+  Engine& engine_;
+  std::size_t index_;
+  std::vector<Slot> slots_;
+  /// By window index.
+  absl::flat_hash_map<std::int64_t, EventBatch> calendar_;
+  /// By the parity of the window, then by the receiving shard.
+  std::array<std::vector<EventBatch>, 2> outboxes_;
+  alignas(64) TimePoint now_;
+  std::uint64_t event_count_ = 0;
+};
+
+Engine::Engine(ActorIndex actor_count, Duration window, std::size_t thread_count)
+    : actor_count_(actor_count), window_(window), thread_count_(thread_count) {
+  const std::size_t shard_count = thread_count == 1 ? 1 : thread_count * shards_per_thread;
+  for (std::size_t index = 0; index < shard_count; ++index) {
+    shards_.push_back(std::make_unique<Shard>(*this, index, shard_count));
+  }
+}
+
+Engine::~Engine() = default;
+
+void Engine::run(TimePoint start_time, const ActorFactory& create_actor,
+                 const WindowCallback& finish_window) {
+  window_index_ = start_time.time_since_epoch() / window_;
+  const std::int64_t first_window_index = window_index_;
+  std::atomic<std::size_t> next_shard_index = 0;
+  bool is_running = true;
+  std::mutex failure_mutex;
+  std::exception_ptr failure;
+  const auto capture_failure = [&](const auto& step) noexcept {
+    try {
+      step();
+    } catch (...) {
+      const std::scoped_lock lock(failure_mutex);
+      failure = std::current_exception();
+    }
+  };
+  std::barrier barrier(static_cast<std::ptrdiff_t>(thread_count_), [&]() noexcept {
+    next_shard_index = 0;
+    is_running = false;
+    capture_failure(
+        [&] { is_running = !failure && finish_window(TimePoint(window_ * ++window_index_)); });
+  });
+  const auto run_worker = [&] {
+    while (is_running) {
+      capture_failure([&] {
+        for (std::size_t index = next_shard_index++; index < shards_.size();
+             index = next_shard_index++) {
+          if (window_index_ == first_window_index) {
+            shards_[index]->create_actors(create_actor);
+          }
+          shards_[index]->run_window();
+        }
+      });
+      barrier.arrive_and_wait();
+    }
+  };
+  {
+    std::vector<std::jthread> workers;
+    while (workers.size() + 1 < thread_count_) {
+      workers.emplace_back(run_worker);
+    }
+    run_worker();
+  }
+  if (failure) {
+    std::rethrow_exception(failure);
+  }
+}
+
+void Engine::send_packet(ActorIndex sender, ActorIndex receiver, Duration delay,
+                         const PacketHeader& header, ByteView datagram) {
+  shards_[get_shard_index(sender)]->send_packet(sender, receiver, delay, header, datagram);
+}
+
+std::uint64_t Engine::get_event_count() const {
+  std::uint64_t event_count = 0;
+  for (const auto& shard : shards_) {
+    event_count += shard->get_event_count();
+  }
+  return event_count;
+}
+
+}  // namespace cedarline::harness

@@ -1,0 +1,1 @@
+cedarline_add_test(engine_test cedarline_engine)
