@@ -34,6 +34,7 @@ function(cedarline_add_library name)
                              ${PROJECT_SOURCE_DIR}/include)
   target_include_directories(${name} SYSTEM ${scope} ${generated_directory})
   target_link_libraries(${name} ${scope} ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY cedarline_libraries ${name})
 endfunction()
 
 # Defines the GoogleTest program `name` from the current directory's .cpp files. The remaining
