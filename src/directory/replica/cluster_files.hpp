@@ -1,0 +1,41 @@
+// Creates a new directory tier:
+//
+//   ROOT/network.toml
+//   ROOT/replica-I/{replica.toml, network.toml, keys/, data/}
+//
+// Each replica-I is self-contained and can be moved to its host. It runs as
+// `cedarline directory --config ROOT/replica-I/replica.toml`.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "crypto/suite.hpp"
+#include "directory/replica/replica_config.hpp"
+
+namespace cedarline::directory {
+
+/// From a replica's address upward: the client port, the peer ports and the health port.
+inline constexpr std::uint16_t replica_port_count = 1 + peer_port_count + 1;
+
+struct ClusterOptions {
+  /// 1, 3 or 5 client addresses. Each takes replica_port_count consecutive ports.
+  std::vector<Address> replica_addresses;
+  crypto::PasswordCost password_cost;
+  Policy policy;
+  std::uint32_t thread_count = 1;
+  std::uint32_t sign_in_capacity = 0;
+};
+
+struct ClusterFiles {
+  std::filesystem::path network_file;
+  std::vector<std::filesystem::path> config_files;
+};
+
+/// Throws InputError if `root` holds a cluster already. ROOT/network.toml is written last.
+ClusterFiles create_cluster_files(const std::filesystem::path& root, const ClusterOptions& options);
+
+/// Returns the files that create_cluster_files made in `root`.
+ClusterFiles list_cluster_files(const std::filesystem::path& root);
+
+}  // namespace cedarline::directory

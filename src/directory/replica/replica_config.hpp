@@ -1,0 +1,48 @@
+// replica.toml: the configuration of one directory replica.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/address.hpp"
+#include "base/policy.hpp"
+
+namespace cedarline::directory {
+
+/// A peer address stands for this many consecutive TCP ports: the control service's, then etcd's.
+inline constexpr std::uint16_t peer_port_count = 3;
+
+struct ReplicaConfig {
+  /// This replica's position in peer_addresses and in network.toml.
+  std::uint32_t index = 0;
+  std::filesystem::path data_directory;
+  std::filesystem::path key_directory;
+  /// Holds the lock, etcd's Unix sockets and etcd's log.
+  std::filesystem::path runtime_directory;
+  std::filesystem::path network_file;
+
+  Address client_listen_address;
+  Address peer_listen_address;
+  Address health_listen_address;
+  /// How fast this replica downloads a checkpoint.
+  std::uint32_t transfer_mib_per_second = 200;
+  /// How much log is kept so that an absent replica can return without a state transfer.
+  std::uint32_t log_retention_mib = 128;
+  std::uint32_t cache_mib = 512;
+  std::uint32_t thread_count = 1;
+
+  // SIGHUP reloads the rest.
+
+  /// Where this replica dials each replica, for etcd's traffic too. Changing an address closes the
+  /// connections to the previous one.
+  std::vector<Address> peer_addresses;
+  /// The whole tier's sign-ins per second; 0 means whatever the replicas can do.
+  std::uint32_t sign_in_capacity = 0;
+  Policy policy;
+};
+
+/// Throws InputError.
+ReplicaConfig load_replica_config(const std::filesystem::path& path);
+void write_replica_config(const std::filesystem::path& path, const ReplicaConfig& config);
+
+}  // namespace cedarline::directory
