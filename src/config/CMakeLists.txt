@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_config cedarline_runtime tomlplusplus::tomlplusplus)
+cedarline_add_library(cedarline_config cedarline_runtime absl::time tomlplusplus::tomlplusplus)

@@ -11,6 +11,8 @@
 
 namespace cedarline::config {
 
+std::string trim_text(std::string_view text);
+
 /// Parses "90s", "90 s", "-1h", "1.5s" or "1m30s". The units are ns, us, ms, s, m and h.
 std::optional<Duration> parse_duration(std::string_view text);
 /// The inverse of parse_duration.

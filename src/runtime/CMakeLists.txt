@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_runtime cedarline_overlay Threads::Threads)
+cedarline_add_library(cedarline_runtime cedarline_overlay absl::cleanup Threads::Threads)

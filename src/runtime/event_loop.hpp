@@ -28,7 +28,8 @@ class EventLoop {
   void post(std::function<void()> callback);
 
   /// Calls `callback` on the loop for each delivery of one of `signal_numbers` to the process.
-  void watch_signals(std::initializer_list<int> signal_numbers, std::function<void(int)> callback);
+  void watch_signals(std::initializer_list<int> signal_numbers,
+                     const std::function<void(int)>& callback);
 
   asio::io_context& get_io_context();
 
@@ -55,7 +56,8 @@ class Timer {
   EventLoop& loop_;
   std::function<void(TimePoint)> callback_;
   TimePoint deadline_ = no_deadline;
-  std::uint64_t sequence_ = 0;
+  /// Its position in the queue of the loop: the due time, then the order of setting.
+  std::pair<TimePoint, std::uint64_t> queue_key_;
 };
 
 }  // namespace cedarline::runtime

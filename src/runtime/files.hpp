@@ -19,9 +19,12 @@ inline constexpr Duration process_exit_timeout = 2s;
 std::optional<std::string> read_file(const std::filesystem::path& path,
                                      std::size_t size_max = default_file_size_max);
 
+/// Writes to a blocking descriptor. Returns false, with errno set, instead of throwing.
+bool write_fully(int descriptor, std::string_view contents);
+
 struct WriteOptions {
   mode_t mode = 0600;
-  /// Off: a power loss may leave the previous contents. It never leaves a mixture.
+  /// Off: a power loss may leave the previous contents or a truncated file.
   bool is_durable = true;
 };
 

@@ -1,0 +1,31 @@
+// The representation behind toml_reader.hpp, which keeps toml++ out of its users' builds.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <toml++/toml.h>
+
+#include "config/toml_reader.hpp"
+
+namespace cedarline::config {
+
+struct Document::State {
+  std::filesystem::path path;
+  toml::table root;
+  /// The values of the keys that have been looked up.
+  absl::flat_hash_set<const toml::node*> known_nodes;
+};
+
+/// A node of a document, with what an error says about it.
+struct Cursor {
+  std::shared_ptr<Document::State> document;
+  const toml::node* node = nullptr;
+  std::string dotted_key;
+
+  std::shared_ptr<const Cursor> make_child(std::string_view key, const toml::node& child) const;
+  [[noreturn]] void throw_error(std::string_view cause) const;
+};
+
+/// Stands for every table that a document omits.
+const toml::table& get_absent_table();
+
+}  // namespace cedarline::config

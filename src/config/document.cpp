@@ -1,0 +1,146 @@
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "config/cursor.hpp"
+#include "config/values.hpp"
+#include "runtime/files.hpp"
+
+namespace cedarline::config {
+namespace {
+
+/// toml++ recurses once for each part of a dotted key and sets no limit of its own.
+constexpr std::size_t dots_per_line_max = 1000;
+
+void check_key_depth(std::string_view text, const std::string& source_name) {
+  std::size_t line_number = 1;
+  std::size_t dot_count = 0;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++line_number;
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count > dots_per_line_max) {
+      throw InputError(fmt::format("{}:{}: the line exceeds the limit of {} dots", source_name,
+                                   line_number, dots_per_line_max));
+    }
+  }
+}
+
+/// Returns a table whose key "value" holds `text` as TOML, or else as a string.
+toml::table parse_override_value(const std::string& text) {
+  try {
+    toml::table table = toml::parse("value = " + text);
+    return table.size() == 1 ? table : toml::table{{"value", text}};
+  } catch (const toml::parse_error&) {
+    return toml::table{{"value", text}};
+  }
+}
+
+/// Returns the child `key` of `parent`. It is set to `value` if it is absent or `is_replacing`.
+toml::node& insert_child(toml::node& parent, const std::string& key, const toml::node& value,
+                         bool is_replacing, const std::string& dotted_key) {
+  if (toml::table* table = parent.as_table()) {
+    return (is_replacing ? table->insert_or_assign(key, value) : table->insert(key, value))
+        .first->second;
+  }
+  toml::array* array = parent.as_array();
+  if (array == nullptr) {
+    throw InputError(fmt::format("--set {}: the key before {:?} is not a table", dotted_key, key));
+  }
+  std::uint32_t index = 0;
+  if (!absl::SimpleAtoi(key, &index) || index > array->size()) {
+    throw InputError(fmt::format("--set {}: expected an index from 0 to {}, found {:?}", dotted_key,
+                                 array->size(), key));
+  }
+  if (index == array->size()) {
+    array->push_back(value);
+  } else if (is_replacing) {
+    array->replace(array->cbegin() + index, value);
+  }
+  return (*array)[index];
+}
+
+void reject_unknown_children(const std::shared_ptr<const Cursor>& cursor) {
+  if (const toml::array* array = cursor->node->as_array()) {
+    for (std::size_t index = 0; index < array->size(); ++index) {
+      reject_unknown_children(cursor->make_child(std::to_string(index), (*array)[index]));
+    }
+  } else if (const toml::table* table = cursor->node->as_table()) {
+    for (const std::string& key : Table(cursor).list_keys()) {
+      const auto child = cursor->make_child(key, table->at(key));
+      if (!cursor->document->known_nodes.contains(child->node)) {
+        child->throw_error("unknown key");
+      }
+      reject_unknown_children(child);
+    }
+  }
+}
+
+std::shared_ptr<const Cursor> make_root_cursor(const std::shared_ptr<Document::State>& state) {
+  return std::make_shared<Cursor>(Cursor{state, &state->root});
+}
+
+}  // namespace
+
+Document Document::load_file(const std::filesystem::path& path) {
+  std::optional<std::string> text;
+  try {
+    text = runtime::read_file(path, file_size_max);
+  } catch (const std::system_error& error) {
+    throw InputError(error.what());
+  }
+  if (!text) {
+    throw InputError(path.string() + ": no such file");
+  }
+  return parse_text(*text, path);
+}
+
+Document Document::parse_text(std::string_view text, const std::filesystem::path& path) {
+  if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
+    throw InputError(path.string() + ": the encoding is UTF-16; save the file as UTF-8");
+  }
+  check_key_depth(text, path.string());
+  Document document;
+  document.state_ = std::make_shared<State>();
+  document.state_->path = path;
+  try {
+    document.state_->root = toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    throw InputError(
+        fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
+  }
+  return document;
+}
+
+void Document::apply_override(std::string_view assignment) {
+  check_key_depth(assignment, "--set");
+  const std::size_t separator = assignment.find('=');
+  const std::string dotted_key = trim_text(assignment.substr(0, separator));
+  const std::vector<std::string> keys = absl::StrSplit(dotted_key, '.');
+  if (separator == std::string_view::npos || std::ranges::any_of(keys, &std::string::empty)) {
+    throw InputError(fmt::format("--set: expected dotted.key=value, found {:?}", assignment));
+  }
+  const toml::table empty_table;
+  const toml::array empty_array;
+  toml::node* parent = &state_->root;
+  for (std::size_t index = 0; index + 1 < keys.size(); ++index) {
+    const bool is_array = std::ranges::all_of(keys[index + 1], absl::ascii_isdigit);
+    const toml::node& container =
+        is_array ? static_cast<const toml::node&>(empty_array) : empty_table;
+    parent = &insert_child(*parent, keys[index], container, false, dotted_key);
+  }
+  const toml::table parsed = parse_override_value(trim_text(assignment.substr(separator + 1)));
+  insert_child(*parent, keys.back(), parsed.at("value"), true, dotted_key);
+}
+
+Table Document::get_root() const { return Table(make_root_cursor(state_)); }
+
+void Document::reject_unknown_keys() const { reject_unknown_children(make_root_cursor(state_)); }
+
+std::string Document::format_text() const {
+  std::ostringstream text;
+  text << state_->root << '\n';
+  return text.str();
+}
+
+}  // namespace cedarline::config

@@ -1,0 +1,212 @@
+#include "config/toml_reader.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <fmt/ostream.h>
+#include <sodium.h>
+
+#include "config/cursor.hpp"
+#include "config/values.hpp"
+
+namespace cedarline::config {
+namespace {
+
+/// Keys that differ in at most this many characters are taken for misspellings of each other.
+constexpr std::size_t misspelling_distance_max = 2;
+
+template <typename Type>
+const auto& get_typed_node(const Cursor& cursor, std::string_view expected) {
+  const auto* node = cursor.node->as<Type>();
+  if (node == nullptr) {
+    cursor.throw_error(fmt::format("expected {}, found a value of type {}", expected,
+                                   fmt::streamed(cursor.node->type())));
+  }
+  return *node;
+}
+
+bool is_misspelling(std::string actual, std::string expected) {
+  absl::AsciiStrToLower(&actual);
+  std::ranges::sort(actual);
+  std::ranges::sort(expected);
+  std::string difference;
+  std::ranges::set_symmetric_difference(actual, expected, std::back_inserter(difference));
+  return difference.size() <= std::min(misspelling_distance_max, expected.size() / 2);
+}
+
+}  // namespace
+
+bool Value::is_array() const { return cursor_->node->is_array(); }
+
+bool Value::is_string() const { return cursor_->node->is_string(); }
+
+bool Value::to_bool() const { return *get_typed_node<bool>(*cursor_, "true or false"); }
+
+std::int64_t Value::to_integer(std::int64_t min, std::int64_t max) const {
+  const std::int64_t value = *get_typed_node<std::int64_t>(*cursor_, "an integer");
+  if (value < min || value > max) {
+    throw_error(fmt::format("expected an integer from {} to {}, found {}", min, max, value));
+  }
+  return value;
+}
+
+double Value::to_number(double min, double max) const {
+  const auto* integer = cursor_->node->as_integer();
+  const double value = integer != nullptr ? static_cast<double>(**integer)
+                                          : *get_typed_node<double>(*cursor_, "a number");
+  if (std::isnan(value) || value < min || value > max) {
+    throw_error(fmt::format("expected a number from {} to {}, found {}", min, max, value));
+  }
+  return value;
+}
+
+std::string Value::to_text() const {
+  return trim_text(*get_typed_node<std::string>(*cursor_, "a string"));
+}
+
+Duration Value::to_duration(Duration min, Duration max) const {
+  constexpr std::string_view expected = R"(a duration such as "40ms", "90s", "20m" or "4h")";
+  const std::string& text = *get_typed_node<std::string>(*cursor_, expected);
+  const std::optional<Duration> value = parse_duration(text);
+  if (!value) {
+    throw_error(fmt::format("expected {}, found {:?}", expected, text));
+  }
+  if (*value < min || *value > max) {
+    throw_error(fmt::format("expected a duration from {} to {}, found {:?}", format_duration(min),
+                            format_duration(max), text));
+  }
+  return *value;
+}
+
+Address Value::to_address() const {
+  const Result<Address> address = resolve_address(to_text());
+  if (!address) {
+    throw_error(address.error().message);
+  }
+  return *address;
+}
+
+std::filesystem::path Value::to_path() const {
+  const std::string text = to_text();
+  if (text.empty() || text.find('\0') != std::string::npos) {
+    throw_error(fmt::format("expected a path, found {:?}", text));
+  }
+  return cursor_->document->path.parent_path() / text;
+}
+
+std::vector<Value> Value::to_array(std::size_t size_min, std::size_t size_max) const {
+  const toml::array& array = get_typed_node<toml::array>(*cursor_, "an array");
+  if (array.size() < size_min || array.size() > size_max) {
+    throw_error(
+        fmt::format("expected {} to {} elements, found {}", size_min, size_max, array.size()));
+  }
+  std::vector<Value> elements;
+  for (const toml::node& element : array) {
+    elements.emplace_back(cursor_->make_child(std::to_string(elements.size()), element));
+  }
+  return elements;
+}
+
+Table Value::to_table() const {
+  get_typed_node<toml::table>(*cursor_, "a table");
+  return Table(cursor_);
+}
+
+std::size_t Value::to_choice(std::span<const std::string_view> names) const {
+  const auto match = std::ranges::find(names, absl::AsciiStrToLower(to_text()));
+  if (match == names.end()) {
+    throw_error(fmt::format("expected one of {}, found {:?}", fmt::join(names, ", "), to_text()));
+  }
+  return match - names.begin();
+}
+
+void Value::decode_hex(MutableByteView output) const {
+  const std::string text = to_text();
+  if (text.size() != 2 * output.size() ||
+      sodium_hex2bin(output.data(), output.size(), text.data(), text.size(), nullptr, nullptr,
+                     nullptr) != 0) {
+    throw_error(fmt::format("expected {} hexadecimal digits", 2 * output.size()));
+  }
+}
+
+void Value::throw_error(std::string_view cause) const { cursor_->throw_error(cause); }
+
+std::optional<Value> Table::find_value(std::string_view key) const {
+  const toml::node* node = cursor_->node->as_table()->get(key);
+  if (node == nullptr) {
+    return std::nullopt;
+  }
+  cursor_->document->known_nodes.insert(node);
+  return Value(cursor_->make_child(key, *node));
+}
+
+Value Table::get_value(std::string_view key) const {
+  if (auto value = find_value(key)) {
+    return *value;
+  }
+  // This error precedes reject_unknown_keys, so it must name a misspelled key and its line.
+  for (const auto& [other_key, node] : *cursor_->node->as_table()) {
+    if (!cursor_->document->known_nodes.contains(&node) &&
+        is_misspelling(std::string(other_key.str()), std::string(key))) {
+      cursor_->make_child(other_key, node)
+          ->throw_error(fmt::format("unknown key; the required key {:?} is missing", key));
+    }
+  }
+  throw_error(fmt::format("the required key {:?} is missing", key));
+}
+
+Table Table::get_table(std::string_view key) const {
+  const auto value = find_value(key);
+  return value ? value->to_table() : Table(cursor_->make_child(key, get_absent_table()));
+}
+
+std::vector<Table> Table::get_tables(std::string_view key, std::size_t count_max) const {
+  std::vector<Table> tables;
+  if (const auto value = find_value(key)) {
+    std::ranges::transform(value->to_array(0, count_max), std::back_inserter(tables),
+                           &Value::to_table);
+  }
+  return tables;
+}
+
+std::vector<std::string> Table::list_keys() const {
+  const toml::table& table = *cursor_->node->as_table();
+  std::vector<std::string> keys;
+  for (const auto& [key, node] : table) {
+    keys.emplace_back(key.str());
+  }
+  std::ranges::stable_sort(
+      keys, {}, [&](const std::string& key) { return table.at(key).source().begin.line; });
+  return keys;
+}
+
+void Table::read_bool(std::string_view key, bool& output) const {
+  if (const auto value = find_value(key)) {
+    output = value->to_bool();
+  }
+}
+
+void Table::read_text(std::string_view key, std::string& output) const {
+  if (const auto value = find_value(key)) {
+    output = value->to_text();
+  }
+}
+
+void Table::read_number(std::string_view key, double& output, double min, double max) const {
+  if (const auto value = find_value(key)) {
+    output = value->to_number(min, max);
+  }
+}
+
+void Table::read_duration(std::string_view key, Duration& output, Duration min,
+                          Duration max) const {
+  if (const auto value = find_value(key)) {
+    output = value->to_duration(min, max);
+  }
+}
+
+void Table::throw_error(std::string_view cause) const { cursor_->throw_error(cause); }
+
+}  // namespace cedarline::config

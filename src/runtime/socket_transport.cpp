@@ -1,0 +1,74 @@
+#include "runtime/socket_transport.hpp"
+
+#include <thread>
+
+#include "base/constants.hpp"
+#include "runtime/tcp_connections.hpp"
+#include "runtime/udp_socket.hpp"
+
+namespace cedarline::runtime {
+namespace {
+
+constexpr Duration bind_retry_interval = 5ms;
+/// The kernel picks a port that is free on UDP; it is rarely taken on TCP.
+constexpr int free_port_attempts_max = 100;
+
+}  // namespace
+
+SocketTransport::SocketTransport(EventLoop& loop, const TransportOptions& options)
+    : loop_(loop), options_(options) {
+  const TimePoint deadline = read_boot_clock() + options.bind_timeout;
+  for (int attempt = 1;; ++attempt) {
+    try {
+      bind_sockets();
+      return;
+    } catch (const std::system_error& error) {
+      const bool may_retry = options.address.port == 0 ? attempt < free_port_attempts_max
+                                                       : read_boot_clock() < deadline;
+      if (error.code() != std::errc::address_in_use || !may_retry) {
+        throw;
+      }
+    }
+    if (options.address.port != 0) {
+      std::this_thread::sleep_for(bind_retry_interval);
+    }
+  }
+}
+
+SocketTransport::~SocketTransport() = default;
+
+void SocketTransport::bind_sockets() {
+  auto udp_socket = std::make_unique<UdpSocket>(*this);
+  const Address address = udp_socket->get_local_address();
+  if (options_.accepts_tcp) {
+    tcp_connections_ = std::make_unique<TcpConnections>(*this);
+    tcp_connections_->start_listening(address);
+  }
+  udp_socket_ = std::move(udp_socket);
+  options_.address = address;
+}
+
+void SocketTransport::send(const Endpoint& destination, ByteView datagram) {
+  ++counters_.sent_datagram_count;
+  if (datagram.size() > datagram_size_max) {
+    ++counters_.dropped_send_count;
+    return;
+  }
+  if (destination.protocol == Protocol::udp) {
+    udp_socket_->send_datagram(destination.address, datagram);
+    return;
+  }
+  if (!tcp_connections_) {
+    tcp_connections_ = std::make_unique<TcpConnections>(*this);
+  }
+  tcp_connections_->send_datagram(destination, datagram);
+}
+
+void SocketTransport::deliver_datagram(TimePoint now, const ReceivedDatagram& datagram) {
+  ++counters_.received_datagram_count;
+  if (receiver_) {
+    receiver_(now, datagram);
+  }
+}
+
+}  // namespace cedarline::runtime

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <list>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/descriptor_watcher.hpp"
+#include "runtime/socket_transport.hpp"
+#include "runtime/sockets.hpp"
+
+namespace cedarline::runtime {
+
+/// The TCP half of a SocketTransport: its listener, and its dialled and accepted connections.
+class TcpConnections {
+ public:
+  explicit TcpConnections(SocketTransport& transport);
+  ~TcpConnections();
+
+  /// Throws std::system_error.
+  void start_listening(const Address& address);
+  void send_datagram(const Endpoint& destination, ByteView datagram);
+
+ private:
+  struct Connection;
+
+  void wait_for_connections();
+  void accept_connections();
+  bool make_room_for(std::uint32_t remote_ip);
+  Connection* dial_connection(const Address& remote);
+  Connection& add_connection(const Endpoint& remote, Descriptor socket);
+  void read_stream(Connection& connection);
+  void write_stream(Connection& connection);
+  void check_deadline(Connection& connection, TimePoint now);
+  void close_connection(const Connection& connection);
+
+  SocketTransport& transport_;
+  Descriptor listener_;
+  std::optional<DescriptorWatcher> listener_watcher_;
+  Timer accept_retry_timer_;
+  absl::flat_hash_map<Endpoint, std::shared_ptr<Connection>> connections_;
+  /// The accepted connections by remote IP, the one that has been silent longest first.
+  absl::flat_hash_map<std::uint32_t, std::list<Connection*>> accepted_by_ip_;
+  std::size_t accepted_count_ = 0;
+  /// Of the remote IPs that connected lately, the one with the most connections.
+  std::uint32_t busiest_ip_ = 0;
+};
+
+}  // namespace cedarline::runtime

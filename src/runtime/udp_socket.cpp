@@ -1,0 +1,217 @@
+#include "runtime/udp_socket.hpp"
+
+#include <cstring>
+
+#include "base/constants.hpp"
+
+namespace cedarline::runtime {
+namespace {
+
+/// Amortizes a system call, and bounds how long one socket keeps the loop.
+constexpr unsigned batch_size_max = 64;
+/// Per generation; about 1.7 MB.
+constexpr std::size_t local_ip_entries_max = 100'000;
+
+/// The memory that one msghdr points to.
+struct MessageBuffers {
+  sockaddr_in address;
+  iovec segment;
+  alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(in_pktinfo)) + CMSG_SPACE(sizeof(timespec))> control;
+  ByteArray<datagram_size_max> payload;
+
+  msghdr make_header(std::size_t payload_size, std::size_t control_size) {
+    segment = {payload.data(), payload_size};
+    return {.msg_name = &address,
+            .msg_namelen = sizeof(address),
+            .msg_iov = &segment,
+            .msg_iovlen = 1,
+            .msg_control = control.data(),
+            .msg_controllen = control_size};
+  }
+
+  msghdr prepare_receive() { return make_header(payload.size(), control.size()); }
+
+  /// With a `source_ip` of 0 the kernel chooses.
+  msghdr prepare_send(const Address& destination, std::uint32_t source_ip, ByteView datagram) {
+    address = to_socket_address(destination);
+    std::ranges::copy(datagram, payload.begin());
+    if (source_ip == 0) {
+      return make_header(datagram.size(), 0);
+    }
+    const in_pktinfo information{.ipi_spec_dst = {htonl(source_ip)}};
+    const cmsghdr header{.cmsg_len = CMSG_LEN(sizeof(information)),
+                         .cmsg_level = IPPROTO_IP,
+                         .cmsg_type = IP_PKTINFO};
+    std::memcpy(control.data(), &header, sizeof(header));
+    std::memcpy(control.data() + CMSG_LEN(0), &information, sizeof(information));
+    return make_header(datagram.size(), header.cmsg_len);
+  }
+};
+
+template <typename Value>
+std::optional<Value> find_control_message(msghdr& header, int level, int type) {
+  for (cmsghdr* entry = CMSG_FIRSTHDR(&header); entry != nullptr;
+       entry = CMSG_NXTHDR(&header, entry)) {
+    if (entry->cmsg_level == level && entry->cmsg_type == type) {
+      Value value{};
+      std::memcpy(&value, CMSG_DATA(entry), sizeof(value));
+      return value;
+    }
+  }
+  return std::nullopt;
+}
+
+/// The kernel stamps datagrams with the wall clock. A step of that clock distorts the delay of the
+/// datagrams that are queued at that instant, so it may guide load shedding but nothing else.
+Duration measure_queue_delay(msghdr& header) {
+  const auto stamp = find_control_message<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (!stamp) {
+    return {};
+  }
+  return std::max(std::chrono::system_clock::now().time_since_epoch() - to_duration(*stamp),
+                  Duration{});
+}
+
+Descriptor bind_udp_socket(const TransportOptions& options) {
+  Descriptor socket = open_socket(SOCK_DGRAM);
+  if (!socket.is_open()) {
+    throw_system_error("cannot open a UDP socket");
+  }
+  if (options.reuses_port) {
+    set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT);
+  }
+  if (options.uses_kernel_timestamps) {
+    set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPNS);
+  }
+  if (options.address.ip == INADDR_ANY) {
+    set_socket_option(socket, IPPROTO_IP, IP_PKTINFO);
+  }
+  if (options.socket_buffer_size > 0) {
+    // The kernel caps these at net.core.rmem_max and net.core.wmem_max.
+    set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, options.socket_buffer_size);
+    set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, options.socket_buffer_size);
+  }
+  if (!bind_socket(socket, options.address)) {
+    throw_system_error("cannot bind UDP address " + to_string(options.address));
+  }
+  return socket;
+}
+
+}  // namespace
+
+struct UdpSocket::Batch {
+  Batch() {
+    for (unsigned index = 0; index < batch_size_max; ++index) {
+      headers[index].msg_hdr = buffers[index].prepare_receive();
+    }
+  }
+
+  std::array<mmsghdr, batch_size_max> headers{};
+  std::array<MessageBuffers, batch_size_max> buffers{};
+  unsigned size = 0;
+};
+
+UdpSocket::UdpSocket(SocketTransport& transport)
+    : transport_(transport),
+      socket_(bind_udp_socket(transport.options_)),
+      watcher_(transport.loop_, socket_.get()),
+      send_batch_(transport.options_.batches_sends ? std::make_shared<Batch>() : nullptr) {
+  watcher_.wait_until_readable([this] { receive_batch(); });
+}
+
+UdpSocket::~UdpSocket() { flush_sends(); }
+
+void UdpSocket::receive_batch() {
+  thread_local const auto batch = std::make_unique<Batch>();
+  // The kernel has overwritten the lengths in the headers that the previous call filled.
+  for (unsigned index = 0; index < batch->size; ++index) {
+    batch->headers[index].msg_hdr = batch->buffers[index].prepare_receive();
+  }
+  batch->size =
+      std::max(recvmmsg(socket_.get(), batch->headers.data(), batch_size_max, 0, nullptr), 0);
+  watcher_.wait_until_readable([this] { receive_batch(); });
+  is_flush_pending_ = true;
+  for (unsigned index = 0; index < batch->size; ++index) {
+    auto& [header, size] = batch->headers[index];
+    if ((header.msg_flags & MSG_TRUNC) != 0) {
+      ++transport_.counters_.oversized_datagram_count;
+      continue;
+    }
+    const MessageBuffers& buffers = batch->buffers[index];
+    const Address source = to_address(buffers.address);
+    if (const auto information = find_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)) {
+      remember_local_ip(source, ntohl(information->ipi_spec_dst.s_addr));
+    }
+    // Read per datagram: the process may be frozen inside a batch, and permits expire meanwhile.
+    const TimePoint now = read_boot_clock();
+    transport_.deliver_datagram(now, {{source, Protocol::udp},
+                                      {buffers.payload.data(), size},
+                                      now - measure_queue_delay(header)});
+  }
+  flush_sends();
+}
+
+void UdpSocket::send_datagram(const Address& destination, ByteView datagram) {
+  const std::uint32_t source_ip = find_local_ip(destination);
+  if (!send_batch_) {
+    MessageBuffers buffers;
+    const msghdr header = buffers.prepare_send(destination, source_ip, datagram);
+    if (sendmsg(socket_.get(), &header, 0) < 0) {
+      ++transport_.counters_.dropped_send_count;
+      forget_local_ip(destination);
+    }
+    return;
+  }
+  Batch& batch = *send_batch_;
+  batch.headers[batch.size].msg_hdr =
+      batch.buffers[batch.size].prepare_send(destination, source_ip, datagram);
+  if (++batch.size == batch_size_max) {
+    flush_sends();
+  } else if (!std::exchange(is_flush_pending_, true)) {
+    transport_.loop_.post([this, liveness = std::weak_ptr(send_batch_)] {
+      if (!liveness.expired()) {
+        flush_sends();
+      }
+    });
+  }
+}
+
+void UdpSocket::flush_sends() {
+  is_flush_pending_ = false;
+  const unsigned size = send_batch_ ? std::exchange(send_batch_->size, 0) : 0;
+  for (unsigned index = 0; index < size;) {
+    const int sent_count = sendmmsg(socket_.get(), &send_batch_->headers[index], size - index, 0);
+    if (sent_count > 0) {
+      index += sent_count;
+    } else {
+      // The error belongs to the first datagram alone.
+      ++transport_.counters_.dropped_send_count;
+      forget_local_ip(to_address(send_batch_->buffers[index++].address));
+    }
+  }
+}
+
+void UdpSocket::remember_local_ip(const Address& remote, std::uint32_t local_ip) {
+  if (local_ips_[0].size() >= local_ip_entries_max) {
+    local_ips_[1] = std::exchange(local_ips_[0], {});
+  }
+  local_ips_[0][remote] = local_ip;
+}
+
+// After a failed send: the machine may have moved to another network and lost that address.
+void UdpSocket::forget_local_ip(const Address& remote) {
+  for (LocalIpMap& generation : local_ips_) {
+    generation.erase(remote);
+  }
+}
+
+std::uint32_t UdpSocket::find_local_ip(const Address& remote) const {
+  for (const LocalIpMap& generation : local_ips_) {
+    if (const auto entry = generation.find(remote); entry != generation.end()) {
+      return entry->second;
+    }
+  }
+  return 0;
+}
+
+}  // namespace cedarline::runtime

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "runtime/descriptor_watcher.hpp"
+#include "runtime/socket_transport.hpp"
+#include "runtime/sockets.hpp"
+
+namespace cedarline::runtime {
+
+/// The UDP half of a SocketTransport.
+class UdpSocket {
+ public:
+  /// Binds the transport's address, or throws std::system_error.
+  explicit UdpSocket(SocketTransport& transport);
+  ~UdpSocket();
+
+  Address get_local_address() const { return get_socket_address(socket_); }
+  void send_datagram(const Address& destination, ByteView datagram);
+
+ private:
+  struct Batch;
+  using LocalIpMap = absl::flat_hash_map<Address, std::uint32_t>;
+
+  void receive_batch();
+  void flush_sends();
+  void remember_local_ip(const Address& remote, std::uint32_t local_ip);
+  void forget_local_ip(const Address& remote);
+  std::uint32_t find_local_ip(const Address& remote) const;
+
+  SocketTransport& transport_;
+  Descriptor socket_;
+  DescriptorWatcher watcher_;
+  std::shared_ptr<Batch> send_batch_;
+  bool is_flush_pending_ = false;
+  /// On a wildcard socket, the local IP that each remote address last sent to: its NAT accepts
+  /// replies only from there. Two generations bound the size, the newer first.
+  std::array<LocalIpMap, 2> local_ips_;
+};
+
+}  // namespace cedarline::runtime
