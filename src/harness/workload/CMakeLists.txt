@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_workload cedarline_emulator cedarline_history cedarline_peer)

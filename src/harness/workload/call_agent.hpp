@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+
+#include "harness/workload/device.hpp"
+
+namespace cedarline::harness {
+
+/// Places, answers and ends a device's calls, sends their audio and measures its gaps.
+class CallAgent {
+ public:
+  explicit CallAgent(Device& device);
+  ~CallAgent();
+
+  /// Returns whether handle_reply takes the reply to `id`.
+  static bool is_call_command(CommandId id);
+  static bool is_probe_call(CallId call);
+
+  bool has_call() const { return call_ != nullptr; }
+  /// A call is being set up, or its audio is interrupted.
+  bool has_open_sample() const;
+
+  /// Needs !has_call().
+  void dial_probe(const host_message::ProbeRequest& request);
+  void hang_up();
+  /// Stops charging the relay's uplink for a muted call.
+  void release_relay();
+
+  void handle_reply(CommandId id, const Reply& reply);
+  void handle_ringing(CallId call);
+  void handle_connected(CallId call);
+  void handle_ended(CallId call, CallEndReason reason);
+  void handle_audio(CallId call);
+  void handle_path_change(const overlay::MediaPathChanged& path);
+  /// Drops the arrivals of the time that the device was frozen.
+  void handle_resume();
+  void handle_timeout();
+  TimePoint poll_timeout() const;
+
+ private:
+  struct Call;
+
+  bool is_current(CallId call) const;
+  double get_call_rate() const;
+  void schedule_first_arrival();
+  void schedule_arrival(TimePoint after);
+  void dial_arrival();
+  void dial_user(UserIndex user, const host_message::ProbeRequest& request, bool is_media_sampled);
+  void send_call_command(CommandKind kind);
+  void send_frame();
+  void record_silence();
+  void close_call();
+
+  Device& device_;
+  SeededRandom arrival_random_;
+  TimePoint next_arrival_ = no_deadline;
+  std::unique_ptr<Call> call_;
+};
+
+}  // namespace cedarline::harness
