@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_directory_core cedarline_crypto)
+cedarline_add_library(cedarline_directory_core cedarline_directory_protocol)

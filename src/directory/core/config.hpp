@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/policy.hpp"
+#include "base/time.hpp"
+#include "directory/core/keys.hpp"
+
+namespace cedarline::directory {
+
+struct DirectoryConfig {
+  /// Outlives the directory, and may change between inputs.
+  const Policy& policy;
+  std::uint32_t replica_index = 0;
+  std::uint32_t replica_count = 1;
+  DirectoryKeys keys;
+  /// Caps the sign-ins per second of the whole tier. With 0, only measured capacity does.
+  double sign_in_capacity = 0;
+  /// The shortest time between two log entries of one replica. A longer one adds latency under
+  /// load and spreads the log's cost per entry over more commands.
+  Duration batch_interval = 5ms;
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+namespace cedarline::directory {
+
+/// The types of wire::Family::directory. The values are sent on the wire: append only.
+enum class DatagramType : std::uint8_t {
+  password_request,  ///< Encrypted to the directory's pinned key.
+  resume_request,    ///< Encrypted with a device secret.
+  session_request,   ///< Encrypted with a session secret.
+  probe_request,     ///< Tests a path. The answer is a cookie.
+  reply,             ///< Encrypted with the key of its request.
+  cookie,            ///< Demands the request again, with proof of the source address.
+  refusal,           ///< The replica is overloaded.
+  status_request,
+  status_reply,
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,63 @@
+#include "directory/protocol/status.hpp"
+
+#include "directory/protocol/datagram_type.hpp"
+#include "wire/datagram.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+/// Leaves room for fields that a later version appends to the reply.
+constexpr std::size_t status_request_size = 128;
+
+bool has_type(ByteView datagram, DatagramType type) {
+  const auto header = wire::parse_header(datagram);
+  return header && header->family == wire::Family::directory &&
+         header->type == static_cast<std::uint8_t>(type);
+}
+
+}  // namespace
+
+Bytes encode_status_request(std::uint64_t nonce) {
+  wire::Writer writer;
+  wire::write_header(writer, wire::Family::directory, DatagramType::status_request);
+  return to_bytes(writer.write(nonce).pad_to(status_request_size).get_view());
+}
+
+std::optional<std::uint64_t> parse_status_request(ByteView datagram) {
+  if (!has_type(datagram, DatagramType::status_request) || datagram.size() < status_request_size) {
+    return std::nullopt;
+  }
+  return wire::Reader(datagram.subspan(wire::header_size)).read<std::uint64_t>();
+}
+
+Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
+  wire::Writer writer;
+  wire::write_header(writer, wire::Family::directory, DatagramType::status_reply);
+  writer.write(nonce, status.replica_index, static_cast<std::uint8_t>(status.is_serving),
+               status.revision, status.supernode_count, status.candidate_count,
+               status.primary_client_count, status.free_slot_count,
+               static_cast<std::uint8_t>(status.is_shedding), status.admission_rate,
+               status.backlog_ms);
+  return to_bytes(writer.get_view());
+}
+
+std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t expected_nonce) {
+  if (!has_type(datagram, DatagramType::status_reply)) {
+    return std::nullopt;
+  }
+  wire::Reader reader(datagram.subspan(wire::header_size));
+  const auto nonce = reader.read<std::uint64_t>();
+  const ReplicaStatus status{.replica_index = reader.read<std::uint32_t>(),
+                             .is_serving = reader.read<std::uint8_t>() != 0,
+                             .revision = reader.read<std::uint64_t>(),
+                             .supernode_count = reader.read<std::uint32_t>(),
+                             .candidate_count = reader.read<std::uint32_t>(),
+                             .primary_client_count = reader.read<std::uint64_t>(),
+                             .free_slot_count = reader.read<std::uint64_t>(),
+                             .is_shedding = reader.read<std::uint8_t>() != 0,
+                             .admission_rate = reader.read<std::uint32_t>(),
+                             .backlog_ms = reader.read<std::uint32_t>()};
+  return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
+}
+
+}  // namespace cedarline::directory

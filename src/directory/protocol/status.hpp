@@ -1,0 +1,40 @@
+// The unauthenticated query behind `cedarline status`, sent to a replica's client address.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.hpp"
+
+namespace cedarline::directory {
+
+struct ReplicaStatus {
+  std::uint32_t replica_index = 0;
+  /// The log has lately committed an entry of this replica, so it is current and has a quorum.
+  bool is_serving = false;
+  std::uint64_t revision = 0;
+
+  /// The pool of the whole network: every replica sees every role report.
+  std::uint32_t supernode_count = 0;
+  std::uint32_t candidate_count = 0;
+  std::uint64_t primary_client_count = 0;
+  std::uint64_t free_slot_count = 0;
+
+  /// New sign-ins are being given retry slots.
+  bool is_shedding = false;
+  /// The sign-ins per second that this replica admits.
+  std::uint32_t admission_rate = 0;
+  /// The time until the last booked retry slot.
+  std::uint32_t backlog_ms = 0;
+
+  bool operator==(const ReplicaStatus&) const = default;
+};
+
+/// The request is padded to the size of the reply, which repeats `nonce`.
+Bytes encode_status_request(std::uint64_t nonce);
+std::optional<std::uint64_t> parse_status_request(ByteView datagram);
+
+Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status);
+std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t expected_nonce);
+
+}  // namespace cedarline::directory
