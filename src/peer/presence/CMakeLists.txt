@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_presence_client cedarline_presence_protocol)

@@ -1,0 +1,64 @@
+#include "peer/presence/location_lookup.hpp"
+
+#include "protocol/presence/messages.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+/// Just above two of the longest expected round trips: to the supernode, and on to the group.
+constexpr Duration hedge_delay = 450ms;
+constexpr Duration lookup_deadline = lookup_timeout + hedge_delay;
+
+}  // namespace
+
+LocationLookup::LocationLookup(TimePoint now, link::Port& port, overlay::AddressList supernodes,
+                               UserId user, overlay::Callback<overlay::Location> callback)
+    : port_(port),
+      supernodes_(std::move(supernodes)),
+      user_(user),
+      callback_(std::move(callback)),
+      deadline_(supernodes_.empty() ? now : now + lookup_deadline),
+      timeout_(now) {}
+
+void LocationLookup::handle_timeout(TimePoint now) {
+  if (now >= deadline_) {
+    finish_lookup(now, make_error(ErrorCode::unavailable, "no supernode answered the lookup"));
+    return;
+  }
+  timeout_ = std::min(deadline_, now + hedge_delay);
+  if (supernodes_.empty()) {
+    return;
+  }
+  pb::Request request;
+  request.set_lookup(to_underlying(user_));
+  port_.send_request(now, port_.connect(now, supernodes_.front()), link::Channel::presence_server,
+                     wire::serialize_message(request), deadline_ - now,
+                     [self = shared_from_this()](TimePoint time, std::optional<ByteView> payload) {
+                       self->handle_response(time, payload);
+                     });
+  supernodes_.erase(supernodes_.begin());
+}
+
+void LocationLookup::handle_response(TimePoint now, std::optional<ByteView> payload) {
+  if (!callback_) {
+    return;
+  }
+  const auto response = parse_response(payload);
+  if (!response || response->is_refused() ||
+      std::cmp_greater(response->supernodes_size(), attachments_max)) {
+    timeout_ = now;
+    return;
+  }
+  overlay::Location location{Epoch{response->epoch()}};
+  for (const std::uint64_t address : response->supernodes()) {
+    location.supernodes.push_back(wire::to_address(address));
+  }
+  finish_lookup(now, std::move(location));
+}
+
+void LocationLookup::finish_lookup(TimePoint now, Result<overlay::Location> result) {
+  timeout_ = no_deadline;
+  std::exchange(callback_, nullptr)(now, std::move(result));
+}
+
+}  // namespace cedarline::presence

@@ -1,0 +1,223 @@
+#include "peer/presence/presence_client.hpp"
+
+#include "peer/presence/state.pb.h"
+
+namespace cedarline::peer {
+namespace {
+
+namespace pb = presence::pb;
+
+constexpr std::uint32_t presence_format_version = 1;
+/// The ring permit has just confirmed both sessions, and a call that fails at once costs nothing.
+constexpr Duration call_party_delay = 1s;
+
+constexpr bool is_settable(std::uint32_t presence) {
+  return presence >= to_underlying(Presence::online) &&
+         presence <= to_underlying(Presence::invisible);
+}
+
+}  // namespace
+
+PresenceClient::PresenceClient(overlay::Context& context, overlay::DirectoryService& directory,
+                               overlay::AttachmentService& attachments)
+    : context_(context),
+      directory_(directory),
+      port_(context.links, link::Channel::presence_client, *this),
+      book_(context),
+      connection_(context, directory, attachments, port_, *this),
+      synchronizer_(context, directory, book_, connection_) {}
+
+void PresenceClient::handle_command(TimePoint now, CommandId id, const Command& command) {
+  if (command.kind == CommandKind::set_presence) {
+    set_presence(now, id, command.presence);
+  } else if (command.kind == CommandKind::list_contacts) {
+    synchronizer_.list_contacts(now, id);
+  } else {
+    synchronizer_.change_list(now, id, command.kind, command.user);
+  }
+}
+
+Presence PresenceClient::get_presence() const {
+  return directory_.get_session() != nullptr ? presence_ : Presence::offline;
+}
+
+void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence) {
+  if (!is_settable(to_underlying(presence))) {
+    context_.fail_command(
+        id, {ErrorCode::invalid_argument, "presence must be online, away, busy or invisible"});
+    return;
+  }
+  if (directory_.get_session() == nullptr) {
+    context_.fail_command(id, {ErrorCode::not_signed_in, "set_presence requires a session"});
+    return;
+  }
+  pb::StoredPresence stored;
+  stored.set_format_version(presence_format_version);
+  stored.set_owner(to_underlying(own_user_));
+  stored.set_presence(to_underlying(presence));
+  // Without the record, a restart would show an invisible user as online.
+  if (!context_.state_store.store_record(overlay::StateKey::presence,
+                                         wire::serialize_message(stored))) {
+    context_.fail_command(
+        id, {ErrorCode::storage_failure, "cannot write the presence to the state directory"});
+    return;
+  }
+  if (std::exchange(presence_, presence) != presence) {
+    connection_.mark_record_changed(now);
+  }
+  context_.observer.handle_reply(id, {});
+}
+
+Presence PresenceClient::load_presence() const {
+  const auto record = context_.state_store.load_record(overlay::StateKey::presence);
+  const auto stored = record ? wire::parse_message<pb::StoredPresence>(*record) : std::nullopt;
+  const bool is_valid = stored && stored->format_version() == presence_format_version &&
+                        UserId{stored->owner()} == own_user_ && is_settable(stored->presence());
+  return is_valid ? static_cast<Presence>(stored->presence()) : Presence::online;
+}
+
+void PresenceClient::find_user(TimePoint now, UserId user,
+                               overlay::Callback<overlay::Location> callback) {
+  lookups_.push_back(std::make_shared<presence::LocationLookup>(
+      now, port_, connection_.list_servers(), user, std::move(callback)));
+}
+
+void PresenceClient::set_call_party(TimePoint now, std::optional<UserId> user) {
+  const std::optional<UserId> previous_party = std::exchange(call_party_, user);
+  if (previous_party == user) {
+    return;
+  }
+  if (previous_party && call_party_time_ == no_deadline &&
+      !book_.get_held_version(*previous_party)) {
+    connection_.mark_subscription_changed(now, *previous_party);
+  }
+  call_party_time_ = user ? now + call_party_delay : no_deadline;
+}
+
+void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
+  using enum overlay::Change;
+  if (const overlay::SessionInfo* session = directory_.get_session();
+      change == signed_in && session != nullptr) {
+    own_user_ = session->ticket.claims.user;
+    presence_ = load_presence();
+    synchronizer_.start_session(now, *session);
+    connection_.start_session(now);
+  } else if (change == attachments_changed) {
+    connection_.handle_attachments_changed(now);
+  } else if (change == session_ending) {
+    connection_.end_session();
+  } else if (change == signed_out || change == superseded) {
+    connection_.end_session();
+    synchronizer_.end_session(now);
+  }
+}
+
+void PresenceClient::handle_timeout(TimePoint now) {
+  // A callback may start another lookup, so this iterates over a copy.
+  for (const auto& lookup : std::vector(lookups_)) {
+    if (lookup->poll_timeout() <= now) {
+      lookup->handle_timeout(now);
+    }
+  }
+  std::erase_if(lookups_, [](const auto& lookup) { return lookup->poll_timeout() == no_deadline; });
+  if (call_party_time_ <= now) {
+    call_party_time_ = no_deadline;
+    if (!book_.get_held_version(*call_party_)) {
+      connection_.mark_subscription_changed(now, *call_party_);
+    }
+  }
+  synchronizer_.handle_timeout(now);
+  if (connection_.poll_timeout() <= now) {
+    connection_.handle_timeout(now);
+  }
+}
+
+TimePoint PresenceClient::poll_timeout() const {
+  TimePoint timeout =
+      std::min({synchronizer_.poll_timeout(), connection_.poll_timeout(), call_party_time_});
+  for (const auto& lookup : lookups_) {
+    timeout = std::min(timeout, lookup->poll_timeout());
+  }
+  return timeout;
+}
+
+void PresenceClient::handle_message(TimePoint now, const link::Message& message) {
+  // A supernode sends on the link that this client has initiated.
+  if (message.session) {
+    ++context_.drops.unauthenticated;
+    return;
+  }
+  const auto request = wire::parse_message<pb::Request>(message.payload);
+  const auto updates =
+      request ? presence::parse_updates(as_byte_view(request->updates().batch())) : std::nullopt;
+  if (!updates || !message.request) {
+    ++context_.drops.malformed;
+    return;
+  }
+  pb::Response response;
+  std::vector<link::SessionId> seen_sessions;
+  if (request->has_greeting()) {
+    connection_.handle_greeting(now, message.source.address, request->greeting());
+  } else if (request->has_newer_ticket()) {
+    if (const auto session =
+            presence::verify_encoded_ticket(context_, as_byte_view(request->newer_ticket()))) {
+      seen_sessions.push_back(*session);
+    }
+  } else if (connection_.is_current_stream(presence::StreamId{request->updates().stream_id()})) {
+    seen_sessions = handle_updates(now, *updates);
+  } else {
+    response.set_is_refused(true);
+  }
+  port_.send_response(now, *message.request, wire::serialize_message(response));
+  // Last, because the broadcast may end this session.
+  for (const link::SessionId& session : seen_sessions) {
+    context_.broadcast.handle_session_seen(now, session);
+  }
+}
+
+std::vector<link::SessionId> PresenceClient::handle_updates(
+    TimePoint now, const std::vector<presence::Update>& updates) {
+  std::vector<link::SessionId> seen_sessions;
+  for (const presence::Update& update : updates) {
+    if (update.kind == presence::UpdateKind::complete &&
+        (update.user == own_user_ || update.user == call_party_) &&
+        crypto::verify_ticket(context_.suite, context_.config.network.ticket_keys,
+                              update.record.ticket)) {
+      seen_sessions.push_back({update.user, update.record.version.epoch});
+    }
+    if (update.user == own_user_) {
+      connection_.handle_own_update(now, update);
+    } else if (!book_.handle_update(now, update)) {
+      connection_.mark_subscription_changed(now, update.user);
+    }
+  }
+  return seen_sessions;
+}
+
+void PresenceClient::fill_record_body(const presence::Version& version,
+                                      presence::RecordBody& body) const {
+  body.list_version = book_.get_list_version();
+  body.change_tags = book_.get_change_tags();
+  // Until the list has been read the record only locates the user: the key is missing, or a removed
+  // contact may hold it.
+  if (book_.has_list() && body.list_version >= directory_.get_session()->list_version) {
+    presence::encrypt_presence(context_.suite, book_.get_own_key(), version, presence_, body);
+  } else {
+    body.key_version = presence::no_key_version;
+  }
+}
+
+std::vector<UserId> PresenceClient::list_watched_users() const {
+  std::vector<UserId> users = book_.list_users();
+  if (call_party_ && call_party_time_ == no_deadline && !book_.get_held_version(*call_party_)) {
+    users.push_back(*call_party_);
+  }
+  return users;
+}
+
+std::optional<presence::Version> PresenceClient::get_held_version(UserId user) const {
+  const auto version = book_.get_held_version(user);
+  return !version && user == call_party_ ? presence::Version{} : version;
+}
+
+}  // namespace cedarline::peer

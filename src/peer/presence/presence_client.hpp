@@ -1,0 +1,62 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "peer/presence/list_synchronizer.hpp"
+#include "peer/presence/location_lookup.hpp"
+
+namespace cedarline::peer {
+
+/// A client's contacts and presence, and its lookups in the presence index (docs/presence.md).
+class PresenceClient final : public overlay::Component,
+                             public overlay::LocationService,
+                             private link::Handler,
+                             private presence::IndexConnection::Owner {
+ public:
+  PresenceClient(overlay::Context& context, overlay::DirectoryService& directory,
+                 overlay::AttachmentService& attachments);
+
+  /// Takes add_contact, remove_contact, block_user, unblock_user, list_contacts and set_presence.
+  /// `command.user` is normalized.
+  void handle_command(TimePoint now, CommandId id, const Command& command);
+
+  /// Returns the presence that the user has chosen, or `offline` without a session.
+  Presence get_presence() const;
+
+  void find_user(TimePoint now, UserId user,
+                 overlay::Callback<overlay::Location> callback) override;
+  void set_call_party(TimePoint now, std::optional<UserId> user) override;
+
+  void handle_change(TimePoint now, overlay::Change change) override;
+  void handle_timeout(TimePoint now) override;
+  TimePoint poll_timeout() const override;
+
+ private:
+  void handle_message(TimePoint now, const link::Message& message) override;
+  void fill_record_body(const presence::Version& version,
+                        presence::RecordBody& body) const override;
+  std::vector<UserId> list_watched_users() const override;
+  std::optional<presence::Version> get_held_version(UserId user) const override;
+
+  /// Returns the verified sessions, of the own user or the call party, that `updates` shows.
+  std::vector<link::SessionId> handle_updates(TimePoint now,
+                                              const std::vector<presence::Update>& updates);
+  void set_presence(TimePoint now, CommandId id, Presence presence);
+  Presence load_presence() const;
+
+  overlay::Context& context_;
+  overlay::DirectoryService& directory_;
+  link::Port port_;
+  presence::ContactBook book_;
+  presence::IndexConnection connection_;
+  presence::ListSynchronizer synchronizer_;
+  UserId own_user_{};
+  Presence presence_ = Presence::online;
+  std::optional<UserId> call_party_;
+  /// When the subscription of call_party_ is due; no_deadline once it has been made.
+  TimePoint call_party_time_ = no_deadline;
+  std::vector<std::shared_ptr<presence::LocationLookup>> lookups_;
+};
+
+}  // namespace cedarline::peer

@@ -1,0 +1,57 @@
+#include "protocol/presence/messages.hpp"
+
+#include <algorithm>
+
+#include <google/protobuf/io/coded_stream.h>
+
+namespace cedarline::presence {
+
+void VersionListWriter::append_version(UserId user, const Version& version) {
+  using google::protobuf::io::CodedOutputStream;
+  list_.add_users(to_underlying(user));
+  list_.add_epochs(to_underlying(version.epoch));
+  list_.add_revisions(version.revision);
+  size_ += sizeof(user) + CodedOutputStream::VarintSize64(to_underlying(version.epoch)) +
+           CodedOutputStream::VarintSize32(version.revision);
+}
+
+std::vector<UserVersion> read_versions(const pb::VersionList& list) {
+  const int count = std::min({list.users_size(), list.epochs_size(), list.revisions_size()});
+  std::vector<UserVersion> versions;
+  versions.reserve(count);
+  for (int index = 0; index < count; ++index) {
+    versions.push_back(
+        {UserId{list.users(index)}, {Epoch{list.epochs(index)}, list.revisions(index)}});
+  }
+  return versions;
+}
+
+std::optional<pb::Response> parse_response(std::optional<ByteView> payload) {
+  return payload ? wire::parse_message<pb::Response>(*payload) : std::nullopt;
+}
+
+pb::Request Subscription::take_request(VersionGetter get_held_version) {
+  pb::Request request;
+  pb::Subscribe& subscribe = *request.mutable_subscribe();
+  subscribe.set_stream_id(to_underlying(id_));
+  subscribe.set_sequence(sequence_++);
+  is_request_in_flight_ = true;
+  if (changed_users_.empty()) {
+    return request;
+  }
+  VersionListWriter added(*subscribe.mutable_added());
+  auto user = changed_users_.begin();
+  for (; user != changed_users_.end() && added.has_room(); ++user) {
+    if (const std::optional<Version> version = get_held_version(*user)) {
+      added.append_version(*user, *version);
+    } else {
+      subscribe.add_removed(to_underlying(*user));
+      added.reserve_user();
+    }
+  }
+  // A new vector releases the memory of a long initial list.
+  changed_users_ = std::vector(user, changed_users_.end());
+  return request;
+}
+
+}  // namespace cedarline::presence

@@ -1,0 +1,75 @@
+// Builds and reads the protobuf messages of presence.proto.
+#pragma once
+
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "protocol/presence/constants.hpp"
+#include "protocol/presence/presence.pb.h"
+#include "protocol/presence/update.hpp"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::presence {
+
+/// Identifies one subscription. Only its two ends know it.
+enum class StreamId : std::uint64_t {};
+
+struct UserVersion {
+  UserId user{};
+  Version version;
+};
+
+/// Appends to a VersionList while its encoded size stays within batch_size_max.
+class VersionListWriter {
+ public:
+  explicit VersionListWriter(pb::VersionList& list) : list_(list) {}
+  /// Returns whether one more version fits, followed by `other_user_count` users without one.
+  bool has_room(std::size_t other_user_count = 0) const {
+    return size_ + entry_size_max + other_user_count * sizeof(UserId) <= batch_size_max;
+  }
+  void append_version(UserId user, const Version& version);
+  /// Accounts for a user in another field of the same message.
+  void reserve_user() { size_ += sizeof(UserId); }
+
+ private:
+  /// A user, a 64-bit varint and a 32-bit varint.
+  static constexpr std::size_t entry_size_max = sizeof(UserId) + 10 + 5;
+
+  pb::VersionList& list_;
+  std::size_t size_ = 0;
+};
+
+/// Ignores the surplus elements of arrays of unequal length.
+std::vector<UserVersion> read_versions(const pb::VersionList& list);
+
+/// Returns nothing after a timeout or for a malformed response.
+std::optional<pb::Response> parse_response(std::optional<ByteView> payload);
+
+/// The subscriber's end of a subscription. It has one request in flight at a time.
+class Subscription {
+ public:
+  /// Returns the version that the subscriber holds, or nothing if it no longer watches the user.
+  using VersionGetter = absl::FunctionRef<std::optional<Version>(UserId)>;
+
+  Subscription() = default;
+  explicit Subscription(Random& random) : id_(StreamId{random() | 1U}) {}
+
+  /// Returns 0 for a default-constructed subscription.
+  StreamId get_id() const { return id_; }
+  bool is_request_in_flight() const { return is_request_in_flight_; }
+  bool has_changes() const { return !changed_users_.empty(); }
+
+  /// Schedules the addition or the removal of `user`, whichever holds when the request is built.
+  void mark_changed(UserId user) { changed_users_.push_back(user); }
+  pb::Request take_request(VersionGetter get_held_version);
+  void acknowledge_request() { is_request_in_flight_ = false; }
+
+ private:
+  StreamId id_{};
+  std::uint32_t sequence_ = 0;
+  bool is_request_in_flight_ = false;
+  std::vector<UserId> changed_users_;
+};
+
+}  // namespace cedarline::presence

@@ -1,0 +1,81 @@
+// A session's signed statement of its attachments and its encrypted presence.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "overlay/services.hpp"
+
+namespace cedarline::presence {
+
+/// One run of the supernode role: its address and a random 16-bit incarnation. A restarted
+/// supernode has a new lease, so it does not keep alive the records of its former clients.
+enum class Lease : std::uint64_t {};
+
+constexpr Lease make_lease(const Address& address, std::uint32_t incarnation) {
+  return Lease{(address.to_integer() << 16) | (incarnation & UINT16_MAX)};
+}
+constexpr std::uint16_t get_incarnation(Lease lease) { return static_cast<std::uint16_t>(lease); }
+Address get_address(Lease lease);
+
+/// Orders the states of one user's record. The default is lower than that of any record.
+struct Version {
+  Epoch epoch{};
+  /// Twice the signed sequence number, plus 1 once a supernode has reported the session detached.
+  /// The session refutes a false report by publishing the next sequence number.
+  std::uint32_t revision = 0;
+
+  auto operator<=>(const Version&) const = default;
+  std::uint32_t get_sequence() const { return revision / 2; }
+  bool is_detached() const { return revision % 2 != 0; }
+  Version to_detached() const { return {epoch, revision | 1U}; }
+  bool has_same_body(const Version& other) const { return to_detached() == other.to_detached(); }
+};
+
+/// Element i is the tag of the user whom the change to `list_version - i` concerned; 0 if unknown.
+using ChangeTags = ByteArray<4>;
+
+/// Never 0. One in 255 other users has the same tag.
+std::uint8_t compute_change_tag(UserId owner, std::uint32_t list_version, UserId target);
+
+/// The presence, padded so that RecordBody has a fixed layout.
+inline constexpr std::size_t presence_plaintext_size = 4;
+/// The key version of a record without a presence, which leaves the one shown unchanged.
+inline constexpr std::uint32_t no_key_version = UINT32_MAX;
+
+struct RecordBody {
+  std::array<Lease, attachments_max> leases{};  ///< Unused elements are 0.
+  std::uint32_t list_version = 0;
+  ChangeTags change_tags{};
+  std::uint32_t key_version = 0;
+  ByteArray<presence_plaintext_size + crypto::aead_tag_size> encrypted_presence{};
+};
+
+struct Record {
+  Version version;
+  RecordBody body;
+  crypto::Signature signature{};
+  crypto::Ticket ticket;
+
+  UserId get_user() const { return ticket.claims.user; }
+};
+
+inline Version get_version(const Record* record) {
+  return record != nullptr ? record->version : Version{};
+}
+
+crypto::Signature sign_body(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                            UserId user, const Version& version, const RecordBody& body);
+bool verify_body(const crypto::Suite& suite, const crypto::PublicKey& signing_key, UserId user,
+                 const Version& version, const RecordBody& body,
+                 const crypto::Signature& signature);
+
+/// Sets `body.key_version` and `body.encrypted_presence`. `invisible` is encrypted as `offline`.
+void encrypt_presence(const crypto::Suite& suite, const overlay::PresenceKey& key,
+                      const Version& version, Presence presence, RecordBody& body);
+
+/// Returns `offline` unless `key` decrypts a valid presence.
+Presence decrypt_presence(const crypto::Suite& suite, const overlay::PresenceKey& key,
+                          const Version& version, const RecordBody& body);
+
+}  // namespace cedarline::presence

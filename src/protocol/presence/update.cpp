@@ -1,0 +1,120 @@
+#include "protocol/presence/update.hpp"
+
+#include "protocol/presence/constants.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+bool append_bytes(Bytes& batch, ByteView bytes) {
+  if (batch.size() + bytes.size() > batch_size_max) {
+    return false;
+  }
+  batch.insert(batch.end(), bytes.begin(), bytes.end());
+  return true;
+}
+
+UpdateKind select_kind(const Version& version, const Version& base) {
+  if (version.epoch != base.epoch) {
+    return UpdateKind::complete;
+  }
+  return version.has_same_body(base) ? UpdateKind::status : UpdateKind::body;
+}
+
+bool read_update(wire::Reader& reader, Update& update) {
+  Record& record = update.record;
+  update.kind = reader.read<UpdateKind>();
+  update.user = reader.read<UserId>();
+  record.version = {reader.read<Epoch>(), reader.read<std::uint32_t>()};
+  if (update.kind > UpdateKind::complete ||
+      (update.kind != UpdateKind::absent && record.version.epoch == Epoch{})) {
+    return false;
+  }
+  if (update.kind >= UpdateKind::body) {
+    record.body = reader.read<RecordBody>();
+    record.signature = reader.read<crypto::Signature>();
+  }
+  if (update.kind == UpdateKind::complete) {
+    const auto ticket = crypto::read_ticket(reader);
+    if (!ticket || ticket->claims.user != update.user ||
+        ticket->claims.epoch != record.version.epoch) {
+      return false;
+    }
+    record.ticket = *ticket;
+  }
+  return reader.is_valid();
+}
+
+}  // namespace
+
+bool append_update(Bytes& batch, const Record& record, const Version& base) {
+  const UpdateKind kind = select_kind(record.version, base);
+  wire::Writer writer;
+  writer.write(kind, record.get_user(), record.version.epoch, record.version.revision);
+  if (kind >= UpdateKind::body) {
+    writer.write(record.body, record.signature);
+  }
+  if (kind == UpdateKind::complete) {
+    crypto::write_ticket(writer, record.ticket);
+  }
+  return append_bytes(batch, writer.get_view());
+}
+
+bool append_absence(Bytes& batch, UserId user, const Version& base) {
+  wire::Writer writer;
+  writer.write(UpdateKind::absent, user, base.epoch, base.revision);
+  return append_bytes(batch, writer.get_view());
+}
+
+std::optional<std::vector<Update>> parse_updates(ByteView batch) {
+  std::vector<Update> updates;
+  for (wire::Reader reader(batch); reader.get_remaining_size() > 0;) {
+    if (!read_update(reader, updates.emplace_back())) {
+      return std::nullopt;
+    }
+  }
+  return updates;
+}
+
+bool is_applicable(const Update& update, const Version& held) {
+  return update.kind >= select_kind(update.record.version, held);
+}
+
+Record apply_update(const Update& update, const Record* held) {
+  CEDARLINE_CHECK(is_applicable(update, get_version(held)));
+  Record record = update.kind == UpdateKind::status ? *held : update.record;
+  record.version = update.record.version;
+  if (update.kind == UpdateKind::body) {
+    record.ticket = held->ticket;
+  }
+  return record;
+}
+
+bool verify_update(const overlay::Context& context, const Update& update,
+                   const crypto::PublicKey& held_signing_key) {
+  const Record& record = update.record;
+  if (update.kind < UpdateKind::body) {
+    return true;
+  }
+  const bool has_ticket = update.kind == UpdateKind::complete;
+  if (has_ticket &&
+      !crypto::verify_ticket(context.suite, context.config.network.ticket_keys, record.ticket)) {
+    return false;
+  }
+  return verify_body(context.suite,
+                     has_ticket ? record.ticket.claims.signing_key : held_signing_key, update.user,
+                     record.version, record.body, record.signature);
+}
+
+std::optional<link::SessionId> verify_encoded_ticket(const overlay::Context& context,
+                                                     ByteView encoded_ticket) {
+  wire::Reader reader(encoded_ticket);
+  const auto ticket = crypto::read_ticket(reader);
+  if (!ticket || !reader.is_complete() ||
+      !crypto::verify_ticket(context.suite, context.config.network.ticket_keys, *ticket)) {
+    ++context.drops.unauthenticated;
+    return std::nullopt;
+  }
+  return link::SessionId{ticket->claims.user, ticket->claims.epoch};
+}
+
+}  // namespace cedarline::presence

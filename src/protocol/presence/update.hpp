@@ -1,0 +1,45 @@
+// An update carries the parts of a record that its receiver lacks. A batch is their concatenation.
+#pragma once
+
+#include <vector>
+
+#include "protocol/presence/record.hpp"
+
+namespace cedarline::presence {
+
+enum class UpdateKind : std::uint8_t {
+  absent,    ///< The sender has no live record as new as `version`, which the receiver holds.
+  status,    ///< The version alone: the receiver holds this body.
+  body,      ///< Version, body and signature: the receiver holds this epoch's ticket.
+  complete,  ///< The whole record.
+};
+
+struct Update {
+  UpdateKind kind{};
+  UserId user{};
+  Record record;  ///< Only the parts that `kind` names are set.
+};
+
+/// Appends `record` for a receiver that holds `base`. Returns false, and appends nothing, if
+/// `batch` would exceed batch_size_max.
+bool append_update(Bytes& batch, const Record& record, const Version& base);
+bool append_absence(Bytes& batch, UserId user, const Version& base);
+
+/// Returns nothing if any update is malformed.
+std::optional<std::vector<Update>> parse_updates(ByteView batch);
+
+/// Returns whether a receiver that holds `held` has the parts that `update` omits.
+bool is_applicable(const Update& update, const Version& held);
+
+/// Fills in the omitted parts from `held`, which may be null. Requires is_applicable.
+Record apply_update(const Update& update, const Record* held);
+
+/// Verifies the signatures that `update` carries. `held_signing_key` is read for UpdateKind::body.
+bool verify_update(const overlay::Context& context, const Update& update,
+                   const crypto::PublicKey& held_signing_key);
+
+/// Returns the session of an encoded ticket that the directory has signed.
+std::optional<link::SessionId> verify_encoded_ticket(const overlay::Context& context,
+                                                     ByteView encoded_ticket);
+
+}  // namespace cedarline::presence

@@ -1,0 +1,192 @@
+#include "supernode/index/client_service.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+// For each client. A request over its limit is not answered, so its retransmission waits.
+constexpr Rate publication_rate{.units_per_second = 1 / to_seconds(publication_interval_min),
+                                .burst_units = 10};
+/// The burst holds the longest contact list twice.
+constexpr Rate subscription_rate{.units_per_second = 20, .burst_units = 120};
+constexpr Rate lookup_rate{.units_per_second = 5, .burst_units = 20};
+
+/// For all senders together. Each ticket costs one signature verification.
+constexpr Rate ticket_rate{.units_per_second = 200, .burst_units = 200};
+
+}  // namespace
+
+ClientService::ClientService(overlay::Context& context, overlay::SupernodeHost& host,
+                             Messenger& messenger, Membership& membership)
+    : context_(context),
+      host_(host),
+      messenger_(messenger),
+      membership_(membership),
+      feed_(messenger, *this,
+            {.destination = link::Channel::presence_client,
+             .stream_users_max = client_subscriptions_max}),
+      watches_(membership, feed_),
+      sessions_(context, messenger, membership, watches_),
+      lookups_(messenger, membership, sessions_) {}
+
+void ClientService::handle_client_attached(TimePoint now, const overlay::AttachedClient& attached) {
+  Client& client = clients_[attached.session.user];
+  client.link = attached.link;
+  feed_.set_link(client.stream, attached.link);
+  if (client.epoch != attached.session.epoch) {
+    feed_.close_stream(std::exchange(client.stream, {}));
+    sessions_.withdraw_record(attached.session.user);
+    client.epoch = attached.session.epoch;
+    client.registration = ++registration_count_;
+    send_greeting(now, attached.session.user, client);
+  }
+}
+
+void ClientService::handle_client_detached(TimePoint now, const link::SessionId& session,
+                                           overlay::DetachReason reason) {
+  if (const auto entry = clients_.find(session.user);
+      entry != clients_.end() && entry->second.epoch == session.epoch) {
+    feed_.close_stream(entry->second.stream);
+    sessions_.withdraw_record(session.user);
+    clients_.erase(entry);
+  }
+  // After a move or a takeover a newer record is expected, which voids the report. The report
+  // matters only if the user crashes before publishing it.
+  const bool is_record_expected =
+      reason == overlay::DetachReason::moved || reason == overlay::DetachReason::superseded;
+  const TimePoint report_time = is_record_expected ? now + detachment_repeat_interval : now;
+  scheduled_detachments_.emplace(report_time, session);
+  scheduled_detachments_.emplace(report_time + detachment_repeat_interval, session);
+}
+
+void ClientService::send_greeting(TimePoint now, UserId user, const Client& client) {
+  pb::Request request;
+  request.mutable_greeting()->set_incarnation(get_incarnation(membership_.get_own_lease()));
+  request.mutable_greeting()->set_registration(client.registration);
+  messenger_.send_request(now, client.link, link::Channel::presence_client, request,
+                          [this, user, registration = client.registration](
+                              TimePoint time, const pb::Response* response) {
+                            const auto entry = clients_.find(user);
+                            if (response == nullptr && entry != clients_.end() &&
+                                entry->second.registration == registration) {
+                              send_greeting(time, user, entry->second);
+                            }
+                          });
+}
+
+std::optional<pb::Response> ClientService::handle_request(TimePoint now,
+                                                          const link::Message& message,
+                                                          const pb::Request& request) {
+  const auto entry = message.session ? clients_.find(message.session->user) : clients_.end();
+  if (entry == clients_.end() || entry->second.epoch != message.session->epoch) {
+    pb::Response refusal;
+    refusal.set_is_refused(true);
+    return refusal;
+  }
+  Client& client = entry->second;
+  switch (request.body_case()) {
+    case pb::Request::kPublication:
+      if (client.publication_limiter.try_consume(now, publication_rate) &&
+          handle_publication(now, *message.session, as_byte_view(request.publication()))) {
+        return pb::Response{};
+      }
+      break;
+    case pb::Request::kSubscribe:
+      if (client.subscription_limiter.try_consume(now, subscription_rate)) {
+        return handle_subscribe(now, client, message.link, request.subscribe());
+      }
+      break;
+    case pb::Request::kLookup:
+      if (!lookups_.is_open(*message.request) &&
+          client.lookup_limiter.try_consume(now, lookup_rate)) {
+        lookups_.start_lookup(now, *message.request, UserId{request.lookup()});
+      }
+      break;
+    default:
+      ++context_.drops.malformed;
+  }
+  return std::nullopt;
+}
+
+// The link has authenticated the session, and the group verifies the signatures.
+bool ClientService::handle_publication(TimePoint now, const link::SessionId& session,
+                                       ByteView batch) {
+  const auto updates = parse_updates(batch);
+  if (!updates || updates->size() != 1 || updates->front().kind != UpdateKind::complete) {
+    ++context_.drops.malformed;
+    return false;
+  }
+  const Record& record = updates->front().record;
+  if (link::SessionId{record.get_user(), record.version.epoch} != session) {
+    ++context_.drops.unauthenticated;
+    return false;
+  }
+  sessions_.publish_record(now, record);
+  return true;
+}
+
+pb::Response ClientService::handle_subscribe(TimePoint now, Client& client, link::LinkId link,
+                                             const pb::Subscribe& request) {
+  if (const StreamId stream{request.stream_id()};
+      request.sequence() == 0 && stream != client.stream) {
+    feed_.close_stream(std::exchange(client.stream, stream));
+  }
+  return feed_.handle_subscribe(now, link, request);
+}
+
+void ClientService::handle_user_subscribed(TimePoint now, UserId user) {
+  if (watches_.add_user(user)) {
+    sessions_.mark_watch_changed(now, user);
+  }
+}
+
+void ClientService::handle_stream_failed(TimePoint now, StreamId stream) {
+  for (auto& [user, client] : clients_) {
+    if (client.stream == stream) {
+      client.stream = {};
+      client.registration = ++registration_count_;
+      send_greeting(now, user, client);
+    }
+  }
+}
+
+void ClientService::handle_newer_ticket(TimePoint now, const std::string& encoded_ticket) {
+  if (!ticket_limiter_.try_consume(now, ticket_rate)) {
+    return;
+  }
+  const auto session = verify_encoded_ticket(context_, as_byte_view(encoded_ticket));
+  const auto entry = session ? clients_.find(session->user) : clients_.end();
+  if (entry != clients_.end() && entry->second.epoch < session->epoch) {
+    pb::Request request;
+    request.set_newer_ticket(encoded_ticket);
+    messenger_.send_request(now, entry->second.link, link::Channel::presence_client, request, {});
+    host_.detach_superseded(now, *session);
+  }
+}
+
+void ClientService::run_maintenance(TimePoint now) {
+  while (!scheduled_detachments_.empty() && scheduled_detachments_.begin()->first <= now) {
+    const link::SessionId session = scheduled_detachments_.begin()->second;
+    scheduled_detachments_.erase(scheduled_detachments_.begin());
+    const auto entry = clients_.find(session.user);
+    if (entry == clients_.end() || entry->second.epoch != session.epoch) {
+      sessions_.report_detachment(now, session);
+    }
+  }
+  if (now >= lease_check_time_) {
+    lease_check_time_ = now + lease_check_interval;
+    mark_watches_changed(now, watches_.check_records(now));
+  }
+}
+
+void ClientService::collect_garbage(TimePoint now) {
+  feed_.collect_garbage(now);
+  mark_watches_changed(now, watches_.erase_unwatched());
+}
+
+void ClientService::mark_watches_changed(TimePoint now, const std::vector<UserId>& users) {
+  for (const UserId user : users) {
+    sessions_.mark_watch_changed(now, user);
+  }
+}
+
+}  // namespace cedarline::presence

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "supernode/index/lookup_resolver.hpp"
+
+namespace cedarline::presence {
+
+/// Serves the attached clients: it grants them its lease, publishes their records and detachments,
+/// feeds them the records that they watch, and resolves their lookups.
+class ClientService final : private Feed::Owner {
+ public:
+  ClientService(overlay::Context& context, overlay::SupernodeHost& host, Messenger& messenger,
+                Membership& membership);
+
+  void handle_client_attached(TimePoint now, const overlay::AttachedClient& attached);
+  void handle_client_detached(TimePoint now, const link::SessionId& session,
+                              overlay::DetachReason reason);
+  std::optional<pb::Response> handle_request(TimePoint now, const link::Message& message,
+                                             const pb::Request& request);
+
+  /// Forwards the ticket to the attached session that it replaces, and detaches that session.
+  void handle_newer_ticket(TimePoint now, const std::string& encoded_ticket);
+
+  void run_maintenance(TimePoint now);
+  void collect_garbage(TimePoint now);
+
+  Feed& get_feed() { return feed_; }
+  GroupSessions& get_sessions() { return sessions_; }
+  LookupResolver& get_lookups() { return lookups_; }
+
+ private:
+  struct Client {
+    Epoch epoch{};
+    link::LinkId link{};
+    std::uint32_t registration = 0;
+    StreamId stream{};
+    RateLimiter publication_limiter;
+    RateLimiter subscription_limiter;
+    RateLimiter lookup_limiter;
+  };
+
+  const Record* find_record(UserId user) const override { return watches_.find_record(user); }
+  void handle_user_subscribed(TimePoint now, UserId user) override;
+  void handle_stream_failed(TimePoint now, StreamId stream) override;
+
+  void send_greeting(TimePoint now, UserId user, const Client& client);
+  bool handle_publication(TimePoint now, const link::SessionId& session, ByteView batch);
+  pb::Response handle_subscribe(TimePoint now, Client& client, link::LinkId link,
+                                const pb::Subscribe& request);
+  void mark_watches_changed(TimePoint now, const std::vector<UserId>& users);
+
+  overlay::Context& context_;
+  overlay::SupernodeHost& host_;
+  Messenger& messenger_;
+  Membership& membership_;
+  Feed feed_;
+  WatchTable watches_;
+  GroupSessions sessions_;
+  LookupResolver lookups_;
+  absl::btree_map<UserId, Client> clients_;
+  absl::btree_multimap<TimePoint, link::SessionId> scheduled_detachments_;
+  std::uint32_t registration_count_ = 0;
+  TimePoint lease_check_time_;
+  RateLimiter ticket_limiter_;
+};
+
+}  // namespace cedarline::presence

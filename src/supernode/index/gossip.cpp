@@ -1,0 +1,125 @@
+#include "supernode/index/gossip.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+constexpr std::size_t neighbors_min = 3;
+constexpr std::size_t neighbors_max = 6;
+/// For a neighbor that is further behind, a new pass is cheaper than the queue.
+constexpr std::size_t unoffered_users_max = 100'000;
+
+}  // namespace
+
+void Gossip::update_neighbors(TimePoint now) {
+  // After a merge, the old neighbors are all in one half of the group.
+  if (std::exchange(depth_, membership_.get_depth()) > membership_.get_depth()) {
+    neighbors_.clear();
+  }
+  std::vector<Lease> members = membership_.list_selectable(now, membership_.get_own_group());
+  std::ranges::rotate(members, std::ranges::find(members, membership_.get_own_lease()));
+  members.erase(members.begin());
+  std::erase_if(neighbors_, [&](const Neighbor& neighbor) {
+    return std::ranges::find(members, neighbor.lease) == members.end() ||
+           neighbor.stream.get_unoffered_count() > unoffered_users_max;
+  });
+  if (!members.empty()) {
+    add_neighbor(members.front());
+  }
+  while (neighbors_.size() < std::min(neighbors_min, members.size())) {
+    add_neighbor(members[random_.draw_below(members.size())]);
+  }
+  if (neighbors_.size() > neighbors_max) {
+    neighbors_.erase(neighbors_.begin());
+  }
+}
+
+void Gossip::handle_offer_received(TimePoint now, const Address& sender) {
+  const Group group = membership_.get_own_group();
+  // One slot stays free for a new successor, which would otherwise displace a neighbor.
+  if (neighbors_.size() + 1 >= neighbors_max || !group.contains(get_position(sender)) ||
+      has_neighbor(sender)) {
+    return;
+  }
+  for (const Lease lease : membership_.list_selectable(now, group)) {
+    if (get_address(lease) == sender && lease != membership_.get_own_lease()) {
+      add_neighbor(lease);
+    }
+  }
+}
+
+bool Gossip::has_neighbor(const Address& address) const {
+  return std::ranges::any_of(
+      neighbors_, [&](const Neighbor& neighbor) { return get_address(neighbor.lease) == address; });
+}
+
+void Gossip::add_neighbor(Lease lease) {
+  if (!has_neighbor(get_address(lease))) {
+    neighbors_.push_back({.id = ++last_neighbor_id_, .lease = lease, .pass_start = random_()});
+  }
+}
+
+void Gossip::spread_record(UserId user, const Address& source) {
+  for (Neighbor& neighbor : neighbors_) {
+    if (get_address(neighbor.lease) != source) {
+      neighbor.stream.queue_offer(user);
+    }
+  }
+}
+
+// The pass only fills up the next offer, so it delays a change by at most that offer.
+void Gossip::continue_pass(TimePoint now, Neighbor& neighbor) {
+  const auto& entries = records_.entries;
+  while (neighbor.pass_offset &&
+         neighbor.stream.get_unoffered_count() < ReplicationStream::full_offer_size) {
+    auto entry = entries.lower_bound(UserId{neighbor.pass_start + *neighbor.pass_offset});
+    if (entry == entries.end()) {
+      entry = entries.begin();
+    }
+    const Position next_offset =
+        entries.empty() ? 0 : get_position(entry->first) - neighbor.pass_start + 1;
+    if (next_offset <= *neighbor.pass_offset) {
+      neighbor.pass_offset.reset();
+      return;
+    }
+    neighbor.pass_offset = next_offset;
+    if (membership_.is_hosted(now, entry->first)) {
+      neighbor.stream.queue_offer(entry->first);
+    }
+  }
+}
+
+bool Gossip::send_next(TimePoint now) {
+  for (std::size_t count = 0; count < neighbors_.size(); ++count) {
+    Neighbor& neighbor = neighbors_[++turn_ % neighbors_.size()];
+    continue_pass(now, neighbor);
+    if (neighbor.stream.get_ready_time() > now) {
+      continue;
+    }
+    if (auto request = neighbor.stream.take_request(now, records_)) {
+      const bool is_offer = request->has_offer();
+      messenger_.send_to_supernode(
+          now, get_address(neighbor.lease), std::move(*request),
+          [this, id = neighbor.id, is_offer](TimePoint time, const pb::Response* response) {
+            handle_response(time, id, is_offer, response);
+          });
+    }
+    return true;
+  }
+  return false;
+}
+
+void Gossip::handle_response(TimePoint now, std::uint64_t id, bool is_offer,
+                             const pb::Response* response) {
+  const auto neighbor = std::ranges::find(neighbors_, id, &Neighbor::id);
+  if (neighbor == neighbors_.end()) {
+    return;
+  }
+  if (response != nullptr) {
+    neighbor->stream.handle_response(is_offer, *response);
+  } else {
+    membership_.report_failure(now, neighbor->lease);
+    neighbors_.erase(neighbor);
+  }
+}
+
+}  // namespace cedarline::presence

@@ -1,0 +1,162 @@
+#include "supernode/index/group_replica.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+/// Four times a group's share of 8 million users, in about 30 MiB.
+constexpr std::size_t records_max = 65'536;
+constexpr std::size_t stream_users_max = 100'000;
+constexpr std::size_t requested_records_max = 10'000;
+constexpr Duration requested_record_timeout = 1500ms;
+/// At two signatures a record, about a quarter of a core.
+constexpr Rate verification_rate{.units_per_second = 2000, .burst_units = 1000};
+/// Long enough for every member and subscriber to have seen the record's final state.
+constexpr Duration unused_record_timeout = 2 * presence_lag_max;
+
+bool names_supernode(const Record& record, const Address& address) {
+  return std::ranges::any_of(record.body.leases,
+                             [&](Lease lease) { return get_address(lease) == address; });
+}
+
+}  // namespace
+
+GroupReplica::GroupReplica(overlay::Context& context, Messenger& messenger, Membership& membership)
+    : context_(context),
+      messenger_(messenger),
+      membership_(membership),
+      gossip_(context.random, messenger, membership, records_),
+      feed_(messenger, *this,
+            {.destination = link::Channel::index_records,
+             .is_polled = true,
+             .stream_users_max = stream_users_max}) {}
+
+pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
+                                        const pb::VersionList& offer) {
+  gossip_.handle_offer_received(now, sender);
+  if (requested_records_.size() > requested_records_max) {
+    requested_records_.clear();
+  }
+  std::vector<UserVersion> newer_versions = read_versions(offer);
+  std::erase_if(newer_versions, [this](const UserVersion& offered) {
+    return offered.version <= get_version(find_record(offered.user));
+  });
+  pb::Response response;
+  VersionListWriter requested(*response.mutable_requested());
+  std::size_t remaining_count = newer_versions.size();
+  for (const auto& [user, version] : newer_versions) {
+    RequestedRecord& request = requested_records_[user];
+    // The same sender asks again if the response was lost.
+    const bool is_expected =
+        request.version >= version && request.expiry > now && request.sender != sender;
+    if (!requested.has_room(--remaining_count) || is_expected) {
+      response.add_deferred(to_underlying(user));
+      requested.reserve_user();
+    } else {
+      request = {version, sender, now + requested_record_timeout};
+      requested.append_version(user, get_version(find_record(user)));
+    }
+  }
+  return response;
+}
+
+bool GroupReplica::handle_batch(TimePoint now, const Address& sender, ByteView batch,
+                                bool is_publication) {
+  auto updates = parse_updates(batch);
+  if (!updates) {
+    ++context_.drops.malformed;
+    return false;
+  }
+  for (Update& update : *updates) {
+    const Record* held = find_record(update.user);
+    if (update.record.version <= get_version(held) || !is_applicable(update, get_version(held)) ||
+        (held == nullptr && get_record_count() >= records_max)) {
+      continue;
+    }
+    const bool is_new_epoch = update.record.version.epoch != get_version(held).epoch;
+    if (!is_new_epoch) {
+      update.kind = std::min(update.kind, UpdateKind::body);  // The held ticket is verified.
+    }
+    if (update.kind != UpdateKind::status &&
+        !verification_limiter_.try_consume(now, verification_rate)) {
+      return false;
+    }
+    const Record record = apply_update(update, held);
+    if (!verify_update(context_, update, record.ticket.claims.signing_key)) {
+      ++context_.drops.unauthenticated;
+      continue;
+    }
+    if (is_publication && is_new_epoch && held != nullptr && !held->version.is_detached()) {
+      notify_replaced_session(now, *held, record.ticket);
+    }
+    // A publisher that is also a neighbor does not yet have the record in its replica.
+    store_record(now, record, is_publication ? Address{} : sender);
+  }
+  return true;
+}
+
+void GroupReplica::handle_detachments(TimePoint now, const Address& sender,
+                                      const pb::VersionList& sessions) {
+  for (const auto& [user, version] : read_versions(sessions)) {
+    const Record* held = find_record(user);
+    if (held != nullptr && !held->version.is_detached() && held->version.epoch <= version.epoch &&
+        names_supernode(*held, sender)) {
+      Record record = *held;
+      record.version = record.version.to_detached();
+      store_record(now, record, {});
+    }
+  }
+}
+
+pb::Response GroupReplica::handle_lookup(UserId user) const {
+  pb::Response response;
+  if (const Record* record = find_record(user)) {
+    response.set_epoch(to_underlying(record->version.epoch));
+    for (const Lease lease : record->body.leases) {
+      if (lease != Lease{} && !record->version.is_detached()) {
+        response.add_supernodes(get_address(lease).to_integer());
+      }
+    }
+  }
+  return response;
+}
+
+void GroupReplica::store_record(TimePoint now, const Record& record, const Address& source) {
+  const UserId user = record.get_user();
+  feed_.mark_changed(user, get_version(find_record(user)));
+  records_.store_record(now, record);
+  requested_records_.erase(user);
+  gossip_.spread_record(user, source);
+}
+
+void GroupReplica::notify_replaced_session(TimePoint now, const Record& replaced,
+                                           const crypto::Ticket& ticket) {
+  wire::Writer encoded_ticket;
+  crypto::write_ticket(encoded_ticket, ticket);
+  pb::Request request;
+  request.set_newer_ticket(encoded_ticket.get_view().data(), encoded_ticket.size());
+  for (const Lease lease : replaced.body.leases) {
+    if (membership_.is_live(lease)) {
+      messenger_.send_to_supernode(now, get_address(lease), request, {});
+    }
+  }
+}
+
+void GroupReplica::collect_garbage(TimePoint now) {
+  feed_.collect_garbage(now);
+  requested_records_ = {};
+  for (auto entry = records_.entries.begin(); entry != records_.entries.end();) {
+    auto& [record, use_time] = entry->second;
+    if (!record->version.is_detached() && membership_.is_hosted(now, entry->first) &&
+        membership_.has_live_lease(*record)) {
+      use_time = now;
+    }
+    if (now - use_time < unused_record_timeout) {
+      ++entry;
+      continue;
+    }
+    feed_.mark_changed(entry->first, record->version);
+    entry = records_.entries.erase(entry);
+  }
+}
+
+}  // namespace cedarline::presence

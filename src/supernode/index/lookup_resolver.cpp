@@ -1,0 +1,80 @@
+#include "supernode/index/lookup_resolver.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+/// Just above the longest expected round trip.
+constexpr Duration hedge_delay = 250ms;
+constexpr int queries_max = 3;
+static_assert(queries_max * hedge_delay < lookup_timeout);
+/// One member without the record may still be loading.
+constexpr int misses_max = 2;
+/// For all clients together, who usually place less than one call a second.
+constexpr Rate lookup_rate{.units_per_second = 200, .burst_units = 400};
+
+}  // namespace
+
+bool LookupResolver::is_open(const link::RequestHandle& request) const {
+  return lookups_.contains({request.link, request.request_id});
+}
+
+void LookupResolver::start_lookup(TimePoint now, const link::RequestHandle& request, UserId user) {
+  if (!limiter_.try_consume(now, lookup_rate)) {
+    messenger_.send_response(now, request, {});
+    return;
+  }
+  const Key key{request.link, request.request_id};
+  send_query(now, key, lookups_[key] = {request, user, now + lookup_timeout});
+}
+
+void LookupResolver::send_query(TimePoint now, const Key& key, Lookup& lookup) {
+  if (lookup.query_count == queries_max || now >= lookup.deadline) {
+    return;
+  }
+  const Group group = membership_.get_group(get_position(lookup.user));
+  lookup.last_member = lookup.query_count++ == 0
+                           ? sessions_.get_member(now, lookup.user)
+                           : membership_.select_member(now, group, lookup.last_member);
+  timers_.emplace_back(now + hedge_delay, key);
+  pb::Request query;
+  query.set_lookup(to_underlying(lookup.user));
+  messenger_.send_to_supernode(
+      now, get_address(lookup.last_member), std::move(query),
+      [this, key](TimePoint time, const pb::Response* response) {
+        handle_response(time, key, response);
+      },
+      lookup.deadline - now);
+}
+
+void LookupResolver::handle_response(TimePoint now, const Key& key, const pb::Response* response) {
+  const auto entry = lookups_.find(key);
+  if (entry == lookups_.end()) {
+    return;
+  }
+  Lookup& lookup = entry->second;
+  if (response != nullptr && response->epoch() == 0 && ++lookup.miss_count < misses_max &&
+      now < lookup.deadline) {
+    send_query(now, key, lookup);
+    return;
+  }
+  // Copying only the expected fields bounds the size of the answer.
+  pb::Response answer;
+  if (response != nullptr && std::cmp_less_equal(response->supernodes_size(), attachments_max)) {
+    answer.set_epoch(response->epoch());
+    *answer.mutable_supernodes() = response->supernodes();
+  }
+  messenger_.send_response(now, lookup.request, answer);
+  lookups_.erase(entry);
+}
+
+void LookupResolver::handle_timeout(TimePoint now) {
+  while (poll_timeout() <= now) {
+    const Key key = timers_.front().second;
+    timers_.pop_front();
+    if (const auto entry = lookups_.find(key); entry != lookups_.end()) {
+      send_query(now, key, entry->second);
+    }
+  }
+}
+
+}  // namespace cedarline::presence

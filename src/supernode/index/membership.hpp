@@ -1,0 +1,90 @@
+#pragma once
+
+#include <vector>
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "base/rate_limiter.hpp"
+#include "overlay/supernode_services.hpp"
+#include "supernode/index/group.hpp"
+#include "supernode/index/messenger.hpp"
+
+namespace cedarline::presence {
+
+/// This supernode's view of the live leases, and the depth that follows from it. It pings the
+/// members of its own group, and copies the roster of each other group from a member of that group.
+class Membership {
+ public:
+  Membership(TimePoint now, overlay::Context& context, overlay::SupernodeHost& host,
+             Messenger& messenger);
+
+  void run_maintenance(TimePoint now);
+  pb::Response handle_ping(TimePoint now, const Address& sender, const pb::Ping& ping);
+
+  /// Adds the depth and the digest of the own group's roster to the response to a poll.
+  void write_summary(pb::Response& response) const;
+  /// Reads the summary that `member` returned to a poll for `group`.
+  void handle_summary(TimePoint now, Lease member, Group group, const pb::Response& response);
+
+  /// Excludes `member` from selection for a while, and checks it and others of its group.
+  void report_failure(TimePoint now, Lease member);
+  /// Pings `address` if it is in the view.
+  void verify_member(TimePoint now, const Address& address);
+
+  Lease get_own_lease() const { return own_lease_; }
+  std::uint32_t get_depth() const { return depth_; }
+  std::size_t get_member_count() const { return members_.size(); }
+  Group get_group(Position position) const { return Group::from_position(position, depth_); }
+  Group get_own_group() const { return get_group(own_position_); }
+  bool is_live(Lease lease) const;
+  /// Returns whether any lease that `record` names is live.
+  bool has_live_lease(const Record& record) const;
+
+  /// Returns `group` if it has a selectable member, or else the next group that has one.
+  Group find_host_group(TimePoint now, Group group) const;
+  /// Returns whether the own group stores the record of `user`.
+  bool is_hosted(TimePoint now, UserId user) const;
+  /// Returns the selectable members of `group` in ring order, which may include this supernode.
+  std::vector<Lease> list_selectable(TimePoint now, Group group) const;
+  /// Returns a random member of the host group of `group`; `excluded` only if there is no other.
+  Lease select_member(TimePoint now, Group group, Lease excluded = {}) const;
+
+ private:
+  struct Member {
+    Lease lease{};
+    TimePoint join_time;
+    TimePoint exclusion_end_time = TimePoint::min();
+  };
+
+  void send_ping(TimePoint now, const Address& address, Group group);
+  void handle_ping_response(TimePoint now, const Address& address, Group group,
+                            const pb::Response& response);
+  void ping_candidate(TimePoint now, const Address& address);
+  void ping_own_group(TimePoint now);
+  void discover_members(TimePoint now);
+  void add_member(TimePoint now, Lease lease);
+  void replace_roster(TimePoint now, Group group, const std::vector<Lease>& roster);
+  std::uint32_t compute_digest(Group group) const;
+  void add_depth_vote(std::uint32_t depth);
+  void update_depth(TimePoint now);
+
+  overlay::Context& context_;
+  overlay::SupernodeHost& host_;
+  Messenger& messenger_;
+  Lease own_lease_;
+  Position own_position_;
+  TimePoint start_time_;
+  std::uint32_t depth_;
+  absl::btree_map<Position, Member> members_;
+  /// The destination and the first position of the group of each open ping.
+  absl::flat_hash_set<std::pair<Address, Position>> open_pings_;
+  RateLimiter candidate_limiter_;
+  TimePoint last_ping_time_;
+  TimePoint discovery_time_;
+  /// When the view was last large enough for the depth.
+  TimePoint depth_supported_time_;
+  std::array<std::uint32_t, depth_max + 1> depth_votes_{};
+};
+
+}  // namespace cedarline::presence

@@ -1,0 +1,96 @@
+#include "supernode/index/messenger.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+/// The IP, UDP and link headers of one datagram.
+constexpr std::size_t datagram_overhead = 70;
+/// Bounds how long a flood of requests, whose responses do not wait, suspends bulk traffic.
+constexpr Duration budget_debt_max = 1s;
+
+}  // namespace
+
+Messenger::Messenger(overlay::Context& context, const Address& own_address, Owner& owner)
+    : context_(context),
+      own_address_(own_address),
+      owner_(owner),
+      supernode_receiver_(*this, link::Channel::index_records),
+      client_receiver_(*this, link::Channel::presence_server) {}
+
+void Messenger::send_to_supernode(TimePoint now, const Address& address, pb::Request request,
+                                  Callback callback, Duration timeout) {
+  request.set_sender_port(own_address_.port);
+  const link::LinkId link =
+      address == own_address_ ? loopback_link : supernode_receiver_.port.connect(now, address);
+  send_request(now, link, link::Channel::index_records, request, std::move(callback), timeout);
+}
+
+void Messenger::send_request(TimePoint now, link::LinkId link, link::Channel channel,
+                             const pb::Request& request, Callback callback, Duration timeout) {
+  if (link == loopback_link) {
+    loopback_requests_.emplace_back(request, std::move(callback));
+    return;
+  }
+  wire::Writer payload;
+  wire::write_message(payload, request);
+  charge_budget(now, payload.size());
+  supernode_receiver_.port.send_request(
+      now, link, channel, payload.get_view(), timeout,
+      [this, callback = std::move(callback)](TimePoint time, std::optional<ByteView> bytes) {
+        if (callback) {
+          const auto response = parse_response(bytes);
+          callback(time, response ? &*response : nullptr);
+          owner_.send_pending(time);
+        }
+      });
+}
+
+void Messenger::send_response(TimePoint now, const link::RequestHandle& handle,
+                              const pb::Response& response) {
+  wire::Writer payload;
+  wire::write_message(payload, response);
+  charge_budget(now, payload.size());
+  supernode_receiver_.port.send_response(now, handle, payload.get_view());
+}
+
+bool Messenger::deliver_loopback_request(TimePoint now) {
+  if (loopback_requests_.empty()) {
+    return false;
+  }
+  const auto [request, callback] = std::move(loopback_requests_.front());
+  loopback_requests_.pop_front();
+  const auto response = owner_.handle_supernode_request(now, own_address_, loopback_link, request);
+  if (callback) {
+    callback(now, response ? &*response : nullptr);
+  }
+  return true;
+}
+
+void Messenger::handle_message(TimePoint now, link::Channel channel, const link::Message& message) {
+  const auto request = wire::parse_message<pb::Request>(message.payload);
+  if (!request || !message.request) {
+    ++context_.drops.malformed;
+    return;
+  }
+  Address sender = message.source.address;
+  if (message.source.protocol == Protocol::tcp_accepted) {
+    sender.port = static_cast<std::uint16_t>(request->sender_port());
+  }
+  const auto response = channel == link::Channel::presence_server
+                            ? owner_.handle_client_request(now, message, *request)
+                            : owner_.handle_supernode_request(now, sender, message.link, *request);
+  if (response) {
+    send_response(now, *message.request, *response);
+  }
+  owner_.send_pending(now);
+}
+
+void Messenger::charge_budget(TimePoint now, std::size_t payload_size) {
+  const double bits_per_second =
+      uplink_share * 1000 * std::max(context_.config.supernode.uplink_kbps, 1U);
+  const auto bit_count = static_cast<double>(8 * (payload_size + datagram_overhead));
+  budget_time_ = std::min(std::max(budget_time_, now) + from_seconds(bit_count / bits_per_second),
+                          now + budget_debt_max);
+}
+
+}  // namespace cedarline::presence

@@ -1,0 +1,176 @@
+#include "supernode/index/presence_index.hpp"
+
+#include "supernode/index/client_service.hpp"
+#include "supernode/index/group_replica.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+using presence::pb::Request;
+using presence::pb::Response;
+
+constexpr Duration maintenance_interval = 250ms;
+constexpr Duration garbage_collection_interval = 30s;
+
+std::optional<Response> acknowledge_if(bool is_accepted) {
+  return is_accepted ? std::optional(Response{}) : std::nullopt;
+}
+
+}  // namespace
+
+struct PresenceIndex::Components final : presence::Messenger::Owner {
+  Components(TimePoint now, overlay::Context& context, overlay::SupernodeHost& host)
+      : context(context),
+        messenger(context, host.get_public_address(), *this),
+        membership(now, context, host, messenger),
+        replica(context, messenger, membership),
+        clients(context, host, messenger, membership),
+        maintenance_time(now),
+        garbage_collection_time(now + garbage_collection_interval) {
+    clients.get_sessions().update_groups(now);
+  }
+
+  std::optional<Response> handle_supernode_request(TimePoint now, const Address& sender,
+                                                   link::LinkId link,
+                                                   const Request& request) override {
+    if (context.drops_forwarded_traffic && !request.has_ping()) {
+      return std::nullopt;
+    }
+    switch (request.body_case()) {
+      case Request::kPing:
+        return membership.handle_ping(now, sender, request.ping());
+      case Request::kSubscribe: {
+        Response response = replica.get_feed().handle_subscribe(now, link, request.subscribe());
+        membership.write_summary(response);
+        return response;
+      }
+      case Request::kUpdates:
+        return clients.get_sessions().handle_updates(now, request.updates());
+      case Request::kOffer:
+        return replica.handle_offer(now, sender, request.offer());
+      case Request::kPublication:
+        return acknowledge_if(
+            replica.handle_batch(now, sender, as_byte_view(request.publication()), true));
+      case Request::kGossip:
+        return acknowledge_if(
+            replica.handle_batch(now, sender, as_byte_view(request.gossip()), false));
+      case Request::kDetachments:
+        replica.handle_detachments(now, sender, request.detachments());
+        return Response{};
+      case Request::kLookup:
+        return replica.handle_lookup(UserId{request.lookup()});
+      case Request::kNewerTicket:
+        clients.handle_newer_ticket(now, request.newer_ticket());
+        return Response{};
+      default:
+        ++context.drops.malformed;
+        return std::nullopt;
+    }
+  }
+
+  std::optional<Response> handle_client_request(TimePoint now, const link::Message& message,
+                                                const Request& request) override {
+    return context.drops_forwarded_traffic ? std::nullopt
+                                           : clients.handle_request(now, message, request);
+  }
+
+  /// Serves the four kinds of bulk traffic in turn, so each gets a quarter of a scarce budget.
+  void send_pending(TimePoint now) override {
+    constexpr int source_count = 4;
+    int idle_count = 0;
+    while (idle_count < source_count) {
+      if (messenger.deliver_loopback_request(now)) {
+        idle_count = 0;
+      } else if (messenger.has_budget(now)) {
+        source_index = (source_index + 1) % source_count;
+        idle_count = send_from_source(now) ? 0 : idle_count + 1;
+      } else {
+        send_time = messenger.get_refill_time();
+        return;
+      }
+    }
+    send_time = clients.get_sessions().poll_timeout();
+  }
+
+  bool send_from_source(TimePoint now) {
+    switch (source_index) {
+      case 0:
+        return clients.get_sessions().send_next(now);
+      case 1:
+        return replica.get_gossip().send_next(now);
+      case 2:
+        return replica.get_feed().send_next(now);
+      default:
+        return clients.get_feed().send_next(now);
+    }
+  }
+
+  void handle_timeout(TimePoint now) {
+    clients.get_lookups().handle_timeout(now);
+    if (now >= maintenance_time) {
+      maintenance_time = now + maintenance_interval;
+      membership.run_maintenance(now);
+      clients.get_sessions().update_groups(now);
+      clients.run_maintenance(now);
+      replica.get_gossip().update_neighbors(now);
+    }
+    if (now >= garbage_collection_time) {
+      garbage_collection_time = now + garbage_collection_interval;
+      replica.collect_garbage(now);
+      clients.collect_garbage(now);
+    }
+    send_pending(now);
+  }
+
+  overlay::Context& context;
+  presence::Messenger messenger;
+  presence::Membership membership;
+  presence::GroupReplica replica;
+  presence::ClientService clients;
+  TimePoint maintenance_time;
+  TimePoint garbage_collection_time;
+  TimePoint send_time = no_deadline;
+  int source_index = 0;
+};
+
+PresenceIndex::PresenceIndex(overlay::Context& context, overlay::SupernodeHost& host)
+    : context_(context), host_(host) {}
+
+PresenceIndex::~PresenceIndex() = default;
+
+void PresenceIndex::handle_change(TimePoint now, overlay::Change change) {
+  if (change == overlay::Change::started && !components_) {
+    components_ = std::make_unique<Components>(now, context_, host_);
+  }
+}
+
+void PresenceIndex::handle_client_attached(TimePoint now, const overlay::AttachedClient& client) {
+  components_->clients.handle_client_attached(now, client);
+}
+
+void PresenceIndex::handle_client_detached(TimePoint now, const overlay::AttachedClient& client,
+                                           overlay::DetachReason reason) {
+  components_->clients.handle_client_detached(now, client.session, reason);
+}
+
+void PresenceIndex::handle_supernode_suspected(TimePoint now, const Address& supernode) {
+  components_->membership.verify_member(now, supernode);
+}
+
+void PresenceIndex::handle_timeout(TimePoint now) { components_->handle_timeout(now); }
+
+TimePoint PresenceIndex::poll_timeout() const {
+  if (!components_) {
+    return no_deadline;
+  }
+  return std::min({components_->maintenance_time, components_->send_time,
+                   components_->clients.get_lookups().poll_timeout()});
+}
+
+PresenceIndex::Statistics PresenceIndex::get_statistics() const {
+  return {.group_count = std::size_t{1} << components_->membership.get_depth(),
+          .supernode_count = components_->membership.get_member_count(),
+          .record_count = components_->replica.get_record_count()};
+}
+
+}  // namespace cedarline::supernode

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "overlay/supernode_services.hpp"
+
+namespace cedarline::supernode {
+
+/// A supernode's part of the presence index (docs/presence.md). It serves from Change::started.
+class PresenceIndex final : public overlay::SupernodeComponent {
+ public:
+  struct Statistics {
+    std::size_t group_count = 0;
+    std::size_t supernode_count = 0;  ///< In this supernode's view, itself included.
+    std::size_t record_count = 0;     ///< Stored as a member of its group.
+  };
+
+  PresenceIndex(overlay::Context& context, overlay::SupernodeHost& host);
+  ~PresenceIndex() override;
+
+  void handle_change(TimePoint now, overlay::Change change) override;
+  void handle_client_attached(TimePoint now, const overlay::AttachedClient& client) override;
+  void handle_client_detached(TimePoint now, const overlay::AttachedClient& client,
+                              overlay::DetachReason reason) override;
+  void handle_supernode_suspected(TimePoint now, const Address& supernode) override;
+  void handle_timeout(TimePoint now) override;
+  TimePoint poll_timeout() const override;
+
+  Statistics get_statistics() const;
+
+ private:
+  struct Components;
+
+  overlay::Context& context_;
+  overlay::SupernodeHost& host_;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace cedarline::supernode

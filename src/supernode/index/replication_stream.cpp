@@ -1,0 +1,64 @@
+#include "supernode/index/replication_stream.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+constexpr Duration offer_interval = 500ms;
+/// Above the diameter of the gossip mesh in the largest group.
+constexpr int gossip_hops_max = 6;
+static_assert(gossip_hops_max * (offer_interval + 300ms) < gossip_delay_max);
+
+}  // namespace
+
+TimePoint ReplicationStream::get_ready_time() const {
+  if (updates_.can_send()) {
+    return TimePoint::min();
+  }
+  // An offer waits for the requested records, so that its answer is fresh when it is acted on.
+  if (unoffered_users_.empty() || !offered_users_.empty() || !updates_.is_empty()) {
+    return no_deadline;
+  }
+  return unoffered_users_.size() >= full_offer_size ? TimePoint::min() : offer_time_;
+}
+
+std::optional<pb::Request> ReplicationStream::take_request(TimePoint now,
+                                                           const RecordSource& source) {
+  pb::Request request;
+  if (updates_.can_send()) {
+    const Bytes batch = updates_.take_batch(source);
+    request.set_gossip(batch.data(), batch.size());
+    return batch.empty() ? std::nullopt : std::optional(std::move(request));
+  }
+  VersionListWriter offer(*request.mutable_offer());
+  auto user = unoffered_users_.begin();
+  for (; user != unoffered_users_.end() && offer.has_room(); ++user) {
+    if (const Record* record = source.find_record(*user)) {
+      offer.append_version(*user, record->version);
+      offered_users_.push_back(*user);
+    }
+  }
+  unoffered_users_.erase(unoffered_users_.begin(), user);
+  offer_time_ = now + offer_interval;
+  return offered_users_.empty() ? std::nullopt : std::optional(std::move(request));
+}
+
+void ReplicationStream::handle_response(bool is_offer, const pb::Response& response) {
+  if (!is_offer) {
+    updates_.acknowledge_batch();
+    return;
+  }
+  for (const auto& [user, version] : read_versions(response.requested())) {
+    if (std::erase(offered_users_, user) > 0) {
+      updates_.erase_user(user);
+      updates_.mark_changed(user, version);
+    }
+  }
+  for (const std::uint64_t user : response.deferred()) {
+    if (std::erase(offered_users_, UserId{user}) > 0) {
+      queue_offer(UserId{user});
+    }
+  }
+  offered_users_.clear();
+}
+
+}  // namespace cedarline::presence

@@ -1,0 +1,78 @@
+#include "supernode/index/update_stream.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+/// About 100 complete records a second at a round-trip time of 200 ms.
+constexpr std::uint32_t batches_in_flight_max = 8;
+
+}  // namespace
+
+void UpdateStream::mark_changed(UserId user, const Version& previous_version) {
+  const auto absent = absent_.find(user);
+  pending_.try_emplace(user, absent != absent_.end() ? absent->second : previous_version);
+}
+
+void UpdateStream::erase_user(UserId user) {
+  pending_.erase(user);
+  absent_.erase(user);
+}
+
+bool UpdateStream::can_send() const {
+  if (pending_.empty() || is_wrapped_batch_in_flight_ ||
+      in_flight_count_ >= batches_in_flight_max) {
+    return false;
+  }
+  return in_flight_count_ == 0 || pending_.rbegin()->first > last_sent_user_;
+}
+
+Bytes UpdateStream::take_batch(const RecordSource& source) {
+  Bytes batch;
+  auto entry = pending_.upper_bound(last_sent_user_);
+  // Resuming after the last user, and wrapping around, serves every user in turn.
+  const bool may_wrap = in_flight_count_ == 0;
+  bool has_wrapped = false;
+  while (!pending_.empty() && (entry != pending_.end() || may_wrap)) {
+    if (entry == pending_.end()) {
+      entry = pending_.begin();
+      has_wrapped = !batch.empty();
+    }
+    const auto [user, base] = *entry;
+    if (!append_change(batch, user, source.find_record(user), base)) {
+      break;
+    }
+    last_sent_user_ = user;
+    entry = pending_.erase(entry);
+  }
+  if (!batch.empty()) {
+    // A batch that has wrapped also holds later users, so it is sent alone.
+    is_wrapped_batch_in_flight_ = has_wrapped;
+    ++in_flight_count_;
+  }
+  return batch;
+}
+
+void UpdateStream::acknowledge_batch() {
+  --in_flight_count_;
+  is_wrapped_batch_in_flight_ = false;
+}
+
+bool UpdateStream::append_change(Bytes& batch, UserId user, const Record* record,
+                                 const Version& base) {
+  const bool was_absent = absent_.contains(user);
+  if (get_version(record) < base) {
+    // The receiver already shows a detached session as offline.
+    if (!was_absent && !base.is_detached() && !append_absence(batch, user, base)) {
+      return false;
+    }
+    absent_[user] = base;
+  } else if (record != nullptr && (was_absent || record->version > base)) {
+    if (!append_update(batch, *record, base)) {
+      return false;
+    }
+    absent_.erase(user);
+  }
+  return true;
+}
+
+}  // namespace cedarline::presence

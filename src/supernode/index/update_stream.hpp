@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/presence/update.hpp"
+
+namespace cedarline::presence {
+
+class RecordSource {
+ public:
+  virtual ~RecordSource() = default;
+  /// Returns null if the record is absent.
+  virtual const Record* find_record(UserId user) const = 0;
+};
+
+/// The updates that are due to one receiver. It queues users, not records, so any number of changes
+/// to one record cost one entry and one update.
+class UpdateStream {
+ public:
+  /// Queues `user`, whose record had `previous_version` before it changed.
+  void mark_changed(UserId user, const Version& previous_version);
+  void erase_user(UserId user);
+
+  bool is_empty() const { return pending_.empty(); }
+  bool can_send() const;
+
+  /// Returns the next batch, which must be acknowledged unless it is empty. Requires can_send.
+  Bytes take_batch(const RecordSource& source);
+  void acknowledge_batch();
+
+ private:
+  /// Returns false if `batch` has no room for the update.
+  bool append_change(Bytes& batch, UserId user, const Record* record, const Version& base);
+
+  /// The version that the receiver holds of each queued user.
+  absl::btree_map<UserId, Version> pending_;
+  /// The same, of each user that has been reported absent.
+  absl::flat_hash_map<UserId, Version> absent_;
+  /// The last user of the batches in flight. Only later users may join them, so two updates of one
+  /// user are never reordered.
+  UserId last_sent_user_{};
+  std::uint32_t in_flight_count_ = 0;
+  bool is_wrapped_batch_in_flight_ = false;
+};
+
+}  // namespace cedarline::presence

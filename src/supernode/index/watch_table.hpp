@@ -1,0 +1,49 @@
+#pragma once
+
+#include "supernode/index/feed.hpp"
+#include "supernode/index/membership.hpp"
+#include "supernode/index/record_table.hpp"
+
+namespace cedarline::presence {
+
+/// A mirror of the records that this supernode's clients watch, one copy however many watch it.
+/// The clients verify the records. A record whose leases have all ended is absent; that verdict is
+/// local and reversible, so a supernode with a wrong view misleads only its own clients.
+class WatchTable final : public RecordSource {
+ public:
+  WatchTable(const Membership& membership, Feed& client_feed)
+      : membership_(membership), client_feed_(client_feed) {}
+
+  const Record* find_record(UserId user) const override;
+
+  /// Returns whether `user` is new.
+  bool add_user(UserId user) { return watches_.try_emplace(user).second; }
+  std::vector<UserId> list_watched(Group group) const { return list_users(watches_, group); }
+  /// Returns the version to subscribe with, or nothing if `user` is not watched.
+  std::optional<Version> get_held_version(UserId user) const;
+
+  /// Returns false if the subscription of `update.user` must be sent again.
+  bool handle_update(TimePoint now, const Update& update);
+
+  /// Each returns the users whose subscriptions must be sent again.
+  std::vector<UserId> check_records(TimePoint now);
+  std::vector<UserId> erase_unwatched();
+
+ private:
+  struct Mirror {
+    /// Set if the session is not detached, and every lease that it names has ended.
+    bool is_lapsed = false;
+    /// Since when the group has lacked the record.
+    std::optional<TimePoint> absence_time;
+    Record record;
+  };
+
+  static const Record* get_visible_record(const Mirror* mirror);
+
+  const Membership& membership_;
+  Feed& client_feed_;
+  /// The mirror is null until a record arrives, which it never does for most offline users.
+  absl::btree_map<UserId, std::unique_ptr<Mirror>> watches_;
+};
+
+}  // namespace cedarline::presence
