@@ -15,7 +15,7 @@ class AccountAgent {
   /// Signs in with the password, unless the peer resumes a session or the user has moved on.
   void handle_start();
   void begin_read_back();
-  bool has_open_work() const { return pending_count_ > 0 || read_step_ != ReadStep::none; }
+  bool has_open_work() const;
 
   void handle_reply(CommandId id, const Reply& reply);
   void handle_sign_in_refusal(ErrorCode error);

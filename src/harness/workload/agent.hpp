@@ -19,7 +19,7 @@ class Agent final : public overlay::Observer {
   /// Starts the device's peer.
   void start_peer(StartCause cause);
   void begin_phase(Phase phase);
-  bool has_open_work() const;
+  bool has_open_work(Phase phase) const;
   Role get_role() const { return role_; }
 
   /// Returns false if the device is not signed in, attached and idle.
@@ -39,8 +39,10 @@ class Agent final : public overlay::Observer {
   void handle_trace(const overlay::Trace& trace) override;
 
  private:
-  void handle_attachments(const overlay::AddressList& supernodes);
+  void handle_attachments(const overlay::AttachmentsChanged& attachments);
   void handle_role(Role role);
+  void handle_superseded();
+  void mark_active();
 
   Device& device_;
   CallAgent calls_;
@@ -53,6 +55,7 @@ class Agent final : public overlay::Observer {
   DeviceIndex primary_ = no_device;
   Role role_ = Role::client;
   bool is_signed_in_ = false;
+  bool is_attached_ = false;
 };
 
 }  // namespace cedarline::harness

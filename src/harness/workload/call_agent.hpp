@@ -41,12 +41,14 @@ class CallAgent {
   struct Call;
 
   bool is_current(CallId call) const;
+  bool is_deferring_arrival() const;
   double get_call_rate() const;
   void schedule_first_arrival();
   void schedule_arrival(TimePoint after);
   void dial_arrival();
   void dial_user(UserIndex user, const host_message::ProbeRequest& request, bool is_media_sampled);
   void send_call_command(CommandKind kind);
+  void charge_relay();
   void send_frame();
   void record_silence();
   void close_call();

@@ -53,12 +53,12 @@ class Host {
   void run_due_actions();
   void run_action(const Action& action);
   void finish_input();
-  void start_peer(StartCause cause, bool loses_state);
+  void start_peer(StartCause cause);
   void begin_stop(StopCause cause, bool is_graceful);
   void finish_stop();
   void freeze_peer(TimePoint resume_time);
   void resume_peer();
-  void apply_impairment(const Impairment& impairment);
+  record::ImpairmentChanged set_impairment(const Impairment& impairment);
   void select_victim(std::uint32_t event_index);
   void set_victim(std::uint32_t event_index, bool is_hit);
   void answer_victim_query(DeviceIndex sender, std::uint32_t event_index);

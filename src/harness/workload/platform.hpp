@@ -71,6 +71,8 @@ static_assert(std::is_trivially_copyable_v<HostMessage>);
 /// One for each host. None of its functions calls back into a Host.
 class HostPlatform : public Fabric {
  public:
+  /// The IP address from which other hosts see this one.
+  virtual std::uint32_t get_public_ip() const = 0;
   virtual RecordSink& get_record_sink() = 0;
   /// The host adds its traffic here; the runner records and resets the totals.
   virtual record::ProcessSampled& get_process_totals() = 0;

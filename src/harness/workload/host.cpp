@@ -1,0 +1,349 @@
+#include "harness/workload/host.hpp"
+
+#include <cmath>
+
+#include "harness/workload/sessions.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+/// What an init system grants between SIGTERM and SIGKILL.
+constexpr Duration shutdown_timeout = 30s;
+/// The supernodes among this many consecutive hosts have one arbiter, which hits a share of them
+/// that is exact to within one supernode.
+constexpr DeviceIndex hosts_per_arbiter = 65'536;
+constexpr DeviceIndex arbiter_candidates_max = 64;
+
+/// Prefers an ineligible host, because its process is never killed or stopped.
+DeviceIndex find_arbiter(const Population& population, DeviceIndex host) {
+  const DeviceIndex first = host - host % hosts_per_arbiter;
+  const DeviceIndex end = std::min(first + arbiter_candidates_max, population.get_host_count());
+  for (DeviceIndex arbiter = first; arbiter < end; ++arbiter) {
+    if (!population.get_profile(arbiter).is_eligible) {
+      return arbiter;
+    }
+  }
+  return first;
+}
+
+const Policy& get_policy(const Workload& workload, const Action& action) {
+  return std::get<PolicyChangeEvent>(workload.scenario.events[action.event_index].action).policy;
+}
+
+record::ImpairmentChanged describe_impairment(const Impairment& impairment) {
+  return {.is_cut_off = impairment.outbound_partition == Impairment::Partition::from_all,
+          .is_cut_off_from_directory =
+              impairment.outbound_partition == Impairment::Partition::from_directory,
+          .is_degraded = impairment.extra_loss > 0 || impairment.extra_delay > Duration{}};
+}
+
+}  // namespace
+
+Host::Host(const Workload& workload, DeviceIndex index, HostPlatform& platform,
+           const HostState& state)
+    : device_(workload, index, platform, state) {
+  const std::vector<Action> actions = build_schedule(workload, index);
+  for (const Action& action : std::span(actions).first(state.action_index)) {
+    if (action.kind == ActionKind::update_impairment) {
+      set_impairment(get_impairment(workload, index, action.time));
+    } else if (action.kind == ActionKind::change_policy) {
+      device_.set_policy(get_policy(workload, action));
+    }
+  }
+  if (state.action_index < actions.size()) {
+    next_action_time_ = actions[state.action_index].time;
+  }
+}
+
+void Host::handle_packet(TimePoint now, MappingId mapping, const Endpoint& source,
+                         ByteView datagram) {
+  if (is_running() && !is_frozen()) {
+    device_.set_time(now);
+    device_.handle_packet(mapping, source, datagram);
+    finish_input();
+  }
+}
+
+void Host::handle_message(TimePoint now, const HostMessage& message) {
+  device_.set_time(now);
+  const Workload& workload = device_.get_workload();
+  if (const auto* request = std::get_if<host_message::ProbeRequest>(&message.body)) {
+    if (phase_ != Phase::read_back &&
+        (!is_usable() || is_impaired_ || !agent_->try_dial_probe(*request))) {
+      forward_probe_request(device_, *request);
+    }
+  } else if (const auto* query = std::get_if<host_message::VictimQuery>(&message.body)) {
+    answer_victim_query(message.sender, query->event_index);
+  } else if (const auto* reply = std::get_if<host_message::VictimReply>(&message.body)) {
+    // A change during the event would separate a stop from its start.
+    if (now < workload.measurement_start + workload.scenario.events[reply->event_index].at) {
+      set_victim(reply->event_index, reply->is_victim);
+    }
+  } else if (std::holds_alternative<host_message::PresenceQuery>(message.body)) {
+    answer_presence_query(message.sender);
+  } else if (agent_) {
+    agent_->handle_message(message);
+  }
+  finish_input();
+}
+
+void Host::handle_timeout(TimePoint now) {
+  device_.set_time(now);
+  if (resume_time_ <= now) {
+    resume_peer();
+  }
+  if (next_action_time_ <= now) {
+    run_due_actions();
+  }
+  if (is_frozen()) {
+    device_.get_platform().handle_freeze(poll_timeout());
+  } else if (is_running()) {
+    device_.handle_timeout();
+    finish_input();
+  }
+}
+
+TimePoint Host::poll_timeout() const {
+  if (!is_running() || is_frozen()) {
+    return std::min(next_action_time_, resume_time_);
+  }
+  return std::min({next_action_time_, device_.poll_timeout(),
+                   is_shutting_down() ? shutdown_deadline_ : agent_->poll_timeout()});
+}
+
+// An Observer must not call into the peer, so the agent acts on what it saw here.
+void Host::finish_input() {
+  if (is_usable()) {
+    if (agent_->poll_timeout() <= device_.get_time()) {
+      agent_->handle_timeout();
+    }
+    if (phase_ == Phase::read_back && !agent_->has_open_work(phase_)) {
+      start_account_reader();
+    }
+  } else if (is_shutting_down() && !is_frozen() &&
+             (device_.get_peer().is_ready_to_exit() || shutdown_deadline_ <= device_.get_time())) {
+    finish_stop();
+  }
+}
+
+// The schedule is rebuilt each time, because storing it would double the size of a host.
+void Host::run_due_actions() {
+  const std::vector<Action> actions = build_schedule(device_.get_workload(), device_.get_index());
+  HostState& state = device_.get_state();
+  while (state.action_index < actions.size()) {
+    const Action& action = actions[state.action_index];
+    if (action.time > device_.get_time()) {
+      next_action_time_ = action.time;
+      return;
+    }
+    const bool is_enabled = (action.victim_bit & ~state.victim_mask) == 0;
+    // This may kill the process, so the start is not yet counted as done.
+    if (is_enabled && action.kind == ActionKind::start && is_shutting_down()) {
+      finish_stop();
+    }
+    ++state.action_index;
+    if (is_enabled) {
+      run_action(action);
+    }
+  }
+  next_action_time_ = no_deadline;
+}
+
+void Host::run_action(const Action& action) {
+  const Workload& workload = device_.get_workload();
+  HostState& state = device_.get_state();
+  switch (action.kind) {
+    case ActionKind::start:
+      if (action.loses_state) {
+        device_.get_platform().erase_state();
+      }
+      if (--state.outage_count == 0) {
+        start_peer(action.start_cause);
+      }
+      break;
+    case ActionKind::stop:
+      ++state.outage_count;
+      begin_stop(action.stop_cause, action.is_graceful);
+      break;
+    case ActionKind::select_victim:
+      select_victim(action.event_index);
+      break;
+    case ActionKind::suspend:
+      freeze_peer(action.time + action.duration);
+      break;
+    case ActionKind::update_impairment:
+      device_.add_record(
+          set_impairment(get_impairment(workload, device_.get_index(), action.time)));
+      break;
+    case ActionKind::rebind:
+      if (is_running()) {
+        device_.add_record(record::Rebound{});
+        device_.get_link().close_mappings();
+      }
+      break;
+    case ActionKind::change_policy:
+      device_.set_policy(get_policy(workload, action));
+      break;
+  }
+}
+
+void Host::start_peer(StartCause cause) {
+  const HostProfile& profile = device_.get_profile();
+  overlay::StateStore& store = device_.get_platform().get_state_store();
+  if (++device_.get_state().boot_count == 1 && profile.is_eligible) {
+    store.store_record(overlay::StateKey::uptime_history,
+                       supernode::encode_uptime_history(
+                           draw_uptime_history(device_.get_workload(), device_.get_index())));
+  }
+  device_.add_record(
+      record::Started{.user = device_.get_user(),
+                      .cause = cause,
+                      .nat = profile.nat,
+                      .has_state = store.load_record(overlay::StateKey::session).has_value(),
+                      .is_silent_dropper = profile.is_silent_dropper});
+  agent_.emplace(device_).start_peer(cause);
+  if (phase_ != Phase::warm_up) {
+    agent_->begin_phase(phase_);
+  }
+}
+
+void Host::begin_stop(StopCause cause, bool is_graceful) {
+  if (!is_running() || (is_graceful && is_shutting_down())) {
+    return;
+  }
+  stop_cause_ = cause;
+  if (!is_graceful || is_frozen()) {
+    finish_stop();
+    return;
+  }
+  device_.add_record(record::ShutdownRequested{cause});
+  shutdown_deadline_ = device_.get_time() + shutdown_timeout;
+  device_.request_shutdown();
+}
+
+void Host::finish_stop() {
+  device_.add_record(record::Stopped{stop_cause_});
+  agent_->handle_stop();
+  if (stop_cause_ != StopCause::harness) {
+    device_.get_platform().handle_stop();
+  }
+  device_.destroy_peer();
+  agent_.reset();
+  resume_time_ = no_deadline;
+  shutdown_deadline_ = no_deadline;
+}
+
+void Host::freeze_peer(TimePoint resume_time) {
+  if (is_frozen()) {
+    resume_time_ = std::max(resume_time_, resume_time);
+  } else if (is_running()) {
+    device_.add_record(record::FreezeChanged{true});
+    resume_time_ = resume_time;
+  }
+}
+
+void Host::resume_peer() {
+  resume_time_ = no_deadline;
+  device_.add_record(record::FreezeChanged{false});
+  agent_->handle_resume();
+}
+
+record::ImpairmentChanged Host::set_impairment(const Impairment& impairment) {
+  device_.get_link().set_impairment(impairment);
+  const record::ImpairmentChanged change = describe_impairment(impairment);
+  is_impaired_ = change.is_cut_off || change.is_cut_off_from_directory || change.is_degraded;
+  return change;
+}
+
+// The host's own draw stands if the arbiter's reply is lost.
+void Host::select_victim(std::uint32_t event_index) {
+  const Workload& workload = device_.get_workload();
+  const bool is_supernode = get_role() == Role::supernode;
+  set_victim(event_index, is_victim(workload, event_index, device_.get_index(), is_supernode));
+  if (is_supernode) {
+    device_.send_message(find_arbiter(workload.population, device_.get_index()),
+                         host_message::VictimQuery{event_index});
+  }
+}
+
+void Host::set_victim(std::uint32_t event_index, bool is_hit) {
+  const std::uint64_t bit = get_victim_bit(device_.get_workload().scenario, event_index);
+  std::uint64_t& mask = device_.get_state().victim_mask;
+  mask = is_hit ? mask | bit : mask & ~bit;
+}
+
+// Queries arrive in random order, and every prefix of them has the stated share of victims.
+void Host::answer_victim_query(DeviceIndex sender, std::uint32_t event_index) {
+  if (!victim_query_counts_) {
+    victim_query_counts_ = std::make_unique<std::map<std::uint32_t, std::uint32_t>>();
+  }
+  const double fraction =
+      get_supernode_fraction(device_.get_workload().scenario.events[event_index]).value_or(0);
+  const std::uint32_t count = ++(*victim_query_counts_)[event_index];
+  device_.send_message(
+      sender, host_message::VictimReply{
+                  event_index, std::round(count * fraction) > std::round((count - 1) * fraction)});
+}
+
+void Host::answer_presence_query(DeviceIndex sender) {
+  host_message::PresenceReply reply;
+  if (!device_.get_workload().population.has_second_device(device_.get_profile().user)) {
+    const Status status = is_usable() ? device_.get_peer().get_status() : Status{};
+    reply.presence = status.is_signed_in && status.presence != Presence::invisible
+                         ? status.presence
+                         : Presence::offline;
+  }
+  device_.send_message(sender, reply);
+}
+
+void Host::begin_phase(TimePoint now, Phase phase) {
+  device_.set_time(now);
+  phase_ = phase;
+  if (phase == Phase::read_back) {
+    begin_read_back();
+  } else if (agent_) {
+    agent_->begin_phase(phase);
+  }
+  finish_input();
+}
+
+// Every fault ends, and a stopped device that has something to read is started.
+void Host::begin_read_back() {
+  next_action_time_ = no_deadline;
+  if (is_impaired_) {
+    device_.add_record(set_impairment({}));
+  }
+  if (is_frozen()) {
+    resume_peer();
+  }
+  if (is_shutting_down()) {
+    finish_stop();
+  }
+  if (is_running()) {
+    agent_->begin_phase(phase_);
+  } else if (device_.get_state().boot_count > 0 && AccountAgent::needs_read_back(device_)) {
+    start_peer(StartCause::harness);
+  } else {
+    start_account_reader();
+  }
+}
+
+void Host::start_account_reader() {
+  HostState& state = device_.get_state();
+  if (!state.has_created_account) {
+    return;
+  }
+  begin_stop(StopCause::harness, false);
+  device_.get_platform().erase_state();
+  state = {.action_index = state.action_index,
+           .boot_count = state.boot_count,
+           .call_count = state.call_count,
+           .is_account_reader = true};
+  start_peer(StartCause::harness);
+}
+
+bool Host::has_open_work() const {
+  return is_running() && !is_shutting_down() && agent_->has_open_work(phase_);
+}
+
+}  // namespace cedarline::harness

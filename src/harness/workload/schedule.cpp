@@ -1,0 +1,279 @@
+#include "harness/workload/schedule.hpp"
+
+#include <algorithm>
+
+#include "harness/workload/sessions.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+/// When every account is online, churn has no reserve, and a user returns after this time.
+constexpr double absence_seconds_min = 10;
+constexpr DurationRange flaky_downtime{10s, 40s};
+constexpr DurationRange repeat_uptime{1s, 30s};
+/// How long before an event a supernode asks whether it is a victim.
+constexpr DurationRange victim_query_lead{500ms, 1s};
+/// The share of the online peers that serve, at the pool's target load.
+constexpr double expected_supernode_share = 1.0 / 200;
+
+Duration draw_in_range(Random& random, const DurationRange& range) {
+  return random.draw_duration(range.min, range.max);
+}
+
+const Victims* find_victims(const ScenarioEvent& event) {
+  return std::visit(
+      [](const auto& action) -> const Victims* {
+        if constexpr (requires { action.victims; }) {
+          return &action.victims;
+        }
+        return nullptr;
+      },
+      event.action);
+}
+
+SeededRandom make_event_random(const Workload& workload, std::uint32_t event_index,
+                               DeviceIndex host) {
+  return SeededRandom(hash_integers(workload.scenario.seed, Stream::event, event_index, host));
+}
+
+/// Calls `visitor(time, is_arrival)` for each change that churn makes to `host` before `end`. A
+/// first device alternates between sessions and absences, which keeps `online` of them in session.
+template <typename Visitor>
+void visit_churn(const Workload& workload, DeviceIndex host, TimePoint end, Visitor visitor) {
+  const PopulationSettings& settings = workload.scenario.population;
+  if (settings.mean_session == Duration{}) {
+    return;
+  }
+  const double reserve_count = workload.population.get_first_device_count() - settings.online;
+  const double absence_seconds = std::max(
+      to_seconds(settings.mean_session) * reserve_count / settings.online, absence_seconds_min);
+  SeededRandom random(hash_integers(workload.scenario.seed, Stream::churn, host));
+  bool is_online = host < settings.online;
+  TimePoint time = workload.measurement_start +
+                   (is_online ? draw_session_remainder(random, settings.mean_session)
+                              : draw_exponential(random, absence_seconds));
+  while (time < end) {
+    is_online = !is_online;
+    visitor(time, is_online);
+    time += is_online ? draw_session(random, settings.mean_session)
+                      : draw_exponential(random, absence_seconds);
+  }
+}
+
+class ScheduleBuilder {
+ public:
+  ScheduleBuilder(const Workload& workload, DeviceIndex host)
+      : workload_(workload), host_(host), profile_(workload.population.get_profile(host)) {}
+
+  std::vector<Action> build_actions() {
+    add_sessions();
+    if (profile_.is_flaky) {
+      add_flaky_crashes();
+    }
+    for (const ScenarioEvent& event : workload_.scenario.events) {
+      add_event(event);
+      ++event_index_;
+    }
+    std::ranges::stable_sort(actions_, {}, &Action::time);
+    return std::move(actions_);
+  }
+
+ private:
+  SeededRandom make_random(Stream stream) const {
+    return SeededRandom(hash_integers(workload_.scenario.seed, stream, host_));
+  }
+
+  Action& add_action(TimePoint time, ActionKind kind) {
+    return actions_.emplace_back(
+        Action{.time = time, .kind = kind, .event_index = event_index_, .victim_bit = victim_bit_});
+  }
+
+  void add_start(TimePoint time, StartCause cause, bool loses_state = false) {
+    Action& action = add_action(time, ActionKind::start);
+    action.start_cause = cause;
+    action.loses_state = loses_state;
+  }
+
+  void add_stop(TimePoint time, StopCause cause, bool is_graceful = false) {
+    Action& action = add_action(time, ActionKind::stop);
+    action.stop_cause = cause;
+    action.is_graceful = is_graceful;
+  }
+
+  void add_sessions() {
+    SeededRandom random = make_random(Stream::first_start);
+    const TimePoint origin = workload_.measurement_start;
+    if (host_ >= workload_.population.get_first_device_count()) {
+      add_start(origin + random.draw_duration({}, workload_.scenario.duration),
+                StartCause::second_device);
+      return;
+    }
+    if (host_ < workload_.scenario.population.online) {
+      const Duration warm_up = workload_.options.warm_up;
+      add_start(origin - random.draw_duration(warm_up / 2, warm_up), StartCause::initial);
+    }
+    visit_churn(workload_, host_, workload_.measurement_end, [&](TimePoint time, bool is_arrival) {
+      if (is_arrival) {
+        add_start(time, StartCause::churn);
+      } else {
+        add_stop(time, StopCause::churn, random.draw_bernoulli(graceful_departure_share));
+      }
+    });
+  }
+
+  void add_flaky_crashes() {
+    SeededRandom random = make_random(Stream::flaky_crash);
+    TimePoint time = workload_.measurement_start + random.draw_duration({}, flaky_uptime.max);
+    while (time < workload_.measurement_end) {
+      add_stop(time, StopCause::flaky);
+      time += draw_in_range(random, flaky_downtime);
+      add_start(time, StartCause::flaky);
+      time += draw_in_range(random, flaky_uptime);
+    }
+  }
+
+  void add_event(const ScenarioEvent& event) {
+    const TimePoint time = workload_.measurement_start + event.at;
+    SeededRandom random = make_event_random(workload_, event_index_, host_);
+    victim_bit_ = 0;
+    if (profile_.is_eligible && get_supernode_fraction(event)) {
+      if (find_victims(event)->region.value_or(profile_.region) != profile_.region) {
+        return;
+      }
+      add_action(time - draw_in_range(random, victim_query_lead), ActionKind::select_victim);
+      victim_bit_ = get_victim_bit(workload_.scenario, event_index_);
+    } else if (find_victims(event) != nullptr &&
+               !is_victim(workload_, event_index_, host_, false)) {
+      return;
+    }
+    std::visit([&](const auto& action) { add_actions(time, action, random); }, event.action);
+  }
+
+  void add_actions(TimePoint time, const RestartEvent& event, Random& random) {
+    time += random.draw_duration({}, event.window);
+    const bool loses_state = random.draw_bernoulli(event.lose_state_fraction);
+    for (std::uint32_t count = 0; count < event.repeat && time < workload_.measurement_end;
+         ++count) {
+      add_stop(time, StopCause::restart, event.graceful);
+      time += draw_in_range(random, event.downtime);
+      add_start(time, StartCause::restart, loses_state);
+      time += draw_in_range(random, repeat_uptime);
+    }
+  }
+
+  void add_actions(TimePoint time, const SuspendEvent& event, Random& random) {
+    add_action(time, ActionKind::suspend).duration = draw_in_range(random, event.duration);
+  }
+
+  void add_actions(TimePoint time, const PartitionEvent& event, Random& random) {
+    add_impairment(time, draw_in_range(random, event.duration));
+  }
+
+  void add_actions(TimePoint time, const DegradeEvent& event, Random& random) {
+    add_impairment(time, draw_in_range(random, event.duration));
+  }
+
+  void add_actions(TimePoint time, const RebindEvent& /*event*/, Random& /*random*/) {
+    add_action(time, ActionKind::rebind);
+  }
+
+  void add_actions(TimePoint time, const PolicyChangeEvent& /*event*/, Random& /*random*/) {
+    add_action(time, ActionKind::change_policy);
+  }
+
+  // CallAgent applies a surge, and the runner a directory fault.
+  static void add_actions(TimePoint, const ClockJumpEvent&, Random&) {}
+  static void add_actions(TimePoint, const CallSurgeEvent&, Random&) {}
+  static void add_actions(TimePoint, const DirectoryFaultEvent&, Random&) {}
+
+  void add_impairment(TimePoint time, Duration duration) {
+    add_action(time, ActionKind::update_impairment);
+    add_action(time + duration, ActionKind::update_impairment);
+  }
+
+  const Workload& workload_;
+  DeviceIndex host_;
+  HostProfile profile_;
+  /// Of the event whose actions are being added.
+  std::uint32_t event_index_ = 0;
+  std::uint64_t victim_bit_ = 0;
+  std::vector<Action> actions_;
+};
+
+void add_partition(Impairment& impairment, const PartitionEvent& event) {
+  const auto scope = event.from == PartitionScope::all ? Impairment::Partition::from_all
+                                                       : Impairment::Partition::from_directory;
+  impairment.outbound_partition = std::max(impairment.outbound_partition, scope);
+  if (!event.one_way) {
+    impairment.inbound_partition = std::max(impairment.inbound_partition, scope);
+  }
+}
+
+}  // namespace
+
+std::vector<Action> build_schedule(const Workload& workload, DeviceIndex host) {
+  return ScheduleBuilder(workload, host).build_actions();
+}
+
+Impairment get_impairment(const Workload& workload, DeviceIndex host, TimePoint time) {
+  Impairment impairment;
+  for (std::uint32_t index = 0; index < workload.scenario.events.size(); ++index) {
+    const ScenarioEvent& event = workload.scenario.events[index];
+    const auto* partition = std::get_if<PartitionEvent>(&event.action);
+    const auto* degrade = std::get_if<DegradeEvent>(&event.action);
+    const Duration elapsed = time - (workload.measurement_start + event.at);
+    if ((partition == nullptr && degrade == nullptr) || elapsed < Duration{} ||
+        !is_victim(workload, index, host, false)) {
+      continue;
+    }
+    // The duration is the stream's first draw, as in ScheduleBuilder.
+    SeededRandom random = make_event_random(workload, index, host);
+    if (partition != nullptr && elapsed < draw_in_range(random, partition->duration)) {
+      add_partition(impairment, *partition);
+    } else if (degrade != nullptr && elapsed < draw_in_range(random, degrade->duration)) {
+      impairment.extra_loss = 1 - (1 - impairment.extra_loss) * (1 - degrade->loss);
+      impairment.extra_delay += draw_in_range(random, degrade->extra_delay);
+    }
+  }
+  return impairment;
+}
+
+bool is_in_session(const Workload& workload, DeviceIndex host, TimePoint time) {
+  bool is_online = host < workload.scenario.population.online;
+  visit_churn(workload, host, time, [&](TimePoint, bool is_arrival) { is_online = is_arrival; });
+  return is_online;
+}
+
+std::optional<double> get_supernode_fraction(const ScenarioEvent& event) {
+  const Victims* victims = find_victims(event);
+  return victims != nullptr ? victims->supernode_fraction : std::nullopt;
+}
+
+std::uint64_t get_victim_bit(const Scenario& scenario, std::uint32_t event_index) {
+  return std::uint64_t{1} << std::count_if(
+             scenario.events.begin(), scenario.events.begin() + event_index,
+             [](const ScenarioEvent& event) { return get_supernode_fraction(event).has_value(); });
+}
+
+bool is_victim(const Workload& workload, std::uint32_t event_index, DeviceIndex host,
+               bool is_supernode) {
+  const Scenario& scenario = workload.scenario;
+  const Victims& victims = *find_victims(scenario.events[event_index]);
+  if (victims.region && *victims.region != workload.population.get_profile(host).region) {
+    return false;
+  }
+  double fraction = victims.fraction;
+  if (victims.supernode_fraction) {
+    const double share = std::min(expected_supernode_share, scenario.population.eligible_fraction);
+    fraction = is_supernode ? *victims.supernode_fraction
+                            : (fraction - share * *victims.supernode_fraction) / (1 - share);
+  }
+  const std::uint64_t key = hash_integers(scenario.seed, Stream::victim, event_index);
+  const std::uint32_t online = scenario.population.online;
+  if (host >= online) {
+    return SeededRandom(hash_integers(key, host)).draw_bernoulli(fraction);
+  }
+  return static_cast<double>(Permutation(online, key).map_forward(host)) + 0.5 < fraction * online;
+}
+
+}  // namespace cedarline::harness

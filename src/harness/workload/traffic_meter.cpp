@@ -1,0 +1,59 @@
+#include "harness/workload/traffic_meter.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+constexpr Duration sample_interval = 10s;
+/// Two directions of 50 packets a second, each with a frame of 100 bytes and about 60 of headers.
+constexpr std::uint32_t relayed_call_kbps = 128;
+
+}  // namespace
+
+TrafficMeter::TrafficMeter(Device& device)
+    : device_(device),
+      interval_start_(device.get_time()),
+      counters_at_start_(device.get_link().get_sent_traffic()) {}
+
+void TrafficMeter::handle_relay_charge(DeviceIndex caller,
+                                       const host_message::RelayCharge& charge) {
+  charge_expiries_[caller] = device_.get_time() + std::chrono::milliseconds(charge.duration_ms);
+  update_background_load();
+}
+
+void TrafficMeter::update_background_load() {
+  std::erase_if(charge_expiries_,
+                [&](const auto& entry) { return entry.second <= device_.get_time(); });
+  device_.get_link().set_background_load(
+      static_cast<std::uint32_t>(charge_expiries_.size() * relayed_call_kbps));
+}
+
+void TrafficMeter::handle_timeout(bool is_serving) {
+  const TimePoint now = device_.get_time();
+  if (poll_timeout() > now) {
+    return;
+  }
+  const TrafficCounters counters = device_.get_link().get_sent_traffic();
+  const auto get_increase = [&](std::uint64_t TrafficCounters::* counter) {
+    return static_cast<std::uint32_t>(counters.*counter - counters_at_start_.*counter);
+  };
+  const record::SupernodeSampled sample{
+      .interval_ms = static_cast<std::uint32_t>(to_milliseconds(now - interval_start_).count()),
+      .control_bytes = get_increase(&TrafficCounters::control_bytes),
+      .media_bytes = get_increase(&TrafficCounters::media_bytes),
+      .uplink_drop_count = get_increase(&TrafficCounters::uplink_drop_count)};
+  if (is_serving) {
+    device_.add_record(sample);
+  } else if (is_idle_) {
+    record::ProcessSampled& totals = device_.get_platform().get_process_totals();
+    totals.idle_client_ms += sample.interval_ms;
+    totals.idle_client_bytes += sample.control_bytes + sample.media_bytes;
+  }
+  interval_start_ = now;
+  counters_at_start_ = counters;
+  is_idle_ = !is_serving;
+  update_background_load();
+}
+
+TimePoint TrafficMeter::poll_timeout() const { return interval_start_ + sample_interval; }
+
+}  // namespace cedarline::harness

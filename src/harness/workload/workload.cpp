@@ -1,0 +1,67 @@
+#include "harness/workload/workload.hpp"
+
+#include <cmath>
+
+#include "base/result.hpp"
+#include "harness/workload/schedule.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+constexpr double warm_up_seconds_min = 15;
+/// With the start of the processes, a warm-up stays under 3 minutes.
+constexpr double warm_up_seconds_max = 160;
+/// Each costs 100 packets a second, and twice that through a relay.
+constexpr double concurrent_sampled_calls_max = 1000;
+/// Probe calls add to the load, so their share falls as the population grows.
+constexpr double probed_hosts_min = 500;
+constexpr double probed_hosts_max = 30'000;
+constexpr double presence_watchers_max = 5000;
+
+overlay::PeerConfig make_peer_config(const Scenario& scenario,
+                                     const overlay::NetworkConfig& network,
+                                     overlay::SupernodeMode mode) {
+  return {.network = network,
+          .supernode = {.mode = mode,
+                        .capacity = scenario.supernode.capacity,
+                        .uplink_kbps = scenario.supernode.uplink_kbps},
+          .policy = scenario.policy};
+}
+
+}  // namespace
+
+WorkloadOptions get_default_options(const Scenario& scenario) {
+  const double online = scenario.population.online;
+  const double concurrent_call_count = online * scenario.traffic.calls_per_user_hour *
+                                       to_seconds(scenario.traffic.call_duration_mean) /
+                                       to_seconds(1h);
+  const double warm_up_seconds = std::round(0.7 * std::sqrt(online));
+  return {.warm_up =
+              from_seconds(std::clamp(warm_up_seconds, warm_up_seconds_min, warm_up_seconds_max)),
+          .media_sample_fraction = concurrent_sampled_calls_max /
+                                   std::max(concurrent_call_count, concurrent_sampled_calls_max),
+          .probe_sample_fraction =
+              std::min(std::clamp(probed_hosts_min / online, 0.1, 0.25), probed_hosts_max / online),
+          .presence_sample_fraction = std::min(0.25, presence_watchers_max / online)};
+}
+
+Workload::Workload(Scenario run_scenario, const WorkloadOptions& run_options,
+                   const overlay::NetworkConfig& network, TimePoint warm_up_start)
+    : scenario(std::move(run_scenario)),
+      options(run_options),
+      population(scenario),
+      measurement_start(warm_up_start + options.warm_up),
+      measurement_end(measurement_start + scenario.duration),
+      link_environment{scenario.link, scenario.seed, network.replicas},
+      eligible_config(make_peer_config(scenario, network, overlay::SupernodeMode::automatic)),
+      ineligible_config(make_peer_config(scenario, network, overlay::SupernodeMode::never)) {
+  const std::size_t event_count = std::ranges::count_if(
+      scenario.events, [](const auto& event) { return get_supernode_fraction(event).has_value(); });
+  if (event_count > role_dependent_events_max) {
+    throw InputError(std::to_string(event_count) +
+                     " events have a supernode_fraction; the limit is " +
+                     std::to_string(role_dependent_events_max));
+  }
+}
+
+}  // namespace cedarline::harness
