@@ -1,2 +1,2 @@
-cedarline_add_library(cedarline_workload cedarline_election cedarline_emulator cedarline_history
-                      cedarline_peer)
+cedarline_add_library(cedarline_workload cedarline_directory_core cedarline_election
+                      cedarline_emulator cedarline_history cedarline_peer)

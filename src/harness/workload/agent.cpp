@@ -195,9 +195,8 @@ void Agent::handle_trace(const overlay::Trace& trace) {
 
 void Agent::handle_attachments(const overlay::AttachmentsChanged& attachments) {
   is_attached_ = !attachments.supernodes.empty();
-  const DeviceIndex primary = is_attached_ && attachments.has_primary
-                                  ? device_.get_platform().find_host(attachments.supernodes.front())
-                                  : no_device;
+  const DeviceIndex primary =
+      is_attached_ ? device_.get_platform().find_host(attachments.supernodes.front()) : no_device;
   if (primary == primary_) {
     return;
   }
