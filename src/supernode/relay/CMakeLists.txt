@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_relay cedarline_overlay cedarline_call_protocol)

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "overlay/component.hpp"
+#include "protocol/call/datagrams.hpp"
+
+namespace cedarline::supernode {
+
+/// Issues cookies in notices, and checks them. Its key derives from the process's session keys, so
+/// the relay accepts the call router's cookies, which saves a caller one round trip.
+class AddressValidator {
+ public:
+  explicit AddressValidator(const overlay::Context& context);
+
+  bool is_cookie_valid(TimePoint now, const Endpoint& source, call::Cookie cookie) const;
+  void send_notice(TimePoint now, const Endpoint& destination, call::MediaType type,
+                   call::Token token, ByteView payload = {}) const;
+
+ private:
+  call::Cookie compute_cookie(TimePoint time, const Endpoint& endpoint) const;
+
+  Transport& transport_;
+  crypto::ShortKey key_;
+};
+
+}  // namespace cedarline::supernode

@@ -1,0 +1,61 @@
+// Passes signals from anyone to attached clients, and one reply to each back. The ends authenticate
+// signals, so the sender needs no link and the router does no public-key work.
+#pragma once
+
+#include <array>
+#include <deque>
+
+#include "base/rate_limiter.hpp"
+#include "overlay/supernode_services.hpp"
+#include "supernode/relay/address_validator.hpp"
+
+namespace cedarline::supernode {
+
+class CallRouter final : public overlay::SupernodeComponent, private link::Handler {
+ public:
+  CallRouter(overlay::Context& context, overlay::SupernodeHost& host);
+
+  /// Returns whether a datagram of wire::Family::relay is for the router instead of the relay.
+  static bool is_signal(ByteView datagram) {
+    return datagram.size() >= wire::header_size &&
+           datagram[wire::header_size - 1] == to_underlying(call::RelayType::signal);
+  }
+
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+  void handle_timeout(TimePoint /*now*/) override {}
+  TimePoint poll_timeout() const override { return no_deadline; }
+
+ private:
+  /// Entitles `user` to one reply. The endpoint may be spoofed, hence the limit on its size.
+  struct ReturnRoute {
+    Endpoint endpoint;
+    call::Token token{};
+    UserId user{};
+    std::size_t reply_size_max = 0;
+    TimePoint expiry;
+  };
+
+  /// Indexed by a seeded hash. Keys that collide share a limit.
+  using LimiterTable = std::array<RateLimiter, 256>;
+
+  void handle_message(TimePoint now, const link::Message& message) override;
+  bool admit_signal(TimePoint now, const Endpoint& source, const call::RelayDatagram& signal);
+  std::uint64_t add_return_route(TimePoint now, const ReturnRoute& route);
+
+  overlay::Context& context_;
+  overlay::SupernodeHost& host_;
+  link::Port port_;
+  AddressValidator validator_;
+  std::uint64_t hash_seed_;
+  LimiterTable unvalidated_user_limiters_;
+  LimiterTable endpoint_limiters_;
+  LimiterTable ip_limiters_;
+  LimiterTable user_limiters_;
+  RateLimiter unvalidated_limiter_;
+  RateLimiter validated_limiter_;
+  /// Return ids are consecutive, from first_return_id_ at the front.
+  std::deque<ReturnRoute> return_routes_;
+  std::uint64_t first_return_id_ = 1;
+};
+
+}  // namespace cedarline::supernode

@@ -1,0 +1,230 @@
+#include "supernode/relay/relay.hpp"
+
+#include <algorithm>
+
+#include "protocol/call/messages.pb.h"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+using call::Side;
+
+constexpr Duration accounting_period = 1s;
+/// Outlasts two lost heartbeats of a muted call.
+constexpr Duration active_lifetime = 3s;
+constexpr std::size_t ip_udp_header_size = 28;
+/// 50 frames of the largest size, with room for probes and for a burst after a stall.
+constexpr std::size_t end_bytes_per_period_max =
+    80 * (ip_udp_header_size + call::prefix_size + call::packet_size_max);
+
+/// The least charge of a call in progress: 40 kbit/s each way, and headers.
+constexpr double active_charge_kbps = 100;
+/// A call has two reservations and most calls are direct, so under a quarter ever carry audio.
+constexpr double standby_charge_kbps = active_charge_kbps / 4;
+/// Reservations are admitted up to this share of the uplink; the rest is for control traffic and
+/// for standbys that become active.
+constexpr double admission_uplink_share = 0.7;
+/// Above this share, calls are asked to move.
+constexpr double shedding_uplink_share = 0.85;
+
+}  // namespace
+
+Relay::Relay(overlay::Context& context, overlay::SupernodeHost& host)
+    : context_(context),
+      host_(host),
+      port_(context.links, link::Channel::relay_server, *this),
+      validator_(context) {}
+
+Relay::Reservation* Relay::find_reservation(call::Token token) {
+  const auto entry = index_by_token_.find(call::replace_side(token, Side::owner));
+  return entry == index_by_token_.end() ? nullptr : &reservations_[entry->second];
+}
+
+void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  const auto parsed = call::parse_relay_datagram(datagram);
+  if (!parsed || parsed->type == call::RelayType::signal) {
+    ++context_.drops.malformed;
+    return;
+  }
+  Reservation* reservation = find_reservation(parsed->token);
+  if (reservation == nullptr) {
+    ++context_.drops.unauthenticated;
+    validator_.send_notice(now, source, call::MediaType::unknown_reservation, parsed->token);
+    return;
+  }
+  const Side side = call::get_side(parsed->token);
+  End& sender = reservation->ends[to_underlying(side)];
+  if (sender.endpoint != source && !try_bind(now, source, *parsed, *reservation)) {
+    return;
+  }
+  if (side == Side::owner) {
+    reservation->owner_receive_time = now;
+  }
+  const Side other_side = side == Side::owner ? Side::guest : Side::owner;
+  const End& receiver = reservation->ends[to_underlying(other_side)];
+  if (!receiver.endpoint || sender.byte_count >= end_bytes_per_period_max ||
+      context_.drops_forwarded_traffic) {
+    return;
+  }
+  sender.byte_count += ip_udp_header_size + call::prefix_size + parsed->payload.size();
+  if (parsed->type == call::RelayType::data) {
+    reservation->active_expiry = now + active_lifetime;
+  }
+  const call::MediaDatagram forwarded{.type = call::MediaType::packet,
+                                      .token = call::replace_side(parsed->token, other_side),
+                                      .payload = parsed->payload};
+  context_.transport.send(*receiver.endpoint, call::encode_datagram(forwarded).get_view());
+}
+
+bool Relay::try_bind(TimePoint now, const Endpoint& source, const call::RelayDatagram& datagram,
+                     Reservation& reservation) {
+  if (datagram.type != call::RelayType::bind ||
+      !validator_.is_cookie_valid(now, source, datagram.cookie)) {
+    validator_.send_notice(now, source, call::MediaType::challenge, datagram.token);
+    return false;
+  }
+  if (datagram.bind_tag !=
+      call::compute_bind_tag(reservation.secret, datagram.token, datagram.cookie)) {
+    ++context_.drops.unauthenticated;
+    return false;
+  }
+  reservation.ends[to_underlying(call::get_side(datagram.token))].endpoint = source;
+  return true;
+}
+
+void Relay::handle_message(TimePoint now, const link::Message& message) {
+  const auto request = wire::parse_message<call::Reservation>(message.payload);
+  const auto secret =
+      request ? wire::parse_fixed_field<crypto::ShortKey>(request->secret()) : std::nullopt;
+  if (!secret || !message.session) {
+    ++(secret ? context_.drops.unauthenticated : context_.drops.malformed);
+    return;
+  }
+  const Reservation* existing = find_reservation(call::derive_token(*secret, Side::owner));
+  const bool is_owner = existing != nullptr && existing->owner == message.session->user;
+  if (message.request) {
+    call::ReservationResult result;
+    result.set_is_granted(existing != nullptr ? is_owner : add_reservation(now, message, *secret));
+    if (message.source.protocol == Protocol::udp) {
+      result.set_observed_address(message.source.address.to_integer());
+    }
+    port_.send_response(now, *message.request, wire::serialize_message(result));
+  } else if (is_owner) {
+    erase_reservation(existing->token);
+  }
+  report_utilization();
+}
+
+bool Relay::add_reservation(TimePoint now, const link::Message& request,
+                            const crypto::ShortKey& secret) {
+  if (host_.is_draining() || reservations_.size() >= reservations_max ||
+      load_kbps_ + active_charge_kbps > get_budget_kbps()) {
+    return false;
+  }
+  const UserId owner = request.session->user;
+  if (const auto& tokens = tokens_by_owner_[owner]; tokens.size() >= reservations_per_user_max) {
+    erase_reservation(std::ranges::min(tokens, {}, [this](call::Token token) {
+      return find_reservation(token)->owner_receive_time;
+    }));
+  }
+  if (reservations_.empty()) {
+    period_start_ = now;
+  }
+  const call::Token token = call::derive_token(secret, Side::owner);
+  index_by_token_[token] = reservations_.size();
+  tokens_by_owner_[owner].push_back(token);
+  reservations_.push_back({.ends = {End{request.source}, End{}},
+                           .owner_receive_time = now,
+                           .token = token,
+                           .secret = secret,
+                           .owner = owner,
+                           .charge_kbps = standby_charge_kbps});
+  load_kbps_ += standby_charge_kbps;
+  return true;
+}
+
+void Relay::erase_reservation(call::Token token) {
+  const std::size_t index = index_by_token_.at(token);
+  Reservation& reservation = reservations_[index];
+  load_kbps_ = std::max(load_kbps_ - reservation.charge_kbps, 0.0);
+  auto& tokens = tokens_by_owner_.at(reservation.owner);
+  tokens.erase(std::ranges::find(tokens, token));
+  if (tokens.empty()) {
+    tokens_by_owner_.erase(reservation.owner);
+  }
+  reservation = reservations_.back();
+  index_by_token_[reservation.token] = index;
+  index_by_token_.erase(token);
+  reservations_.pop_back();
+}
+
+TimePoint Relay::poll_timeout() const {
+  return reservations_.empty() ? no_deadline : period_start_ + accounting_period;
+}
+
+void Relay::handle_timeout(TimePoint now) {
+  for (std::size_t index = reservations_.size(); index-- > 0;) {
+    if (reservations_[index].owner_receive_time + call::reservation_idle_timeout <= now) {
+      erase_reservation(reservations_[index].token);
+    }
+  }
+  const double seconds = to_seconds(std::max(now - period_start_, accounting_period));
+  period_start_ = now;
+  load_kbps_ = 0;
+  for (Reservation& reservation : reservations_) {
+    const std::size_t byte_count = std::exchange(reservation.ends[0].byte_count, 0) +
+                                   std::exchange(reservation.ends[1].byte_count, 0);
+    reservation.charge_kbps =
+        std::max(static_cast<double>(byte_count) * 8 / 1000 / seconds,
+                 now < reservation.active_expiry ? active_charge_kbps : standby_charge_kbps);
+    load_kbps_ += reservation.charge_kbps;
+  }
+  if (host_.is_draining()) {
+    handle_drain_started(now);  // Notices are unreliable, so each period repeats them.
+  } else {
+    shed_excess_load(now);
+  }
+  report_utilization();
+}
+
+// Standbys are overbooked. A call that is asked to move is still forwarded until it has.
+void Relay::shed_excess_load(TimePoint now) {
+  double free_kbps = context_.config.supernode.uplink_kbps * shedding_uplink_share;
+  for (const Reservation& reservation : reservations_) {
+    if (reservation.charge_kbps <= standby_charge_kbps) {
+      continue;
+    }
+    free_kbps -= reservation.charge_kbps;
+    if (free_kbps < 0) {
+      send_draining_notices(now, reservation);
+    }
+  }
+}
+
+void Relay::handle_drain_started(TimePoint now) {
+  for (const Reservation& reservation : reservations_) {
+    send_draining_notices(now, reservation);
+  }
+}
+
+void Relay::send_draining_notices(TimePoint now, const Reservation& reservation) {
+  for (const Side side : {Side::owner, Side::guest}) {
+    if (const auto& endpoint = reservation.ends[to_underlying(side)].endpoint) {
+      validator_.send_notice(now, *endpoint, call::MediaType::draining,
+                             call::replace_side(reservation.token, side));
+    }
+  }
+}
+
+double Relay::get_budget_kbps() const {
+  return std::max(context_.config.supernode.uplink_kbps * admission_uplink_share, 1.0);
+}
+
+// Admission stops one call short of the budget, and the pool must see that point as full.
+void Relay::report_utilization() {
+  const double usable_kbps = std::max(get_budget_kbps() - active_charge_kbps, standby_charge_kbps);
+  host_.set_relay_utilization(std::min(load_kbps_ / usable_kbps, 1.0));
+}
+
+}  // namespace cedarline::supernode

@@ -1,0 +1,72 @@
+// Forwards the encrypted packets of calls between the two validated ends of each reservation.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "overlay/supernode_services.hpp"
+#include "supernode/relay/address_validator.hpp"
+
+namespace cedarline::supernode {
+
+inline constexpr std::size_t reservations_max = 16'384;
+/// Past it, a reservation replaces the user's least recently used one.
+inline constexpr std::size_t reservations_per_user_max = 8;
+
+class Relay final : public overlay::SupernodeComponent, private link::Handler {
+ public:
+  Relay(overlay::Context& context, overlay::SupernodeHost& host);
+
+  /// Takes the datagrams of wire::Family::relay that are not CallRouter::is_signal.
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+
+  void handle_timeout(TimePoint now) override;
+  TimePoint poll_timeout() const override;
+  void handle_drain_started(TimePoint now) override;
+  bool is_ready_to_exit() const override { return reservations_.empty(); }
+
+  std::size_t get_reservation_count() const { return reservations_.size(); }
+
+ private:
+  struct End {
+    std::optional<Endpoint> endpoint;
+    /// Forwarded from this end in the current accounting period, with IP and UDP headers.
+    std::size_t byte_count = 0;
+  };
+
+  struct Reservation {
+    std::array<End, 2> ends;  ///< Indexed by call::Side.
+    TimePoint owner_receive_time;
+    /// Until then the reservation is charged as a call in progress, even if that is muted.
+    TimePoint active_expiry = TimePoint::min();
+    call::Token token{};  ///< The owner's.
+    crypto::ShortKey secret{};
+    UserId owner{};
+    double charge_kbps = 0;
+  };
+
+  void handle_message(TimePoint now, const link::Message& message) override;
+  bool add_reservation(TimePoint now, const link::Message& request, const crypto::ShortKey& secret);
+  void erase_reservation(call::Token token);
+  Reservation* find_reservation(call::Token token);
+  bool try_bind(TimePoint now, const Endpoint& source, const call::RelayDatagram& datagram,
+                Reservation& reservation);
+  void send_draining_notices(TimePoint now, const Reservation& reservation);
+  void shed_excess_load(TimePoint now);
+  double get_budget_kbps() const;
+  void report_utilization();
+
+  overlay::Context& context_;
+  overlay::SupernodeHost& host_;
+  link::Port port_;
+  AddressValidator validator_;
+  std::vector<Reservation> reservations_;
+  absl::flat_hash_map<call::Token, std::size_t> index_by_token_;
+  absl::flat_hash_map<UserId, absl::InlinedVector<call::Token, 2>> tokens_by_owner_;
+  TimePoint period_start_;
+  double load_kbps_ = 0;
+};
+
+}  // namespace cedarline::supernode
