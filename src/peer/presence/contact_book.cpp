@@ -16,7 +16,7 @@ constexpr Duration tagged_read_delay_max = 200ms;
 /// The mutual contacts, at most contacts_max.
 constexpr Duration key_read_delay_max = 2s;
 /// Every watcher, of which a user may have 100,000.
-constexpr Duration untagged_read_delay_max = 8s;
+constexpr Duration untagged_read_delay_max = 4s;
 
 }  // namespace
 

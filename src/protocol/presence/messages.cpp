@@ -26,6 +26,12 @@ std::vector<UserVersion> read_versions(const pb::VersionList& list) {
   return versions;
 }
 
+pb::Response make_refusal() {
+  pb::Response response;
+  response.set_is_refused(true);
+  return response;
+}
+
 std::optional<pb::Response> parse_response(std::optional<ByteView> payload) {
   return payload ? wire::parse_message<pb::Response>(*payload) : std::nullopt;
 }

@@ -43,6 +43,8 @@ class VersionListWriter {
 /// Ignores the surplus elements of arrays of unequal length.
 std::vector<UserVersion> read_versions(const pb::VersionList& list);
 
+pb::Response make_refusal();
+
 /// Returns nothing after a timeout or for a malformed response.
 std::optional<pb::Response> parse_response(std::optional<ByteView> payload);
 

@@ -29,15 +29,17 @@ ClientService::ClientService(overlay::Context& context, overlay::SupernodeHost& 
       lookups_(messenger, membership, sessions_) {}
 
 void ClientService::handle_client_attached(TimePoint now, const overlay::AttachedClient& attached) {
-  Client& client = clients_[attached.session.user];
+  const auto [user, epoch] = attached.session;
+  if (const auto entry = clients_.find(user);
+      entry != clients_.end() && entry->second.epoch != epoch) {
+    handle_client_detached(now, {user, entry->second.epoch}, overlay::DetachReason::superseded);
+  }
+  Client& client = clients_[user];
   client.link = attached.link;
   feed_.set_link(client.stream, attached.link);
-  if (client.epoch != attached.session.epoch) {
-    feed_.close_stream(std::exchange(client.stream, {}));
-    sessions_.withdraw_record(attached.session.user);
-    client.epoch = attached.session.epoch;
+  if (std::exchange(client.epoch, epoch) != epoch) {
     client.registration = ++registration_count_;
-    send_greeting(now, attached.session.user, client);
+    send_greeting(now, user, client);
   }
 }
 
@@ -47,6 +49,9 @@ void ClientService::handle_client_detached(TimePoint now, const link::SessionId&
       entry != clients_.end() && entry->second.epoch == session.epoch) {
     feed_.close_stream(entry->second.stream);
     sessions_.withdraw_record(session.user);
+    if (reason == overlay::DetachReason::superseded) {
+      replaced_links_[session.user] = entry->second.link;
+    }
     clients_.erase(entry);
   }
   // After a move or a takeover a newer record is expected, which voids the report. The report
@@ -78,9 +83,7 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
                                                           const pb::Request& request) {
   const auto entry = message.session ? clients_.find(message.session->user) : clients_.end();
   if (entry == clients_.end() || entry->second.epoch != message.session->epoch) {
-    pb::Response refusal;
-    refusal.set_is_refused(true);
-    return refusal;
+    return make_refusal();
   }
   Client& client = entry->second;
   switch (request.body_case()) {
@@ -154,11 +157,20 @@ void ClientService::handle_newer_ticket(TimePoint now, const std::string& encode
     return;
   }
   const auto session = verify_encoded_ticket(context_, as_byte_view(encoded_ticket));
-  const auto entry = session ? clients_.find(session->user) : clients_.end();
-  if (entry != clients_.end() && entry->second.epoch < session->epoch) {
+  if (!session) {
+    return;
+  }
+  const auto entry = clients_.find(session->user);
+  const bool is_attached = entry != clients_.end() && entry->second.epoch < session->epoch;
+  if (is_attached) {
+    replaced_links_[session->user] = entry->second.link;
+  }
+  if (const auto replaced = replaced_links_.extract(session->user)) {
     pb::Request request;
     request.set_newer_ticket(encoded_ticket);
-    messenger_.send_request(now, entry->second.link, link::Channel::presence_client, request, {});
+    messenger_.send_request(now, replaced.mapped(), link::Channel::presence_client, request, {});
+  }
+  if (is_attached) {
     host_.detach_superseded(now, *session);
   }
 }
@@ -167,6 +179,7 @@ void ClientService::run_maintenance(TimePoint now) {
   while (!scheduled_detachments_.empty() && scheduled_detachments_.begin()->first <= now) {
     const link::SessionId session = scheduled_detachments_.begin()->second;
     scheduled_detachments_.erase(scheduled_detachments_.begin());
+    replaced_links_.erase(session.user);
     const auto entry = clients_.find(session.user);
     if (entry == clients_.end() || entry->second.epoch != session.epoch) {
       sessions_.report_detachment(now, session);

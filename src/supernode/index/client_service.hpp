@@ -60,6 +60,8 @@ class ClientService final : private Feed::Owner {
   LookupResolver lookups_;
   absl::btree_map<UserId, Client> clients_;
   absl::btree_multimap<TimePoint, link::SessionId> scheduled_detachments_;
+  /// The link of each user's lately replaced session, which awaits the newer ticket as proof.
+  absl::flat_hash_map<UserId, link::LinkId> replaced_links_;
   std::uint32_t registration_count_ = 0;
   TimePoint lease_check_time_;
   RateLimiter ticket_limiter_;

@@ -19,19 +19,17 @@ pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link,
     subscriber_ids_[stream] = ++last_subscriber_id_;
     subscribers_[last_subscriber_id_].stream = stream;
   }
-  pb::Response response;
   const auto entry = subscriber_ids_.find(stream);
   if (entry == subscriber_ids_.end() || !apply_changes(now, entry->second, request)) {
     close_stream(stream);
-    response.set_is_refused(true);
-    return response;
+    return make_refusal();
   }
   Subscriber& subscriber = subscribers_.at(entry->second);
   subscriber.link = link;
   subscriber.request_time = now;
   subscriber.is_released = !subscriber.updates.is_empty();
   schedule_subscriber(entry->second, subscriber);
-  return response;
+  return {};
 }
 
 bool Feed::apply_changes(TimePoint now, SubscriberId id, const pb::Subscribe& request) {

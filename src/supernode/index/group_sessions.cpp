@@ -75,21 +75,20 @@ void GroupSessions::mark_watch_changed(TimePoint now, UserId user) {
 }
 
 pb::Response GroupSessions::handle_updates(TimePoint now, const pb::Updates& message) {
-  pb::Response response;
   const auto updates = parse_updates(as_byte_view(message.batch()));
   if (!updates || message.stream_id() == 0) {
     ++context_.drops.malformed;
-    response.set_is_refused(true);
-    return response;
+    return make_refusal();
   }
   for (const Update& update : *updates) {
     if (get_session(update.user).subscription.get_id() != StreamId{message.stream_id()}) {
-      response.set_is_refused(true);
-    } else if (!watches_.handle_update(now, update)) {
+      return make_refusal();
+    }
+    if (!watches_.handle_update(now, update)) {
       mark_watch_changed(now, update.user);
     }
   }
-  return response;
+  return {};
 }
 
 Lease GroupSessions::get_member(TimePoint now, UserId user) {
@@ -105,7 +104,7 @@ bool GroupSessions::is_member_suitable(TimePoint now, const Session& session) co
 }
 
 void GroupSessions::open_session(TimePoint now, Session& session) {
-  session.member = membership_.select_member(now, session.group, session.member);
+  session.member = membership_.select_member(now, session.group, {&session.member, 1});
   session.subscription = Subscription(context_.random);
   session.publications = {};
   session.detachments_in_flight_count = 0;

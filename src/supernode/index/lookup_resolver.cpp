@@ -4,8 +4,8 @@ namespace cedarline::presence {
 namespace {
 
 /// Just above the longest expected round trip.
-constexpr Duration hedge_delay = 250ms;
-constexpr int queries_max = 3;
+constexpr Duration hedge_delay = 220ms;
+constexpr int queries_max = 4;
 static_assert(queries_max * hedge_delay < lookup_timeout);
 /// One member without the record may still be loading.
 constexpr int misses_max = 2;
@@ -20,7 +20,7 @@ bool LookupResolver::is_open(const link::RequestHandle& request) const {
 
 void LookupResolver::start_lookup(TimePoint now, const link::RequestHandle& request, UserId user) {
   if (!limiter_.try_consume(now, lookup_rate)) {
-    messenger_.send_response(now, request, {});
+    messenger_.send_response(now, request, make_refusal());
     return;
   }
   const Key key{request.link, request.request_id};
@@ -28,18 +28,19 @@ void LookupResolver::start_lookup(TimePoint now, const link::RequestHandle& requ
 }
 
 void LookupResolver::send_query(TimePoint now, const Key& key, Lookup& lookup) {
-  if (lookup.query_count == queries_max || now >= lookup.deadline) {
+  if (lookup.queried_members.size() == queries_max || now >= lookup.deadline) {
     return;
   }
   const Group group = membership_.get_group(get_position(lookup.user));
-  lookup.last_member = lookup.query_count++ == 0
+  const Lease member = lookup.queried_members.empty()
                            ? sessions_.get_member(now, lookup.user)
-                           : membership_.select_member(now, group, lookup.last_member);
+                           : membership_.select_member(now, group, lookup.queried_members);
+  lookup.queried_members.push_back(member);
   timers_.emplace_back(now + hedge_delay, key);
   pb::Request query;
   query.set_lookup(to_underlying(lookup.user));
   messenger_.send_to_supernode(
-      now, get_address(lookup.last_member), std::move(query),
+      now, get_address(member), std::move(query),
       [this, key](TimePoint time, const pb::Response* response) {
         handle_response(time, key, response);
       },
@@ -59,6 +60,7 @@ void LookupResolver::handle_response(TimePoint now, const Key& key, const pb::Re
   }
   // Copying only the expected fields bounds the size of the answer.
   pb::Response answer;
+  answer.set_is_refused(response == nullptr);
   if (response != nullptr && std::cmp_less_equal(response->supernodes_size(), attachments_max)) {
     answer.set_epoch(response->epoch());
     *answer.mutable_supernodes() = response->supernodes();

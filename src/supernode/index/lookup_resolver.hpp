@@ -26,8 +26,7 @@ class LookupResolver {
     link::RequestHandle request;
     UserId user{};
     TimePoint deadline;
-    Lease last_member{};
-    int query_count = 0;
+    std::vector<Lease> queried_members;
     int miss_count = 0;
   };
 

@@ -15,7 +15,8 @@ constexpr std::size_t discovery_sample_size = 4;
 constexpr Rate candidate_rate{.units_per_second = 20, .burst_units = 100};
 constexpr Duration exclusion_duration = 30s;
 /// Members often die together, and parallel pings find them within one timeout.
-constexpr int failure_ping_count = 3;
+constexpr std::size_t failure_ping_count = 16;
+constexpr Rate failure_ping_rate{.units_per_second = 20, .burst_units = 2 * failure_ping_count};
 /// By this age a member has loaded the records of its group.
 constexpr Duration mature_member_age = 30s;
 /// A mature member is selected at most this many times as often as an even share.
@@ -208,9 +209,12 @@ void Membership::report_failure(TimePoint now, Lease member) {
   const Group group = get_group(position);
   members_[position].exclusion_end_time = now + exclusion_duration;
   send_ping(now, get_address(member), group);
-  const std::vector<Lease> others = list_selectable(now, group);
-  for (int count = 0; count < failure_ping_count && !others.empty(); ++count) {
-    send_ping(now, get_address(others[context_.random.draw_below(others.size())]), group);
+  std::vector<Lease> others = list_selectable(now, group);
+  std::ranges::shuffle(others, context_.random);
+  for (const Lease other : others | std::views::take(failure_ping_count)) {
+    if (failure_limiter_.try_consume(now, failure_ping_rate)) {
+      send_ping(now, get_address(other), group);
+    }
   }
 }
 
@@ -256,10 +260,12 @@ std::vector<Lease> Membership::list_selectable(TimePoint now, Group group) const
   return leases;
 }
 
-Lease Membership::select_member(TimePoint now, Group group, Lease excluded) const {
+Lease Membership::select_member(TimePoint now, Group group, std::span<const Lease> excluded) const {
   std::vector<Lease> leases = list_selectable(now, find_host_group(now, group));
-  if (leases.size() > 1) {
-    std::erase(leases, excluded);
+  for (const Lease lease : excluded) {
+    if (leases.size() > 1) {
+      std::erase(leases, lease);
+    }
   }
   Lease selected{};
   for (int count = 0; count < selection_draw_count; ++count) {

@@ -47,8 +47,8 @@ class Membership {
   bool is_hosted(TimePoint now, UserId user) const;
   /// Returns the selectable members of `group` in ring order, which may include this supernode.
   std::vector<Lease> list_selectable(TimePoint now, Group group) const;
-  /// Returns a random member of the host group of `group`; `excluded` only if there is no other.
-  Lease select_member(TimePoint now, Group group, Lease excluded = {}) const;
+  /// Returns a random member of the host group of `group`; one of `excluded` if there is no other.
+  Lease select_member(TimePoint now, Group group, std::span<const Lease> excluded = {}) const;
 
  private:
   struct Member {
@@ -80,6 +80,7 @@ class Membership {
   /// The destination and the first position of the group of each open ping.
   absl::flat_hash_set<std::pair<Address, Position>> open_pings_;
   RateLimiter candidate_limiter_;
+  RateLimiter failure_limiter_;
   TimePoint last_ping_time_;
   TimePoint discovery_time_;
   /// When the view was last large enough for the depth.

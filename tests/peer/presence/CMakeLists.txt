@@ -1,0 +1,2 @@
+cedarline_add_test(presence_client_test cedarline_presence_client cedarline_presence_index
+                   cedarline_engine)

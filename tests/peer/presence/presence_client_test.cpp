@@ -1,0 +1,193 @@
+#include <gmock/gmock.h>
+
+#include "support/presence_network.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using enum Presence;
+using testing::ElementsAre;
+
+struct PresenceClientTest : testing::Test, PresenceNetwork {
+  PresenceClientTest() {
+    add_supernodes(4);
+    link_accounts("ann", "bob");
+    network.run_for(2s);
+  }
+};
+
+TEST_F(PresenceClientTest, MutualContactSeesEachPresence) {
+  PresenceDevice& ann = add_device("ann");
+  PresenceDevice& bob = add_device("bob");
+  ASSERT_TRUE(ann.wait_until_shown("bob", online, 2s));
+  for (const Presence presence : {away, busy, invisible, online}) {
+    EXPECT_FALSE(bob.run_command({.kind = CommandKind::set_presence, .presence = presence}).error);
+    EXPECT_EQ(bob.client.get_presence(), presence);
+    EXPECT_TRUE(ann.wait_until_shown("bob", presence == invisible ? offline : presence, 2s));
+  }
+  EXPECT_EQ(ann.event_counts["bob"], 5);
+  EXPECT_THAT(ann.run_command({.kind = CommandKind::list_contacts}).contacts,
+              ElementsAre(Contact{"bob", online}));
+}
+
+TEST_F(PresenceClientTest, OfflineCannotBeSet) {
+  const Reply reply =
+      add_device("ann").run_command({.kind = CommandKind::set_presence, .presence = offline});
+  EXPECT_EQ(reply.error.value().code, ErrorCode::invalid_argument);
+}
+
+TEST_F(PresenceClientTest, PresenceFollowsTheOtherUsersList) {
+  PresenceDevice& ann = add_device("ann");
+  PresenceDevice& eve = add_device("eve");
+  network.run_for(1s);
+  ann.run_command({.kind = CommandKind::add_contact, .user = "eve"});
+  EXPECT_FALSE(ann.wait_until_shown("eve", online, 30s));
+  using enum CommandKind;
+  for (const auto& [kind, expected] :
+       {std::pair(add_contact, online), std::pair(block_user, offline),
+        std::pair(unblock_user, online), std::pair(remove_contact, offline)}) {
+    eve.run_command({.kind = kind, .user = "ann"});
+    EXPECT_TRUE(ann.wait_until_shown("eve", expected, 4s)) << to_string(kind);
+  }
+  network.run_for(2min);
+  EXPECT_EQ(eve.shown_presence["ann"], offline);
+  EXPECT_EQ(ann.directory.access_read_count, 4);
+  EXPECT_EQ(ann.directory.list_read_count, 1);
+}
+
+TEST_F(PresenceClientTest, KeyRotationIsInvisibleToRemainingContacts) {
+  link_accounts("bob", "eve");
+  PresenceDevice& ann = add_device("ann");
+  PresenceDevice& bob = add_device("bob");
+  ASSERT_TRUE(ann.wait_until_shown("bob", online, 2s));
+  bob.run_command({.kind = CommandKind::remove_contact, .user = "eve"});
+  bob.run_command({.kind = CommandKind::set_presence, .presence = busy});
+  EXPECT_TRUE(ann.wait_until_shown("bob", busy, 4s));
+  EXPECT_EQ(ann.event_counts["bob"], 2);
+}
+
+TEST_F(PresenceClientTest, PopularUsersListChangeCausesFewDirectoryReads) {
+  PresenceDevice& bob = add_device("bob");
+  for (int index = 0; index < 200; ++index) {
+    accounts["user" + std::to_string(index)].contacts.insert("bob");
+    add_device("user" + std::to_string(index));
+  }
+  network.run_for(3s);
+  bob.run_command({.kind = CommandKind::add_contact, .user = "user199"});
+  network.run_for(15s);
+  int read_count = 0;
+  for (PresenceDevice& device : devices) {
+    read_count += device.directory.access_read_count;
+    EXPECT_EQ(device.shown_presence["bob"], device.name == "user199" ? online : offline);
+  }
+  EXPECT_LE(read_count, 5);
+}
+
+TEST_F(PresenceClientTest, LongestContactListIsServed) {
+  for (std::size_t index = 1; index < contacts_max; ++index) {
+    link_accounts("ann", "user" + std::to_string(index));
+    if (index % 50 == 0) {
+      add_device("user" + std::to_string(index));
+    }
+  }
+  PresenceDevice& ann = add_device("ann");
+  network.run_for(6s);
+  EXPECT_EQ(ann.shown_presence.size(), devices.size() - 1);
+}
+
+TEST_F(PresenceClientTest, ResumeUsesTheCachedListAndPresence) {
+  PresenceDevice& ann = add_device("ann");
+  PresenceDevice& bob = add_device("bob");
+  bob.run_command({.kind = CommandKind::set_presence, .presence = away});
+  network.run_for(2s);
+  bob.host.node = nullptr;
+  detach_everywhere(bob, overlay::DetachReason::timed_out);
+  ASSERT_TRUE(ann.wait_until_shown("bob", offline, 2s));
+  PresenceDevice& resumed = add_device("bob", {}, bob.state);
+  EXPECT_TRUE(ann.wait_until_shown("bob", away, 2s));
+  EXPECT_TRUE(resumed.wait_until_shown("ann", online, 2s));
+  EXPECT_EQ(resumed.directory.list_read_count, 0);
+}
+
+TEST_F(PresenceClientTest, StaleDamagedOrForeignCacheIsReplaced) {
+  PresenceDevice& ann = add_device("ann");
+  network.run_for(2s);
+  EXPECT_EQ(ann.state.count(overlay::StateKey::contacts), 1);
+  auto truncated_state = ann.state;
+  truncated_state[overlay::StateKey::contacts].pop_back();
+  add_device("ann", {}, truncated_state);
+  add_device("bob", {}, ann.state);
+  ++accounts["ann"].list_version;
+  add_device("ann", {}, ann.state);
+  network.run_for(2s);
+  for (const PresenceDevice& device : devices) {
+    EXPECT_EQ(device.directory.list_read_count, 1);
+  }
+}
+
+TEST_F(PresenceClientTest, ChangeWithUnknownOutcomeIsReadBack) {
+  accounts["eve"].contacts.insert("ann");
+  PresenceDevice& ann = add_device("ann");
+  PresenceDevice& eve = add_device("eve");
+  network.run_for(2s);
+  ann.directory.error_code = ErrorCode::outcome_unknown;
+  EXPECT_TRUE(ann.run_command({.kind = CommandKind::add_contact, .user = "eve"}).error);
+  network.run_for(5s);
+  ann.directory.error_code.reset();
+  EXPECT_TRUE(eve.wait_until_shown("ann", online, 30s));
+  EXPECT_TRUE(ann.wait_until_shown("eve", online, 2s));
+}
+
+TEST_F(PresenceClientTest, OverlappingChangesAreAllApplied) {
+  accounts["eve"].contacts.insert("ann");
+  PresenceDevice& ann = add_device("ann");
+  add_device("bob");
+  add_device("eve");
+  ASSERT_TRUE(ann.wait_until_shown("bob", online, 2s));
+  ann.client.handle_command(network.now, {}, {.kind = CommandKind::add_contact, .user = "eve"});
+  ann.client.handle_command(network.now, {}, {.kind = CommandKind::remove_contact, .user = "bob"});
+  EXPECT_TRUE(ann.wait_until_shown("eve", online, 2s));
+  EXPECT_EQ(ann.shown_presence["bob"], offline);
+}
+
+TEST_F(PresenceClientTest, ReplacedDeviceAndItsCallPartyLearnOfTheNewSession) {
+  PresenceDevice& old_device = add_device("bob");
+  PresenceDevice& eve = add_device("eve");
+  eve.client.set_call_party(network.now, old_device.ticket.claims.user);
+  network.run_for(3s);
+  const link::SessionId session = add_device("bob").get_session_id();
+  EXPECT_TRUE(network.run_until([&] { return old_device.seen_sessions.contains(session); }, 1s));
+  EXPECT_TRUE(network.run_until([&] { return eve.seen_sessions.contains(session); }, 2s));
+}
+
+TEST_F(PresenceClientTest, LateDisconnectOfReplacedSessionLeavesUserOnline) {
+  PresenceDevice& ann = add_device("ann");
+  PresenceDevice& old_device = add_device("bob", {0});
+  network.run_for(3s);
+  const overlay::AttachedClient old_client{old_device.get_session_id()};
+  add_device("bob", {0, 1});
+  network.run_for(3s);
+  supernodes[0].index.handle_client_detached(network.now, old_client,
+                                             overlay::DetachReason::signed_out);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(ann.event_counts["bob"], 1);
+  EXPECT_EQ(ann.find_user("bob").value().supernodes.size(), 2);
+}
+
+TEST_F(PresenceClientTest, LookupWithoutAttachmentFailsAtOnce) {
+  pool.clear();
+  PresenceDevice& ann = add_device("ann");
+  const TimePoint start_time = network.now;
+  EXPECT_FALSE(ann.find_user("bob"));
+  EXPECT_EQ(network.now, start_time);
+}
+
+TEST_F(PresenceClientTest, IdleClientHasNoTimer) {
+  PresenceDevice& ann = add_device("ann");
+  add_device("bob");
+  network.run_for(30s);
+  EXPECT_EQ(ann.poll_timeout(), no_deadline);
+}
+
+}  // namespace
+}  // namespace cedarline::test

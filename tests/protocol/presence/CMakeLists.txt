@@ -1,0 +1,1 @@
+cedarline_add_test(presence_protocol_test cedarline_presence_protocol)

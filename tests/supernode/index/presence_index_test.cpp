@@ -1,0 +1,245 @@
+#include <gmock/gmock.h>
+
+#include "supernode/index/group.hpp"
+#include "supernode/index/messenger.hpp"
+#include "support/presence_network.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using enum Presence;
+using overlay::DetachReason;
+
+struct PresenceIndexTest : testing::Test, PresenceNetwork {
+  /// Adds devices that each have the next three as mutual contacts.
+  void add_users(int user_count) {
+    for (int index = 0; index < 3 * user_count; ++index) {
+      link_accounts("user" + std::to_string(index / 3),
+                    "user" + std::to_string((index / 3 + 1 + index % 3) % user_count));
+    }
+    for (int index = 0; index < user_count; ++index) {
+      add_device("user" + std::to_string(index));
+    }
+  }
+
+  void repair_attachments() {
+    for (PresenceDevice& device : devices) {
+      if (device.is_running()) {
+        device.repair_attachments();
+      }
+    }
+  }
+
+  void set_presence_everywhere(Presence presence) {
+    for (PresenceDevice& device : devices) {
+      device.client.handle_command(network.now, {},
+                                   {.kind = CommandKind::set_presence, .presence = presence});
+    }
+  }
+
+  /// `event_count` is the number of true changes of each running contact.
+  void expect_true_presence(int event_count) {
+    for (PresenceDevice& device : devices) {
+      for (const PresenceDevice& contact : devices) {
+        if (device.is_running() && accounts[device.name].contacts.contains(contact.name)) {
+          SCOPED_TRACE(device.name + " watches " + contact.name);
+          ASSERT_EQ(device.shown_presence[contact.name],
+                    contact.is_running() ? contact.client.get_presence() : offline);
+          ASSERT_TRUE(!contact.is_running() || device.event_counts[contact.name] == event_count);
+        }
+      }
+    }
+  }
+
+  void expect_converged_views(std::size_t group_count) {
+    for (const PresenceSupernode& supernode : supernodes) {
+      if (supernode.is_running()) {
+        ASSERT_EQ(supernode.index.get_statistics().supernode_count, pool.size());
+        ASSERT_EQ(supernode.index.get_statistics().group_count, group_count);
+      }
+    }
+  }
+};
+
+TEST(PresenceGroupTest, GroupCountFollowsThePool) {
+  for (const auto& [supernode_count, group_count] :
+       {std::pair(1, 1), {16, 1}, {17, 2}, {100, 8}, {1500, 64}, {40'000, 512}}) {
+    EXPECT_EQ(1 << presence::compute_depth_min(supernode_count), group_count);
+  }
+}
+
+TEST_F(PresenceIndexTest, OneSupernodeServesEveryone) {
+  add_supernodes(1);
+  add_users(8);
+  network.run_for(2s);
+  expect_true_presence(1);
+  EXPECT_EQ(devices[0].find_user("user5").value().supernodes, devices[5].attachments);
+  EXPECT_THAT(devices[0].find_user("unknown").value().supernodes, testing::IsEmpty());
+}
+
+TEST_F(PresenceIndexTest, RegroupingShowsNobodyOffline) {
+  add_supernodes(3);
+  add_users(30);
+  for (int step = 0; step < 7; ++step) {
+    add_supernodes(10);
+    network.run_for(3s);
+  }
+  network.run_for(15s);
+  expect_converged_views(8);
+  set_presence_everywhere(away);
+  network.run_for(4s);
+  expect_true_presence(2);
+  for (std::size_t index = 6; index < supernodes.size(); ++index) {
+    supernodes[index].crash_process();
+  }
+  set_presence_everywhere(busy);
+  network.run_for(5min);
+  expect_converged_views(1);
+  expect_true_presence(3);
+}
+
+struct PresenceStormTest : PresenceIndexTest, testing::WithParamInterface<int> {};
+
+TEST_P(PresenceStormTest, EveryChangeArrivesAndNoReachableUserGoesOffline) {
+  random = SeededRandom(GetParam());
+  network.one_way_delay = 80ms;
+  network.filter = [this](Packet&) { return !random.draw_bernoulli(0.01); };
+  add_supernodes(40);
+  network.run_for(10s);
+  add_users(100);
+  network.run_for(5s);
+  for (std::size_t index = 0; index < 20; ++index) {
+    supernodes[index].crash_process();
+    devices[index * 5].host.node = devices[index * 5 + index % 2].host.node = nullptr;
+    network.run_for(250ms);
+  }
+  repair_attachments();
+  network.run_for(presence::client_detection_max);
+  for (const PresenceDevice& device : devices) {
+    if (!device.is_running()) {
+      detach_everywhere(device, DetachReason::timed_out);
+    }
+  }
+  network.run_for(4s);
+  expect_true_presence(1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PresenceStormTest, testing::Range(1, 4));
+
+TEST_F(PresenceIndexTest, EmptyGroupFallsToItsSuccessor) {
+  add_supernodes(40);
+  network.run_for(10s);
+  add_users(40);
+  network.run_for(5s);
+  expect_converged_views(4);
+  for (PresenceSupernode& supernode : supernodes) {
+    if (presence::Group{2, 3}.contains(presence::get_position(supernode.host.address))) {
+      supernode.crash_process();
+    }
+  }
+  repair_attachments();
+  set_presence_everywhere(away);
+  network.run_for(20s);
+  expect_true_presence(2);
+  add_supernodes(15);
+  network.run_for(25s);
+  expect_true_presence(2);
+}
+
+TEST_F(PresenceIndexTest, RestartedSupernodeDoesNotKeepItsFormerClientOnline) {
+  add_supernodes(2);
+  link_accounts("ann", "bob");
+  PresenceDevice& ann = add_device("ann", {0});
+  PresenceDevice& bob = add_device("bob", {1});
+  ASSERT_TRUE(ann.wait_until_shown("bob", online, 5s));
+  bob.host.node = nullptr;
+  supernodes[1].crash_process();
+  supernodes.emplace_back(*this, supernodes[1].host.address);
+  EXPECT_TRUE(ann.wait_until_shown("bob", offline, 20s));
+  network.run_for(3min);
+  EXPECT_EQ(ann.event_counts["bob"], 2);
+  EXPECT_EQ(supernodes[0].index.get_statistics().record_count, 1);
+}
+
+TEST_F(PresenceIndexTest, FalseDetachmentIsRefuted) {
+  add_supernodes(3);
+  add_users(8);
+  network.run_for(3s);
+  PresenceSupernode& standby = supernodes[devices[0].attachments.back().ip - 1];
+  standby.detach_client(devices[0].ticket.claims.user, DetachReason::timed_out);
+  network.run_for(presence::detachment_repeat_interval + 3s);
+  EXPECT_EQ(devices[1].shown_presence["user0"], online);
+}
+
+TEST_F(PresenceIndexTest, PartitionedHalvesMergeAgain) {
+  add_supernodes(20);
+  link_accounts("ann", "bob");
+  PresenceDevice& ann = add_device("ann", {0, 2, 4});
+  PresenceDevice& bob = add_device("bob", {1, 3, 5});
+  ASSERT_TRUE(ann.wait_until_shown("bob", online, 10s));
+  network.filter = [](Packet& packet) {
+    return packet.source.ip % 2 == packet.destination.address.ip % 2;
+  };
+  EXPECT_TRUE(ann.wait_until_shown("bob", offline, 30s));
+  bob.run_command({.kind = CommandKind::set_presence, .presence = busy});
+  network.run_for(40s);
+  network.filter = {};
+  EXPECT_TRUE(ann.wait_until_shown("bob", busy, 15s));
+  EXPECT_TRUE(bob.wait_until_shown("ann", online, 5s));
+  network.run_for(10s);
+  expect_converged_views(2);
+}
+
+TEST_F(PresenceIndexTest, DroppingSupernodesAreBypassed) {
+  add_supernodes(8);
+  supernodes[0].context.drops_forwarded_traffic = true;
+  supernodes[1].context.drops_forwarded_traffic = true;
+  add_users(30);
+  network.run_for(20s);
+  expect_true_presence(1);
+  for (PresenceDevice& device : devices) {
+    EXPECT_EQ(device.find_user("user7").value().supernodes.size(), attachments_max);
+  }
+}
+
+TEST_F(PresenceIndexTest, LookupSucceedsJustAfterMembersHaveCrashed) {
+  add_supernodes(8);
+  network.run_for(5s);
+  add_users(30);
+  network.run_for(10min);  // By then every supernode has drawn its member again.
+  supernodes[0].crash_process();
+  supernodes[1].crash_process();
+  int found_count = 0;
+  for (PresenceDevice& device : devices) {
+    device.client.find_user(network.now, devices[7].ticket.claims.user,
+                            [&](TimePoint, const Result<overlay::Location>& location) {
+                              found_count += location && !location->supernodes.empty() ? 1 : 0;
+                            });
+  }
+  network.run_for(1500ms);
+  EXPECT_EQ(found_count, devices.size());
+}
+
+TEST_F(PresenceIndexTest, UplinkStaysWithinItsShareUnderChurn) {
+  config.supernode.uplink_kbps = 400;
+  add_supernodes(4);
+  add_users(100);
+  network.run_for(20s);
+  std::size_t sent_bit_count = 0;
+  network.filter = [&](Packet& packet) {
+    sent_bit_count += packet.source == pool[0] ? 8 * (packet.datagram.size() + 28) : 0;
+    return true;
+  };
+  constexpr int second_count = 30;
+  for (int second = 0; second < second_count; ++second) {
+    set_presence_everywhere(second % 2 == 0 ? away : busy);
+    network.run_for(1s);
+  }
+  const double share = static_cast<double>(sent_bit_count) / second_count / 400'000;
+  EXPECT_NEAR(share, presence::uplink_share, 0.02);
+  network.run_for(15s);
+  EXPECT_EQ(devices[1].shown_presence["user0"], busy);
+}
+
+}  // namespace
+}  // namespace cedarline::test
