@@ -117,6 +117,8 @@ struct Started {
   /// Its state directory is kept from an earlier run (or prepared, in the warm-up).
   bool has_state = false;
   bool is_silent_dropper = false;
+  /// The reader sets it from the file's header.
+  std::uint32_t host = 0;
 };
 
 /// A graceful shutdown begins. From here the device does not count as running; Stopped follows.
@@ -288,6 +290,8 @@ struct AttemptDatagramsSent {
 /// AttachmentsChanged, only when the primary differs. A process starts with no_device.
 struct PrimaryChanged {
   DeviceIndex supernode = no_device;
+  /// The first attachment is only a standby: its death orphans the client, but it is not load.
+  bool is_standby = false;
 };
 
 /// Needed only for calls whose media is sampled.

@@ -13,7 +13,10 @@ namespace cedarline::harness {
 /// if the file cannot be written.
 class HistoryWriter final : public RecordSink {
  public:
-  HistoryWriter(const std::filesystem::path& path, const HistoryHeader& header);
+  /// `compression_level` is zstd's. The default needs little memory, for a part of each of
+  /// thousands of processes.
+  HistoryWriter(const std::filesystem::path& path, const HistoryHeader& header,
+                int compression_level = 1);
   ~HistoryWriter() override;
 
   void add_record(const Record& record) override;

@@ -1,0 +1,148 @@
+#include "harness/scenario/event_parser.hpp"
+
+#include <fmt/format.h>
+
+#include "base/variant.hpp"
+#include "config/policy_table.hpp"
+#include "config/values.hpp"
+#include "harness/scenario/limits.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+/// Reads the keys of each kind of event.
+class ActionReader {
+ public:
+  ActionReader(const config::Table& table, const Scenario& scenario)
+      : table_(table), scenario_(scenario) {}
+
+  void operator()(RestartEvent& event) const {
+    event.victims = read_victims_with_supernodes();
+    table_.read_duration("window", event.window, 0s, limits::duration_max);
+    event.downtime = read_range("downtime");
+    table_.read_integer("repeat", event.repeat, 1, limits::repeat_max);
+    table_.read_bool("graceful", event.graceful);
+    bool loses_state = false;
+    table_.read_bool("lose_state", loses_state);
+    event.lose_state_fraction = loses_state ? 1 : 0;
+    table_.read_number("lose_state_fraction", event.lose_state_fraction, 0, 1);
+    if (loses_state && event.lose_state_fraction != 1) {
+      table_.get_value("lose_state_fraction")
+          .throw_error("contradicts lose_state = true, which means a fraction of 1");
+    }
+  }
+
+  void operator()(SuspendEvent& event) const {
+    event.victims = read_victims_with_supernodes();
+    event.duration = read_range("duration");
+  }
+
+  void operator()(PartitionEvent& event) const {
+    event.victims = read_victims();
+    event.duration = read_range("duration");
+    table_.read_bool("one_way", event.one_way);
+    if (const auto scope = table_.find_value("from")) {
+      event.from = scope->to_enum<PartitionScope>();
+    }
+  }
+
+  void operator()(DegradeEvent& event) const {
+    event.victims = read_victims();
+    event.duration = read_range("duration");
+    table_.read_number("loss", event.loss, 0, 1);
+    if (const auto delay = table_.find_value("extra_delay")) {
+      event.extra_delay = read_duration_range(*delay, 0s, limits::link_delay_max);
+    }
+  }
+
+  void operator()(RebindEvent& event) const { event.victims = read_victims(); }
+
+  void operator()(ClockJumpEvent& event) const {
+    event.victims = read_victims();
+    event.offset = read_duration_range(table_.get_value("offset"), -limits::clock_offset_max,
+                                       limits::clock_offset_max);
+  }
+
+  void operator()(CallSurgeEvent& event) const {
+    event.multiplier = table_.get_value("multiplier").to_number(0, limits::surge_multiplier_max);
+    event.duration = table_.get_value("duration").to_duration(0s, limits::duration_max);
+    event.region = read_region();
+  }
+
+  void operator()(DirectoryFaultEvent& event) const {
+    event.fault = table_.get_value("fault").to_enum<DirectoryFault>();
+    const config::Value target = table_.get_value("target");
+    event.target = target.to_enum<DirectoryTarget>();
+    event.duration = table_.get_value("duration").to_duration(0s, limits::duration_max);
+    if (scenario_.directory.replicas < 3 &&
+        (event.target == DirectoryTarget::follower || event.target == DirectoryTarget::minority)) {
+      target.throw_error(fmt::format("\"{}\" needs directory.replicas of at least 3, not {}",
+                                     get_enum_name(event.target), scenario_.directory.replicas));
+    }
+  }
+
+  void operator()(PolicyChangeEvent& event) const {
+    event.policy = config::read_policy(table_, scenario_.policy);
+  }
+
+ private:
+  DurationRange read_range(std::string_view key) const {
+    return read_duration_range(table_.get_value(key), 0s, limits::duration_max);
+  }
+
+  std::optional<std::uint32_t> read_region() const {
+    const auto region = table_.find_value("region");
+    if (!region) {
+      return std::nullopt;
+    }
+    return static_cast<std::uint32_t>(region->to_integer(0, scenario_.population.regions - 1));
+  }
+
+  Victims read_victims() const {
+    return {.fraction = table_.get_value("fraction").to_number(0, 1), .region = read_region()};
+  }
+
+  Victims read_victims_with_supernodes() const {
+    Victims victims = read_victims();
+    if (const auto fraction = table_.find_value("supernode_fraction")) {
+      victims.supernode_fraction = fraction->to_number(0, 1);
+    }
+    return victims;
+  }
+
+  const config::Table& table_;
+  const Scenario& scenario_;
+};
+
+}  // namespace
+
+DurationRange read_duration_range(const config::Value& value, Duration min, Duration max) {
+  if (!value.is_array()) {
+    const Duration duration = value.to_duration(min, max);
+    return {duration, duration};
+  }
+  const auto bounds = value.to_array(2, 2);
+  const DurationRange range{bounds[0].to_duration(min, max), bounds[1].to_duration(min, max)};
+  if (range.min > range.max) {
+    value.throw_error(fmt::format("the range's minimum {} exceeds its maximum {}",
+                                  config::format_duration(range.min),
+                                  config::format_duration(range.max)));
+  }
+  return range;
+}
+
+ScenarioEvent read_event(const config::Table& table, const Scenario& scenario) {
+  const config::Value time = table.get_value("at");
+  ScenarioEvent event{
+      time.to_duration(0s, limits::duration_max),
+      make_variant<ScenarioEvent::Action>(table.get_value("kind").to_choice(event_kind_names))};
+  if (event.at >= scenario.duration) {
+    time.throw_error(fmt::format("{} is not within the scenario's duration of {}",
+                                 config::format_duration(event.at),
+                                 config::format_duration(scenario.duration)));
+  }
+  std::visit(ActionReader(table, scenario), event.action);
+  return event;
+}
+
+}  // namespace cedarline::harness
