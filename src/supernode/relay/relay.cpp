@@ -19,14 +19,14 @@ constexpr std::size_t end_bytes_per_period_max =
     80 * (ip_udp_header_size + call::prefix_size + call::packet_size_max);
 
 /// The least charge of a call in progress: 40 kbit/s each way, and headers.
-constexpr double active_charge_kbps = 100;
-/// A call has two reservations and most calls are direct, so under a quarter ever carry audio.
-constexpr double standby_charge_kbps = active_charge_kbps / 4;
+constexpr double active_charge_kbps = 130;
+/// A call has two reservations and most calls are direct, so about a fifth carry audio.
+constexpr double standby_charge_kbps = active_charge_kbps / 5;
 /// Reservations are admitted up to this share of the uplink; the rest is for control traffic and
 /// for standbys that become active.
-constexpr double admission_uplink_share = 0.7;
+constexpr double admission_uplink_share = 0.65;
 /// Above this share, calls are asked to move.
-constexpr double shedding_uplink_share = 0.85;
+constexpr double shedding_uplink_share = 0.8;
 
 }  // namespace
 

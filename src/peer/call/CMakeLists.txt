@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_call cedarline_overlay cedarline_call_protocol)

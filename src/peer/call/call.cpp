@@ -1,0 +1,156 @@
+#include "peer/call/call.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+CallEndReason to_end_reason(EndCause cause) {
+  switch (cause) {
+    case call::EndState::HUNG_UP:
+      return CallEndReason::hung_up;
+    case call::EndState::REJECTED:
+    case call::EndState::BUSY:
+    case call::EndState::BLOCKED:
+      return CallEndReason::rejected;
+    case call::EndState::NO_ANSWER:
+      return CallEndReason::no_answer;
+    case call::EndState::SUPERSEDED:
+      return CallEndReason::superseded;
+    case call::EndState::PERMIT_EXPIRED:
+      return CallEndReason::permit_expired;
+    case call::EndState::SIGNED_OUT:
+      return CallEndReason::signed_out;
+    default:
+      return CallEndReason::connection_lost;
+  }
+}
+
+}  // namespace
+
+Call::Call(CallContext& context, TimePoint now, CallId id, std::string remote_name,
+           const link::SessionId& remote_session)
+    : context(context),
+      remote_name(std::move(remote_name)),
+      remote_session(remote_session),
+      creation_time(now),
+      id_(id) {}
+
+void Call::open_connection(TimePoint now, const call::CallKeys& keys, const Address& first_relay) {
+  const auto deliver_audio = [this](TimePoint time, const AudioFrame& frame) {
+    apply_remote_phase(time);
+    if (stage_ == Stage::connected) {
+      context.peer.observer.handle_audio(id_, frame.sequence, frame.payload);
+    }
+  };
+  connection = std::make_unique<CallConnection>(context, now, keys, remote_session.user,
+                                                first_relay, deliver_audio);
+}
+
+bool Call::handle_datagram(TimePoint now, const Endpoint& source,
+                           const call::MediaDatagram& datagram) {
+  return connection != nullptr && connection->handle_datagram(now, source, datagram);
+}
+
+bool Call::handle_routed_packet(TimePoint now, ByteView payload, const ReturnRoute& route) {
+  return connection != nullptr && connection->handle_routed_packet(now, payload, &route);
+}
+
+void Call::handle_session_seen(TimePoint now, const link::SessionId& session) {
+  if (stage_ != Stage::ended && connection != nullptr && session.user == remote_session.user &&
+      session.epoch > remote_session.epoch) {
+    handle_remote_end(now, call::EndState::SUPERSEDED);
+  }
+}
+
+void Call::send_audio(TimePoint now, ByteView frame) {
+  if (stage_ == Stage::connected) {
+    connection->send_audio(now, frame);
+  }
+}
+
+void Call::update(Schedule& schedule) {
+  const TimePoint now = schedule.now;
+  if (stage_ != Stage::ended && connection != nullptr) {
+    apply_remote_phase(now);
+    if (connection->get_remote_end_cause() != call::EndState::NONE) {
+      handle_remote_end(now, connection->get_remote_end_cause());
+    }
+  }
+  if (stage_ != Stage::ended) {
+    update_stage(schedule);
+  }
+  if (stage_ == Stage::ringing && schedule.is_due(ring_deadline_)) {
+    end_call(now, call::EndState::NO_ANSWER);
+  }
+  if (connection == nullptr) {
+    return;
+  }
+  if (stage_ != Stage::ended && connection->is_lost(schedule)) {
+    end_call(now, call::EndState::CONNECTION_LOST);
+  }
+  connection->update(schedule);
+  if (stage_ == Stage::connected) {
+    trace_path();
+  }
+}
+
+void Call::trace_path() {
+  auto path = connection->describe_path();
+  if (path && (!traced_path_ || path->is_direct != traced_path_->is_direct ||
+               path->relays != traced_path_->relays)) {
+    path->call_id = id_;
+    traced_path_ = path;
+    context.peer.observer.handle_trace(*path);
+  }
+}
+
+void Call::start_ringing(TimePoint now) {
+  stage_ = Stage::ringing;
+  ring_deadline_ = now + ring_timeout;
+  context.active_call = this;
+  connection->set_phase(call::EndState::RINGING);
+}
+
+void Call::connect_call(TimePoint now) {
+  stage_ = Stage::connected;
+  connection->set_phase(call::EndState::ANSWERED);
+  context.peer.emit_event(now,
+                          {.kind = EventKind::call_connected, .user = remote_name, .call_id = id_});
+}
+
+void Call::end_call(TimePoint now, EndCause cause) {
+  finish_call(now, cause, to_end_reason(cause));
+}
+
+void Call::handle_remote_end(TimePoint now, EndCause cause) {
+  const bool is_hang_up = cause == call::EndState::HUNG_UP || cause == call::EndState::SIGNED_OUT;
+  finish_call(now, cause, is_hang_up ? CallEndReason::remote_hung_up : to_end_reason(cause));
+}
+
+void Call::finish_call(TimePoint now, EndCause cause, CallEndReason reason) {
+  const Stage last_stage = std::exchange(stage_, Stage::ended);
+  if (last_stage == Stage::ended) {
+    return;
+  }
+  if (connection != nullptr) {
+    connection->start_closing(now, cause);
+  }
+  if (context.active_call == this) {
+    context.active_call = nullptr;
+  }
+  context.update_time = now;
+  if (last_stage == Stage::setup) {
+    handle_setup_failure(cause);
+  } else {
+    context.peer.emit_event(now, {.kind = EventKind::call_ended, .call_id = id_, .reason = reason});
+  }
+}
+
+bool Call::is_settled() const {
+  return stage_ == Stage::ended && (connection == nullptr || connection->is_end_known());
+}
+
+bool Call::is_closed() const {
+  return stage_ == Stage::ended && (connection == nullptr || connection->is_closed());
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,88 @@
+// What outgoing and incoming calls have in common: their stages, events and ending.
+#pragma once
+
+#include "peer/call/call_connection.hpp"
+
+namespace cedarline::peer {
+
+/// A call that rings for this long ends with CallEndReason::no_answer.
+inline constexpr Duration ring_timeout = 60s;
+/// Call ids are below it, so that a JSON number holds them exactly.
+inline constexpr std::uint64_t call_id_limit = std::uint64_t{1} << 53;
+
+class Call {
+ public:
+  enum class Stage : std::uint8_t {
+    setup,  ///< The application at the callee knows nothing of the call.
+    ringing,
+    connected,
+    ended,  ///< The connection may still be telling the other end.
+  };
+
+  virtual ~Call() = default;
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+
+  /// Each returns false if the token is not this call's.
+  virtual bool handle_datagram(TimePoint now, const Endpoint& source,
+                               const call::MediaDatagram& datagram);
+  bool handle_routed_packet(TimePoint now, ByteView payload, const ReturnRoute& route);
+
+  /// Returns false unless the call began with `invite`.
+  virtual bool handle_repeated_invite(TimePoint /*now*/, ByteView /*invite*/,
+                                      const ReturnRoute& /*route*/) {
+    return false;
+  }
+
+  void handle_session_seen(TimePoint now, const link::SessionId& session);
+  void send_audio(TimePoint now, ByteView frame);
+  void update(Schedule& schedule);
+
+  void connect_call(TimePoint now);
+  void end_call(TimePoint now, EndCause cause);
+
+  CallId get_id() const { return id_; }
+  UserId get_remote_user() const { return remote_session.user; }
+  bool has_session() const { return local_epoch.has_value(); }
+  Stage get_stage() const { return stage_; }
+  virtual bool is_incoming() const = 0;
+  /// Returns whether the call has ended and the other end is known to need no more messages.
+  bool is_settled() const;
+  bool is_closed() const;
+
+ protected:
+  Call(CallContext& context, TimePoint now, CallId id, std::string remote_name,
+       const link::SessionId& remote_session);
+
+  /// Acts on the timers and results of the current stage, which is not `ended`.
+  virtual void update_stage(Schedule& schedule) = 0;
+  /// Follows the phase that the other end reports.
+  virtual void apply_remote_phase(TimePoint /*now*/) {}
+  /// The other end, or its session, has ended the connection.
+  virtual void handle_remote_end(TimePoint now, EndCause cause);
+  /// The call has ended before it rang.
+  virtual void handle_setup_failure(EndCause /*cause*/) {}
+
+  void open_connection(TimePoint now, const call::CallKeys& keys, const Address& first_relay);
+  void start_ringing(TimePoint now);
+
+  CallContext& context;
+  const std::string remote_name;
+  link::SessionId remote_session;
+  /// Unset while a dialled call waits for the sign-in.
+  std::optional<Epoch> local_epoch;
+  const TimePoint creation_time;
+  /// Null at the caller until the callee has replied.
+  std::unique_ptr<CallConnection> connection;
+
+ private:
+  void finish_call(TimePoint now, EndCause cause, CallEndReason reason);
+  void trace_path();
+
+  CallId id_;
+  Stage stage_ = Stage::setup;
+  TimePoint ring_deadline_ = no_deadline;
+  std::optional<overlay::MediaPathChanged> traced_path_;
+};
+
+}  // namespace cedarline::peer

@@ -1,0 +1,300 @@
+// The timers and the sending half of CallConnection.
+#include "peer/call/call_connection.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+/// A changed state goes on the path in use, and this much later on all. On a wide-area path that is
+/// before the acknowledgement, so that one loss does not cost a round trip.
+constexpr Duration state_hedge_delay = 40ms;
+/// Retries back off with the time that they have been unanswered.
+constexpr Duration state_retry_interval_min = 150ms;
+constexpr Duration probe_retry_interval_min = 100ms;
+constexpr Duration routing_interval_min = 200ms;
+constexpr Duration retry_interval_max = 1s;
+/// A state that is unacknowledged for this long goes through call routers too.
+constexpr Duration routing_delay = 600ms;
+/// If that has no effect for this long, the other end's supernodes are looked up again.
+constexpr Duration relocation_delay = 700ms;
+
+/// While relayed audio depends on the standby, its loss must be noticed before it is needed.
+constexpr Duration fast_probe_interval = 500ms;
+constexpr Duration slow_probe_interval = 5s;
+static_assert(2 * slow_probe_interval < call::reservation_idle_timeout);
+static_assert(2 * slow_probe_interval < nat_timeout_min);
+
+/// After a pause, the first frames go on all paths, since the one in use may have died unnoticed.
+constexpr Duration redundancy_duration = 200ms;
+constexpr Duration closing_duration = 1500ms;
+/// Ends a call, after more than a year of audio, before a nonce could repeat.
+constexpr std::uint32_t packets_per_path_max = std::uint32_t{1} << 31;
+
+Duration compute_retry_interval(Duration elapsed, Duration interval_min) {
+  return std::clamp(elapsed / 6, interval_min, retry_interval_max);
+}
+
+}  // namespace
+
+CallConnection::CallConnection(CallContext& context, TimePoint now, const call::CallKeys& keys,
+                               UserId remote_user, const Address& first_relay,
+                               AudioCallback audio_callback)
+    : context_(context),
+      audio_callback_(std::move(audio_callback)),
+      paths_(context, keys, now),
+      selector_(paths_, now),
+      reserver_(context, paths_, std::bind_front(&CallConnection::set_observed_address, this)),
+      puncher_(*paths_.find_path(PathId::direct)),
+      signals_(context, remote_user),
+      probe_key_(context.peer.random.draw_bytes<sizeof(crypto::ShortKey)>()),
+      creation_time_(now),
+      send_time_(now) {
+  if (keys.is_caller) {
+    start_time_ = now;
+    apply_remote_state(now, {.relays = {{PathId::first_relay, first_relay}}});
+  } else {
+    reserver_.reserve_relay(now, first_relay);
+  }
+}
+
+void CallConnection::start_closing(TimePoint now, EndCause cause) {
+  local_.end_cause = cause;
+  close_time_ = now + closing_duration;
+}
+
+void CallConnection::update(Schedule& schedule) {
+  if (schedule.is_due(close_time_)) {
+    reserver_.release_relays(schedule.now);
+    is_closed_ = true;
+    return;
+  }
+  if (!is_closing()) {
+    update_paths(schedule);
+  }
+  if (!is_confirmed() || remote_.end_cause != call::EndState::NONE) {
+    return;
+  }
+  publish_state(schedule.now);
+  retransmit_state(schedule);
+  route_state(schedule);
+  if (is_closing()) {
+    return;
+  }
+  for (Path& path : paths_) {
+    probe_relay(schedule, path);
+  }
+  if (allows_direct_path()) {
+    for (const Address& target : puncher_.poll_targets(schedule)) {
+      send_probe(schedule.now, *paths_.find_path(PathId::direct), {target, Protocol::udp});
+    }
+  }
+  send_heartbeat(schedule);
+}
+
+bool CallConnection::is_lost(Schedule& schedule) {
+  return is_confirmed() &&
+         (schedule.is_due(std::max(receive_time_, start_time_) + connection_timeout) ||
+          std::ranges::any_of(paths_, [](const Path& path) {
+            return path.sent_packet_count >= packets_per_path_max;
+          }));
+}
+
+void CallConnection::update_paths(Schedule& schedule) {
+  if (is_confirmed()) {
+    selector_.update(schedule);
+    const auto selected = selector_.get_selected_path();
+    if (std::exchange(local_.requested_path, selected) == PathId::direct && !selected) {
+      puncher_.start_punch(schedule.now);
+    }
+  }
+  reserver_.update(schedule, {.start_time = start_time_,
+                              .is_isolated = selector_.is_isolated(),
+                              .receive_path = local_.requested_path,
+                              .send_path = remote_.requested_path});
+}
+
+// Until the callee rings, the caller may be blocked, and must not learn the callee's address.
+bool CallConnection::allows_direct_path() const {
+  return local_.phase >= call::EndState::RINGING;
+}
+
+void CallConnection::publish_state(TimePoint now) {
+  local_.direct_address = allows_direct_path() ? observed_address_ : Address{};
+  local_.relays.clear();
+  for (const Path& path : paths_) {
+    if (path.is_own) {
+      local_.relays.push_back({path.id, path.remote.address});
+    }
+  }
+  if (version_ != 0 && local_ == published_) {
+    return;
+  }
+  if (is_acknowledged()) {
+    first_unacknowledged_time_ = now;
+  }
+  published_ = local_;
+  ++version_;
+  publish_time_ = retransmit_time_ = now;
+  is_first_transmission_ = true;
+  signals_.reset_intervals();
+}
+
+void CallConnection::retransmit_state(Schedule& schedule) {
+  if (is_acknowledged() || !schedule.is_due(retransmit_time_)) {
+    return;
+  }
+  const TimePoint now = schedule.now;
+  const Path* only_path = is_first_transmission_ ? get_send_path() : nullptr;
+  paths_.visit_paths(only_path, [&](Path& path) { send_probe(now, path, path.remote); });
+  retransmit_time_ =
+      now + (std::exchange(is_first_transmission_, false)
+                 ? state_hedge_delay
+                 : compute_retry_interval(now - publish_time_, state_retry_interval_min));
+  schedule.add_deadline(retransmit_time_);
+}
+
+// An end without attachments can be reached only by replies, so an isolated end sends even a state
+// that is acknowledged.
+void CallConnection::route_state(Schedule& schedule) {
+  const bool is_isolated = receive_time_ == never ? schedule.is_due(start_time_ + state_hedge_delay)
+                                                  : selector_.is_isolated();
+  const bool is_needed =
+      is_acknowledged()
+          ? is_isolated && !is_closing()
+          : is_isolated || schedule.is_due(first_unacknowledged_time_ + routing_delay);
+  if (!is_needed) {
+    routing_start_time_.reset();
+    return;
+  }
+  const TimePoint now = schedule.now;
+  const TimePoint start_time = routing_start_time_.emplace(routing_start_time_.value_or(now));
+  if (!is_closing() &&
+      schedule.is_due(std::max(start_time, paths_.find_path(PathId::router)->receive_time) +
+                      relocation_delay)) {
+    signals_.locate_user(schedule, start_time + relocation_delay);
+  }
+  signals_.send_signal(schedule, compute_retry_interval(now - start_time, routing_interval_min),
+                       [&] { return encode_routed_state(now, Probe{}); });
+}
+
+// Only the owner probes a working relay. The replies keep the other end's NAT mapping.
+void CallConnection::probe_relay(Schedule& schedule, Path& path) {
+  if (!path.is_relay()) {
+    return;
+  }
+  const auto get_deadline = [&] {
+    if (path.first_unanswered_probe_time) {
+      const TimePoint first_time = *path.first_unanswered_probe_time;
+      return std::max(path.is_confirmed() ? first_time + path.rtt.get_retransmit_timeout() : never,
+                      path.probe_time + compute_retry_interval(path.probe_time - first_time,
+                                                               probe_retry_interval_min));
+    }
+    if (!path.is_confirmed()) {
+      return path.creation_time + (path.is_own ? probe_retry_interval_min : Duration{});
+    }
+    const bool is_urgent = is_streaming(schedule.now) && remote_.requested_path != PathId::direct &&
+                           remote_.requested_path != path.id;
+    return path.is_own ? path.confirm_time + (is_urgent ? fast_probe_interval : slow_probe_interval)
+                       : no_deadline;
+  };
+  if (schedule.is_due(get_deadline())) {
+    send_probe(schedule.now, path, path.remote);
+    schedule.add_deadline(get_deadline());
+  }
+}
+
+void CallConnection::send_heartbeat(Schedule& schedule) {
+  if (!schedule.is_due(send_time_ + heartbeat_interval)) {
+    return;
+  }
+  send_time_ = schedule.now;
+  schedule.add_deadline(send_time_ + heartbeat_interval);
+  const Path* only_path = get_send_path();
+  paths_.visit_paths(only_path, [&](Path& path) {
+    send_frame(send_time_, path, path.remote, encode_state(send_time_, path, {}, {}).get_view());
+  });
+}
+
+void CallConnection::send_audio(TimePoint now, ByteView payload) {
+  if (audio_send_time_ + heartbeat_interval <= now) {
+    redundancy_expiry_ = now + redundancy_duration;
+  }
+  send_time_ = audio_send_time_ = now;
+  const wire::Writer frame = encode_frame(AudioFrame{sent_frame_count_++, payload});
+  const Path* only_path = now < redundancy_expiry_ ? nullptr : get_send_path();
+  paths_.visit_paths(only_path,
+                     [&](Path& path) { send_frame(now, path, path.remote, frame.get_view()); });
+}
+
+bool CallConnection::is_streaming(TimePoint now) const {
+  return now < audio_send_time_ + audio_silence_timeout;
+}
+
+// A path usually fails in both directions, so an end that hears silence does not wait to be asked.
+Path* CallConnection::get_send_path() {
+  Path* path = local_.requested_path && remote_.requested_path
+                   ? paths_.find_path(*remote_.requested_path)
+                   : nullptr;
+  return path != nullptr && path->is_usable() ? path : nullptr;
+}
+
+std::optional<overlay::MediaPathChanged> CallConnection::describe_path() {
+  const Path* send_path = get_send_path();
+  if (send_path == nullptr) {
+    return std::nullopt;
+  }
+  overlay::MediaPathChanged description{.is_direct = !send_path->is_relay()};
+  auto& relays = description.relays;
+  for (const Path& path : paths_) {
+    if (path.is_relay()) {
+      relays.insert(&path == send_path ? relays.begin() : relays.end(), path.remote.address);
+    }
+  }
+  return description;
+}
+
+Probe CallConnection::create_probe(TimePoint now, const Path& path,
+                                   const Address& destination) const {
+  wire::Writer input;
+  return {crypto::compute_short_tag(probe_key_, input.write(path.id, destination).get_view()),
+          static_cast<std::uint32_t>(to_milliseconds(now - creation_time_).count())};
+}
+
+wire::Writer CallConnection::encode_state(TimePoint now, const Path& path,
+                                          std::optional<Probe> probe,
+                                          std::optional<Probe> echo) const {
+  return encode_frame(StateFrame{.version = version_,
+                                 .state = published_,
+                                 .acknowledged_version = remote_version_,
+                                 .attachments = context_.attachments.get_attachments(),
+                                 .is_streaming = is_streaming(now),
+                                 .probe = probe,
+                                 .echo = echo},
+                      probe && !path.is_relay());
+}
+
+Bytes CallConnection::encode_routed_state(TimePoint now, std::optional<Probe> probe) {
+  Path& path = *paths_.find_path(PathId::router);
+  const wire::Writer packet =
+      paths_.encrypt_packet(path, encode_state(now, path, probe, {}).get_view());
+  wire::Writer payload;
+  return to_bytes(payload.write(call::SignalType::packet, path.token)
+                      .write_bytes(packet.get_view())
+                      .get_view());
+}
+
+void CallConnection::send_probe(TimePoint now, Path& path, const Endpoint& destination,
+                                std::optional<Probe> echo) {
+  path.probe_time = now;
+  path.first_unanswered_probe_time = path.first_unanswered_probe_time.value_or(now);
+  send_frame(
+      now, path, destination,
+      encode_state(now, path, create_probe(now, path, destination.address), echo).get_view());
+}
+
+void CallConnection::send_frame(TimePoint now, Path& path, const Endpoint& destination,
+                                ByteView frame) {
+  paths_.send_frame(now, path, destination, frame,
+                    local_.phase == call::EndState::ANSWERED && remote_.requested_path == path.id);
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,134 @@
+// The encrypted association between the ends of a call. It carries audio, and replicates each end's
+// state to the other over whichever paths work.
+#pragma once
+
+#include "peer/call/call_frames.hpp"
+#include "peer/call/hole_puncher.hpp"
+#include "peer/call/path_selector.hpp"
+#include "peer/call/relay_reserver.hpp"
+#include "peer/call/signal_sender.hpp"
+
+namespace cedarline::peer {
+
+/// A call ends after this long without a packet on any media path.
+inline constexpr Duration connection_timeout = 20s;
+
+class CallConnection {
+ public:
+  using AudioCallback = std::function<void(TimePoint now, const AudioFrame& frame)>;
+
+  /// The callee reserves `first_relay`, and sends nothing to the caller until it hears from it.
+  CallConnection(CallContext& context, TimePoint now, const call::CallKeys& keys,
+                 UserId remote_user, const Address& first_relay, AudioCallback audio_callback);
+
+  /// Takes what a notice with the callee's reply shows of a supernode and of this end's address.
+  void handle_invite_notice(TimePoint now, const Endpoint& source,
+                            const call::MediaDatagram& notice);
+
+  /// Each returns false if the token is not this connection's.
+  bool handle_datagram(TimePoint now, const Endpoint& source, const call::MediaDatagram& datagram);
+  bool handle_routed_packet(TimePoint now, ByteView payload, const ReturnRoute* route);
+
+  void send_audio(TimePoint now, ByteView payload);
+  void update(Schedule& schedule);
+
+  void set_phase(CallPhase phase) { local_.phase = std::max(local_.phase, phase); }
+  /// Tells the other end for a short time, then releases the relays and becomes is_closed.
+  void start_closing(TimePoint now, EndCause cause);
+
+  /// Returns whether the other end has shown that it holds the keys.
+  bool is_confirmed() const { return start_time_ != no_deadline; }
+  bool is_lost(Schedule& schedule);
+  /// Returns whether the other end knows that the call has ended.
+  bool is_end_known() const {
+    return remote_.end_cause != call::EndState::NONE ||
+           (published_.end_cause != call::EndState::NONE && is_acknowledged());
+  }
+  bool is_closed() const { return is_closed_; }
+  /// Returns nothing while either end is searching for a path.
+  std::optional<overlay::MediaPathChanged> describe_path();
+  CallPhase get_remote_phase() const { return remote_.phase; }
+  EndCause get_remote_end_cause() const { return remote_.end_cause; }
+
+ private:
+  /// Where a packet came from, and where its reply goes.
+  struct Origin {
+    Path& path;
+    Endpoint source;
+    const ReturnRoute* route = nullptr;
+  };
+
+  // call_connection_receive.cpp
+  void handle_relay_notice(TimePoint now, Path& path, const Endpoint& source,
+                           const call::MediaDatagram& notice);
+  void handle_packet(TimePoint now, const Origin& origin, ByteView packet);
+  void handle_audio(TimePoint now, Path& path, const AudioFrame& frame);
+  void handle_state(TimePoint now, const StateFrame& frame);
+  void handle_probes(TimePoint now, const Origin& origin, const StateFrame& frame);
+  void handle_echo(TimePoint now, const Origin& origin, const Probe& echo);
+  void apply_remote_state(TimePoint now, const VersionedState& state);
+  void set_observed_address(TimePoint now, const Address& address);
+
+  // call_connection.cpp
+  void update_paths(Schedule& schedule);
+  void publish_state(TimePoint now);
+  void retransmit_state(Schedule& schedule);
+  void route_state(Schedule& schedule);
+  void probe_relay(Schedule& schedule, Path& path);
+  void send_heartbeat(Schedule& schedule);
+  bool is_acknowledged() const { return acknowledged_version_ == version_; }
+  bool is_closing() const { return local_.end_cause != call::EndState::NONE; }
+  bool is_streaming(TimePoint now) const;
+  bool allows_direct_path() const;
+  /// Returns the path that the other end asks for, or null if packets go on all.
+  Path* get_send_path();
+  Probe create_probe(TimePoint now, const Path& path, const Address& destination) const;
+  wire::Writer encode_state(TimePoint now, const Path& path, std::optional<Probe> probe,
+                            std::optional<Probe> echo) const;
+  Bytes encode_routed_state(TimePoint now, std::optional<Probe> probe);
+  void send_probe(TimePoint now, Path& path, const Endpoint& destination,
+                  std::optional<Probe> echo = {});
+  void send_frame(TimePoint now, Path& path, const Endpoint& destination, ByteView frame);
+
+  CallContext& context_;
+  AudioCallback audio_callback_;
+  PathSet paths_;
+  PathSelector selector_;
+  RelayReserver reserver_;
+  HolePuncher puncher_;
+  SignalSender signals_;
+  crypto::ShortKey probe_key_;
+  TimePoint creation_time_;
+  TimePoint start_time_ = no_deadline;
+  /// When a packet last arrived on a media path.
+  TimePoint receive_time_ = never;
+  TimePoint close_time_ = no_deadline;
+  bool is_closed_ = false;
+
+  VersionedState local_;
+  /// local_ as of version_.
+  VersionedState published_;
+  std::uint32_t version_ = 0;
+  std::uint32_t acknowledged_version_ = 0;
+  TimePoint publish_time_;
+  TimePoint first_unacknowledged_time_;
+  TimePoint retransmit_time_;
+  bool is_first_transmission_ = false;
+  std::optional<TimePoint> routing_start_time_;
+
+  VersionedState remote_;
+  std::uint32_t remote_version_ = 0;
+  PathId highest_remote_relay_ = PathId::direct;
+  /// The supernodes that delivered the reply to the invite.
+  overlay::AddressList remote_supernodes_;
+  Address observed_address_;
+
+  std::uint32_t sent_frame_count_ = 0;
+  crypto::ReplayWindow audio_window_;
+  TimePoint audio_send_time_ = never;
+  TimePoint redundancy_expiry_ = never;
+  /// When audio or a heartbeat last went out.
+  TimePoint send_time_;
+};
+
+}  // namespace cedarline::peer

@@ -1,0 +1,87 @@
+// What the parts of a call share. Each part records its inputs and acts in update(), which
+// CallManager calls after every input and at the time that the parts last asked for.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "overlay/services.hpp"
+
+namespace cedarline::peer {
+
+/// The time of an event that has not happened. Add to it and compare; subtracting overflows.
+inline constexpr TimePoint never = TimePoint::min();
+
+/// Collects the earliest future deadline during one update.
+class Schedule {
+ public:
+  explicit Schedule(TimePoint now) : now(now) {}
+
+  /// Returns whether `deadline` has passed. If not, the next update is no later than it.
+  bool is_due(TimePoint deadline) {
+    if (deadline > now) {
+      add_deadline(deadline);
+    }
+    return deadline <= now;
+  }
+
+  void add_deadline(TimePoint deadline) { next_deadline_ = std::min(next_deadline_, deadline); }
+  TimePoint get_next_deadline() const { return next_deadline_; }
+
+  const TimePoint now;
+
+ private:
+  TimePoint next_deadline_ = no_deadline;
+};
+
+/// Allows one reply, no larger than the signal that it came with.
+struct ReturnRoute {
+  link::LinkId link{};
+  Address supernode;
+  std::uint64_t return_id = 0;
+};
+
+class Call;
+
+struct CallContext {
+  overlay::Context& peer;
+  overlay::DirectoryService& directory;
+  overlay::AttachmentService& attachments;
+  overlay::LocationService& locations;
+  link::Port& port;
+  /// The one call that is being dialled, is ringing or is connected; or null.
+  Call* active_call = nullptr;
+  TimePoint update_time = no_deadline;
+
+  void send_reply(TimePoint now, const ReturnRoute& route, ByteView payload) const;
+
+  /// `unanswered_duration` is how long the supernode has been tried without ever answering. After
+  /// a delay, the datagram goes over both UDP and TCP.
+  void send_to_supernode(const Endpoint& supernode, ByteView datagram,
+                         Duration unanswered_duration) const;
+};
+
+/// Ties callbacks to the lifetime of its owner.
+class CallbackScope {
+ public:
+  explicit CallbackScope(CallContext& context)
+      : context_(std::make_shared<CallContext*>(&context)) {}
+  CallbackScope(const CallbackScope&) = delete;
+  CallbackScope& operator=(const CallbackScope&) = delete;
+
+  /// The result does nothing once the scope is destroyed. Otherwise an update follows it.
+  template <typename Function>
+  auto wrap_callback(Function function) const {
+    return [weak_context = std::weak_ptr(context_), function](TimePoint now, const auto& result) {
+      if (const auto context = weak_context.lock()) {
+        (*context)->update_time = now;
+        function(now, result);
+      }
+    };
+  }
+
+ private:
+  std::shared_ptr<CallContext*> context_;
+};
+
+}  // namespace cedarline::peer

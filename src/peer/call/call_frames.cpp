@@ -1,0 +1,105 @@
+#include "peer/call/call_frames.hpp"
+
+#include "wire/protobuf.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+enum class FrameType : std::uint8_t {
+  audio,  ///< sequence, payload
+  state,  ///< size, call::EndState, padding
+};
+
+/// Holds a state frame with every field at its largest.
+constexpr std::size_t padded_frame_size = 136;
+
+void write_probe(const Probe& probe, call::EndState::Probe& message) {
+  message.set_token(probe.token);
+  message.set_time_ms(probe.time_ms);
+}
+
+std::optional<StateFrame> parse_state_frame(ByteView bytes) {
+  const auto message = wire::parse_message<call::EndState>(bytes);
+  if (!message || !call::EndState::Phase_IsValid(message->phase()) ||
+      !call::EndState::EndCause_IsValid(message->end_cause()) ||
+      std::cmp_greater(message->relays_size(), relays_per_end_max) ||
+      std::cmp_greater(message->attachments_size(), attachments_max)) {
+    return std::nullopt;
+  }
+  StateFrame frame{.version = message->version(),
+                   .state = {.phase = message->phase(),
+                             .end_cause = message->end_cause(),
+                             .requested_path = std::nullopt,
+                             .direct_address = wire::to_address(message->direct_address())},
+                   .acknowledged_version = message->acknowledged_version(),
+                   .is_streaming = message->is_streaming()};
+  if (message->requested_path_id() != 0) {
+    frame.state.requested_path = PathId{message->requested_path_id()};
+  }
+  for (const auto& relay : message->relays()) {
+    frame.state.relays.push_back({PathId{relay.path_id()}, wire::to_address(relay.address())});
+  }
+  for (const std::uint64_t attachment : message->attachments()) {
+    frame.attachments.push_back(wire::to_address(attachment));
+  }
+  if (message->has_probe()) {
+    frame.probe = Probe{message->probe().token(), message->probe().time_ms()};
+  }
+  if (message->has_echo()) {
+    frame.echo = Probe{message->echo().token(), message->echo().time_ms()};
+  }
+  return frame;
+}
+
+}  // namespace
+
+wire::Writer encode_frame(const AudioFrame& frame) {
+  wire::Writer writer;
+  writer.write(FrameType::audio, frame.sequence).write_bytes(frame.payload);
+  return writer;
+}
+
+wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
+  call::EndState message;
+  message.set_version(frame.version);
+  message.set_phase(frame.state.phase);
+  message.set_end_cause(frame.state.end_cause);
+  message.set_requested_path_id(to_underlying(frame.state.requested_path.value_or(PathId{})));
+  for (const RelayOffer& offer : frame.state.relays) {
+    call::EndState::Relay& relay = *message.add_relays();
+    relay.set_path_id(to_underlying(offer.id));
+    relay.set_address(offer.address.to_integer());
+  }
+  message.set_direct_address(frame.state.direct_address.to_integer());
+  message.set_acknowledged_version(frame.acknowledged_version);
+  for (const Address& attachment : frame.attachments) {
+    message.add_attachments(attachment.to_integer());
+  }
+  message.set_is_streaming(frame.is_streaming);
+  if (frame.probe) {
+    write_probe(*frame.probe, *message.mutable_probe());
+  }
+  if (frame.echo) {
+    write_probe(*frame.echo, *message.mutable_echo());
+  }
+  wire::Writer writer;
+  writer.write(FrameType::state, static_cast<std::uint8_t>(message.ByteSizeLong()));
+  wire::write_message(writer, message);
+  CEDARLINE_CHECK(writer.size() <= padded_frame_size);
+  writer.pad_to(is_padded ? padded_frame_size : 0);
+  return writer;
+}
+
+std::optional<CallFrame> parse_call_frame(ByteView plaintext) {
+  wire::Reader reader(plaintext);
+  const auto type = reader.read<FrameType>();
+  std::optional<CallFrame> frame;
+  if (type == FrameType::audio) {
+    frame = AudioFrame{reader.read<std::uint32_t>(), reader.read_remaining()};
+  } else if (type == FrameType::state) {
+    frame = parse_state_frame(reader.read_bytes(reader.read<std::uint8_t>()));
+  }
+  return reader.is_valid() ? frame : std::nullopt;
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,58 @@
+// The plaintext of a call's packets: an audio frame, or the state of the sending end.
+#pragma once
+
+#include <variant>
+
+#include "peer/call/path_set.hpp"
+#include "protocol/call/messages.pb.h"
+
+namespace cedarline::peer {
+
+using CallPhase = call::EndState::Phase;
+using EndCause = call::EndState::EndCause;
+
+struct RelayOffer {
+  PathId id{};
+  Address address;
+  bool operator==(const RelayOffer&) const = default;
+};
+
+/// The part of an end's state that is retransmitted until the other end acknowledges its version.
+struct VersionedState {
+  CallPhase phase = call::EndState::CONFIRMED;
+  EndCause end_cause = call::EndState::NONE;
+  /// Nothing requests all paths.
+  std::optional<PathId> requested_path = PathId::first_relay;
+  absl::InlinedVector<RelayOffer, relays_per_end_max> relays;
+  Address direct_address;
+  bool operator==(const VersionedState&) const = default;
+};
+
+struct Probe {
+  std::uint64_t token = 0;
+  std::uint32_t time_ms = 0;
+};
+
+struct StateFrame {
+  std::uint32_t version = 0;
+  VersionedState state;
+  std::uint32_t acknowledged_version = 0;
+  overlay::AddressList attachments;
+  bool is_streaming = false;
+  std::optional<Probe> probe;
+  std::optional<Probe> echo;
+};
+
+struct AudioFrame {
+  std::uint32_t sequence = 0;
+  ByteView payload;
+};
+
+using CallFrame = std::variant<AudioFrame, StateFrame>;
+
+wire::Writer encode_frame(const AudioFrame& frame);
+/// `is_padded` gives every state frame one size, so that a reply is no larger than its probe.
+wire::Writer encode_frame(const StateFrame& frame, bool is_padded);
+std::optional<CallFrame> parse_call_frame(ByteView plaintext);
+
+}  // namespace cedarline::peer

@@ -1,0 +1,248 @@
+#include "peer/call/call_manager.hpp"
+
+#include "peer/call/incoming_call.hpp"
+#include "peer/call/outgoing_call.hpp"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+/// Per supernode. An invite costs two verifications and a signature.
+constexpr Rate invite_rate{.units_per_second = 150, .burst_units = 150};
+/// Incoming calls in setup. The limit per supernode keeps one from crowding out the others.
+constexpr std::size_t setups_per_router_max = 4;
+constexpr std::size_t setups_max = 16;
+/// At a limit, a new invite replaces a setup that has had this long to ring.
+constexpr Duration setup_eviction_age = 1s;
+/// Past it, the oldest ended calls stop closing, and their reservations expire.
+constexpr std::size_t calls_max = 2 * setups_max;
+
+}  // namespace
+
+CallManager::CallManager(overlay::Context& context, overlay::DirectoryService& directory,
+                         overlay::AttachmentService& attachments,
+                         overlay::LocationService& locations)
+    : port_(context.links, link::Channel::call_client, *this),
+      context_{context, directory, attachments, locations, port_} {}
+
+CallManager::~CallManager() = default;
+
+void CallManager::run_due_timers(TimePoint now) {
+  if (context_.update_time <= now) {
+    update_calls(now);
+  }
+}
+
+void CallManager::update_calls(TimePoint now) {
+  Schedule schedule(now);
+  context_.update_time = no_deadline;
+  for (const auto& call : calls_) {
+    call->update(schedule);
+  }
+  context_.update_time = std::min(context_.update_time, schedule.get_next_deadline());
+  std::size_t call_count = calls_.size();
+  std::erase_if(calls_, [&](const auto& call) {
+    const bool is_erased =
+        call->is_closed() || (call_count > calls_max && call->get_stage() == Call::Stage::ended);
+    call_count -= is_erased ? 1 : 0;
+    return is_erased;
+  });
+  const Call* active = context_.active_call;
+  const auto party = active != nullptr && active->get_stage() != Call::Stage::setup
+                         ? std::optional(active->get_remote_user())
+                         : std::nullopt;
+  if (std::exchange(call_party_, party) != party) {
+    context_.locations.set_call_party(now, party);
+  }
+}
+
+void CallManager::handle_command(TimePoint now, CommandId id, const Command& command) {
+  run_due_timers(now);
+  if (command.kind != CommandKind::call) {
+    control_call(now, id, command);
+  } else if (const Result<> result = place_call(now, id, command); !result) {
+    context_.peer.fail_command(id, result.error());
+  }
+  update_calls(now);
+}
+
+Result<> CallManager::place_call(TimePoint now, CommandId id, const Command& command) {
+  const overlay::SessionInfo* session = context_.directory.get_session();
+  if (is_shutting_down_) {
+    return make_error(ErrorCode::cancelled, "the peer is shutting down");
+  }
+  if (session != nullptr && session->user_name == command.user) {
+    return make_error(ErrorCode::invalid_argument,
+                      "user '" + command.user + "' is the signed-in user and cannot be called");
+  }
+  if (to_underlying(command.call_id) >= call_id_limit) {
+    return make_error(ErrorCode::invalid_argument, "call_id must be below 2^53");
+  }
+  if (context_.active_call != nullptr) {
+    return make_error(ErrorCode::limit_exceeded,
+                      "call_id " + std::to_string(to_underlying(context_.active_call->get_id())) +
+                          " is in progress, and the limit is one call at a time");
+  }
+  const CallId call_id = command.call_id != CallId{}
+                             ? command.call_id
+                             : CallId{1 + context_.peer.random.draw_below(call_id_limit - 1)};
+  calls_.push_back(std::make_unique<OutgoingCall>(context_, now, id, call_id, command.user));
+  context_.active_call = calls_.back().get();
+  return {};
+}
+
+void CallManager::control_call(TimePoint now, CommandId id, const Command& command) {
+  Call* active = context_.active_call;
+  const std::string subject = "call_id " + std::to_string(to_underlying(command.call_id));
+  if (active == nullptr || active->get_id() != command.call_id) {
+    context_.peer.fail_command(id, {ErrorCode::unknown_call, subject + " is not in progress"});
+    return;
+  }
+  if (command.kind != CommandKind::hang_up &&
+      (!active->is_incoming() || active->get_stage() != Call::Stage::ringing)) {
+    context_.peer.fail_command(
+        id, {ErrorCode::invalid_argument, subject + " is not ringing on this device"});
+    return;
+  }
+  context_.peer.observer.handle_reply(id, {});
+  if (command.kind == CommandKind::answer) {
+    active->connect_call(now);
+  } else {
+    active->end_call(now, command.kind == CommandKind::reject ? call::EndState::REJECTED
+                                                              : call::EndState::HUNG_UP);
+  }
+}
+
+void CallManager::send_audio(TimePoint now, CallId call_id, ByteView frame) {
+  run_due_timers(now);
+  Call* active = context_.active_call;
+  if (active != nullptr && active->get_id() == call_id && frame.size() <= audio_frame_size_max) {
+    active->send_audio(now, frame);
+  }
+}
+
+void CallManager::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  run_due_timers(now);
+  const auto parsed = call::parse_media_datagram(datagram);
+  if (!parsed) {
+    ++context_.peer.drops.malformed;
+  } else if (std::ranges::any_of(calls_, [&](const auto& call) {
+               return call->handle_datagram(now, source, *parsed);
+             })) {
+    update_calls(now);
+  } else {
+    ++context_.peer.drops.unauthenticated;
+  }
+}
+
+void CallManager::handle_message(TimePoint now, const link::Message& message) {
+  run_due_timers(now);
+  const auto signal = wire::parse_message<call::RoutedSignal>(message.payload);
+  // Signals come over links that this peer has initiated, and those carry no session.
+  if (!signal || signal->payload().empty() || message.session) {
+    ++context_.peer.drops.malformed;
+    return;
+  }
+  const ByteView payload = as_byte_view(signal->payload());
+  const ReturnRoute route{message.link, message.source.address, signal->return_id()};
+  if (payload.front() == to_underlying(call::SignalType::invite)) {
+    handle_invite(now, payload, route);
+  } else if (std::ranges::none_of(calls_, [&](const auto& call) {
+               return call->handle_routed_packet(now, payload, route);
+             })) {
+    ++context_.peer.drops.unauthenticated;
+  }
+  update_calls(now);
+}
+
+void CallManager::handle_invite(TimePoint now, ByteView payload, const ReturnRoute& route) {
+  const overlay::Context& peer = context_.peer;
+  const overlay::SessionInfo* session = context_.directory.get_session();
+  if (session == nullptr || is_shutting_down_ ||
+      std::ranges::any_of(
+          calls_,
+          [&](const auto& call) { return call->handle_repeated_invite(now, payload, route); }) ||
+      !admit_invite(now, route.supernode)) {
+    return;
+  }
+  const auto invite = call::verify_invite(peer.suite, peer.config.network.ticket_keys, payload);
+  const UserId local_user = session->ticket.claims.user;
+  if (!invite || invite->callee != local_user || invite->ticket.claims.user == local_user ||
+      to_underlying(invite->call_id) >= call_id_limit) {
+    ++peer.drops.unauthenticated;
+    return;
+  }
+  // This ends a call with an older session of the caller, who would otherwise find the line busy.
+  peer.broadcast.handle_session_seen(now,
+                                     {invite->ticket.claims.user, invite->ticket.claims.epoch});
+  if (context_.active_call != nullptr) {
+    context_.send_reply(
+        now, route,
+        call::sign_invite_reply(
+            peer.suite, peer.keys.signing, invite->ephemeral_key,
+            {.ticket = session->ticket, .serial = ++invite_reply_count_, .is_busy = true}));
+  } else if (admit_incoming_call(now, route.supernode)) {
+    calls_.push_back(std::make_unique<IncomingCall>(context_, now, *invite, payload, route,
+                                                    ++invite_reply_count_));
+  }
+}
+
+bool CallManager::admit_invite(TimePoint now, const Address& router) {
+  const overlay::AddressList& attachments = context_.attachments.get_attachments();
+  const auto match = std::ranges::find(attachments, router);
+  return invite_limiters_
+      .at(match == attachments.end() ? attachments_max : match - attachments.begin())
+      .try_consume(now, invite_rate);
+}
+
+bool CallManager::admit_incoming_call(TimePoint now, const Address& router) {
+  std::vector<IncomingCall*> setups;
+  std::vector<IncomingCall*> router_setups;
+  for (const auto& call : calls_) {
+    if (call->is_incoming() && call->get_stage() == Call::Stage::setup) {
+      setups.push_back(static_cast<IncomingCall*>(call.get()));
+      if (setups.back()->get_router() == router) {
+        router_setups.push_back(setups.back());
+      }
+    }
+  }
+  const bool is_router_full = router_setups.size() >= setups_per_router_max;
+  if (!is_router_full && setups.size() < setups_max) {
+    return true;
+  }
+  IncomingCall& oldest = *(is_router_full ? router_setups : setups).front();
+  if (now < oldest.get_creation_time() + setup_eviction_age) {
+    return false;
+  }
+  oldest.end_call(now, call::EndState::CONNECTION_LOST);
+  return true;
+}
+
+// Broadcasts can arrive from within an update, so they only end calls; the next update sends.
+void CallManager::handle_change(TimePoint now, overlay::Change change) {
+  using enum overlay::Change;
+  if (change == started) {
+    return;
+  }
+  is_shutting_down_ |= change == shutdown_requested;
+  for (const auto& call : calls_) {
+    context_.update_time = now;
+    // A call that still waits for its sign-in belongs to no session.
+    if (change == shutdown_requested || (change != attachments_changed && call->has_session())) {
+      call->end_call(now, change == superseded || change == signed_in ? call::EndState::SUPERSEDED
+                                                                      : call::EndState::SIGNED_OUT);
+    }
+  }
+}
+
+void CallManager::handle_session_seen(TimePoint now, const link::SessionId& session) {
+  for (const auto& call : calls_) {
+    call->handle_session_seen(now, session);
+  }
+}
+
+bool CallManager::is_ready_to_exit() const {
+  return std::ranges::all_of(calls_, [](const auto& call) { return call->is_settled(); });
+}
+
+}  // namespace cedarline::peer

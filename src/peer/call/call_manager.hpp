@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/rate_limiter.hpp"
+#include "peer/call/call_context.hpp"
+
+namespace cedarline::peer {
+
+/// The client side of calls. It routes each input to its call, and keeps at most one call active.
+class CallManager final : public overlay::Component, private link::Handler {
+ public:
+  CallManager(overlay::Context& context, overlay::DirectoryService& directory,
+              overlay::AttachmentService& attachments, overlay::LocationService& locations);
+  ~CallManager() override;
+
+  /// Takes call, answer, reject and hang_up. `command.user` is normalized.
+  void handle_command(TimePoint now, CommandId id, const Command& command);
+
+  /// Takes the datagrams of wire::Family::media.
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+
+  /// Drops a frame above audio_frame_size_max, or one for a call that is not connected.
+  void send_audio(TimePoint now, CallId call_id, ByteView frame);
+
+  void handle_change(TimePoint now, overlay::Change change) override;
+  void handle_session_seen(TimePoint now, const link::SessionId& session) override;
+  void handle_timeout(TimePoint now) override { update_calls(now); }
+  TimePoint poll_timeout() const override { return context_.update_time; }
+  bool is_ready_to_exit() const override;
+
+ private:
+  void handle_message(TimePoint now, const link::Message& message) override;
+  void handle_invite(TimePoint now, ByteView payload, const ReturnRoute& route);
+  bool admit_incoming_call(TimePoint now, const Address& router);
+  Result<> place_call(TimePoint now, CommandId id, const Command& command);
+  void control_call(TimePoint now, CommandId id, const Command& command);
+  bool admit_invite(TimePoint now, const Address& router);
+  /// Precedes each input, so that none is handled under a permit that expired during a suspend.
+  void run_due_timers(TimePoint now);
+  void update_calls(TimePoint now);
+
+  link::Port port_;
+  CallContext context_;
+  /// Besides the active call: incoming calls in setup, and ended calls that are closing.
+  std::vector<std::unique_ptr<Call>> calls_;
+  std::optional<UserId> call_party_;
+  /// Indexed by the attachment that delivers; the last is for every other supernode.
+  std::array<RateLimiter, attachments_max + 1> invite_limiters_;
+  std::uint32_t invite_reply_count_ = 0;
+  bool is_shutting_down_ = false;
+};
+
+}  // namespace cedarline::peer

@@ -1,0 +1,58 @@
+#include "peer/call/hole_puncher.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+constexpr Duration punch_duration = 1500ms;
+constexpr Duration punch_interval = 150ms;
+/// For a direct path that has worked and is now unused or silent.
+constexpr Duration idle_probe_interval = 4s;
+static_assert(idle_probe_interval < nat_timeout_min);
+/// After this silence the address may be someone else's, and gets no more audio.
+constexpr Duration confirmation_lifetime = 10s;
+/// The other end chooses the addresses, so this bounds what it can aim at a third party.
+constexpr Rate probe_rate{.units_per_second = 0.5, .burst_units = 40};
+
+}  // namespace
+
+void HolePuncher::set_advertised_address(TimePoint now, const Address& address) {
+  if (std::exchange(advertised_address_, address) != address) {
+    start_punch(now);
+  }
+}
+
+void HolePuncher::set_source_address(TimePoint now, const Address& address) {
+  if (std::exchange(source_address_, address) != address) {
+    start_punch(now);
+  }
+}
+
+HolePuncher::TargetList HolePuncher::poll_targets(Schedule& schedule) {
+  const TimePoint now = schedule.now;
+  if (path_.receive_time + confirmation_lifetime <= now) {
+    path_.confirm_time = never;
+  }
+  const bool is_punching = path_.confirm_time < start_time_ && now < start_time_ + punch_duration;
+  if (!is_punching && path_.receive_time == never) {
+    return {};
+  }
+  const Duration interval = is_punching ? punch_interval : idle_probe_interval;
+  if (!schedule.is_due(std::max(probe_time_, is_punching ? never : path_.receive_time) +
+                       interval)) {
+    return {};
+  }
+  TargetList targets;
+  for (const Address& address : {advertised_address_, source_address_}) {
+    if (address != Address{} && (targets.empty() || targets.front() != address)) {
+      targets.push_back(address);
+    }
+  }
+  if (targets.empty()) {
+    return {};
+  }
+  probe_time_ = now;
+  schedule.add_deadline(now + interval);
+  return limiter_.try_consume(now, probe_rate) ? targets : TargetList{};
+}
+
+}  // namespace cedarline::peer

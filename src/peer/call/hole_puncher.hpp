@@ -1,0 +1,35 @@
+#pragma once
+
+#include "base/rate_limiter.hpp"
+#include "peer/call/path_set.hpp"
+
+namespace cedarline::peer {
+
+/// Decides when to probe the direct path, and at which addresses.
+class HolePuncher {
+ public:
+  using TargetList = absl::InlinedVector<Address, 2>;
+
+  explicit HolePuncher(Path& direct_path) : path_(direct_path) {}
+
+  /// Probes for a short time, or until a probe is answered.
+  void start_punch(TimePoint now) { start_time_ = now; }
+
+  /// Sets the address that the other end advertises.
+  void set_advertised_address(TimePoint now, const Address& address);
+  /// Sets the source of an authenticated direct packet. Behind a symmetric NAT it differs.
+  void set_source_address(TimePoint now, const Address& address);
+
+  /// Returns the addresses to probe now.
+  TargetList poll_targets(Schedule& schedule);
+
+ private:
+  Path& path_;
+  Address advertised_address_;
+  Address source_address_;
+  TimePoint start_time_ = never;
+  TimePoint probe_time_ = never;
+  RateLimiter limiter_;
+};
+
+}  // namespace cedarline::peer

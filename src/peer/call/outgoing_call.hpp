@@ -1,0 +1,38 @@
+#pragma once
+
+#include "peer/call/call.hpp"
+
+namespace cedarline::peer {
+
+/// Locates and invites the callee until one of its sessions rings, then answers the `call` command.
+class OutgoingCall final : public Call {
+ public:
+  OutgoingCall(CallContext& context, TimePoint now, CommandId command_id, CallId id,
+               const std::string& callee_name);
+
+  bool handle_datagram(TimePoint now, const Endpoint& source,
+                       const call::MediaDatagram& datagram) override;
+  bool is_incoming() const override { return false; }
+
+ private:
+  void update_stage(Schedule& schedule) override;
+  void apply_remote_phase(TimePoint now) override;
+  void handle_remote_end(TimePoint now, EndCause cause) override;
+  void handle_setup_failure(EndCause cause) override;
+
+  void send_invites(Schedule& schedule, const overlay::SessionInfo& session);
+  void handle_invite_reply(TimePoint now, ByteView payload);
+  Error describe_failure(EndCause cause) const;
+
+  CommandId command_id_;
+  SignalSender signals_;
+  crypto::ExchangeKeyPair ephemeral_keys_;
+  Bytes invite_;
+  /// The reply that the connection was opened from.
+  Bytes reply_;
+  std::uint32_t reply_serial_ = 0;
+  TimePoint reply_time_ = never;
+  std::optional<TimePoint> locate_start_time_;
+};
+
+}  // namespace cedarline::peer

@@ -1,0 +1,101 @@
+#include "peer/call/path_set.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+/// A packet decrypts only on the path that it was sent on.
+std::uint64_t compute_nonce(const Path& path, std::uint32_t packet_number) {
+  return (std::uint64_t{to_underlying(path.id)} << 32) | packet_number;
+}
+
+}  // namespace
+
+PathSet::PathSet(CallContext& context, const call::CallKeys& keys, TimePoint now)
+    : context_(context), keys_(keys) {
+  add_path(now, PathId::router, {});
+  add_path(now, PathId::direct, {});
+}
+
+bool PathSet::is_own_relay(PathId id) const {
+  return id >= PathId::first_relay && (to_underlying(id) % 2 == 1) == keys_.is_caller;
+}
+
+Path& PathSet::add_path(TimePoint now, PathId id, const Address& address) {
+  wire::Writer input;
+  const crypto::Key key =
+      context_.peer.suite.derive_key(keys_.path_key, "call path", input.write(id).get_view());
+  const auto secret = wire::Reader(key).read<crypto::ShortKey>();
+  const bool is_own = is_own_relay(id);
+  return paths_.emplace_back(
+      Path{.id = id,
+           .is_own = is_own,
+           .secret = secret,
+           .token = call::derive_token(secret, is_own ? call::Side::owner : call::Side::guest),
+           .remote = {address, context_.peer.preferred_protocol},
+           .creation_time = now});
+}
+
+void PathSet::erase_path(PathId id) {
+  paths_.remove_if([id](const Path& path) { return path.id == id; });
+}
+
+Path* PathSet::find_path(PathId id) {
+  const auto path = std::ranges::find(paths_, id, &Path::id);
+  return path == paths_.end() ? nullptr : &*path;
+}
+
+Path* PathSet::find_path(call::Token token) {
+  const auto path = std::ranges::find(paths_, token, &Path::token);
+  return path == paths_.end() ? nullptr : &*path;
+}
+
+wire::Writer PathSet::encrypt_packet(Path& path, ByteView frame) const {
+  wire::Writer packet;
+  packet.write(++path.sent_packet_count);
+  context_.peer.suite.encrypt_message(keys_.send_key, compute_nonce(path, path.sent_packet_count),
+                                      {}, frame,
+                                      packet.extend(frame.size() + crypto::aead_tag_size));
+  return packet;
+}
+
+bool PathSet::decrypt_packet(Path& path, ByteView packet, wire::Writer& frame) const {
+  if (packet.size() < call::packet_size_min || packet.size() > call::packet_size_max) {
+    ++context_.peer.drops.malformed;
+    return false;
+  }
+  wire::Reader reader(packet);
+  const auto packet_number = reader.read<std::uint32_t>();
+  const ByteView ciphertext = reader.read_remaining();
+  if (!context_.peer.suite.decrypt_message(
+          keys_.receive_key, compute_nonce(path, packet_number), {}, ciphertext,
+          frame.extend(ciphertext.size() - crypto::aead_tag_size)) ||
+      !path.replay_window.try_accept(packet_number)) {
+    ++context_.peer.drops.unauthenticated;
+    return false;
+  }
+  return true;
+}
+
+void PathSet::send_frame(TimePoint now, Path& path, const Endpoint& destination, ByteView frame,
+                         bool is_active) const {
+  const wire::Writer packet = encrypt_packet(path, frame);
+  if (!path.is_relay()) {
+    const call::MediaDatagram datagram{
+        .type = call::MediaType::packet, .token = path.token, .payload = packet.get_view()};
+    context_.peer.transport.send(destination, call::encode_datagram(datagram).get_view());
+    return;
+  }
+  call::RelayDatagram datagram{
+      .type = is_active ? call::RelayType::data : call::RelayType::standby_data,
+      .token = path.token,
+      .payload = packet.get_view()};
+  if (path.cookie) {
+    datagram.type = call::RelayType::bind;
+    datagram.cookie = *path.cookie;
+    datagram.bind_tag = call::compute_bind_tag(path.secret, path.token, *path.cookie);
+  }
+  context_.send_to_supernode(destination, call::encode_datagram(datagram).get_view(),
+                             path.has_relay_answered ? Duration{} : now - path.creation_time);
+}
+
+}  // namespace cedarline::peer

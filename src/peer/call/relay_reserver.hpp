@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "peer/call/path_set.hpp"
+
+namespace cedarline::peer {
+
+/// Keeps one working relay reserved for a call. The other end does the same, so a call has two and
+/// neither waits for the other. A replacement is reserved before its predecessor is released.
+class RelayReserver {
+ public:
+  struct CallState {
+    /// When the other end first had the keys; no_deadline before.
+    TimePoint start_time;
+    bool is_isolated = false;
+    /// The paths that this end and the other ask to receive on; nothing for all.
+    std::optional<PathId> receive_path;
+    std::optional<PathId> send_path;
+  };
+
+  using AddressCallback = std::function<void(TimePoint now, const Address& observed_address)>;
+
+  RelayReserver(CallContext& context, PathSet& paths, AddressCallback address_callback);
+
+  /// Adds the path at once: the reservation is made before the other end can use it.
+  void reserve_relay(TimePoint now, const Address& supernode);
+  void release_relays(TimePoint now);
+  void update(Schedule& schedule, const CallState& state);
+
+ private:
+  using PathList = absl::InlinedVector<Path*, relays_per_end_max>;
+
+  PathList get_own_paths();
+  bool is_healthy(Schedule& schedule, const CallState& state, const Path& path);
+  bool is_working_remote_relay(const CallState& state, const Address& address);
+  std::optional<Address> choose_supernode(const CallState& state);
+  void replace_relay(Schedule& schedule, const CallState& state);
+  void release_relay(TimePoint now, const Path& path);
+  void handle_result(PathId id, TimePoint now, std::optional<ByteView> response);
+
+  CallContext& context_;
+  PathSet& paths_;
+  CallbackScope callbacks_;
+  AddressCallback address_callback_;
+  std::uint32_t reservation_count_ = 0;
+  /// Since a relay last worked.
+  int attempt_count_ = 0;
+  bool has_had_relay_ = false;
+  TimePoint retry_time_ = never;
+  std::vector<Address> tried_supernodes_;
+};
+
+}  // namespace cedarline::peer

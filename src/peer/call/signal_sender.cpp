@@ -1,0 +1,146 @@
+#include "peer/call/signal_sender.hpp"
+
+#include <absl/algorithm/container.h>
+
+namespace cedarline::peer {
+namespace {
+
+/// How long the index may take to lead to a reply before the directory is asked too.
+constexpr Duration hint_delay = 700ms;
+/// Lookups repeat, because a user who has just restarted gets a new location at any moment.
+constexpr Duration lookup_interval_min = 250ms;
+constexpr Duration lookup_interval_max = 4s;
+/// Lookups back off after this time.
+constexpr Duration fast_lookup_duration = 2500ms;
+/// An unanswered lookup delays the next by this much.
+constexpr Duration open_lookup_delay = 500ms;
+/// The first signal reaches the standbys this much later, so a nearby primary is the only one used.
+constexpr Duration standby_delay = 20ms;
+
+}  // namespace
+
+SignalSender::SignalSender(CallContext& context, UserId user)
+    : context_(context), callbacks_(context), user_(user), token_{context.peer.random()} {}
+
+void SignalSender::locate_user(Schedule& schedule, TimePoint start_time) {
+  const auto try_start = [&](Lookup& lookup) {
+    const Duration elapsed = std::max(lookup.request_time, start_time) - start_time;
+    const Duration interval =
+        std::clamp(elapsed - fast_lookup_duration, lookup_interval_min, lookup_interval_max);
+    if (!schedule.is_due(lookup.request_time + interval + lookup.open_count * open_lookup_delay)) {
+      return false;
+    }
+    lookup.request_time = schedule.now;
+    ++lookup.open_count;
+    schedule.add_deadline(schedule.now + interval);
+    return true;
+  };
+  if (try_start(index_)) {
+    context_.locations.find_user(
+        schedule.now, user_,
+        callbacks_.wrap_callback(std::bind_front(&SignalSender::handle_index_result, this)));
+  }
+  if (context_.peer.config.policy.location_hints &&
+      (is_index_stale_ || schedule.is_due(start_time + hint_delay)) &&
+      schedule.is_due(hint_retry_time_) && try_start(hint_)) {
+    context_.directory.fetch_location_hint(
+        schedule.now, user_,
+        callbacks_.wrap_callback(std::bind_front(&SignalSender::handle_hint_result, this)));
+  }
+}
+
+void SignalSender::handle_index_result(TimePoint now, const Result<overlay::Location>& location) {
+  --index_.open_count;
+  if (!location || location->supernodes.empty()) {
+    is_index_stale_ = true;
+    return;
+  }
+  index_.supernodes = location->supernodes;
+  update_routes(now);
+}
+
+void SignalSender::handle_hint_result(TimePoint now, const Result<overlay::Location>& location) {
+  --hint_.open_count;
+  if (!location) {
+    is_user_unknown_ = location.error().code == ErrorCode::unknown_user;
+    hint_retry_time_ = now + location.error().retry_after;
+  } else if (location->epoch >= directory_epoch_) {
+    directory_epoch_ = location->epoch;
+    hint_.supernodes = location->supernodes;
+    update_routes(now);
+  }
+}
+
+void SignalSender::set_reported_supernodes(TimePoint now, const overlay::AddressList& supernodes) {
+  if (reported_ != supernodes) {
+    reported_ = supernodes;
+    update_routes(now);
+  }
+}
+
+void SignalSender::update_routes(TimePoint now) {
+  std::vector<Route> routes;
+  const auto get_address = [](const Route& route) { return route.endpoint.address; };
+  for (const overlay::AddressList* list : {&reported_, &hint_.supernodes, &index_.supernodes}) {
+    for (std::size_t index = 0; index < std::min(list->size(), attachments_max); ++index) {
+      const Address& address = (*list)[index];
+      if (std::ranges::find(routes, address, get_address) != routes.end()) {
+        continue;
+      }
+      const auto existing = std::ranges::find(routes_, address, get_address);
+      routes.push_back(existing != routes_.end()
+                           ? *existing
+                           : Route{.endpoint = {address, context_.peer.preferred_protocol},
+                                   .first_send_time = index == 0 ? now : now + standby_delay});
+    }
+  }
+  routes_ = std::move(routes);
+}
+
+void SignalSender::reset_intervals() {
+  for (Route& route : routes_) {
+    route.send_time = never;
+  }
+}
+
+void SignalSender::send_signal(Schedule& schedule, Duration interval,
+                               const std::function<Bytes()>& encode_payload) {
+  for (Route& route : routes_) {
+    if (!schedule.is_due(std::max(route.first_send_time, route.send_time + interval))) {
+      continue;
+    }
+    const Bytes payload = encode_payload();
+    if (route.send_time == never) {
+      route.first_send_time = schedule.now;
+    }
+    route.send_time = schedule.now;
+    schedule.add_deadline(schedule.now + interval);
+    const wire::Writer datagram =
+        call::encode_datagram(call::RelayDatagram{.type = call::RelayType::signal,
+                                                  .token = token_,
+                                                  .cookie = route.cookie,
+                                                  .user = user_,
+                                                  .payload = payload});
+    context_.send_to_supernode(
+        route.endpoint, datagram.get_view(),
+        route.has_answered ? Duration{} : schedule.now - route.first_send_time);
+  }
+}
+
+void SignalSender::handle_notice(const Endpoint& source, const call::MediaDatagram& notice) {
+  const auto route = std::ranges::find_if(
+      routes_, [&](const Route& entry) { return entry.endpoint.address == source.address; });
+  if (route == routes_.end()) {
+    return;
+  }
+  if (notice.type == call::MediaType::challenge && route->cookie == call::Cookie{}) {
+    route->send_time = never;
+  }
+  is_index_stale_ |= notice.type == call::MediaType::not_attached &&
+                     absl::c_linear_search(index_.supernodes, source.address);
+  route->endpoint = source;
+  route->cookie = notice.cookie;
+  route->has_answered = true;
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,67 @@
+// The signed ephemeral key exchange that starts a call. The caller's first encrypted packet
+// completes it: a replayed invite cannot produce one, so it never rings.
+#pragma once
+
+#include <string>
+
+#include "crypto/ticket.hpp"
+#include "protocol/call/datagrams.hpp"
+
+namespace cedarline::call {
+
+/// The first byte of the payload of a signal or of its reply.
+enum class SignalType : std::uint8_t {
+  invite,
+  invite_reply,
+  packet,  ///< token, packet
+};
+
+struct Invite {
+  crypto::Ticket ticket;
+  CallId call_id{};
+  UserId callee{};
+  crypto::PublicKey ephemeral_key{};
+  std::string caller_name;
+};
+
+struct InviteReply {
+  crypto::Ticket ticket;
+  /// Rises with each reply of one session, so that a replayed reply cannot displace a later one.
+  std::uint32_t serial = 0;
+  bool is_busy = false;
+  crypto::PublicKey ephemeral_key{};
+  Address relay;
+};
+
+struct CallKeys {
+  crypto::Key send_key{};
+  crypto::Key receive_key{};
+  /// Derives the secret of each path.
+  crypto::Key path_key{};
+  bool is_caller = false;
+};
+
+/// The result is padded to the size of the largest reply.
+Bytes sign_invite(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                  const Invite& invite);
+
+/// Checks the ticket, the signature, and that the name is the ticket's user's.
+std::optional<Invite> verify_invite(const crypto::Suite& suite,
+                                    std::span<const crypto::PublicKey> ticket_keys,
+                                    ByteView payload);
+
+/// The signature also covers `invite_key`, the ephemeral key of the invite.
+Bytes sign_invite_reply(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                        const crypto::PublicKey& invite_key, const InviteReply& reply);
+std::optional<InviteReply> verify_invite_reply(const crypto::Suite& suite,
+                                               std::span<const crypto::PublicKey> ticket_keys,
+                                               const crypto::PublicKey& invite_key,
+                                               ByteView payload);
+
+/// Returns nothing for a low-order `remote_key`.
+std::optional<CallKeys> derive_call_keys(const crypto::Suite& suite,
+                                         const crypto::ExchangeKeyPair& local_keys,
+                                         const crypto::PublicKey& remote_key, ByteView invite_reply,
+                                         bool is_caller);
+
+}  // namespace cedarline::call
