@@ -26,6 +26,19 @@ enum class Role : std::uint8_t {
   draining,  ///< Still serves its clients and calls while they move to other supernodes.
 };
 
+enum class SupernodeMode : std::uint8_t {
+  never,      ///< The owner refuses the role.
+  automatic,  ///< The peer promotes and demotes itself.
+  always,     ///< Run by an operator: it serves as soon as it has signed in.
+};
+
+struct SupernodeConfig {
+  SupernodeMode mode = SupernodeMode::automatic;
+  /// The most primary clients that the host can hold.
+  std::uint32_t capacity = 400;
+  std::uint32_t uplink_kbps = 5000;
+};
+
 /// The values are sent on the wire: append only.
 enum class ErrorCode : std::uint8_t {
   invalid_argument,
@@ -100,6 +113,12 @@ struct Status {
   std::uint32_t primary_client_count = 0;
   std::uint64_t malformed_datagram_count = 0;
   std::uint64_t unauthenticated_datagram_count = 0;
+  std::string local_address;
+  std::uint64_t sent_audio_frame_count = 0;
+  std::uint64_t received_audio_frame_count = 0;
+  bool is_call_direct = false;
+  std::vector<std::string>
+      relays;  ///< Of the current call; unless it is direct, the first is in use.
 };
 
 /// Every command gets exactly one reply within 5 s. It succeeded unless `error` is set.

@@ -4,6 +4,7 @@
 
 #include "base/address.hpp"
 #include "base/policy.hpp"
+#include "cedarline/types.hpp"
 #include "crypto/suite.hpp"
 
 namespace cedarline::overlay {
@@ -18,24 +19,16 @@ struct NetworkConfig {
   crypto::PasswordCost password_cost;
 };
 
-enum class SupernodeMode : std::uint8_t {
-  never,      ///< The owner refuses the role.
-  automatic,  ///< The peer promotes and demotes itself.
-  always,     ///< Run by an operator: it serves as soon as it has signed in.
-};
-
-struct SupernodeConfig {
-  SupernodeMode mode = SupernodeMode::automatic;
-  /// The most primary clients that the host can hold.
-  std::uint32_t capacity = 400;
-  std::uint32_t uplink_kbps = 5000;
-};
+using cedarline::SupernodeConfig;
+using cedarline::SupernodeMode;
 
 /// Outlives the peer, and may be shared by many.
 struct PeerConfig {
   NetworkConfig network;
   SupernodeConfig supernode;
   Policy policy;
+  /// Off: calls use relays only, and the other party never learns this address.
+  bool allows_direct_media = true;
 };
 
 }  // namespace cedarline::overlay

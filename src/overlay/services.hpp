@@ -27,6 +27,8 @@ struct PoolSample {
   std::vector<Address> partners;
   /// An estimate of the serving supernodes in the whole network.
   std::uint32_t supernode_count = 0;
+  /// The reporter's validated UDP source. Only in reply to report_role.
+  Address observed_address;
 };
 
 struct SessionInfo {

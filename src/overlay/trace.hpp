@@ -33,6 +33,7 @@ struct DirectoryDatagramSent {
 
 struct AttachmentsChanged {
   AddressList supernodes;
+  bool has_primary = false;  ///< False while every attachment is a standby.
 };
 
 /// The path on which this end sends the call's audio.
