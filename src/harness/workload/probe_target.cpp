@@ -11,6 +11,7 @@ static_assert(dial_interval_max < command_timeout);
 /// After a ring, the time that the prober gets to report its success.
 constexpr Duration success_timeout = 2s;
 constexpr std::uint8_t probe_hops_max = 24;
+constexpr int prober_draws_max = 8;
 
 }  // namespace
 
@@ -61,8 +62,16 @@ void forward_probe_request(Device& device, host_message::ProbeRequest request) {
   SeededRandom random = device.make_random(
       Stream::prober, hash_integers(request.target, request.hop_count,
                                     device.get_time().time_since_epoch().count()));
-  const std::uint32_t online = device.get_workload().scenario.population.online;
-  device.send_message(static_cast<DeviceIndex>(random.draw_below(online)), request);
+  const Workload& workload = device.get_workload();
+  // An eligible host's process may be stopped, and would then dial long after the request.
+  DeviceIndex prober = 0;
+  for (int count = 0; count < prober_draws_max; ++count) {
+    prober = static_cast<DeviceIndex>(random.draw_below(workload.scenario.population.online));
+    if (!workload.population.get_profile(prober).is_eligible) {
+      break;
+    }
+  }
+  device.send_message(prober, request);
 }
 
 }  // namespace cedarline::harness

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "harness/scenario/scenario.hpp"
+
+namespace cedarline::harness {
+
+enum class ReplicaRole : std::uint8_t { leader, follower, down };
+
+/// Returns the indexes of the replicas that the `directory_fault` event hits, given the current
+/// `roles` of all replicas. If no replica has the target's role, another one is hit.
+std::vector<std::uint32_t> select_fault_targets(const Scenario& scenario, std::uint32_t event_index,
+                                                std::span<const ReplicaRole> roles);
+
+}  // namespace cedarline::harness
