@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_election cedarline_overlay)
+cedarline_add_library(cedarline_election cedarline_pool)

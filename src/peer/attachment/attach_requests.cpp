@@ -1,0 +1,185 @@
+// The exchange of attach requests and responses with one supernode.
+#include "peer/attachment/attachments.hpp"
+#include "protocol/attachment/protocol.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+/// Two round trips of a distant supernode with slack. Another is then tried in parallel.
+constexpr Duration attach_overdue_delay = 600ms;
+/// A keepalive is overdue once about three transmissions are unanswered.
+constexpr int keepalive_overdue_round_trips = 4;
+constexpr Duration keepalive_overdue_delay_min = 500ms;
+/// Applies when a second source has found the supernode unresponsive.
+constexpr Duration suspect_timeout_min = 1500ms;
+constexpr Duration unanswered_retry_delay = 5s;
+constexpr Duration retry_after_min = 1s;
+/// Keeps the cache younger than the first minutes of a storm.
+constexpr Duration referral_interval = 60s;
+
+}  // namespace
+
+void Attachments::send_attach(TimePoint now, Attachment& entry) {
+  attachment::ServerMessage message;
+  fill_request(now, entry, *message.mutable_attach());
+  const link::LinkId link = port_.connect(now, entry.address);
+  const Duration overdue_delay =
+      entry.is_confirmed()
+          ? std::clamp(keepalive_overdue_round_trips * port_.get_rtt(link),
+                       keepalive_overdue_delay_min, attachment::request_timeout / 2)
+          : attach_overdue_delay;
+  const Duration timeout = entry.is_suspected ? std::max(suspect_timeout_min, 2 * overdue_delay)
+                                              : attachment::request_timeout;
+  entry.request_number = ++request_count_;
+  entry.keepalive_time = no_deadline;
+  entry.overdue_time = now + overdue_delay;
+  port_.send_request(now, link, link::Channel::attachment_server, wire::serialize_message(message),
+                     timeout,
+                     [this, address = entry.address, request_number = entry.request_number](
+                         TimePoint now, std::optional<ByteView> payload) {
+                       handle_result(now, address, request_number, payload);
+                       update_attachments(now);
+                     });
+}
+
+void Attachments::fill_request(TimePoint now, const Attachment& entry,
+                               attachment::AttachRequest& request) {
+  request.set_is_primary(entry.is_primary_requested);
+  for (const Attachment& other : entries_) {
+    if (&other != &entry && other.is_confirmed()) {
+      request.add_other_attachments(other.address.to_integer());
+      if (other.is_overdue) {
+        request.set_suspect(other.address.to_integer());
+      }
+    }
+  }
+  if (now >= next_referral_time_ ||
+      entries_.count_entries(&Attachment::is_healthy) < get_target_count()) {
+    request.set_needs_referrals(true);
+    next_referral_time_ = now + referral_interval;
+  }
+  if (!has_primary_) {
+    const Duration waiting_time = now - std::exchange(waiting_report_time_, now);
+    request.set_waiting_ms(std::min(waiting_time, attachment::waiting_time_max) / 1ms);
+  }
+}
+
+void Attachments::send_detach(TimePoint now, const Address& address, bool is_signing_out) {
+  attachment::ServerMessage message;
+  message.mutable_detach()->set_is_signing_out(is_signing_out);
+  port_.send_request(now, port_.connect(now, address), link::Channel::attachment_server,
+                     wire::serialize_message(message), attachment::notice_timeout, {});
+}
+
+void Attachments::handle_result(TimePoint now, const Address& address, std::uint32_t request_number,
+                                std::optional<ByteView> payload) {
+  const auto response =
+      payload ? wire::parse_message<attachment::AttachResponse>(*payload) : std::nullopt;
+  context_.drops.malformed += payload && !response ? 1 : 0;
+  Attachment* entry = entries_.find_entry(address);
+  if (entry == nullptr && is_active_ && response && response->attachment_id() != 0) {
+    send_detach(now, address, false);  // A retransmission has overtaken the detach.
+  }
+  if (entry == nullptr || entry->request_number != request_number) {
+    return;
+  }
+  entry->request_number = 0;
+  entry->overdue_time = no_deadline;
+  if (!payload && !entry->is_overdue) {
+    entry->keepalive_time = now;  // Both timers fired together: the client was suspended.
+    return;
+  }
+  if (!response) {
+    handle_loss(now, *entry, unanswered_retry_delay);
+    return;
+  }
+  add_referrals(now, *response);
+  if (response->attachment_id() == 0) {
+    handle_loss(now, *entry,
+                std::clamp<Duration>(response->retry_after_ms() * 1ms, retry_after_min,
+                                     attachment::retry_after_max));
+    return;
+  }
+  if (entry->is_confirmed() && entry->id != response->attachment_id()) {
+    // The supernode lost the client's state. A removal makes the other components restore it.
+    entry->id = 0;
+    entry->is_primary = false;
+    publish_attachments(now);
+    entry = entries_.find_entry(address);
+  }
+  if (entry != nullptr) {
+    handle_admission(now, *entry, *response);
+  }
+}
+
+void Attachments::handle_admission(TimePoint now, Attachment& entry,
+                                   const attachment::AttachResponse& response) {
+  const bool is_new = !entry.is_confirmed();
+  const bool is_primary = entry.is_primary_requested && response.is_primary();
+  const bool is_new_primary = is_primary && !entry.is_primary;
+  // A refused upgrade is not repeated at once, whatever else the response claims.
+  entry.has_primary_slot = response.has_primary_slot() && is_primary == entry.is_primary_requested;
+  entry.id = response.attachment_id();
+  entry.is_primary = entry.is_primary_requested = is_primary;
+  entry.is_overdue = entry.is_suspected = false;
+  entry.is_asked_to_leave = response.should_leave();
+  entry.load_permille = std::min<std::uint32_t>(response.load_permille(), UINT16_MAX);
+  entry.keepalive_time = get_next_keepalive_time(now, entry);
+  if (is_new) {
+    entry.attach_time = now;
+  }
+  if (is_new || is_new_primary) {
+    forwarding_check_.schedule_check(now, entry);
+  }
+  if (!entry.is_leaving() && (is_new_primary || published_.empty())) {
+    search_attempt_count_ = 0;
+    next_search_time_ = now;
+  }
+  for (Attachment& other : entries_) {
+    if (is_new_primary && &other != &entry && other.is_primary_requested) {
+      other.is_primary = other.is_primary_requested = false;
+      other.keepalive_time = now;
+    }
+  }
+  const Address target = wire::to_address(response.rebalance_target());
+  if (is_primary && !is_new_primary && target != Address{} && !entries_.is_full()) {
+    cache_.add_supernodes(now, {&target, 1});
+    if (cache_.select_supernode(now, entries_.get_addresses(), false) == target) {
+      entries_.add_entry({.address = target, .is_primary_requested = true, .keepalive_time = now});
+    }
+  }
+}
+
+void Attachments::handle_loss(TimePoint now, const Attachment& entry, Duration retry_delay) {
+  const bool was_primary = entry.is_primary;
+  if (entry.is_confirmed()) {
+    search_attempt_count_ = 0;
+    next_search_time_ = now;
+  }
+  remove_entry(now, entry.address, retry_delay);
+  if (was_primary && !context_.config.policy.ticket_reattach) {
+    end_session(now, false);
+    directory_.restart_session(now);
+  }
+}
+
+void Attachments::add_referrals(TimePoint now, const attachment::AttachResponse& response) {
+  absl::InlinedVector<Address, attachment::referrals_max> referrals;
+  for (int index = 0; index < std::min(response.referrals_size(), attachment::referrals_max);
+       ++index) {
+    referrals.push_back(wire::to_address(response.referrals(index)));
+  }
+  if (!referrals.empty()) {
+    cache_.add_supernodes(now, referrals);
+    directory_fallback_.handle_referrals(now);
+  }
+}
+
+TimePoint Attachments::get_next_keepalive_time(TimePoint now, const Attachment& entry) const {
+  const Duration phase = (now - keepalive_origin_) % attachment::primary_keepalive_interval;
+  return now - phase +
+         (entry.is_primary ? attachment::primary_keepalive_interval
+                           : attachment::standby_keepalive_interval);
+}
+
+}  // namespace cedarline::peer

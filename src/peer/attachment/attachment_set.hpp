@@ -1,0 +1,99 @@
+// A client's attachments, and the choices among them. Nothing here sends a message.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "overlay/trace.hpp"
+
+namespace cedarline::peer {
+
+/// After this long, the presence index is taken to name an attachment.
+inline constexpr Duration index_convergence_time = 10s;
+
+struct Attachment {
+  Address address;
+  std::uint16_t load_permille = 0;
+  /// Assigned by the supernode; 0 until it has admitted the client.
+  std::uint32_t id = 0;
+  /// Identifies the open request; 0 if there is none.
+  std::uint32_t request_number = 0;
+  bool is_primary = false;
+  bool is_primary_requested = false;
+  bool has_primary_slot = false;
+  /// The open request has been unanswered for several round trips.
+  bool is_overdue = false;
+  /// Another node or component has found the supernode unresponsive.
+  bool is_suspected = false;
+  bool is_asked_to_leave = false;
+  bool is_dropping_traffic = false;
+  bool is_forwarding_verified = false;
+  std::uint8_t failed_check_count = 0;
+  TimePoint attach_time;
+  TimePoint overdue_time = no_deadline;
+  TimePoint keepalive_time = no_deadline;
+  TimePoint check_time = no_deadline;
+
+  bool is_confirmed() const { return id != 0; }
+  /// It is kept only until there is a replacement.
+  bool is_leaving() const { return is_asked_to_leave || is_dropping_traffic; }
+  bool is_healthy() const { return is_confirmed() && !is_overdue && !is_leaving(); }
+  bool is_connecting() const { return !is_confirmed() && !is_overdue; }
+};
+
+class AttachmentSet {
+ public:
+  /// Confirmed attachments and open attempts together.
+  static constexpr std::size_t entries_max = 3 * attachments_max;
+  using Addresses = absl::InlinedVector<Address, entries_max>;
+
+  auto begin() { return entries_.begin(); }
+  auto end() { return entries_.end(); }
+  auto begin() const { return entries_.begin(); }
+  auto end() const { return entries_.end(); }
+  bool is_full() const { return entries_.size() >= entries_max; }
+
+  /// Adding and erasing invalidate pointers to entries.
+  void add_entry(const Attachment& entry) { entries_.push_back(entry); }
+  void erase_entry(Address address);
+  Attachment* find_entry(const Address& address);
+
+  template <typename Predicate>
+  std::size_t count_entries(Predicate predicate) const {
+    return static_cast<std::size_t>(std::ranges::count_if(entries_, predicate));
+  }
+
+  Addresses get_addresses() const;
+
+  /// Returns the best attachments_max confirmed entries, the primary first.
+  overlay::AddressList get_confirmed_addresses() const;
+
+  /// Returns how many entries need no replacement. An overdue attachment needs none while another
+  /// is healthy, so one late keepalive changes nothing.
+  std::size_t count_usable_entries() const;
+
+  /// Returns whether no usable entry is the primary or has been asked to be.
+  bool needs_primary() const;
+
+  /// Returns the least loaded healthy standby with a free primary slot, or null.
+  Attachment* select_upgrade();
+
+  /// Returns an attachment to give up when `target_count` are needed, or null. It spares those in
+  /// `published`, and the last one by which callers can find the client.
+  const Attachment* select_surplus(TimePoint now, std::size_t target_count,
+                                   const overlay::AddressList& published) const;
+
+  /// Returns how many usable entries a caller learns from the index or the location hint.
+  std::size_t count_locatable_entries(TimePoint now) const;
+
+  /// What the directory tells callers.
+  overlay::AddressList location_hint;
+
+ private:
+  bool is_usable(const Attachment& entry) const;
+  bool is_locatable(TimePoint now, const Attachment& entry) const;
+
+  std::vector<Attachment> entries_;
+};
+
+}  // namespace cedarline::peer

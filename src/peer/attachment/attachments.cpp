@@ -1,0 +1,253 @@
+// The session's life cycle, and the steps that bring the attachments to their target.
+#include "peer/attachment/attachments.hpp"
+
+#include "protocol/attachment/protocol.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+/// How long the first admission waits for a second, to compare their loads.
+constexpr Duration upgrade_delay = 150ms;
+/// Attempts that are not paced: the first set, and one replacement for each member.
+constexpr int immediate_attempts_max = 2 * attachments_max;
+constexpr Duration search_delay_min = 250ms;
+constexpr Duration fixed_search_delay = 1s;
+/// The back-off stops at 4 s for a client that cannot be called, 8 s for one with only standbys,
+/// and 32 s for one that lacks only a standby.
+constexpr int detached_backoff_exponent_max = 4;
+constexpr int no_primary_backoff_exponent_max = 5;
+constexpr int backoff_exponent_max = 7;
+constexpr Duration leaving_retry_delay = 30s;
+constexpr Duration dropping_retry_delay = 30min;
+
+}  // namespace
+
+Attachments::Attachments(overlay::Context& context, overlay::DirectoryService& directory)
+    : context_(context),
+      directory_(directory),
+      port_(context.links, link::Channel::attachment_client, *this),
+      cache_(context.state_store),
+      forwarding_check_(context, port_, entries_),
+      directory_fallback_(context, directory, entries_,
+                          [this](TimePoint now, std::span<const Address> supernodes) {
+                            cache_.add_supernodes(now, supernodes);
+                            if (!supernodes.empty()) {
+                              search_attempt_count_ = 0;
+                              next_search_time_ = now;
+                            }
+                            update_attachments(now);
+                          }) {}
+
+void Attachments::handle_change(TimePoint now, overlay::Change change) {
+  using enum overlay::Change;
+  if (change == signed_in) {
+    start_session(now);
+  } else if (change == session_ending || change == signed_out || change == superseded) {
+    end_session(now, change == session_ending);
+  }
+}
+
+void Attachments::start_session(TimePoint now) {
+  const overlay::AddressList previous = published_;
+  end_session(now, false);
+  const overlay::SessionInfo* session = directory_.get_session();
+  if (session == nullptr) {
+    return;
+  }
+  is_active_ = true;
+  search_attempt_count_ = 0;
+  next_search_time_ = next_referral_time_ = waiting_report_time_ = now;
+  // A random phase spreads the keepalives of clients that start together.
+  keepalive_origin_ =
+      now - context_.random.draw_duration({}, attachment::primary_keepalive_interval);
+  cache_.add_supernodes(now, previous);
+  cache_.add_supernodes(now, session->pool.supernodes);
+  directory_fallback_.start_session(session->pool);
+  update_attachments(now);
+}
+
+void Attachments::end_session(TimePoint now, bool is_signing_out) {
+  for (const Address& address : entries_.get_addresses()) {
+    if (is_signing_out) {
+      send_detach(now, address, true);
+    }
+    entries_.erase_entry(address);
+  }
+  is_active_ = false;
+  deadline_ = no_deadline;
+  publish_attachments(now);
+}
+
+std::vector<Address> Attachments::sample_supernodes(std::size_t count) {
+  return cache_.sample_supernodes(context_.random, count);
+}
+
+void Attachments::report_unresponsive(TimePoint now, const Address& supernode) {
+  Attachment* entry = entries_.find_entry(supernode);
+  if (entry == nullptr) {
+    cache_.defer_supernode(supernode, now + attachment::request_timeout);
+  } else if (entry->request_number == 0) {
+    entry->is_suspected = true;
+    deadline_ = entry->keepalive_time = now;
+  }
+}
+
+void Attachments::handle_message(TimePoint now, const link::Message& message) {
+  const auto body = wire::parse_message<attachment::ClientMessage>(message.payload);
+  if (!body || !message.request) {
+    ++context_.drops.malformed;
+    return;
+  }
+  port_.send_response(now, *message.request, {});
+  if (entries_.find_entry(message.source.address) == nullptr) {
+    return;
+  }
+  if (body->has_probe_nonce()) {
+    forwarding_check_.handle_probe(now, body->probe_nonce());
+  } else if (const Address target = wire::to_address(body->keepalive_target());
+             entries_.find_entry(target) != nullptr) {
+    report_unresponsive(now, target);
+  }
+  update_attachments(now);
+}
+
+std::size_t Attachments::get_target_count() const {
+  return 1 + std::min<std::size_t>(context_.config.policy.standby_count, attachments_max - 1);
+}
+
+void Attachments::update_attachments(TimePoint now) {
+  if (!is_active_) {
+    return;
+  }
+  mark_overdue_requests(now);
+  forwarding_check_.handle_timeout(now);
+  deadline_ = upgrade_standby(now);
+  while (const Attachment* surplus = entries_.select_surplus(now, get_target_count(), published_)) {
+    const Duration retry_delay = surplus->is_asked_to_leave ? leaving_retry_delay : Duration{};
+    send_detach(now, surplus->address, false);
+    remove_entry(now, surplus->address,
+                 surplus->is_dropping_traffic ? dropping_retry_delay : retry_delay);
+  }
+  deadline_ = std::min(deadline_, search_supernodes(now));
+  for (Attachment& entry : entries_) {
+    if (entry.keepalive_time <= now) {
+      send_attach(now, entry);
+    }
+    deadline_ = std::min({deadline_, entry.keepalive_time, entry.overdue_time});
+  }
+  directory_fallback_.update_requests(now);
+  deadline_ =
+      std::min({deadline_, forwarding_check_.poll_timeout(), directory_fallback_.poll_timeout()});
+  publish_attachments(now);
+}
+
+void Attachments::mark_overdue_requests(TimePoint now) {
+  for (Attachment& entry : entries_) {
+    if (entry.overdue_time > now) {
+      continue;
+    }
+    if (now - entry.overdue_time > attachment::request_timeout / 2) {
+      entry.keepalive_time = now;  // The client was suspended, so the silence proves nothing.
+      continue;
+    }
+    entry.overdue_time = no_deadline;
+    entry.is_overdue = true;
+    if (entry.is_confirmed()) {
+      probe_attachments(now);
+    }
+  }
+}
+
+// Supernodes often fail together. The probes also report the suspect and fetch current loads.
+void Attachments::probe_attachments(TimePoint now) {
+  for (Attachment& entry : entries_) {
+    if (entry.request_number == 0) {
+      entry.keepalive_time = now;
+    }
+  }
+}
+
+TimePoint Attachments::upgrade_standby(TimePoint now) {
+  Attachment* standby = entries_.needs_primary() ? entries_.select_upgrade() : nullptr;
+  if (standby == nullptr) {
+    return no_deadline;
+  }
+  if (now < standby->attach_time + upgrade_delay &&
+      entries_.count_entries(&Attachment::is_healthy) == 1 &&
+      entries_.count_entries(&Attachment::is_connecting) > 0) {
+    return standby->attach_time + upgrade_delay;
+  }
+  standby->is_primary_requested = true;
+  standby->keepalive_time = now;
+  return no_deadline;
+}
+
+TimePoint Attachments::search_supernodes(TimePoint now) {
+  while (!entries_.is_full()) {
+    // The first set attaches as standbys, so that the primary is chosen among those that answer.
+    const bool is_for_primary =
+        entries_.needs_primary() && entries_.count_entries(&Attachment::is_connecting) == 0 &&
+        (get_target_count() == 1 || entries_.count_entries(&Attachment::is_healthy) > 0);
+    if (!is_for_primary && entries_.count_usable_entries() >= get_target_count()) {
+      break;
+    }
+    const AttachmentSet::Addresses held = entries_.get_addresses();
+    const TimePoint search_time = std::max(next_search_time_, cache_.get_next_retry_time(held));
+    if (search_time > now) {
+      return search_time;
+    }
+    // After a sign-in the cache starts with the location hint, which the directory has spread.
+    const Address first = *cache_.select_supernode(now, held, false);
+    const bool is_hinted = published_.empty() && std::ranges::count(entries_.location_hint, first) > 0;
+    entries_.add_entry({.address = is_hinted ? first : *cache_.select_supernode(now, held, true),
+                        .is_primary_requested = is_for_primary,
+                        .keepalive_time = now});
+    next_search_time_ = now + draw_search_delay();
+  }
+  return no_deadline;
+}
+
+Duration Attachments::draw_search_delay() {
+  search_attempt_count_ =
+      std::min(search_attempt_count_ + 1, immediate_attempts_max + backoff_exponent_max);
+  int exponent = search_attempt_count_ - immediate_attempts_max;
+  if (exponent < 0) {
+    return {};
+  }
+  if (!context_.config.policy.jittered_backoff) {
+    return fixed_search_delay;
+  }
+  if (entries_.count_entries(&Attachment::is_healthy) == 0) {
+    exponent = std::min(exponent, detached_backoff_exponent_max);
+  } else if (!has_primary_) {
+    exponent = std::min(exponent, no_primary_backoff_exponent_max);
+  }
+  return context_.random.draw_duration({}, search_delay_min * (1 << exponent));
+}
+
+void Attachments::remove_entry(TimePoint now, Address address, Duration retry_delay) {
+  entries_.erase_entry(address);
+  cache_.add_supernodes(now, {&address, 1});
+  cache_.defer_supernode(address, now + retry_delay);
+}
+
+void Attachments::publish_attachments(TimePoint now) {
+  overlay::AddressList addresses = entries_.get_confirmed_addresses();
+  const bool has_primary = entries_.count_entries(&Attachment::is_primary) > 0;
+  if (has_primary) {
+    cache_.store_if_due(now);
+  }
+  if (has_primary_) {
+    waiting_report_time_ = now;
+  }
+  if (addresses == published_ && has_primary == has_primary_) {
+    return;
+  }
+  published_ = std::move(addresses);
+  has_primary_ = has_primary;
+  context_.observer.handle_trace(
+      overlay::AttachmentsChanged{.supernodes = published_, .has_primary = has_primary});
+  context_.broadcast.handle_change(now, overlay::Change::attachments_changed);
+}
+
+}  // namespace cedarline::peer

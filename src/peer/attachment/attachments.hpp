@@ -1,0 +1,84 @@
+#pragma once
+
+#include "overlay/services.hpp"
+#include "peer/attachment/attachment_set.hpp"
+#include "peer/attachment/directory_fallback.hpp"
+#include "peer/attachment/forwarding_check.hpp"
+#include "peer/attachment/supernode_cache.hpp"
+
+namespace cedarline::attachment {
+class AttachRequest;
+class AttachResponse;
+}  // namespace cedarline::attachment
+
+namespace cedarline::peer {
+
+/// Keeps a signed-in client attached to one primary supernode and its standbys. Every input only
+/// records what it learned; update_attachments then takes whatever steps are due.
+class Attachments final : public overlay::Component,
+                          public overlay::AttachmentService,
+                          private link::Handler {
+ public:
+  Attachments(overlay::Context& context, overlay::DirectoryService& directory);
+
+  void handle_change(TimePoint now, overlay::Change change) override;
+  void handle_timeout(TimePoint now) override { update_attachments(now); }
+  TimePoint poll_timeout() const override { return deadline_; }
+
+  /// While every reachable supernode is full, the first is a standby too.
+  const overlay::AddressList& get_attachments() const override { return published_; }
+  std::vector<Address> sample_supernodes(std::size_t count) override;
+  void report_unresponsive(TimePoint now, const Address& supernode) override;
+
+  bool has_primary() const { return has_primary_; }
+
+ private:
+  void handle_message(TimePoint now, const link::Message& message) override;
+  void start_session(TimePoint now);
+  void end_session(TimePoint now, bool is_signing_out);
+
+  void update_attachments(TimePoint now);
+  void mark_overdue_requests(TimePoint now);
+  /// Each returns when it must be called again.
+  TimePoint upgrade_standby(TimePoint now);
+  TimePoint search_supernodes(TimePoint now);
+  Duration draw_search_delay();
+  void publish_attachments(TimePoint now);
+  std::size_t get_target_count() const;
+
+  void send_attach(TimePoint now, Attachment& entry);
+  void fill_request(TimePoint now, const Attachment& entry, attachment::AttachRequest& request);
+  void send_detach(TimePoint now, const Address& address, bool is_signing_out);
+  void handle_result(TimePoint now, const Address& address, std::uint32_t request_number,
+                     std::optional<ByteView> payload);
+  void handle_admission(TimePoint now, Attachment& entry,
+                        const attachment::AttachResponse& response);
+  void handle_loss(TimePoint now, const Attachment& entry, Duration retry_delay);
+  void remove_entry(TimePoint now, Address address, Duration retry_delay);
+  void add_referrals(TimePoint now, const attachment::AttachResponse& response);
+  void probe_attachments(TimePoint now);
+  TimePoint get_next_keepalive_time(TimePoint now, const Attachment& entry) const;
+
+  overlay::Context& context_;
+  overlay::DirectoryService& directory_;
+  link::Port port_;
+  SupernodeCache cache_;
+  AttachmentSet entries_;
+  ForwardingCheck forwarding_check_;
+  DirectoryFallback directory_fallback_;
+  overlay::AddressList published_;
+  TimePoint deadline_ = no_deadline;
+  /// Keepalives are sent at multiples of primary_keepalive_interval from here.
+  TimePoint keepalive_origin_;
+  TimePoint next_search_time_;
+  TimePoint next_referral_time_;
+  /// Up to here, the client had a primary or has reported that it had none.
+  TimePoint waiting_report_time_;
+  std::uint32_t request_count_ = 0;
+  /// Since the last admission or loss.
+  std::uint8_t search_attempt_count_ = 0;
+  bool is_active_ = false;
+  bool has_primary_ = false;
+};
+
+}  // namespace cedarline::peer

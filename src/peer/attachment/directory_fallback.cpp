@@ -1,0 +1,115 @@
+#include "peer/attachment/directory_fallback.hpp"
+
+#include <absl/algorithm/container.h>
+
+namespace cedarline::peer {
+namespace {
+
+/// Long enough to try the whole cache, and for a cold start to elect its first supernodes.
+constexpr Duration first_fetch_delay = 3s;
+constexpr int fetch_backoff_exponent_max = 3;
+/// Bounds how long useless referrals can keep a client from the directory.
+constexpr Duration fetch_postponement_max = 30s;
+/// Lets attaches that began together finish, so that one update names them all.
+constexpr Duration hint_update_delay = 150ms;
+constexpr Duration failed_request_delay = 2s;
+
+}  // namespace
+
+DirectoryFallback::DirectoryFallback(overlay::Context& context,
+                                     overlay::DirectoryService& directory,
+                                     AttachmentSet& attachments, ResultHandler handle_result)
+    : context_(context),
+      directory_(directory),
+      attachments_(attachments),
+      handle_result_(std::move(handle_result)) {}
+
+void DirectoryFallback::start_session(const overlay::PoolSample& pool) {
+  ++session_count_;
+  fetch_time_ = hint_update_time_ = no_deadline;
+  earliest_request_time_ = TimePoint::min();
+  fetch_count_ = 0;
+  is_request_open_ = false;
+  set_location_hint({}, pool.supernodes);
+}
+
+void DirectoryFallback::set_location_hint(overlay::AddressList held,
+                                          std::span<const Address> sample) {
+  for (const Address& address : sample) {
+    if (held.size() < attachments_max && !absl::c_linear_search(held, address)) {
+      held.push_back(address);
+    }
+  }
+  attachments_.location_hint = std::move(held);
+}
+
+Duration DirectoryFallback::draw_fetch_delay() const {
+  if (!context_.config.policy.jittered_backoff) {
+    return first_fetch_delay;
+  }
+  const Duration delay = first_fetch_delay * (1 << fetch_count_);
+  return context_.random.draw_duration(delay, 2 * delay);
+}
+
+void DirectoryFallback::handle_referrals(TimePoint now) {
+  if (fetch_time_ != no_deadline) {
+    fetch_time_ = std::clamp(now + 2 * first_fetch_delay, fetch_time_, fetch_time_limit_);
+  }
+}
+
+void DirectoryFallback::update_requests(TimePoint now) {
+  const bool is_attached = attachments_.count_entries(&Attachment::is_healthy) > 0;
+  if (is_attached) {
+    fetch_time_ = no_deadline;
+    fetch_count_ = 0;
+  } else if (fetch_time_ == no_deadline && !is_request_open_) {
+    fetch_time_ = now + draw_fetch_delay();
+    fetch_time_limit_ = fetch_time_ + fetch_postponement_max;
+  }
+  const bool is_hint_stale = is_attached && context_.config.policy.location_hints &&
+                             attachments_.count_locatable_entries(now) == 0;
+  hint_update_time_ =
+      is_hint_stale ? std::min(hint_update_time_, now + hint_update_delay) : no_deadline;
+  if (now >= poll_timeout()) {
+    send_request(now);
+  }
+}
+
+TimePoint DirectoryFallback::poll_timeout() const {
+  return is_request_open_
+             ? no_deadline
+             : std::max(earliest_request_time_, std::min(fetch_time_, hint_update_time_));
+}
+
+void DirectoryFallback::send_request(TimePoint now) {
+  overlay::AddressList held;
+  for (const Attachment& entry : attachments_) {
+    if (entry.is_healthy() && held.size() < attachments_max) {
+      held.push_back(entry.address);
+    }
+  }
+  is_request_open_ = true;
+  fetch_time_ = hint_update_time_ = no_deadline;
+  fetch_count_ = std::min(fetch_count_ + 1, fetch_backoff_exponent_max);
+  directory_.fetch_supernodes(
+      now, held,
+      [this, held, session_count = session_count_](TimePoint now,
+                                                   const Result<overlay::PoolSample>& sample) {
+        if (session_count != session_count_) {
+          return;
+        }
+        is_request_open_ = false;
+        if (!sample) {
+          earliest_request_time_ =
+              now + std::max<Duration>(sample.error().retry_after, failed_request_delay);
+          handle_result_(now, {});
+          return;
+        }
+        // By then the index names the attachments, so one change costs at most one update.
+        earliest_request_time_ = held.empty() ? now : now + index_convergence_time;
+        set_location_hint(held, sample->supernodes);
+        handle_result_(now, sample->supernodes);
+      });
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+
+#include "overlay/services.hpp"
+#include "peer/attachment/attachment_set.hpp"
+
+namespace cedarline::peer {
+
+/// Decides when attachment needs the directory: when the overlay offers no supernode, and when
+/// callers could learn none of the client's attachments. Every request adds to the directory's load
+/// in a storm, so both are delayed and backed off.
+class DirectoryFallback {
+ public:
+  /// `handle_result` runs after each request, with the supernodes that it returned.
+  using ResultHandler = std::function<void(TimePoint now, std::span<const Address> supernodes)>;
+
+  DirectoryFallback(overlay::Context& context, overlay::DirectoryService& directory,
+                    AttachmentSet& attachments, ResultHandler handle_result);
+
+  void start_session(const overlay::PoolSample& pool);
+
+  /// A peer has recommended supernodes, so the search can go on without the directory.
+  void handle_referrals(TimePoint now);
+
+  /// Call after every change of the attachments, and at poll_timeout().
+  void update_requests(TimePoint now);
+  TimePoint poll_timeout() const;
+
+ private:
+  void send_request(TimePoint now);
+  void set_location_hint(overlay::AddressList held, std::span<const Address> sample);
+  Duration draw_fetch_delay() const;
+
+  overlay::Context& context_;
+  overlay::DirectoryService& directory_;
+  AttachmentSet& attachments_;
+  ResultHandler handle_result_;
+  TimePoint fetch_time_ = no_deadline;
+  /// Referrals postpone fetch_time_ no further than this.
+  TimePoint fetch_time_limit_ = no_deadline;
+  TimePoint hint_update_time_ = no_deadline;
+  TimePoint earliest_request_time_ = TimePoint::min();
+  std::uint32_t session_count_ = 0;
+  std::uint8_t fetch_count_ = 0;
+  bool is_request_open_ = false;
+};
+
+}  // namespace cedarline::peer

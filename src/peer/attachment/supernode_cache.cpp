@@ -1,0 +1,121 @@
+#include "peer/attachment/supernode_cache.hpp"
+
+#include <algorithm>
+
+#include "protocol/attachment/protocol.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+constexpr std::uint8_t format_version = 1;
+constexpr Duration store_interval = 5min;
+
+/// Hosts in one /16 tend to share a provider, and so its outages.
+constexpr std::uint32_t get_failure_domain(const Address& address) { return address.ip >> 16; }
+
+bool contains_address(std::span<const Address> addresses, const Address& address) {
+  return std::ranges::find(addresses, address) != addresses.end();
+}
+
+}  // namespace
+
+SupernodeCache::SupernodeCache(overlay::StateStore& store) : store_(store) {
+  entries_.reserve(entries_max);
+  const Bytes record = store.load_record(overlay::StateKey::supernode_cache).value_or(Bytes{});
+  wire::Reader reader(record);
+  if (reader.read<std::uint8_t>() != format_version) {
+    return;
+  }
+  while (reader.get_remaining_size() >= wire::address_size && entries_.size() < entries_max) {
+    entries_.push_back({reader.read_address()});
+  }
+}
+
+void SupernodeCache::add_supernodes(TimePoint now, std::span<const Address> addresses) {
+  for (std::size_t index = addresses.size(); index-- > 0;) {
+    Entry entry{addresses[index]};
+    if (const auto known = std::ranges::find(entries_, entry.address, &Entry::address);
+        known != entries_.end()) {
+      entry = known->retry_time > now ? *known : entry;
+      entries_.erase(known);
+    } else {
+      is_modified_ = true;
+      evict_entry(now);
+    }
+    entries_.insert(entries_.begin(), entry);
+  }
+}
+
+// A supernode that drops traffic is lightly loaded and often recommended, so its long deferral must
+// outlast the turnover of the cache. Such entries take at most half of it.
+void SupernodeCache::evict_entry(TimePoint now) {
+  if (entries_.size() < entries_max) {
+    return;
+  }
+  const auto older_half_end = entries_.rbegin() + entries_max / 2;
+  const auto victim = std::find_if(entries_.rbegin(), older_half_end, [&](const Entry& entry) {
+    return entry.retry_time <= now + attachment::retry_after_max;
+  });
+  entries_.erase(std::prev(victim == older_half_end ? entries_.end() : victim.base()));
+}
+
+void SupernodeCache::defer_supernode(const Address& address, TimePoint retry_time) {
+  if (const auto entry = std::ranges::find(entries_, address, &Entry::address);
+      entry != entries_.end()) {
+    entry->is_deferred = true;
+    entry->retry_time = std::max(entry->retry_time, retry_time);
+    std::rotate(entry, std::next(entry), entries_.end());
+  }
+}
+
+std::optional<Address> SupernodeCache::select_supernode(TimePoint now,
+                                                        std::span<const Address> held,
+                                                        bool prefers_new_domain) const {
+  std::optional<Address> fallback;
+  for (const Entry& entry : entries_) {
+    if (entry.retry_time > now || contains_address(held, entry.address)) {
+      continue;
+    }
+    if (!prefers_new_domain ||
+        std::ranges::count(held, get_failure_domain(entry.address), get_failure_domain) == 0) {
+      return entry.address;
+    }
+    fallback = fallback.value_or(entry.address);
+  }
+  return fallback;
+}
+
+TimePoint SupernodeCache::get_next_retry_time(std::span<const Address> held) const {
+  TimePoint retry_time = no_deadline;
+  for (const Entry& entry : entries_) {
+    if (!contains_address(held, entry.address)) {
+      retry_time = std::min(retry_time, entry.retry_time);
+    }
+  }
+  return retry_time;
+}
+
+std::vector<Address> SupernodeCache::sample_supernodes(Random& random, std::size_t count) const {
+  std::vector<Entry> shuffled = entries_;
+  std::shuffle(shuffled.begin(), shuffled.end(), random);
+  std::ranges::stable_sort(shuffled, {}, &Entry::is_deferred);
+  shuffled.resize(std::min(count, shuffled.size()));
+  std::vector<Address> sample(shuffled.size());
+  std::ranges::transform(shuffled, sample.begin(), &Entry::address);
+  return sample;
+}
+
+void SupernodeCache::store_if_due(TimePoint now) {
+  if (!is_modified_ || now < next_store_time_) {
+    return;
+  }
+  wire::Writer record;
+  record.write(format_version);
+  for (const Entry& entry : entries_) {
+    record.write(entry.address);
+  }
+  is_modified_ = !store_.store_record(overlay::StateKey::supernode_cache, record.get_view());
+  next_store_time_ = now + store_interval;
+}
+
+}  // namespace cedarline::peer

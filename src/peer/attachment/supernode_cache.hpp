@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "overlay/environment.hpp"
+
+namespace cedarline::peer {
+
+/// The supernodes that a client has heard of, the most recently recommended first.
+class SupernodeCache {
+ public:
+  /// After half of the pool dies, all entries are dead for one client in 65,000.
+  static constexpr std::size_t entries_max = 16;
+
+  explicit SupernodeCache(overlay::StateStore& store);
+
+  /// Moves `addresses` to the front, in their order. An entry keeps its retry time.
+  void add_supernodes(TimePoint now, std::span<const Address> addresses);
+
+  /// Keeps select_supernode from returning `address` before `retry_time`.
+  void defer_supernode(const Address& address, TimePoint retry_time);
+
+  /// Returns the first entry that is due and not in `held`. With `prefers_new_domain`, one outside
+  /// the failure domains of `held` takes precedence.
+  std::optional<Address> select_supernode(TimePoint now, std::span<const Address> held,
+                                          bool prefers_new_domain) const;
+
+  /// Returns the earliest time at which select_supernode succeeds, or no_deadline.
+  TimePoint get_next_retry_time(std::span<const Address> held) const;
+
+  /// Returns up to `count` entries at random, deferred ones last.
+  std::vector<Address> sample_supernodes(Random& random, std::size_t count) const;
+
+  /// Persists the entries if they have changed, at a limited rate.
+  void store_if_due(TimePoint now);
+
+ private:
+  struct Entry {
+    Address address;
+    bool is_deferred = false;
+    TimePoint retry_time = TimePoint::min();
+  };
+
+  void evict_entry(TimePoint now);
+
+  overlay::StateStore& store_;
+  std::vector<Entry> entries_;
+  TimePoint next_store_time_ = TimePoint::min();
+  bool is_modified_ = false;
+};
+
+}  // namespace cedarline::peer

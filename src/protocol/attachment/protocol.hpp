@@ -1,0 +1,30 @@
+// What both ends of the attachment protocol agree on.
+#pragma once
+
+#include "base/constants.hpp"
+#include "protocol/attachment/attachment.pb.h"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::attachment {
+
+inline constexpr Duration primary_keepalive_interval = 8s;
+/// A multiple of the primary's, so that an idle client wakes once for several keepalives.
+inline constexpr Duration standby_keepalive_interval = 2 * primary_keepalive_interval;
+/// A request is retransmitted for this long before its supernode counts as dead.
+inline constexpr Duration request_timeout = 4s;
+/// For detaches, probes and notices, whose loss only delays something.
+inline constexpr Duration notice_timeout = 1500ms;
+static_assert(standby_keepalive_interval + request_timeout < nat_timeout_min);
+
+/// How long a supernode keeps a silent client.
+inline constexpr Duration primary_client_timeout = 14s;
+inline constexpr Duration standby_client_timeout = 22s;
+static_assert(primary_keepalive_interval + request_timeout < primary_client_timeout);
+static_assert(standby_keepalive_interval + request_timeout < standby_client_timeout);
+
+inline constexpr int referrals_max = 6;
+/// Bounds the demand that one request can report.
+inline constexpr Duration waiting_time_max = 8s;
+inline constexpr Duration retry_after_max = 60s;
+
+}  // namespace cedarline::attachment

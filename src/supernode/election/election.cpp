@@ -1,0 +1,151 @@
+#include "supernode/election/election.hpp"
+
+#include <cmath>
+
+namespace cedarline::supernode {
+namespace {
+
+constexpr double uplink_utilization_target = 0.7;
+
+// Promotion
+
+/// The pool closes its deficit exponentially with this time constant. It must exceed the age of
+/// gossiped loads, or the pool overshoots (journal/promotion-rate.md).
+constexpr Duration promotion_time_constant = 8s;
+/// Bounds the effect of one supernode's false report.
+constexpr double promotion_probability_max = 0.5;
+/// With no supernode to measure the demand, candidates promote at this rate per second. It doubles
+/// until someone is found, so the first wave is a few percent of any number of candidates.
+constexpr double empty_pool_promotion_rate = 0.015;
+constexpr Duration empty_pool_doubling_time = 2s;
+
+// The reliability threshold
+
+constexpr double proven_threshold = 0.7;
+/// Under the greatest deficit, the threshold admits peers without history after 7 s.
+constexpr Duration threshold_time_constant = 20s;
+/// Peers that are known to crash stay below this. It gives way between the two deficits, which is
+/// when clients begin to find no slot at all.
+constexpr double unproven_threshold = 0.45;
+constexpr double tolerable_deficit = 0.2;
+constexpr double severe_deficit = 0.4;
+/// Without history_election, the uptime at which the score is 0.5.
+constexpr Duration neutral_uptime = 1min;
+
+// Demotion
+
+/// 160 primary clients per supernode. The gap to the target keeps the pool from oscillating.
+constexpr double surplus_demand = 0.8;
+constexpr double demand_after_demotion_max = 0.95;
+/// Longer than the dip between a storm's shutdowns and its first restarts.
+constexpr Duration surplus_duration_min = 60s;
+constexpr Duration demotion_time_constant = 90s;
+/// A shorter term is a flap.
+constexpr Duration stable_term_duration = 10min;
+constexpr Duration backoff_min = 15s;
+constexpr int flap_count_max = 7;
+
+/// A longer gap between evaluations, such as a suspend, is no evidence of anything.
+constexpr Duration evaluation_gap_max = 3s;
+
+}  // namespace
+
+double compute_pool_demand(const PoolLoad& mean_load, double waiting_load) {
+  return std::max(mean_load.slot_load + waiting_load,
+                  mean_load.uplink_utilization / uplink_utilization_target);
+}
+
+double Election::get_reliability(TimePoint now) const {
+  const Duration uptime = uptime_.get_uptime(now);
+  return config_.policy.history_election ? compute_reliability(uptime_.get_history().runs, uptime)
+                                         : to_seconds(uptime) / to_seconds(uptime + neutral_uptime);
+}
+
+bool Election::is_proven(TimePoint now) const { return get_reliability(now) >= proven_threshold; }
+
+bool Election::is_qualified(TimePoint now) const {
+  return now >= backoff_end_time_ && get_reliability(now) >= get_threshold();
+}
+
+double Election::get_threshold() const {
+  const double severity =
+      std::clamp((deficit_ - tolerable_deficit) / (severe_deficit - tolerable_deficit), 0.0, 1.0);
+  return std::max(
+      unproven_threshold * (1 - severity),
+      proven_threshold * std::exp(-shortage_seconds_ / to_seconds(threshold_time_constant)));
+}
+
+Duration Election::advance_time(TimePoint now) {
+  return std::min(now - std::exchange(evaluation_time_, now).value_or(now), evaluation_gap_max);
+}
+
+void Election::update_shortage(Duration elapsed, double deficit) {
+  deficit_ = std::max(deficit, 0.0);
+  if (deficit > 0) {
+    shortage_seconds_ += std::min(deficit, 1.0) * to_seconds(elapsed);
+  } else {
+    shortage_seconds_ *= std::exp(-to_seconds(elapsed) / to_seconds(promotion_time_constant));
+  }
+}
+
+bool Election::evaluate_observation(TimePoint now, const PoolObservation& observation,
+                                    std::size_t pool_size) {
+  const double size_demand =
+      static_cast<double>(pool_size_min) / static_cast<double>(std::max<std::size_t>(pool_size, 1));
+  const double demand =
+      std::max(size_demand, compute_pool_demand(observation.mean_load, observation.waiting_load));
+  update_shortage(advance_time(now), demand - 1);
+  empty_pool_duration_ = {};
+  const double probability =
+      deficit_ * to_seconds(observation.candidate_interval) / to_seconds(promotion_time_constant);
+  return is_qualified(now) &&
+         random_.draw_bernoulli(std::min(probability, promotion_probability_max));
+}
+
+bool Election::evaluate_empty_pool(TimePoint now) {
+  const Duration elapsed = advance_time(now);
+  update_shortage(elapsed, 1);
+  if (!is_qualified(now)) {
+    return false;
+  }
+  const double rate =
+      empty_pool_promotion_rate *
+      std::exp2(to_seconds(empty_pool_duration_) / to_seconds(empty_pool_doubling_time));
+  empty_pool_duration_ += elapsed;
+  return random_.draw_bernoulli(rate * to_seconds(elapsed));
+}
+
+bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size) {
+  const Duration elapsed = advance_time(now);
+  const double demand = compute_pool_demand(mean_load);
+  update_shortage(elapsed, demand - 1);
+  const auto size = static_cast<double>(pool_size);
+  if (pool_size <= pool_size_min || demand * size / (size - 1) > demand_after_demotion_max) {
+    surplus_duration_ = {};
+    return false;
+  }
+  // The mean is a noisy sample, so one value above surplus_demand does not restart the wait.
+  if (demand >= surplus_demand) {
+    surplus_duration_ -= std::min(surplus_duration_, elapsed);
+    return false;
+  }
+  surplus_duration_ = std::min(surplus_duration_ + elapsed, surplus_duration_min);
+  return surplus_duration_ == surplus_duration_min &&
+         random_.draw_bernoulli((1 - demand) * to_seconds(elapsed) /
+                                to_seconds(demotion_time_constant));
+}
+
+void Election::start_term(TimePoint now) {
+  term_start_time_ = now;
+  surplus_duration_ = empty_pool_duration_ = {};
+}
+
+void Election::finish_term(TimePoint now) {
+  const int flap_count = now - term_start_time_ < stable_term_duration
+                             ? std::min(uptime_.get_history().flap_count + 1, flap_count_max)
+                             : 0;
+  uptime_.set_flap_count(now, flap_count);
+  backoff_end_time_ = now + backoff_min * (config_.policy.history_election ? 1 << flap_count : 1);
+}
+
+}  // namespace cedarline::supernode

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "overlay/component.hpp"
+#include "supernode/election/uptime_tracker.hpp"
+#include "supernode/pool/pool_gossip.hpp"
+
+namespace cedarline::supernode {
+
+/// Every client can then have its standbys, even after one supernode fails.
+inline constexpr std::size_t pool_size_min = attachments_max + 1;
+
+/// Returns the load in slots or in uplink, whichever is higher. 1 is on target.
+double compute_pool_demand(const PoolLoad& mean_load, double waiting_load = 0);
+
+/// Decides when this peer takes and leaves the supernode role. It sends nothing.
+class Election {
+ public:
+  Election(const overlay::PeerConfig& config, Random& random, overlay::StateStore& store)
+      : config_(config), random_(random), uptime_(store) {}
+
+  UptimeTracker& get_uptime_tracker() { return uptime_; }
+
+  /// Returns the peer's score in (0, 1) under the current policy.
+  double get_reliability(TimePoint now) const;
+  /// Returns whether the score clears the threshold that applies without a shortage.
+  bool is_proven(TimePoint now) const;
+  /// Returns whether it clears the current threshold, and no back-off is in force.
+  bool is_qualified(TimePoint now) const;
+  /// Returns the last observed shortfall of supernodes, as a share of those that serve.
+  double get_deficit() const { return deficit_; }
+
+  /// Each returns whether to promote now. `pool_size` is the number of known supernodes.
+  bool evaluate_observation(TimePoint now, const PoolObservation& observation,
+                            std::size_t pool_size);
+  bool evaluate_empty_pool(TimePoint now);
+
+  /// Returns whether to start draining. Call about once a second while serving.
+  bool evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size);
+
+  void start_term(TimePoint now);
+  void finish_term(TimePoint now);
+
+ private:
+  /// Returns the time since the previous evaluation.
+  Duration advance_time(TimePoint now);
+  void update_shortage(Duration elapsed, double deficit);
+  double get_threshold() const;
+
+  const overlay::PeerConfig& config_;
+  Random& random_;
+  UptimeTracker uptime_;
+  double deficit_ = 0;
+  /// The integral of the deficit, capped at 1, over the current shortage.
+  double shortage_seconds_ = 0;
+  /// How long this peer has been qualified and has found no supernode.
+  Duration empty_pool_duration_{};
+  Duration surplus_duration_{};
+  std::optional<TimePoint> evaluation_time_;
+  TimePoint term_start_time_;
+  TimePoint backoff_end_time_ = TimePoint::min();
+};
+
+}  // namespace cedarline::supernode

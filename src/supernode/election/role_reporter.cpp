@@ -1,0 +1,63 @@
+#include "supernode/election/role_reporter.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+/// The directory hands out a dead supernode until its report expires.
+constexpr Duration supernode_report_interval = 4s;
+constexpr Duration candidate_report_interval = 60s;
+constexpr Duration client_report_interval = 30min;
+constexpr Duration sample_interval = 1s;
+constexpr Duration retry_delay_min = 1s;
+constexpr int retry_exponent_max = 5;
+
+Duration get_report_interval(Role role) {
+  if (role == Role::supernode) {
+    return supernode_report_interval;
+  }
+  return role == Role::client ? client_report_interval : candidate_report_interval;
+}
+
+}  // namespace
+
+void RoleReporter::report_if_due(TimePoint now, const overlay::RoleReport& report,
+                                 bool needs_sample) {
+  const Duration interval = needs_sample ? sample_interval : get_report_interval(report.role);
+  const bool is_due = reported_role_ != report.role || failure_count_ > 0 ||
+                      now - report_time_ >= interval * interval_factor_;
+  if (!is_due || is_request_open_ || now < retry_time_) {
+    return;
+  }
+  is_request_open_ = true;
+  report_time_ = now;
+  interval_factor_ = 0.75 + random_.draw_fraction() / 2;
+  directory_.report_role(
+      now, report, [this, role = report.role](TimePoint now, Result<overlay::PoolSample> result) {
+        handle_result(now, role, std::move(result));
+      });
+}
+
+bool RoleReporter::has_recent_sample(TimePoint now) const {
+  return is_directory_reachable() && now - sample_time_ <= 3 * sample_interval;
+}
+
+void RoleReporter::handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result) {
+  is_request_open_ = false;
+  if (!result) {
+    // A directory that has just returned has no supernode to hand out until they report.
+    const Duration delay_max = role == Role::supernode ? retry_delay_min
+                                                       : retry_delay_min * (1 << failure_count_);
+    failure_count_ = std::min(failure_count_ + 1, retry_exponent_max);
+    retry_time_ = now + random_.draw_duration({}, delay_max);
+    return;
+  }
+  failure_count_ = 0;
+  reported_role_ = role;
+  sample_time_ = now;
+  sample_ = *std::move(result);
+  std::erase(sample_.supernodes, sample_.observed_address);
+  std::erase(sample_.partners, sample_.observed_address);
+  handle_sample_(now);
+}
+
+}  // namespace cedarline::supernode

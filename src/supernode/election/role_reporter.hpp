@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+
+#include "overlay/services.hpp"
+
+namespace cedarline::supernode {
+
+/// Reports this peer's role to the directory, one request at a time, and keeps the last sample.
+class RoleReporter {
+ public:
+  using SampleHandler = std::function<void(TimePoint now)>;
+
+  RoleReporter(overlay::DirectoryService& directory, Random& random, SampleHandler handle_sample)
+      : directory_(directory), random_(random), handle_sample_(std::move(handle_sample)) {}
+
+  /// Sends `report` if its role is new or its interval has passed. `needs_sample` shortens that.
+  void report_if_due(TimePoint now, const overlay::RoleReport& report, bool needs_sample);
+
+  const overlay::PoolSample& get_sample() const { return sample_; }
+  /// Returns whether the last report was answered.
+  bool is_directory_reachable() const { return reported_role_ && failure_count_ == 0; }
+  bool has_recent_sample(TimePoint now) const;
+
+ private:
+  void handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result);
+
+  overlay::DirectoryService& directory_;
+  Random& random_;
+  SampleHandler handle_sample_;
+  overlay::PoolSample sample_;
+  std::optional<Role> reported_role_;
+  TimePoint report_time_;
+  TimePoint sample_time_;
+  TimePoint retry_time_ = TimePoint::min();
+  /// Scales the current interval, so that peers that started together drift apart.
+  double interval_factor_ = 1;
+  std::uint8_t failure_count_ = 0;
+  bool is_request_open_ = false;
+};
+
+}  // namespace cedarline::supernode

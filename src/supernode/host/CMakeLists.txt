@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_supernode_host cedarline_attachment_protocol cedarline_pool)

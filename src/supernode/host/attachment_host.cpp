@@ -1,0 +1,293 @@
+#include "supernode/host/attachment_host.hpp"
+
+#include "supernode/host/quota.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+constexpr Duration refusal_retry_delay_min = 3s;
+constexpr Duration refusal_retry_delay_max = 9s;
+/// A longer gap between ticks means that the process was suspended.
+constexpr Duration tick_gap_max = 3s;
+constexpr Duration waiting_smoothing_time = 2s;
+/// Reports of one suspect within this time are acted on once.
+constexpr Duration suspect_interval = 10s;
+constexpr std::size_t suspects_max = 256;
+/// Every client of a new supernode checks it within seconds.
+constexpr Rate probe_rate{.units_per_second = 200, .burst_units = 1000};
+/// A supernode hands over clients while its load exceeds the pool's mean by this share of the
+/// target. Each move costs a presence record and a subscription, so moves are slow.
+constexpr double rebalance_margin = 0.12;
+constexpr Rate rebalance_rate{.units_per_second = 4, .burst_units = 4};
+
+void add_referrals(Random& random, const PoolView& view, attachment::AttachResponse& response) {
+  for (const PoolView::Entry& entry : view.select_referrals(random, attachment::referrals_max)) {
+    response.add_referrals(entry.address.to_integer());
+  }
+}
+
+}  // namespace
+
+attachment::AttachResponse build_refusal(Random& random, const PoolView& view) {
+  attachment::AttachResponse response;
+  response.set_retry_after_ms(
+      random.draw_duration(refusal_retry_delay_min, refusal_retry_delay_max) / 1ms);
+  add_referrals(random, view, response);
+  return response;
+}
+
+AttachmentHost::AttachmentHost(overlay::Context& context, link::Port& port, PoolGossip& gossip,
+                               Listener& listener, const Parameters& parameters)
+    : context_(context),
+      port_(port),
+      gossip_(gossip),
+      listener_(listener),
+      parameters_(parameters),
+      clients_(listener),
+      tick_time_(parameters.start_time) {
+  update_quota(parameters.start_time);
+}
+
+void AttachmentHost::handle_request(TimePoint now, const link::Message& message,
+                                    const attachment::ServerMessage& body) {
+  if (body.has_attach()) {
+    handle_attach(now, message, body.attach());
+  } else if (body.has_detach()) {
+    port_.send_response(now, *message.request, {});
+    handle_detach(now, message, body.detach());
+  } else if (!body.has_probe()) {
+    ++context_.drops.malformed;
+  } else if (probe_limiter_.try_consume(now, probe_rate)) {
+    port_.send_response(now, *message.request, {});
+    forward_probe(now, message.session->user, body.probe());
+  }
+}
+
+void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
+                                   const attachment::AttachRequest& request) {
+  if (clients_.is_superseded(*message.session)) {
+    attachment::AttachResponse refusal;
+    refusal.set_retry_after_ms(attachment::retry_after_max / 1ms);
+    port_.send_response(now, *message.request, wire::serialize_message(refusal));
+    return;
+  }
+  clients_.detach_superseded(now, *message.session);
+  const ClientTable::Entry* previous = clients_.find_entry(message.session->user);
+  if (previous != nullptr && message.request->request_id < previous->request_id) {
+    return;
+  }
+  const bool was_primary = previous != nullptr && previous->client.is_primary;
+  if (!was_primary && !has_primary_slot() && message.request->attempt <= 1) {
+    reported_waiting_time_ +=
+        std::min<Duration>(request.waiting_ms() * 1ms, attachment::waiting_time_max);
+  }
+  const auto entry = admit_client(now, message, request);
+  if (!entry) {
+    port_.send_response(now, *message.request,
+                        wire::serialize_message(build_refusal(context_.random, gossip_.get_view())));
+    return;
+  }
+  if (request.suspect() != 0) {
+    handle_suspect(now, wire::to_address(request.suspect()));
+  }
+
+  attachment::AttachResponse response;
+  response.set_attachment_id(entry->attachment_id);
+  response.set_is_primary(entry->client.is_primary);
+  response.set_load_permille(static_cast<std::uint32_t>(1000 * get_slot_load()));
+  response.set_has_primary_slot(has_primary_slot());
+  response.set_should_leave(is_draining_ || is_isolated_);
+  if (request.needs_referrals() || response.should_leave() ||
+      request.is_primary() != response.is_primary()) {
+    add_referrals(context_.random, gossip_.get_view(), response);
+  }
+  if (was_primary && response.is_primary() && !response.should_leave()) {
+    response.set_rebalance_target(select_rebalance_target(now).value_or(Address{}).to_integer());
+  }
+  // The response goes first, so that the client is attached before a component writes to it.
+  port_.send_response(now, *message.request, wire::serialize_message(response));
+  clients_.store_entry(now, *entry);
+  publish_load();
+}
+
+std::optional<ClientTable::Entry> AttachmentHost::admit_client(
+    TimePoint now, const link::Message& message, const attachment::AttachRequest& request) {
+  const ClientTable::Entry* previous = clients_.find_entry(message.session->user);
+  const bool was_primary = previous != nullptr && previous->client.is_primary;
+  const bool is_primary = request.is_primary() && (was_primary || has_primary_slot());
+  const bool has_standby_slot = clients_.get_client_count() - clients_.get_primary_count() <
+                                (attachments_max - 1) * primary_quota_;
+  if (previous == nullptr && !(request.is_primary() ? is_primary : has_standby_slot)) {
+    return std::nullopt;
+  }
+  ClientTable::Entry entry{
+      .client = {*message.session, message.link, is_primary},
+      .attachment_id = previous != nullptr
+                           ? previous->attachment_id
+                           : static_cast<std::uint32_t>(1 + context_.random.draw_below(UINT32_MAX)),
+      .request_id = message.request->request_id,
+      .expiry = now + (is_primary ? attachment::primary_client_timeout
+                                  : attachment::standby_client_timeout)};
+  const int other_count =
+      std::min<int>(request.other_attachments_size(), entry.other_attachments.size());
+  std::transform(request.other_attachments().begin(),
+                 request.other_attachments().begin() + other_count, entry.other_attachments.begin(),
+                 wire::to_address);
+  return entry;
+}
+
+void AttachmentHost::handle_detach(TimePoint now, const link::Message& message,
+                                   const attachment::Detach& detach) {
+  const ClientTable::Entry* entry = clients_.find_entry(message.session->user);
+  if (entry != nullptr && entry->client.session == message.session &&
+      entry->request_id < message.request->request_id) {
+    clients_.detach_client(now, message.session->user,
+                           detach.is_signing_out() ? overlay::DetachReason::signed_out
+                                                   : overlay::DetachReason::moved);
+  }
+}
+
+void AttachmentHost::forward_probe(TimePoint now, UserId sender,
+                                   const attachment::ForwardingProbe& probe) {
+  const overlay::AttachedClient* client =
+      find_client(probe.has_user() ? UserId{probe.user()} : sender);
+  if (client == nullptr || context_.drops_forwarded_traffic) {
+    return;
+  }
+  if (probe.has_user() || probe.next_hop() == 0) {
+    attachment::ClientMessage message;
+    message.set_probe_nonce(probe.nonce());
+    port_.send_request(now, client->link, link::Channel::attachment_client,
+                       wire::serialize_message(message), attachment::notice_timeout, {});
+    return;
+  }
+  attachment::ServerMessage message;
+  message.mutable_probe()->set_nonce(probe.nonce());
+  message.mutable_probe()->set_user(to_underlying(sender));
+  port_.send_request(now, port_.connect(now, wire::to_address(probe.next_hop())),
+                     link::Channel::attachment_server, wire::serialize_message(message),
+                     attachment::notice_timeout, {});
+}
+
+// One client's report makes the others that share the suspect probe it, ahead of their keepalives.
+// A false report therefore costs one keepalive for each of them and detaches nobody.
+void AttachmentHost::handle_suspect(TimePoint now, const Address& suspect) {
+  if (suspect == get_public_address() || suspects_.size() >= suspects_max ||
+      !suspects_.try_emplace(suspect, now).second) {
+    return;
+  }
+  gossip_.suspect_supernode(now, suspect);
+  listener_.handle_supernode_suspected(now, suspect);
+  send_keepalive_requests(now, clients_.select_clients([&](const ClientTable::Entry& entry) {
+    return std::ranges::count(entry.other_attachments, suspect) > 0;
+  }), suspect);
+}
+
+void AttachmentHost::request_keepalives(TimePoint now) {
+  send_keepalive_requests(now, clients_.select_clients([](const auto&) { return true; }),
+                          get_public_address());
+}
+
+void AttachmentHost::send_keepalive_requests(TimePoint now,
+                                             const std::vector<overlay::AttachedClient>& clients,
+                                             const Address& target) {
+  attachment::ClientMessage message;
+  message.set_keepalive_target(target.to_integer());
+  const Bytes payload = wire::serialize_message(message);
+  for (const overlay::AttachedClient& client : clients) {
+    port_.send_request(now, client.link, link::Channel::attachment_client, payload,
+                       attachment::notice_timeout, {});
+  }
+}
+
+std::optional<Address> AttachmentHost::select_rebalance_target(TimePoint now) {
+  if (get_slot_load() <= mean_slot_load_ + rebalance_margin ||
+      !rebalance_limiter_.try_consume(now, rebalance_rate)) {
+    return std::nullopt;
+  }
+  // The difference of two clients keeps very small supernodes from passing one back and forth.
+  const double load_limit = std::min(
+      mean_slot_load_,
+      get_slot_load() - 2 / compute_target_count(context_.config.supernode.capacity));
+  const auto referrals = gossip_.get_view().select_referrals(context_.random, 2);
+  if (referrals.empty() || !referrals.front().load->has_primary_slot ||
+      referrals.front().load->slot_load > load_limit) {
+    return std::nullopt;
+  }
+  return referrals.front().address;
+}
+
+void AttachmentHost::handle_tick(TimePoint now) {
+  const Duration elapsed = now - std::exchange(tick_time_, now);
+  if (elapsed > tick_gap_max) {
+    clients_.postpone_expiries(std::min(elapsed, attachment::request_timeout));
+  }
+  clients_.detach_expired_clients(now);
+  absl::erase_if(suspects_,
+                 [&](const auto& suspect) { return now - suspect.second >= suspect_interval; });
+  // An exponential moving average of waiting seconds per second, which is a number of clients.
+  waiting_client_count_ = (waiting_client_count_ * to_seconds(waiting_smoothing_time) +
+                           to_seconds(std::exchange(reported_waiting_time_, {}))) /
+                          to_seconds(waiting_smoothing_time + elapsed);
+  update_quota(now);
+  mean_slot_load_ = gossip_.compute_mean_load().slot_load;
+}
+
+void AttachmentHost::start_draining(TimePoint now) {
+  is_draining_ = true;
+  update_quota(now);
+}
+
+void AttachmentHost::update_quota(TimePoint now) {
+  const overlay::PeerConfig& config = context_.config;
+  if (is_draining_) {
+    primary_quota_ = 0;
+  } else if (!config.policy.refuse_when_full) {
+    primary_quota_ = UINT32_MAX;
+  } else if (config.policy.quota_ramp && parameters_.reliability < 1) {
+    primary_quota_ = compute_primary_quota(config.supernode.capacity, parameters_.reliability,
+                                           now - parameters_.start_time);
+  } else {
+    primary_quota_ = config.supernode.capacity;
+  }
+  publish_load();
+}
+
+void AttachmentHost::publish_load() {
+  const PoolLoad load{get_slot_load(), relay_utilization_, has_primary_slot()};
+  gossip_.set_own_load(
+      is_draining_ ? std::nullopt : std::optional(load),
+      waiting_client_count_ / compute_target_count(context_.config.supernode.capacity));
+}
+
+std::uint32_t AttachmentHost::get_free_slot_count() const {
+  const std::uint32_t slot_count = std::min(primary_quota_, context_.config.supernode.capacity);
+  return slot_count - std::min(slot_count, clients_.get_primary_count());
+}
+
+bool AttachmentHost::has_primary_slot() const {
+  return clients_.get_primary_count() < primary_quota_;
+}
+
+double AttachmentHost::get_slot_load() const {
+  return clients_.get_primary_count() / compute_target_count(context_.config.supernode.capacity);
+}
+
+const overlay::AttachedClient* AttachmentHost::find_client(UserId user) const {
+  const ClientTable::Entry* entry = clients_.find_entry(user);
+  return entry == nullptr ? nullptr : &entry->client;
+}
+
+void AttachmentHost::detach_superseded(TimePoint now, const link::SessionId& current) {
+  clients_.detach_superseded(now, current);
+}
+
+std::vector<Address> AttachmentHost::sample_supernodes(std::size_t count) {
+  return gossip_.get_view().sample_addresses(context_.random, count);
+}
+
+std::uint32_t AttachmentHost::get_supernode_count() const {
+  return std::max<std::uint32_t>(parameters_.supernode_count, 1);
+}
+
+}  // namespace cedarline::supernode

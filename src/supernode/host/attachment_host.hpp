@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "base/rate_limiter.hpp"
+#include "protocol/attachment/protocol.hpp"
+#include "supernode/host/client_table.hpp"
+#include "supernode/pool/pool_gossip.hpp"
+
+namespace cedarline::supernode {
+
+/// Returns a refusal with a retry time for this client alone, and referrals from `view`.
+attachment::AttachResponse build_refusal(Random& random, const PoolView& view);
+
+/// The serving end of the attachment protocol: admission, keepalives, probes and rebalancing.
+class AttachmentHost final : public overlay::SupernodeHost {
+ public:
+  class Listener : public ClientTable::Listener {
+   public:
+    virtual void handle_supernode_suspected(TimePoint now, const Address& supernode) = 0;
+  };
+
+  struct Parameters {
+    Address public_address;
+    /// Sets the quota ramp; at 1 the whole capacity is available at once.
+    double reliability = 0;
+    TimePoint start_time;
+    std::uint32_t supernode_count = 1;
+  };
+
+  /// `port` is bound to Channel::attachment_server; its owner passes on the messages.
+  AttachmentHost(overlay::Context& context, link::Port& port, PoolGossip& gossip,
+                 Listener& listener, const Parameters& parameters);
+
+  /// `message` has a session and is a request.
+  void handle_request(TimePoint now, const link::Message& message,
+                      const attachment::ServerMessage& body);
+
+  /// Call about once a second.
+  void handle_tick(TimePoint now);
+
+  /// Refuses newcomers and asks clients to leave at their next keepalive.
+  void start_draining(TimePoint now);
+  /// Asks every client for a keepalive now.
+  void request_keepalives(TimePoint now);
+  void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
+  void set_supernode_count(std::uint32_t count) { parameters_.supernode_count = count; }
+  std::uint32_t get_free_slot_count() const;
+  const ClientTable& get_clients() const { return clients_; }
+
+  Address get_public_address() const override { return parameters_.public_address; }
+  bool is_draining() const override { return is_draining_; }
+  const overlay::AttachedClient* find_client(UserId user) const override;
+  void detach_superseded(TimePoint now, const link::SessionId& current) override;
+  std::vector<Address> sample_supernodes(std::size_t count) override;
+  std::uint32_t get_supernode_count() const override;
+  void set_relay_utilization(double utilization) override { relay_utilization_ = utilization; }
+
+ private:
+  void handle_attach(TimePoint now, const link::Message& message,
+                     const attachment::AttachRequest& request);
+  /// Returns the entry that the request results in, or nothing for a refusal.
+  std::optional<ClientTable::Entry> admit_client(TimePoint now, const link::Message& message,
+                                                 const attachment::AttachRequest& request);
+  void handle_detach(TimePoint now, const link::Message& message, const attachment::Detach& detach);
+  void forward_probe(TimePoint now, UserId sender, const attachment::ForwardingProbe& probe);
+  void handle_suspect(TimePoint now, const Address& suspect);
+  void send_keepalive_requests(TimePoint now, const std::vector<overlay::AttachedClient>& clients,
+                               const Address& target);
+  std::optional<Address> select_rebalance_target(TimePoint now);
+  void update_quota(TimePoint now);
+  void publish_load();
+  bool has_primary_slot() const;
+  double get_slot_load() const;
+
+  overlay::Context& context_;
+  link::Port& port_;
+  PoolGossip& gossip_;
+  Listener& listener_;
+  Parameters parameters_;
+  ClientTable clients_;
+  std::uint32_t primary_quota_ = 0;
+  TimePoint tick_time_;
+  /// The waiting time that refused clients have reported since tick_time_.
+  Duration reported_waiting_time_{};
+  double waiting_client_count_ = 0;
+  double relay_utilization_ = 0;
+  double mean_slot_load_ = 0;
+  /// When each recent suspect was acted on.
+  absl::btree_map<Address, TimePoint> suspects_;
+  RateLimiter probe_limiter_;
+  RateLimiter rebalance_limiter_;
+  bool is_draining_ = false;
+  bool is_isolated_ = false;
+};
+
+}  // namespace cedarline::supernode

@@ -1,0 +1,148 @@
+#include "supernode/pool/pool_gossip.hpp"
+
+#include <cmath>
+
+#include "supernode/pool/pool_gossip.pb.h"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+constexpr int exchange_entries_max = 24;
+/// Stands for the transit time, so that an entry cannot stay fresh by circulating.
+constexpr Duration hop_age = 100ms;
+/// These bound what one false entry adds to a mean, and one false response to a promotion.
+constexpr double slot_load_max = 4;
+constexpr double waiting_load_max = 200;
+constexpr Duration candidate_interval_max = 30s;
+/// About 1 Mbit/s. Only the first supernodes of a cold start are asked this often.
+constexpr Rate response_rate{.units_per_second = 200, .burst_units = 200};
+
+std::uint32_t to_permille(double value) {
+  return static_cast<std::uint32_t>(std::lround(std::clamp(value, 0.0, waiting_load_max) * 1000));
+}
+
+double from_permille(std::uint32_t permille, double value_max) {
+  return std::min(permille / 1000.0, value_max);
+}
+
+void encode_load(const PoolLoad& load, pool::Load& message) {
+  message.set_slot_permille(to_permille(load.slot_load));
+  message.set_uplink_permille(to_permille(load.uplink_utilization));
+  message.set_has_primary_slot(load.has_primary_slot);
+}
+
+PoolLoad decode_load(const pool::Load& message) {
+  return {from_permille(message.slot_permille(), slot_load_max),
+          from_permille(message.uplink_permille(), 1), message.has_primary_slot()};
+}
+
+}  // namespace
+
+PoolGossip::PoolGossip(overlay::Context& context, ObservationHandler handle_observation)
+    : context_(context),
+      port_(context.links, link::Channel::pool_gossip, *this),
+      handle_observation_(std::move(handle_observation)) {}
+
+void PoolGossip::set_own_load(const std::optional<PoolLoad>& load, double waiting_load) {
+  own_load_ = load;
+  waiting_load_ = waiting_load;
+  if (!load) {
+    candidate_request_time_.reset();
+  }
+}
+
+void PoolGossip::suspect_supernode(TimePoint now, const Address& supernode) {
+  if (view_.contains_address(supernode)) {
+    view_.merge_entry({supernode, now, std::nullopt});
+  }
+}
+
+void PoolGossip::start_exchange(TimePoint now, const Address& partner, bool is_candidate) {
+  if (partner == own_address_) {
+    return;
+  }
+  pool::Exchange request = own_load_ ? build_exchange(now) : pool::Exchange{};
+  request.set_is_candidate(is_candidate);
+  constexpr Duration exchange_timeout = 2s;
+  port_.send_request(now, port_.connect(now, partner), link::Channel::pool_gossip,
+                     wire::serialize_message(request), exchange_timeout,
+                     [this, partner](TimePoint now, std::optional<ByteView> payload) {
+                       handle_response(now, partner, payload);
+                     });
+}
+
+void PoolGossip::handle_response(TimePoint now, const Address& partner,
+                                 std::optional<ByteView> payload) {
+  const auto response = payload ? wire::parse_message<pool::Exchange>(*payload) : std::nullopt;
+  if (!response) {
+    context_.drops.malformed += payload ? 1 : 0;
+    ++unanswered_count_;
+    suspect_supernode(now, partner);
+    return;
+  }
+  unanswered_count_ = 0;
+  merge_exchange(now, partner, *response);
+  if (response->has_load()) {
+    handle_observation_(
+        now, {compute_mean_load(), from_permille(response->waiting_permille(), waiting_load_max),
+              std::min<Duration>(response->candidate_interval_us() * 1us, candidate_interval_max)});
+  }
+}
+
+void PoolGossip::handle_message(TimePoint now, const link::Message& message) {
+  const auto request = wire::parse_message<pool::Exchange>(message.payload);
+  if (!request || !message.request) {
+    ++context_.drops.malformed;
+    return;
+  }
+  // Over TCP, the source is not the address on which the sender listens.
+  const bool is_udp = message.source.protocol == Protocol::udp;
+  merge_exchange(now, is_udp ? std::optional(message.source.address) : std::nullopt, *request);
+  if (!response_limiter_.try_consume(now, response_rate)) {
+    return;
+  }
+  pool::Exchange response = build_exchange(now);
+  response.set_waiting_permille(to_permille(waiting_load_));
+  if (own_load_ && request->is_candidate()) {
+    const Duration interval = now - std::exchange(candidate_request_time_, now).value_or(now);
+    response.set_candidate_interval_us(std::min(interval, candidate_interval_max) / 1us);
+  }
+  port_.send_response(now, *message.request, wire::serialize_message(response));
+}
+
+pool::Exchange PoolGossip::build_exchange(TimePoint now) const {
+  pool::Exchange exchange;
+  if (own_load_) {
+    encode_load(*own_load_, *exchange.mutable_load());
+  }
+  for (const PoolView::Entry& entry : view_.get_entries()) {
+    const Duration age = now - entry.update_time;
+    if (entry.load && age <= PoolView::entry_lifetime &&
+        exchange.entries_size() < exchange_entries_max) {
+      pool::Entry& message = *exchange.add_entries();
+      message.set_address(entry.address.to_integer());
+      message.set_age_ms(age / 1ms);
+      encode_load(*entry.load, *message.mutable_load());
+    }
+  }
+  return exchange;
+}
+
+void PoolGossip::merge_exchange(TimePoint now, const std::optional<Address>& sender,
+                                const pool::Exchange& exchange) {
+  for (int index = 0; index < std::min(exchange.entries_size(), exchange_entries_max); ++index) {
+    const pool::Entry& entry = exchange.entries(index);
+    if (const Address address = wire::to_address(entry.address()); address != own_address_) {
+      view_.merge_entry({address, now - hop_age - entry.age_ms() * 1ms, decode_load(entry.load())});
+    }
+  }
+  if (sender && exchange.has_load() && sender != own_address_) {
+    view_.merge_entry({*sender, now, decode_load(exchange.load())});
+  } else if (sender) {
+    suspect_supernode(now, *sender);
+  }
+  view_.erase_expired_entries(now);
+}
+
+}  // namespace cedarline::supernode

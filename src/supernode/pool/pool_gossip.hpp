@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+
+#include "base/rate_limiter.hpp"
+#include "overlay/component.hpp"
+#include "supernode/pool/pool_view.hpp"
+
+namespace cedarline::pool {
+class Exchange;
+}
+
+namespace cedarline::supernode {
+
+/// What one exchange with a serving supernode shows.
+struct PoolObservation {
+  PoolLoad mean_load;
+  /// That supernode's refused clients, over its target.
+  double waiting_load = 0;
+  /// The time since a candidate last asked that supernode. Over all candidates, these intervals add
+  /// up to one second per supernode per second, however many candidates there are.
+  Duration candidate_interval{};
+};
+
+/// Exchanges views of the pool with random supernodes. Supernodes spread their own load this way,
+/// and candidates read it.
+class PoolGossip final : private link::Handler {
+ public:
+  using ObservationHandler = std::function<void(TimePoint now, const PoolObservation& observation)>;
+
+  PoolGossip(overlay::Context& context, ObservationHandler handle_observation);
+
+  const Address& get_own_address() const { return own_address_; }
+  void set_own_address(const Address& address) { own_address_ = address; }
+
+  /// `load` is absent unless this peer admits clients.
+  void set_own_load(const std::optional<PoolLoad>& load, double waiting_load);
+
+  void erase_expired_entries(TimePoint now) { view_.erase_expired_entries(now); }
+  void start_exchange(TimePoint now, const Address& partner, bool is_candidate);
+
+  /// Stops recommending `supernode` until there is newer news of it.
+  void suspect_supernode(TimePoint now, const Address& supernode);
+
+  const PoolView& get_view() const { return view_; }
+  PoolLoad compute_mean_load() const { return view_.compute_mean_load(own_load_); }
+
+  /// Returns how many exchanges in a row got no answer.
+  std::uint32_t get_unanswered_count() const { return unanswered_count_; }
+  void reset_unanswered_count() { unanswered_count_ = 0; }
+
+ private:
+  void handle_message(TimePoint now, const link::Message& message) override;
+  void handle_response(TimePoint now, const Address& partner, std::optional<ByteView> payload);
+  pool::Exchange build_exchange(TimePoint now) const;
+  void merge_exchange(TimePoint now, const std::optional<Address>& sender,
+                      const pool::Exchange& exchange);
+
+  overlay::Context& context_;
+  link::Port port_;
+  ObservationHandler handle_observation_;
+  PoolView view_;
+  Address own_address_;
+  std::optional<PoolLoad> own_load_;
+  double waiting_load_ = 0;
+  std::optional<TimePoint> candidate_request_time_;
+  std::uint32_t unanswered_count_ = 0;
+  RateLimiter response_limiter_;
+};
+
+}  // namespace cedarline::supernode

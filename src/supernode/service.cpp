@@ -1,0 +1,94 @@
+#include "supernode/service.hpp"
+
+#include "supernode/index/presence_index.hpp"
+#include "supernode/relay/call_router.hpp"
+#include "supernode/relay/relay.hpp"
+
+namespace cedarline::supernode {
+
+struct Service::Components {
+  Components(overlay::Context& context, overlay::SupernodeHost& host)
+      : relay(context, host), call_router(context, host), presence_index(context, host) {}
+
+  Relay relay;
+  CallRouter call_router;
+  PresenceIndex presence_index;
+  std::array<overlay::SupernodeComponent*, 3> by_priority{&relay, &call_router, &presence_index};
+};
+
+Service::Service(overlay::Context& context, link::Port& attachment_port, PoolGossip& gossip,
+                 const AttachmentHost::Parameters& parameters)
+    : host_(context, attachment_port, gossip, *this, parameters),
+      components_(std::make_unique<Components>(context, host_)) {}
+
+Service::~Service() = default;
+
+void Service::start_draining(TimePoint now) {
+  host_.start_draining(now);
+  for (auto* component : components_->by_priority) {
+    component->handle_drain_started(now);
+  }
+}
+
+void Service::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  if (CallRouter::is_signal(datagram)) {
+    components_->call_router.handle_datagram(now, source, datagram);
+  } else {
+    components_->relay.handle_datagram(now, source, datagram);
+  }
+}
+
+void Service::handle_change(TimePoint now, overlay::Change change) {
+  for (auto* component : components_->by_priority) {
+    component->handle_change(now, change);
+  }
+}
+
+void Service::handle_session_seen(TimePoint now, const link::SessionId& session) {
+  for (auto* component : components_->by_priority) {
+    component->handle_session_seen(now, session);
+  }
+  host_.detach_superseded(now, session);
+}
+
+void Service::handle_timeout(TimePoint now) {
+  for (auto* component : components_->by_priority) {
+    if (component->poll_timeout() <= now) {
+      component->handle_timeout(now);
+    }
+  }
+}
+
+TimePoint Service::poll_timeout() const {
+  TimePoint deadline = no_deadline;
+  for (const auto* component : components_->by_priority) {
+    deadline = std::min(deadline, component->poll_timeout());
+  }
+  return deadline;
+}
+
+bool Service::is_ready_to_exit() const {
+  return host_.get_clients().get_client_count() == 0 &&
+         std::ranges::all_of(components_->by_priority, &overlay::Component::is_ready_to_exit);
+}
+
+void Service::handle_client_attached(TimePoint now, const overlay::AttachedClient& client) {
+  for (auto* component : components_->by_priority) {
+    component->handle_client_attached(now, client);
+  }
+}
+
+void Service::handle_client_detached(TimePoint now, const overlay::AttachedClient& client,
+                                     overlay::DetachReason reason) {
+  for (auto* component : components_->by_priority) {
+    component->handle_client_detached(now, client, reason);
+  }
+}
+
+void Service::handle_supernode_suspected(TimePoint now, const Address& supernode) {
+  for (auto* component : components_->by_priority) {
+    component->handle_supernode_suspected(now, supernode);
+  }
+}
+
+}  // namespace cedarline::supernode

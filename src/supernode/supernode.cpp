@@ -1,0 +1,351 @@
+#include "supernode/supernode.hpp"
+
+#include "supernode/service.hpp"
+#include "wire/datagram.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+/// The resolution of client timeouts, and the pace of a candidate during a shortage.
+constexpr Duration tick_interval = 1s;
+constexpr Duration idle_tick_interval = 5s;
+constexpr Duration handover_tick_interval = 100ms;
+constexpr Duration supernode_gossip_interval = 2s;
+/// Above this deficit, candidates and supernodes gossip at every tick.
+constexpr double urgent_deficit = 0.1;
+/// The share of gossip partners taken from the directory's sample. It joins pools that have formed
+/// apart, as in a cold start or a partition.
+constexpr double directory_partner_share = 0.25;
+/// The directory may list dead supernodes, so this long without an answer also means an empty pool.
+constexpr Duration pool_silence_timeout = 7s;
+constexpr std::uint32_t pool_silence_unanswered_count = 3;
+/// About 10 s of unanswered gossip. While the directory answers, a mass failure is the likelier
+/// cause, and the count is that of 20 s, after which its sample lists only survivors.
+constexpr std::uint32_t isolation_unanswered_count = 16;
+constexpr std::uint32_t partial_isolation_unanswered_count = 40;
+constexpr Duration surplus_drain_timeout = 5min;
+constexpr Duration unreachable_drain_timeout = 30s;
+/// The owner is waiting for the process to exit.
+constexpr Duration handover_timeout = 2500ms;
+
+}  // namespace
+
+Supernode::Supernode(overlay::Context& context, overlay::DirectoryService& directory,
+                     overlay::AttachmentService& attachments)
+    : context_(context),
+      directory_(directory),
+      attachments_(attachments),
+      attachment_port_(context.links, link::Channel::attachment_server, *this),
+      election_(context.config, context.random, context.state_store),
+      reachability_(context),
+      gossip_(context, [this](TimePoint now, const PoolObservation& observation) {
+        handle_observation(now, observation);
+      }),
+      reporter_(directory, context.random, [this](TimePoint now) { handle_sample(now); }) {}
+
+Supernode::~Supernode() = default;
+
+std::uint32_t Supernode::get_primary_client_count() const {
+  return service_ ? service_->get_host().get_clients().get_primary_count() : 0;
+}
+
+void Supernode::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  const auto header = wire::parse_header(datagram);
+  if (header && header->family == wire::Family::reachability) {
+    const bool was_reachable = reachability_.is_reachable();
+    reachability_.handle_datagram(source, datagram);
+    tick_time_ = reachability_.is_reachable() == was_reachable ? tick_time_ : now;
+  } else if (service_) {
+    service_->handle_datagram(now, source, datagram);
+  } else {
+    ++context_.drops.unauthenticated;
+  }
+}
+
+void Supernode::handle_message(TimePoint now, const link::Message& message) {
+  const auto body = wire::parse_message<attachment::ServerMessage>(message.payload);
+  if (!body || !message.request || !message.session) {
+    ++context_.drops.malformed;
+  } else if (service_) {
+    service_->get_host().handle_request(now, message, *body);
+  } else {
+    attachment_port_.send_response(
+        now, *message.request,
+        wire::serialize_message(build_refusal(context_.random, gossip_.get_view())));
+  }
+}
+
+void Supernode::handle_change(TimePoint now, overlay::Change change) {
+  using enum overlay::Change;
+  if (service_ && change != started) {
+    service_->handle_change(now, change);
+  }
+  if (change == started) {
+    election_.get_uptime_tracker().start_run(now);
+  } else if (change == shutdown_requested) {
+    is_shutting_down_ = true;
+    election_.get_uptime_tracker().finish_run(now);
+  }
+  // Roles change only in ticks, because a broadcast may come from a component of the service.
+  if (change != attachments_changed) {
+    tick_time_ = now;
+  }
+}
+
+void Supernode::handle_session_seen(TimePoint now, const link::SessionId& session) {
+  if (service_) {
+    service_->handle_session_seen(now, session);
+  }
+}
+
+void Supernode::handle_timeout(TimePoint now) {
+  if (service_) {
+    service_->handle_timeout(now);
+  }
+  if (now >= tick_time_) {
+    handle_tick(now);
+  }
+}
+
+TimePoint Supernode::poll_timeout() const {
+  return service_ ? std::min(tick_time_, service_->poll_timeout()) : tick_time_;
+}
+
+void Supernode::handle_tick(TimePoint now) {
+  election_.get_uptime_tracker().store_if_due(now);
+  reachability_.handle_tick(now);
+  gossip_.erase_expired_entries(now);
+  if (service_) {
+    update_service(now);
+  } else {
+    update_candidacy(now);
+  }
+  update_role(now);
+  report_role(now);
+
+  if (service_) {
+    const bool is_handing_over = drain_deadline_ <= now + handover_timeout;
+    tick_time_ = now + (is_handing_over ? handover_tick_interval : tick_interval);
+    return;
+  }
+  const bool is_urgent = may_serve() && !reachability_.is_unreachable() &&
+                         (!reachability_.is_reachable() || gossip_.get_unanswered_count() > 0 ||
+                          election_.get_deficit() > urgent_deficit ||
+                          gossip_.get_view().count_live_entries() == 0);
+  const Duration interval = is_urgent ? tick_interval : idle_tick_interval;
+  tick_time_ = now + context_.random.draw_duration(interval * 3 / 4, interval * 5 / 4);
+}
+
+void Supernode::update_candidacy(TimePoint now) {
+  if (is_operator_run()) {
+    if (may_serve() && reporter_.is_directory_reachable()) {
+      start_serving(now);
+    }
+    return;
+  }
+  // A network with no supernode and too few peers for a dial-back loses nothing by trying.
+  const bool is_untestable = reachability_.lacks_partners() && !reachability_.is_unreachable() &&
+                             reporter_.get_sample().supernodes.empty();
+  if (!may_serve() || !(reachability_.is_reachable() || is_untestable)) {
+    observation_time_ = now;
+    return;
+  }
+  exchange_gossip(now);
+  if (is_pool_empty(now) && election_.evaluate_empty_pool(now)) {
+    start_serving(now);
+  }
+}
+
+void Supernode::update_service(TimePoint now) {
+  AttachmentHost& host = service_->get_host();
+  const overlay::PeerConfig& config = context_.config;
+  host.handle_tick(now);
+  host.set_isolated(is_isolated());
+  if (!config.policy.refuse_when_full && get_primary_client_count() > config.supernode.capacity) {
+    context_.observer.handle_trace(overlay::OverloadExit{});
+    drain_deadline_ = now;
+  } else if (host.get_public_address() != reporter_.get_sample().observed_address ||
+             (is_isolated() && !is_operator_run() && service_->is_ready_to_exit())) {
+    reachability_.reset_verdict(now);
+    drain_deadline_ = now;
+  } else if (is_shutting_down_ || !(may_serve() || directory_.is_signing_in())) {
+    start_draining(now, handover_timeout);
+  } else if (reachability_.is_unreachable()) {
+    start_draining(now, unreachable_drain_timeout);
+  } else if (election_.evaluate_surplus(now, gossip_.compute_mean_load(), get_pool_size()) &&
+             !is_operator_run()) {
+    start_draining(now, surplus_drain_timeout);
+  }
+  if (now >= drain_deadline_ || (host.is_draining() && service_->is_ready_to_exit())) {
+    stop_serving(now);
+  } else if (may_serve() && (now >= gossip_time_ || gossip_.get_unanswered_count() > 0 ||
+                             election_.get_deficit() > urgent_deficit)) {
+    exchange_gossip(now);
+  }
+}
+
+void Supernode::exchange_gossip(TimePoint now) {
+  gossip_time_ = now + supernode_gossip_interval - tick_interval / 2;
+  const auto start_exchange = [&](std::span<const Address> partners) {
+    if (!partners.empty()) {
+      const Address partner = partners[context_.random.draw_below(partners.size())];
+      reachability_.record_contact(now, partner);
+      gossip_.start_exchange(now, partner, !service_ && election_.is_qualified(now));
+    }
+  };
+  const auto known = gossip_.get_view().sample_addresses(context_.random, 1);
+  const std::vector<Address>& listed = reporter_.get_sample().supernodes;
+  if (known.empty() || gossip_.get_unanswered_count() > 0) {
+    start_exchange(known.empty() ? attachments_.sample_supernodes(1) : known);
+    start_exchange(listed);
+  } else {
+    const bool uses_directory =
+        service_ && !listed.empty() && context_.random.draw_bernoulli(directory_partner_share);
+    start_exchange(uses_directory ? listed : known);
+  }
+}
+
+void Supernode::report_role(TimePoint now) {
+  if (directory_.get_session() == nullptr) {
+    return;
+  }
+  overlay::RoleReport report{.role = role_, .primary_client_count = get_primary_client_count()};
+  if (service_ && !is_isolated()) {
+    report.free_slot_count = service_->get_host().get_free_slot_count();
+  }
+  const bool is_searching = !service_ && !reachability_.is_unreachable() &&
+                            gossip_.get_view().count_live_entries() == 0 &&
+                            (reachability_.is_reachable() || reporter_.get_sample().supernodes.empty());
+  reporter_.report_if_due(
+      now, report, is_searching || (!is_operator_run() && reachability_.is_round_due(now)));
+}
+
+void Supernode::handle_sample(TimePoint now) {
+  const overlay::PoolSample& sample = reporter_.get_sample();
+  if (gossip_.get_own_address() != sample.observed_address) {
+    gossip_.set_own_address(sample.observed_address);
+    reachability_.reset_verdict(now);
+    tick_time_ = now;
+  }
+  if (sample.supernodes.empty()) {
+    gossip_.reset_unanswered_count();
+  }
+  if (service_) {
+    service_->get_host().set_supernode_count(sample.supernode_count);
+  }
+  if (!is_operator_run() && reachability_.is_round_due(now)) {
+    const overlay::AddressList& attached = attachments_.get_attachments();
+    std::vector<Address> contacted = attachments_.sample_supernodes(SIZE_MAX);
+    contacted.insert(contacted.end(), attached.begin(), attached.end());
+    std::vector<Address> partners = sample.partners;
+    partners.insert(partners.end(), sample.supernodes.begin(), sample.supernodes.end());
+    partners.insert(partners.end(), attached.begin(), attached.end());
+    std::erase(partners, sample.observed_address);
+    reachability_.start_round(now, std::move(partners), contacted);
+  }
+}
+
+void Supernode::handle_observation(TimePoint now, const PoolObservation& observation) {
+  observation_time_ = now;
+  if (service_ || !may_serve() || !reachability_.is_reachable()) {
+    return;
+  }
+  if (election_.evaluate_observation(now, observation, get_pool_size())) {
+    start_serving(now);
+  } else if (election_.get_deficit() > urgent_deficit) {
+    tick_time_ = std::min(tick_time_, now + tick_interval);
+  }
+}
+
+void Supernode::start_serving(TimePoint now) {
+  const overlay::PoolSample& sample = reporter_.get_sample();
+  service_ = std::make_unique<Service>(
+      context_, attachment_port_, gossip_,
+      AttachmentHost::Parameters{
+          .public_address = sample.observed_address,
+          .reliability = is_operator_run() ? 1 : election_.get_reliability(now),
+          .start_time = now,
+          .supernode_count = sample.supernode_count});
+  election_.start_term(now);
+  gossip_.reset_unanswered_count();
+  drain_deadline_ = no_deadline;
+  tick_time_ = now + tick_interval;
+  service_->handle_change(now, overlay::Change::started);
+  update_role(now);
+  report_role(now);
+  // Until the pool knows of the new capacity, other candidates promote themselves for the same
+  // deficit, so the announcement does not wait for the next rounds of gossip.
+  constexpr int announcement_count = 3;
+  for (int index = 0; index < announcement_count; ++index) {
+    exchange_gossip(now);
+  }
+}
+
+void Supernode::start_draining(TimePoint now, Duration timeout) {
+  if (!context_.config.policy.draining) {
+    drain_deadline_ = now;
+  }
+  if (drain_deadline_ <= now + timeout) {
+    return;
+  }
+  drain_deadline_ = now + timeout;
+  if (!service_->get_host().is_draining()) {
+    service_->start_draining(now);
+    update_role(now);
+  }
+  if (timeout < attachment::standby_keepalive_interval) {
+    service_->get_host().request_keepalives(now);
+  }
+}
+
+void Supernode::stop_serving(TimePoint now) {
+  service_.reset();
+  gossip_.set_own_load(std::nullopt, 0);
+  observation_time_ = now;
+  if (!is_shutting_down_) {
+    election_.finish_term(now);
+  }
+}
+
+void Supernode::update_role(TimePoint now) {
+  Role role = Role::client;
+  if (service_) {
+    role = service_->get_host().is_draining() ? Role::draining : Role::supernode;
+  } else if (may_serve() && reachability_.is_reachable() && election_.is_proven(now)) {
+    role = Role::candidate;
+  }
+  if (std::exchange(role_, role) != role) {
+    context_.emit_event(now, {.kind = EventKind::role_changed, .role = role});
+  }
+}
+
+bool Supernode::is_operator_run() const {
+  return context_.config.supernode.mode == overlay::SupernodeMode::always;
+}
+
+bool Supernode::may_serve() const {
+  return !is_shutting_down_ && directory_.get_session() != nullptr;
+}
+
+bool Supernode::is_isolated() const {
+  return gossip_.get_unanswered_count() >= (reporter_.is_directory_reachable()
+                                                ? partial_isolation_unanswered_count
+                                                : isolation_unanswered_count);
+}
+
+bool Supernode::is_pool_empty(TimePoint now) const {
+  const bool is_unlisted =
+      reporter_.get_sample().supernodes.empty() && gossip_.get_view().count_live_entries() == 0;
+  const bool is_silent = now - observation_time_ >= pool_silence_timeout &&
+                         gossip_.get_unanswered_count() >= pool_silence_unanswered_count;
+  // Without a recent answer from the directory, this peer may be the one that is cut off.
+  return reporter_.has_recent_sample(now) && (is_unlisted || is_silent);
+}
+
+std::size_t Supernode::get_pool_size() const {
+  return std::max<std::size_t>(gossip_.get_view().count_live_entries(),
+                               service_ ? 0 : reporter_.get_sample().supernodes.size()) +
+         (service_ ? 1 : 0);
+}
+
+}  // namespace cedarline::supernode

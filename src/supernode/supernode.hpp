@@ -1,0 +1,78 @@
+#pragma once
+
+#include <memory>
+
+#include "overlay/services.hpp"
+#include "supernode/election/election.hpp"
+#include "supernode/election/reachability.hpp"
+#include "supernode/election/role_reporter.hpp"
+#include "supernode/pool/pool_gossip.hpp"
+
+namespace cedarline::supernode {
+
+class Service;
+
+/// The supernode side of an eligible peer. It moves between the roles client, candidate, supernode
+/// and draining, and owns the Service while it holds one of the last two.
+class Supernode final : public overlay::Component, private link::Handler {
+ public:
+  Supernode(overlay::Context& context, overlay::DirectoryService& directory,
+            overlay::AttachmentService& attachments);
+  ~Supernode() override;
+
+  Role get_role() const { return role_; }
+  std::uint32_t get_primary_client_count() const;
+
+  /// Takes the datagrams of the families reachability, relay and tunnel.
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+
+  void handle_change(TimePoint now, overlay::Change change) override;
+  void handle_session_seen(TimePoint now, const link::SessionId& session) override;
+  void handle_timeout(TimePoint now) override;
+  TimePoint poll_timeout() const override;
+  bool is_ready_to_exit() const override { return service_ == nullptr; }
+
+ private:
+  /// Takes Channel::attachment_server in every role, so that a former supernode refers clients on.
+  void handle_message(TimePoint now, const link::Message& message) override;
+  void handle_sample(TimePoint now);
+  void handle_observation(TimePoint now, const PoolObservation& observation);
+
+  void handle_tick(TimePoint now);
+  void update_candidacy(TimePoint now);
+  void update_service(TimePoint now);
+  void exchange_gossip(TimePoint now);
+  void report_role(TimePoint now);
+
+  void start_serving(TimePoint now);
+  void start_draining(TimePoint now, Duration timeout);
+  void stop_serving(TimePoint now);
+  void update_role(TimePoint now);
+
+  bool is_operator_run() const;
+  bool may_serve() const;
+  bool is_isolated() const;
+  /// Returns whether this peer knows of no supernode that answers.
+  bool is_pool_empty(TimePoint now) const;
+  /// Returns the number of supernodes known to serve, this one included.
+  std::size_t get_pool_size() const;
+
+  overlay::Context& context_;
+  overlay::DirectoryService& directory_;
+  overlay::AttachmentService& attachments_;
+  link::Port attachment_port_;
+  Election election_;
+  Reachability reachability_;
+  PoolGossip gossip_;
+  RoleReporter reporter_;
+  std::unique_ptr<Service> service_;
+  TimePoint tick_time_ = no_deadline;
+  TimePoint gossip_time_ = TimePoint::min();
+  /// When a supernode last answered, or the search for one began.
+  TimePoint observation_time_;
+  TimePoint drain_deadline_ = no_deadline;
+  Role role_ = Role::client;
+  bool is_shutting_down_ = false;
+};
+
+}  // namespace cedarline::supernode

@@ -1,0 +1,283 @@
+#include <gmock/gmock.h>
+
+#include "protocol/attachment/protocol.hpp"
+#include "support/attachment_network.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+using test::Machine;
+using test::Packet;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+struct AttachmentsTest : testing::Test, test::AttachmentNetwork {
+  Machine& add_attached_client() {
+    Machine& client = *add_clients(1).front();
+    network.run_for(20s);
+    EXPECT_TRUE(client.peer->attachments.has_primary());
+    fetch_count = sign_in_count = client.peer->attachment_change_count = 0;
+    return client;
+  }
+
+  Machine& add_signed_in_client() {
+    Machine& client = *add_clients(1).front();
+    network.run_until([&] { return client.peer->session.has_value(); }, 1s);
+    return client;
+  }
+
+  Machine& get_primary(const Machine& client) { return get_machine(client.get_attachments()[0]); }
+
+  std::uint32_t count_primary_clients() {
+    std::uint32_t count = 0;
+    for (const Machine* supernode : get_supernodes()) {
+      count += supernode->get_primary_client_count();
+    }
+    return count;
+  }
+};
+
+TEST_F(AttachmentsTest, AttachesWithinTwoRoundTripsWhenTwoHintedSupernodesAreDead) {
+  add_supernodes(6);
+  Machine& client = add_signed_in_client();
+  const std::vector<Address> handed_out = client.peer->session->pool.supernodes;
+  get_machine(handed_out[0]).peer.reset();
+  get_machine(handed_out[1]).peer.reset();
+
+  network.run_for(4 * network.one_way_delay);
+  EXPECT_THAT(client.get_attachments(), testing::ElementsAre(handed_out[2]));
+  network.run_for(3s);
+  EXPECT_THAT(client.get_attachments(), SizeIs(3));
+  EXPECT_THAT(client.get_attachments(), testing::Contains(handed_out[2]));
+  EXPECT_TRUE(client.peer->attachments.has_primary());
+  EXPECT_EQ(fetch_count, 0);
+}
+
+TEST_F(AttachmentsTest, UpdatesTheLocationHintOnceWhenAllOfItIsDead) {
+  add_supernodes(8);
+  Machine& client = add_signed_in_client();
+  std::vector<Address> hint = client.peer->session->pool.supernodes;
+  hint.resize(attachments_max);
+  network.filter = [&](Packet& packet) {
+    return packet.destination.address != client.host.address ||
+           std::ranges::count(hint, packet.source) == 0;
+  };
+  network.run_for(2s);
+  EXPECT_THAT(last_fetch_attachments, testing::Contains(client.get_attachments().at(0)));
+  network.run_for(60s);
+  EXPECT_EQ(fetch_count, 1);
+}
+
+TEST_F(AttachmentsTest, WorksWithASingleSupernode) {
+  add_supernodes(1);
+  Machine& client = add_attached_client();
+  network.run_for(30min);
+  EXPECT_THAT(client.get_attachments(), SizeIs(1));
+  EXPECT_EQ(client.peer->attachment_change_count, 0);
+  EXPECT_EQ(fetch_count, 0);
+
+  add_supernodes(2);
+  EXPECT_THAT(client.get_attachments(), SizeIs(3));
+}
+
+TEST_F(AttachmentsTest, ReplacesADeadPrimaryWithoutTheDirectoryAndStaysAttached) {
+  add_supernodes(6);
+  Machine& client = add_attached_client();
+  Machine& primary = get_primary(client);
+  primary.peer.reset();
+  network.run_for(13s);
+  EXPECT_FALSE(client.is_attached_to(primary));
+  EXPECT_THAT(client.get_attachments(), SizeIs(3));
+  EXPECT_TRUE(client.peer->attachments.has_primary());
+  EXPECT_EQ(client.peer->detachment_count, 0);
+  EXPECT_EQ(fetch_count + sign_in_count, 0);
+}
+
+TEST_F(AttachmentsTest, StandbysReportADeadSupernodeAheadOfTheKeepalive) {
+  Machine& victim = *add_supernodes(5).front();
+  add_clients(60);
+  network.run_for(30s);
+  ASSERT_GT(get_clients_of(victim).size(), 20U);
+  victim.peer.reset();
+  network.run_for(5s);
+  EXPECT_THAT(get_clients_of(victim), IsEmpty());
+}
+
+TEST_F(AttachmentsTest, UsesThePersistedCacheWhenTheDirectoryListsNoSupernode) {
+  add_supernodes(4);
+  Machine& client = add_attached_client();
+  is_cut_off = [](const Address&) { return true; };
+  reports.clear();
+  client.start_peer();
+  network.run_for(500ms);
+  EXPECT_THAT(client.peer->session->pool.supernodes, IsEmpty());
+  EXPECT_THAT(client.get_attachments(), SizeIs(3));
+}
+
+TEST_F(AttachmentsTest, BacksOffFromTheDirectoryWhileThereIsNoSupernode) {
+  Machine& client = *add_clients(1).front();
+  network.run_for(2min);
+  EXPECT_THAT(fetch_count, testing::AllOf(testing::Ge(4), testing::Le(7)));
+  add_supernodes(1);
+  network.run_for(30s);
+  EXPECT_TRUE(client.peer->attachments.has_primary());
+}
+
+TEST_F(AttachmentsTest, OneLostOrLateKeepaliveChangesNothing) {
+  add_supernodes(6);
+  Machine& client = add_attached_client();
+  const std::uint32_t expected_count = count_primary_clients();
+  // Every datagram of the client is held for 3 s from its next keepalive, then delivered.
+  std::vector<Packet> held;
+  network.filter = [&](Packet& packet) {
+    if (packet.source == client.host.address &&
+        packet.destination.address == client.get_attachments()[0]) {
+      held.push_back(packet);
+      return false;
+    }
+    return true;
+  };
+  ASSERT_TRUE(network.run_until([&] { return !held.empty(); }, 10s));
+  network.run_for(3s);
+  network.filter = nullptr;
+  network.send_packet(held.front());
+
+  EXPECT_FALSE(network.run_until([&] { return count_primary_clients() != expected_count; }, 30s));
+  EXPECT_EQ(client.peer->attachment_change_count, 0);
+  EXPECT_EQ(fetch_count, 0);
+  EXPECT_THAT(get_supernodes(), SizeIs(6));
+}
+
+TEST_F(AttachmentsTest, SupernodeDetectsADeadClientWithin15Seconds) {
+  add_supernodes(3);
+  Machine& client = add_attached_client();
+  ASSERT_EQ(count_primary_clients(), 4U);
+  client.peer.reset();
+  network.run_for(15s);
+  EXPECT_EQ(count_primary_clients(), 3U);
+}
+
+TEST_F(AttachmentsTest, GoodbyeFreesTheSlotAtOnce) {
+  add_supernodes(3);
+  Machine& client = add_attached_client();
+  client.peer->handle_change(network.now, overlay::Change::session_ending);
+  network.run_for(100ms);
+  EXPECT_EQ(count_primary_clients(), 3U);
+  EXPECT_THAT(client.get_attachments(), IsEmpty());
+}
+
+TEST_F(AttachmentsTest, ReplacedSessionIsRefusedAndItsLateGoodbyeChangesNothing) {
+  add_supernodes(1);
+  Machine& old_device = add_attached_client();
+  Machine& new_device = *add_clients(1).front();
+  new_device.user = old_device.user;
+  new_device.start_peer();
+  network.run_for(300ms);
+  old_device.peer->handle_change(network.now, overlay::Change::session_ending);
+  network.run_for(100ms);
+  EXPECT_EQ(count_primary_clients(), 2U);
+
+  old_device.peer->handle_change(network.now, overlay::Change::signed_in);
+  network.run_for(30s);
+  EXPECT_THAT(old_device.get_attachments(), IsEmpty());
+  EXPECT_TRUE(new_device.peer->attachments.has_primary());
+  EXPECT_EQ(new_device.peer->detachment_count, 0);
+}
+
+TEST_F(AttachmentsTest, PrimaryFollowsANatPortChangeWithinOneKeepalive) {
+  add_supernodes(4);
+  Machine& client = add_attached_client();
+  const Address old_address = client.host.address;
+  ++client.host.address.port;
+  network.run_for(attachment::primary_keepalive_interval + 500ms);
+  std::map<Address, int> packet_counts;
+  network.filter = [&](Packet& packet) {
+    packet_counts[packet.destination.address] += packet.source == client.get_attachments()[0];
+    return true;
+  };
+  network.run_for(30s);
+  EXPECT_EQ(packet_counts[old_address], 0);
+  EXPECT_GT(packet_counts[client.host.address], 0);
+  EXPECT_EQ(client.peer->attachment_change_count, 0);
+}
+
+TEST_F(AttachmentsTest, ReattachesWithinASecondOfResumingFromSuspend) {
+  add_supernodes(4);
+  Machine& client = add_attached_client();
+  client.host.node = nullptr;
+  network.run_for(10min);
+  ASSERT_EQ(count_primary_clients(), 4U);
+  client.host.node = client.peer.get();
+  network.run_for(1s);
+  EXPECT_EQ(count_primary_clients(), 5U);
+  EXPECT_THAT(client.get_attachments(), SizeIs(3));
+  EXPECT_GT(client.peer->attachment_change_count, 0);
+  EXPECT_EQ(sign_in_count, 0);
+}
+
+TEST_F(AttachmentsTest, RecoversSoonAfterALongOutageOfItsOwnNetwork) {
+  add_supernodes(6);
+  Machine& client = add_attached_client();
+  is_cut_off = [&](const Address& address) { return address == client.host.address; };
+  network.filter = [&](Packet& packet) { return !is_cut_off(packet.source); };
+  network.run_for(5min);
+  ASSERT_THAT(client.get_attachments(), IsEmpty());
+  network.filter = nullptr;
+  network.run_for(5s);
+  EXPECT_TRUE(client.peer->attachments.has_primary());
+}
+
+TEST_F(AttachmentsTest, LeavesASupernodeThatForwardsNothing) {
+  Machine& dropper = *add_supernodes(6).front();
+  dropper.peer->context.drops_forwarded_traffic = true;
+  const Machines clients = add_clients(20);
+  network.run_for(8s);
+  for (const Machine* client : clients) {
+    EXPECT_NE(client->get_attachments().at(0), dropper.host.address);
+  }
+  network.run_for(3min);
+  for (const Machine* client : clients) {
+    EXPECT_FALSE(client->is_attached_to(dropper));
+    EXPECT_THAT(client->get_attachments(), SizeIs(3));
+    EXPECT_EQ(client->peer->detachment_count, 0);
+  }
+}
+
+TEST_F(AttachmentsTest, StaysWithADropperWithoutForwardingChecks) {
+  config.policy.forwarding_checks = false;
+  add_supernodes(6);
+  Machine& client = add_attached_client();
+  get_primary(client).peer->context.drops_forwarded_traffic = true;
+  network.run_for(20min);
+  EXPECT_EQ(client.peer->attachment_change_count, 0);
+}
+
+TEST_F(AttachmentsTest, NaiveClientHasOneAttachmentAndSignsInAfterLosingIt) {
+  add_supernodes(4);
+  config.policy = naive_policy;
+  Machine& client = add_attached_client();
+  ASSERT_THAT(client.get_attachments(), SizeIs(1));
+  get_primary(client).peer.reset();
+  network.run_for(15s);
+  EXPECT_EQ(sign_in_count, 1);
+  EXPECT_EQ(client.peer->detachment_count, 1);
+  EXPECT_THAT(client.get_attachments(), SizeIs(1));
+}
+
+TEST_F(AttachmentsTest, IdleClientSendsUnder300BitsPerSecond) {
+  add_supernodes(4);
+  Machine& client = add_attached_client();
+  constexpr std::size_t ip_and_udp_header_size = 28;
+  std::size_t byte_count = 0;
+  network.filter = [&](Packet& packet) {
+    if (packet.source == client.host.address) {
+      byte_count += packet.datagram.size() + ip_and_udp_header_size;
+    }
+    return true;
+  };
+  network.run_for(600s);
+  EXPECT_LT(byte_count * 8 / 600, 300U);
+}
+
+}  // namespace
+}  // namespace cedarline::peer

@@ -1,0 +1,1 @@
+cedarline_add_test(supernode_test cedarline_attachment cedarline_supernode cedarline_engine)

@@ -1,0 +1,1 @@
+cedarline_add_test(election_test cedarline_election)

@@ -1,0 +1,1 @@
+cedarline_add_test(pool_test cedarline_pool)

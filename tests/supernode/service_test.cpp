@@ -1,0 +1,106 @@
+// A serving supernode and its clients: admission, rebalancing, isolation and handover.
+#include <gmock/gmock.h>
+
+#include "supernode/host/quota.hpp"
+#include "support/attachment_network.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+using test::Machine;
+using testing::IsEmpty;
+
+struct ServiceTest : testing::Test, test::AttachmentNetwork {
+  static void expect_never_detached(const Machines& clients) {
+    for (const Machine* client : clients) {
+      EXPECT_TRUE(client->peer->attachments.has_primary());
+      EXPECT_EQ(client->peer->detachment_count, 0);
+    }
+  }
+};
+
+TEST_F(ServiceTest, FullSupernodeRefusesNewcomersAndKeepsItsClients) {
+  config.supernode.capacity = 5;
+  Machine& supernode = *add_supernodes(1).front();
+  const Machines clients = add_clients(4);
+  network.run_for(5s);
+  add_clients(40);
+  EXPECT_FALSE(network.run_until([&] { return supernode.get_primary_client_count() != 5; }, 60s));
+  expect_never_detached(clients);
+  EXPECT_EQ(get_clients_of(supernode).size(), 4U + 10U);
+  EXPECT_EQ(supernode.peer->overload_exit_count, 0);
+}
+
+TEST_F(ServiceTest, NaiveSupernodeAdmitsEveryoneAndQuits) {
+  config.supernode.capacity = 5;
+  config.policy = naive_policy;
+  Machine& supernode = *add_supernodes(1).front();
+  add_clients(10);
+  EXPECT_TRUE(network.run_until([&] { return supernode.get_role() == Role::client; }, 2s));
+  EXPECT_EQ(supernode.peer->overload_exit_count, 1);
+}
+
+TEST_F(ServiceTest, ClientsSpreadToNewSupernodes) {
+  config.supernode.capacity = 30;
+  add_supernodes(3);
+  const Machines clients = add_clients(66);
+  network.run_for(20s);
+  add_supernodes(3);
+  network.run_for(2min);
+  for (const Machine* supernode : get_supernodes()) {
+    EXPECT_THAT(supernode->get_primary_client_count(),
+                testing::AllOf(testing::Ge(5U), testing::Le(15U)));
+  }
+  expect_never_detached(clients);
+  EXPECT_EQ(fetch_count, 0);
+}
+
+TEST_F(ServiceTest, ClientsLeaveASupernodeThatIsCutOffFromTheOverlay) {
+  config.policy.forwarding_checks = false;
+  Machine& isolated = *add_supernodes(6).front();
+  const Machines clients = add_clients(20);
+  network.run_for(20s);
+  ASSERT_GT(isolated.get_primary_client_count(), 0U);
+  is_cut_off = [&](const Address& address) { return address == isolated.host.address; };
+  network.filter = [&](test::Packet& packet) {
+    const Address destination = packet.destination.address;
+    return !(is_cut_off(packet.source) || is_cut_off(destination)) ||
+           !get_machine(packet.source).peer->supernode || !get_machine(destination).peer->supernode;
+  };
+  network.run_for(40s);
+  EXPECT_THAT(get_clients_of(isolated), IsEmpty());
+  expect_never_detached(clients);
+}
+
+TEST_F(ServiceTest, GracefulShutdownHandsEveryClientOverBeforeTheExit) {
+  Machine& leaving = *add_supernodes(5).front();
+  const Machines clients = add_clients(30);
+  network.run_for(20s);
+  leaving.peer->handle_change(network.now, overlay::Change::shutdown_requested);
+  EXPECT_FALSE(leaving.peer->supernode->is_ready_to_exit());
+  ASSERT_TRUE(network.run_until([&] { return leaving.peer->supernode->is_ready_to_exit(); }, 3s));
+  EXPECT_THAT(get_clients_of(leaving), IsEmpty());
+  EXPECT_THAT(leaving.peer->roles,
+              testing::ElementsAre(Role::supernode, Role::draining, Role::client));
+  expect_never_detached(clients);
+}
+
+TEST_F(ServiceTest, ShutdownWithoutDrainingExitsAtOnce) {
+  config.policy.draining = false;
+  Machine& leaving = *add_supernodes(3).front();
+  leaving.peer->handle_change(network.now, overlay::Change::shutdown_requested);
+  network.run_for(1ms);
+  EXPECT_THAT(leaving.peer->roles, testing::ElementsAre(Role::supernode, Role::client));
+}
+
+TEST(QuotaTest, RampsFasterWithABetterRecord) {
+  EXPECT_GE(compute_primary_quota(400, 0.93, 0s), 200U);
+  EXPECT_EQ(compute_primary_quota(400, 0.93, 20s), 400U);
+  EXPECT_EQ(compute_primary_quota(400, 0.2, 0s), 40U);
+  EXPECT_LT(compute_primary_quota(400, 0.2, 60s), 200U);
+  EXPECT_EQ(compute_primary_quota(400, 0.2, 4min), 400U);
+  EXPECT_EQ(compute_primary_quota(1, 0.0, 0s), 1U);
+}
+
+}  // namespace
+}  // namespace cedarline::supernode

@@ -1,0 +1,225 @@
+// Election in a network of peers.
+#include <set>
+
+#include <gmock/gmock.h>
+
+#include "support/attachment_network.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+using overlay::SupernodeMode;
+using test::Machine;
+using test::Packet;
+using testing::ElementsAre;
+
+struct ElectionTest : testing::Test, test::AttachmentNetwork {
+  /// The target is then 8 primary clients.
+  ElectionTest() { config.supernode.capacity = 10; }
+
+  static std::ptrdiff_t count_promoted(const Machines& peers) {
+    return std::ranges::count_if(peers, [](const Machine* machine) {
+      return std::ranges::count(machine->peer->roles, Role::supernode) > 0;
+    });
+  }
+
+  static UptimeHistory load_history(Machine& machine) {
+    return *decode_uptime_history(machine.store.records[overlay::StateKey::uptime_history]);
+  }
+
+  /// Drops the dial-backs to `peer` from the sources that `predicate` accepts.
+  void drop_dial_backs(const Machine& peer, const std::function<bool(const Address&)>& predicate) {
+    network.filter = [&peer, predicate](Packet& packet) {
+      return packet.destination.address != peer.host.address ||
+             wire::parse_header(packet.datagram)->family != wire::Family::reachability ||
+             !predicate(packet.source);
+    };
+  }
+
+  /// Returns a candidate in a network that has no deficit.
+  Machine& add_reserve_candidate() {
+    config.supernode.capacity = 400;
+    add_supernodes(4);
+    Machine& candidate = *add_stable_peers(12).front();
+    network.run_for(20s);
+    EXPECT_THAT(candidate.peer->roles, ElementsAre(Role::candidate));
+    return candidate;
+  }
+};
+
+TEST_F(ElectionTest, ColdStartGrowsThePoolToTheDemandAndASurplusShrinksItSlowly) {
+  add_stable_peers(40);
+  const Machines clients = add_clients(80);
+  network.run_for(60s);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+  const std::size_t peak_size = get_supernodes().size();
+  EXPECT_THAT(peak_size, testing::AllOf(testing::Ge(14U), testing::Le(22U)));
+
+  for (Machine* client : clients) {
+    client->peer.reset();
+  }
+  network.run_for(30s);
+  EXPECT_GE(get_supernodes().size(), peak_size - 2);
+  network.run_for(8min);
+  EXPECT_THAT(get_supernodes().size(), testing::AllOf(testing::Ge(5U), testing::Le(7U)));
+  for (const Machine* machine : select_machines([](Machine&) { return true; })) {
+    EXPECT_EQ(machine->peer->detachment_count, 0);
+  }
+}
+
+TEST_F(ElectionTest, RefillsThePoolWhileTheDirectoryIsDown) {
+  add_stable_peers(30);
+  add_clients(40);
+  network.run_for(60s);
+  is_cut_off = [](const Address&) { return true; };
+  const Machines supernodes = get_supernodes();
+  for (std::size_t index = 0; index < supernodes.size(); index += 2) {
+    supernodes[index]->peer.reset();
+  }
+  network.run_for(60s);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+}
+
+TEST_F(ElectionTest, PromotesNoFlakyPeerWhileStableOnesRemain) {
+  add_supernodes(4);
+  const Machines flaky = add_flaky_peers(12);
+  network.run_for(5min);
+  const Machines stable = add_stable_peers(15);
+  add_clients(30);
+  network.run_for(2min);
+  EXPECT_GE(count_promoted(stable), 3);
+  EXPECT_EQ(count_promoted(flaky), 0);
+}
+
+TEST_F(ElectionTest, NaiveElectionPrefersLongUptimeToAGoodHistory) {
+  config.policy.history_election = false;
+  add_supernodes(4);
+  const Machines flaky = add_flaky_peers(12);
+  network.run_for(5min);
+  const Machines stable = add_stable_peers(15);
+  add_clients(30);
+  network.run_for(30s);
+  EXPECT_GT(count_promoted(flaky), count_promoted(stable));
+}
+
+TEST_F(ElectionTest, ThresholdFallsUntilEvenFlakyPeersServe) {
+  add_flaky_peers(8);
+  network.run_for(3min);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+}
+
+TEST_F(ElectionTest, OnlyEligiblePeerServesWithoutHistoryOrDialBack) {
+  Machine& peer = *add_machines(1, SupernodeMode::automatic).front();
+  add_clients(1);
+  network.run_for(60s);
+  EXPECT_EQ(peer.get_role(), Role::supernode);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+}
+
+TEST_F(ElectionTest, PeerBehindAPortRestrictedNatNeverBecomesACandidate) {
+  add_supernodes(2);
+  add_flaky_peers(10);
+  Machine& hidden = *add_stable_peers(1).front();
+  std::set<Address> contacted;
+  network.filter = [&](Packet& packet) {
+    if (packet.source == hidden.host.address) {
+      contacted.insert(packet.destination.address);
+    }
+    return packet.destination.address != hidden.host.address || contacted.contains(packet.source);
+  };
+  add_clients(20);
+  network.run_for(4min);
+  EXPECT_THAT(hidden.peer->roles, testing::IsEmpty());
+}
+
+TEST_F(ElectionTest, RoleDoesNotFlapWhenDialBacksDisagree) {
+  Machine& candidate = add_reserve_candidate();
+  drop_dial_backs(candidate, [](const Address& dialer) { return (dialer.ip >> 16) % 2 == 0; });
+  network.run_for(1h);
+  EXPECT_THAT(candidate.peer->roles, ElementsAre(Role::candidate));
+}
+
+TEST_F(ElectionTest, CandidateResignsWhenNoDialBackArrivesAnyMore) {
+  Machine& candidate = add_reserve_candidate();
+  drop_dial_backs(candidate, [](const Address&) { return true; });
+  network.run_for(17min);
+  EXPECT_THAT(candidate.peer->roles, ElementsAre(Role::candidate, Role::client));
+}
+
+TEST_F(ElectionTest, HistoryRecordsCrashesAndGracefulExits) {
+  Machine& peer = *add_machines(1, SupernodeMode::automatic).front();
+  network.run_for(10min);
+  peer.start_peer();
+  network.run_for(45s);
+  peer.peer->handle_change(network.now, overlay::Change::shutdown_requested);
+  const UptimeHistory history = load_history(peer);
+  ASSERT_EQ(history.runs.size(), 2U);
+  EXPECT_TRUE(history.runs[0].has_crashed);
+  EXPECT_GE(history.runs[0].duration, 7min);
+  EXPECT_EQ(history.runs[1], (PastRun{45s, false}));
+}
+
+struct ElectionRulesTest : testing::Test {
+  ElectionRulesTest() { election.get_uptime_tracker().start_run(now); }
+
+  static test::RecordMap create_store() {
+    test::RecordMap store;
+    store.store_record(overlay::StateKey::uptime_history,
+                       encode_uptime_history({.runs = {8, {5h, true}}, .initial_uptime = 2h}));
+    return store;
+  }
+
+  int count_promotions(const PoolLoad& mean_load) {
+    int count = 0;
+    for (int trial = 0; trial < 10'000; ++trial) {
+      count += election.evaluate_observation(now, {mean_load, 0, 1s}, 40) ? 1 : 0;
+    }
+    return count;
+  }
+
+  TimePoint now{100s};
+  overlay::PeerConfig config;
+  SeededRandom random{1};
+  test::RecordMap store = create_store();
+  Election election{config, random, store};
+};
+
+TEST_F(ElectionRulesTest, PromotionIsProportionalToTheDeficitInSlotsOrUplink) {
+  EXPECT_EQ(count_promotions({.slot_load = 1.0, .uplink_utilization = 0.7}), 0);
+  const int base_count = count_promotions({.slot_load = 1.4});
+  EXPECT_GT(base_count, 100);
+  EXPECT_NEAR(count_promotions({.slot_load = 1.8}), 2 * base_count, 0.3 * base_count);
+  EXPECT_NEAR(count_promotions({.slot_load = 0.3, .uplink_utilization = 0.98}), base_count,
+              0.2 * base_count);
+}
+
+TEST_F(ElectionRulesTest, FreeSlotsAreNoSurplusWhileUplinkIsShort) {
+  for (int second = 0; second < 3600; ++second) {
+    ASSERT_FALSE(
+        election.evaluate_surplus(now += 1s, {.slot_load = 0.1, .uplink_utilization = 0.7}, 40));
+  }
+}
+
+TEST_F(ElectionRulesTest, EachFlapDoublesTheWaitAndALongTermResetsIt) {
+  std::vector<Duration> waits;
+  for (const Duration term : {1min, 1min, 1min, 60min}) {
+    election.start_term(now);
+    election.finish_term(now += term);
+    const TimePoint term_end_time = now;
+    while (!election.is_qualified(now)) {
+      now += 1s;
+    }
+    waits.push_back(now - term_end_time);
+  }
+  EXPECT_THAT(waits, ElementsAre(30s, 60s, 120s, 15s));
+}
+
+TEST_F(ElectionRulesTest, InitialUptimeAppliesToOneStartOnly) {
+  EXPECT_EQ(election.get_uptime_tracker().get_uptime(now), 2h);
+  UptimeTracker restarted(store);
+  restarted.start_run(now);
+  EXPECT_EQ(restarted.get_uptime(now), 0s);
+}
+
+}  // namespace
+}  // namespace cedarline::supernode
