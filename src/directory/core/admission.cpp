@@ -1,0 +1,124 @@
+#include "directory/core/admission.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+using Verdict = AdmissionDecision::Verdict;
+
+/// How much unused capacity accumulates.
+constexpr Duration burst_duration = 500ms;
+/// While slots are booked, a client without one gets only capacity that has been unused this long.
+constexpr Duration reserved_duration = 300ms;
+static_assert(reserved_duration < burst_duration);
+/// How far the holders of slots, whose arrivals jitter, may run ahead of the rate.
+constexpr Duration overcommit_duration = 1s;
+
+/// The socket queue delays above which a sign-in is refused, without and with a slot.
+constexpr Duration unbooked_queue_delay_max = 100ms;
+constexpr Duration booked_queue_delay_max = 500ms;
+
+/// Covers the drift of a client's clock, and the difference between replicas' log clocks.
+constexpr Duration slot_early_tolerance = 250ms;
+/// Covers one failed attempt and the longest back-off after it.
+constexpr Duration slot_lifetime = 40s;
+constexpr Duration backlog_max = 10min;
+/// Bounds the work that replaying an admitted request causes.
+constexpr std::uint32_t uncharged_count_max = 6;
+
+}  // namespace
+
+AdmissionDecision Admission::decide_admission(TimePoint now, std::uint64_t client_id,
+                                              const AdmissionToken& token, bool has_cookie) {
+  const std::optional<Slot> slot = verify_token(now, client_id, token);
+  const bool is_continuation = slot && slot->is_continuation;
+  if (!policy_.booked_retries) {
+    return {tier_capacity_ == 0 || is_continuation ? Verdict::admit : Verdict::enqueue};
+  }
+  estimator_.add_queue_delay(now, queue_delay_);
+  RecentClient& client = recent_clients_[client_id % recent_client_count];
+  if (client.client_id != client_id) {
+    client = {.client_id = client_id};
+  }
+  if ((is_continuation || now < client.admission_expiry) &&
+      client.uncharged_count < uncharged_count_max) {
+    ++client.uncharged_count;
+    return {Verdict::admit};
+  }
+  const bool has_slot = slot && !is_continuation;
+  if (has_slot && slot->time > now + slot_early_tolerance) {
+    return {Verdict::refuse, slot->time - now, token};
+  }
+  // A slot gives priority once.
+  if (has_capacity(now, has_slot && now >= client.admission_expiry)) {
+    consume_capacity(now);
+    client.admission_expiry = now + reply_deadline;
+    return {Verdict::admit};
+  }
+  // Only a client that is still waiting returns a cookie, so abandoned attempts book nothing.
+  if (!has_cookie && !has_slot) {
+    return {Verdict::demand_cookie};
+  }
+  return book_slot(now, client);
+}
+
+bool Admission::has_capacity(TimePoint now, bool has_slot) const {
+  if (has_slot) {
+    return queue_delay_ <= booked_queue_delay_max && service_time_ <= now + overcommit_duration;
+  }
+  return queue_delay_ <= unbooked_queue_delay_max &&
+         service_time_ <= (last_slot_ > now ? now - reserved_duration : now);
+}
+
+void Admission::consume_capacity(TimePoint now) {
+  service_time_ = std::max(service_time_, now - burst_duration) + from_seconds(1 / get_rate());
+  estimator_.count_admission();
+}
+
+AdmissionDecision Admission::book_slot(TimePoint now, RecentClient& client) {
+  if (client.slot <= now) {
+    if (last_slot_ > now + backlog_max) {
+      SeededRandom random(hash_integers(client.client_id, now.time_since_epoch().count()));
+      return {Verdict::refuse, random.draw_duration(1s, backlog_max)};
+    }
+    last_slot_ =
+        std::max({last_slot_, service_time_, now + queue_delay_}) + from_seconds(1 / get_rate());
+    client.slot = last_slot_;
+  }
+  return {Verdict::refuse, client.slot - now, encode_token(now, client.client_id, {client.slot})};
+}
+
+double Admission::get_rate() const {
+  return tier_capacity_ > 0
+             ? std::min(estimator_.get_rate(), tier_capacity_ / state_.get_live_replica_count())
+             : estimator_.get_rate();
+}
+
+AdmissionToken Admission::issue_continuation_token(TimePoint now, std::uint64_t client_id) const {
+  return encode_token(now, client_id, {.time = now, .is_continuation = true});
+}
+
+AdmissionToken Admission::encode_token(TimePoint now, std::uint64_t client_id,
+                                       const Slot& slot) const {
+  const Duration log_time = state_.get_log_time(now) + (slot.time - now);
+  const std::uint64_t encoded =
+      static_cast<std::uint64_t>(log_time.count()) * 2 + (slot.is_continuation ? 1 : 0);
+  return {encoded, authority_.compute_token_tag(client_id, encoded)};
+}
+
+std::optional<Admission::Slot> Admission::verify_token(TimePoint now, std::uint64_t client_id,
+                                                       const AdmissionToken& token) const {
+  if (token.tag == 0 || token.tag != authority_.compute_token_tag(client_id, token.slot)) {
+    return std::nullopt;
+  }
+  const Slot slot{now + (Duration(token.slot / 2) - state_.get_log_time(now)), token.slot % 2 == 1};
+  return now <= slot.time + slot_lifetime ? std::optional(slot) : std::nullopt;
+}
+
+void Admission::fill_status(TimePoint now, ReplicaStatus& status) const {
+  status.is_shedding = last_slot_ > now;
+  status.admission_rate = static_cast<std::uint32_t>(get_rate());
+  status.backlog_ms =
+      static_cast<std::uint32_t>(to_milliseconds(std::max(last_slot_, now) - now).count());
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <vector>
+
+#include "base/policy.hpp"
+#include "directory/core/authority.hpp"
+#include "directory/core/capacity_estimator.hpp"
+#include "directory/core/replicated_state.hpp"
+
+namespace cedarline::directory {
+
+struct AdmissionDecision {
+  enum class Verdict : std::uint8_t {
+    admit,
+    demand_cookie,
+    refuse,
+    enqueue,  ///< Only without Policy::booked_retries.
+  };
+
+  Verdict verdict{};
+  Duration retry_after{};
+  AdmissionToken token;
+};
+
+/// Admits sign-ins at this replica's share of the capacity. The excess books slots in a virtual
+/// queue, which is only the time of its last slot: the clients hold the slots, as tokens.
+class Admission {
+ public:
+  Admission(const Policy& policy, const Authority& authority, const ReplicatedState& state)
+      : policy_(policy), authority_(authority), state_(state) {}
+
+  /// `client_id` is equal in all transmissions and retries of one sign-in.
+  AdmissionDecision decide_admission(TimePoint now, std::uint64_t client_id,
+                                     const AdmissionToken& token, bool has_cookie);
+
+  /// Admits the second step of a password sign-in, whose first step has been charged.
+  AdmissionToken issue_continuation_token(TimePoint now, std::uint64_t client_id) const;
+
+  /// Returns when capacity is next available.
+  TimePoint get_service_time() const { return service_time_; }
+  void consume_capacity(TimePoint now);
+
+  void set_tier_capacity(double sign_ins_per_second) { tier_capacity_ = sign_ins_per_second; }
+  void set_queue_delay(Duration queue_delay) { queue_delay_ = queue_delay; }
+  Duration get_queue_delay() const { return queue_delay_; }
+  void fill_status(TimePoint now, ReplicaStatus& status) const;
+
+ private:
+  static constexpr std::size_t recent_client_count = 16384;
+
+  /// Keeps a retransmission from being charged or booked again.
+  struct RecentClient {
+    std::uint64_t client_id = 0;
+    TimePoint slot = TimePoint::min();
+    TimePoint admission_expiry = TimePoint::min();
+    std::uint32_t uncharged_count = 0;
+  };
+
+  struct Slot {
+    TimePoint time;
+    bool is_continuation = false;
+  };
+
+  double get_rate() const;
+  AdmissionToken encode_token(TimePoint now, std::uint64_t client_id, const Slot& slot) const;
+  std::optional<Slot> verify_token(TimePoint now, std::uint64_t client_id,
+                                   const AdmissionToken& token) const;
+  bool has_capacity(TimePoint now, bool has_slot) const;
+  AdmissionDecision book_slot(TimePoint now, RecentClient& client);
+
+  const Policy& policy_;
+  const Authority& authority_;
+  const ReplicatedState& state_;
+  CapacityEstimator estimator_;
+  double tier_capacity_ = 0;
+  Duration queue_delay_{};
+  /// When the sign-ins admitted so far would have been served at get_rate().
+  TimePoint service_time_ = TimePoint::min();
+  TimePoint last_slot_ = TimePoint::min();
+  /// A direct-mapped cache.
+  std::vector<RecentClient> recent_clients_ = std::vector<RecentClient>(recent_client_count);
+};
+
+}  // namespace cedarline::directory

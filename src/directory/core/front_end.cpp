@@ -1,0 +1,239 @@
+#include "directory/core/front_end.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+/// The client of an older request has tried every other replica, or has ended its attempt.
+constexpr Duration queue_delay_max = 2s;
+/// Above this delay, reading lists yields to permits and to booked sign-ins.
+constexpr Duration list_read_queue_delay_max = 200ms;
+/// Bounds the memory of the arrival queue to about 100 MB.
+constexpr std::size_t arrival_queue_size_max = 200'000;
+
+}  // namespace
+
+FrontEnd::FrontEnd(TimePoint now, const DirectoryConfig& config,
+                   const DirectoryEnvironment& environment, const ReplicatedState& state)
+    : config_(config),
+      environment_(environment),
+      state_(state),
+      sampling_random_(environment.random()),
+      authority_(environment.suite, config.keys),
+      admission_(config.policy, authority_, state),
+      proposer_(now, config_, environment.random(), state, environment.log, statistics_),
+      sender_(environment.transport, environment.suite, environment.random, statistics_),
+      sign_in_service_(create_service_context()),
+      session_service_(create_service_context()) {
+  admission_.set_tier_capacity(config.sign_in_capacity);
+}
+
+ServiceContext FrontEnd::create_service_context() {
+  return {.suite = environment_.suite,
+          .authority = authority_,
+          .state = state_,
+          .admission = admission_,
+          .proposer = proposer_,
+          .sender = sender_,
+          .secure_random = environment_.random,
+          .sampling_random = sampling_random_,
+          .statistics = statistics_};
+}
+
+void FrontEnd::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  ++statistics_.datagram_count;
+  if (const auto nonce = parse_status_request(datagram)) {
+    environment_.transport.send(source, encode_status_reply(*nonce, get_status(now)));
+    return;
+  }
+  if (proposer_.is_full() ||
+      (config_.policy.booked_retries && admission_.get_queue_delay() > queue_delay_max)) {
+    ++statistics_.expired_request_count;
+    return;
+  }
+  dispatch_datagram(now, source, datagram, false);
+  serve_arrival_queue(now);
+}
+
+void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView datagram,
+                                 bool is_admitted) {
+  const auto tunnelled = parse_tunnelled_datagram(datagram, TunnelDirection::to_replica);
+  const auto envelope = parse_request(tunnelled ? tunnelled->datagram : datagram);
+  if (!envelope) {
+    ++statistics_.drops.malformed;
+    return;
+  }
+  const std::size_t answer_size_max =
+      source.protocol == Protocol::udp ? datagram.size() : datagram_size_max;
+  Input input{
+      .datagram = datagram,
+      .envelope = *envelope,
+      .requester = {.source = source,
+                    .tunnel_route = tunnelled ? std::optional(tunnelled->route) : std::nullopt,
+                    .answer_size_max = static_cast<std::uint16_t>(answer_size_max),
+                    .nonce = envelope->header.nonce},
+      .is_admitted = is_admitted};
+  switch (envelope->type) {
+    case DatagramType::password_request:
+      handle_password_request(now, input);
+      break;
+    case DatagramType::resume_request:
+      handle_resume_request(now, input);
+      break;
+    case DatagramType::session_request:
+      handle_session_request(now, input);
+      break;
+    default:
+      send_cookie(now, input.requester);
+  }
+}
+
+// Admission precedes authentication, which takes public-key work.
+void FrontEnd::handle_password_request(TimePoint now, Input& input) {
+  const std::uint64_t device_id =
+      authority_.derive_device_id(std::get<ExchangeId>(input.envelope.key_id));
+  if (!try_admit(now, input, device_id)) {
+    return;
+  }
+  const auto plaintext = authenticate_request(input);
+  if (plaintext &&
+      !sign_in_service_.handle_password_request(now, input.requester, device_id, *plaintext)) {
+    ++statistics_.drops.malformed;
+  }
+}
+
+// Authentication is cheap and precedes admission, so that a forged resume books no slot.
+void FrontEnd::handle_resume_request(TimePoint now, Input& input) {
+  const auto plaintext = authenticate_request(input);
+  if (!plaintext) {
+    return;
+  }
+  const auto request = wire::parse_fixed_field<ResumeRequest>(as_string_view(*plaintext));
+  if (!request || request->counter > UINT32_MAX) {
+    ++statistics_.drops.malformed;
+    return;
+  }
+  const SignInCommand command =
+      sign_in_service_.prepare_resume(std::get<CredentialId>(input.envelope.key_id), *request);
+  if (try_admit(now, input, command.session_id)) {
+    sign_in_service_.propose_sign_in(now, input.requester, command, request->keys, std::nullopt);
+  }
+}
+
+void FrontEnd::handle_session_request(TimePoint now, Input& input) {
+  const auto plaintext = authenticate_request(input);
+  if (!plaintext) {
+    return;
+  }
+  const Requester& requester = input.requester;
+  const auto& session = std::get<CredentialId>(input.envelope.key_id);
+  auto request = wire::parse_message<proto::SessionRequest>(*plaintext);
+  const bool is_direct_udp = requester.source.protocol == Protocol::udp && !requester.tunnel_route;
+  if (!request || !is_session_request_valid(session.user, *request) ||
+      (request->has_report_role() && !is_direct_udp)) {
+    ++statistics_.drops.malformed;
+  } else if (request->has_report_role() && !has_valid_cookie(now, input)) {
+    // Other peers will send to this address.
+    send_cookie(now, requester);
+  } else if ((request->has_get_page() || request->has_get_access()) &&
+             config_.policy.booked_retries &&
+             admission_.get_queue_delay() > list_read_queue_delay_max) {
+    sender_.send_refusal(requester, sampling_random_.draw_duration(1s, 10s), {});
+  } else {
+    session_service_.handle_request(now, {requester, session, std::move(*request)});
+  }
+}
+
+std::optional<ByteView> FrontEnd::authenticate_request(Input& input) {
+  std::optional<ByteView> plaintext;
+  if (const auto key = authority_.derive_request_key(input.envelope)) {
+    input.requester.key = *key;
+    plaintext = decrypt_request(environment_.suite, *key, input.envelope, plaintext_buffer_);
+  }
+  statistics_.drops.unauthenticated += plaintext ? 0 : 1;
+  return plaintext;
+}
+
+bool FrontEnd::try_admit(TimePoint now, const Input& input, std::uint64_t client_id) {
+  if (input.is_admitted) {
+    return true;
+  }
+  const AdmissionDecision decision = admission_.decide_admission(
+      now, client_id, input.envelope.header.token, has_valid_cookie(now, input));
+  switch (decision.verdict) {
+    case AdmissionDecision::Verdict::admit:
+      return true;
+    case AdmissionDecision::Verdict::demand_cookie:
+      send_cookie(now, input.requester);
+      break;
+    case AdmissionDecision::Verdict::refuse:
+      sender_.send_refusal(input.requester, decision.retry_after, decision.token);
+      break;
+    case AdmissionDecision::Verdict::enqueue:
+      if (arrival_queue_.size() < arrival_queue_size_max) {
+        arrival_queue_.push_back({input.requester.source, to_bytes(input.datagram)});
+      } else {
+        ++statistics_.expired_request_count;
+      }
+  }
+  return false;
+}
+
+bool FrontEnd::has_valid_cookie(TimePoint now, const Input& input) const {
+  return authority_.is_cookie_valid(state_.get_log_time(now), input.requester.source,
+                                    input.envelope.header.cookie);
+}
+
+void FrontEnd::send_cookie(TimePoint now, const Requester& requester) {
+  sender_.send_cookie(requester,
+                      authority_.compute_cookie(state_.get_log_time(now), requester.source));
+}
+
+void FrontEnd::serve_arrival_queue(TimePoint now) {
+  if (config_.policy.booked_retries && !arrival_queue_.empty()) {
+    statistics_.expired_request_count += arrival_queue_.size();
+    arrival_queue_.clear();
+  }
+  while (!arrival_queue_.empty() && admission_.get_service_time() <= now) {
+    admission_.consume_capacity(now);
+    dispatch_datagram(now, arrival_queue_.front().source, arrival_queue_.front().datagram, true);
+    arrival_queue_.pop_front();
+  }
+}
+
+void FrontEnd::handle_entry_applied(TimePoint now, const EntryHeader& header) {
+  ++statistics_.applied_entry_count;
+  auto requests = proposer_.complete_entry(now, header);
+  if (!requests) {
+    return;
+  }
+  // Permits are among the session requests, and outrank sign-ins.
+  for (const PendingSessionRequest& pending : requests->session_requests) {
+    session_service_.answer_request(now, pending);
+  }
+  sign_in_service_.answer_sign_ins(now, std::move(requests->sign_ins));
+  for (const PendingAccountRequest& pending : requests->account_requests) {
+    sign_in_service_.answer_account_request(now, pending);
+  }
+}
+
+void FrontEnd::handle_timeout(TimePoint now) {
+  serve_arrival_queue(now);
+  sign_in_service_.handle_timeout(now);
+  proposer_.handle_timeout(now);
+}
+
+TimePoint FrontEnd::poll_timeout() const {
+  return std::min({proposer_.poll_timeout(), sign_in_service_.poll_timeout(),
+                   arrival_queue_.empty() ? no_deadline : admission_.get_service_time()});
+}
+
+ReplicaStatus FrontEnd::get_status(TimePoint now) const {
+  ReplicaStatus status{.replica_index = config_.replica_index,
+                       .is_serving = proposer_.has_recent_commit(now),
+                       .revision = to_underlying(state_.get_revision())};
+  state_.get_pool().fill_status(status);
+  admission_.fill_status(now, status);
+  return status;
+}
+
+}  // namespace cedarline::directory

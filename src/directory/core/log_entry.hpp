@@ -1,0 +1,56 @@
+// A log entry is the format version, an EntryHeader and any number of commands, each of which
+// starts with its CommandType. Every command carries a condition that its own effect makes false,
+// so a duplicate changes nothing.
+#pragma once
+
+#include "directory/core/location_hint.hpp"
+#include "directory/core/log.pb.h"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::directory {
+
+struct EntryHeader {
+  /// Random for each front end and each start of it.
+  std::uint64_t proposer_id = 0;
+  /// The proposer's estimate of the log clock (ReplicatedState::get_log_time).
+  std::int64_t log_time_ns = 0;
+  std::uint32_t sequence = 0;
+  std::uint32_t replica_index = 0;
+};
+
+enum class CommandType : std::uint8_t { resume, password_sign_in, protobuf };
+
+struct SignInCommand {
+  CommandType type{};
+  UserId user{};
+  std::uint64_t owner_id = 0;
+  std::uint64_t session_id = 0;
+  /// The counter of a resume, or the generation that a password sign-in expects.
+  std::uint32_t condition = 0;
+  LocationHint hint{};
+};
+
+inline void write_command(wire::Writer& writer, const SignInCommand& command) {
+  writer.write(command.type, command.user, command.owner_id, command.session_id, command.condition,
+               command.hint);
+}
+
+inline SignInCommand read_sign_in_command(wire::Reader& reader, CommandType type) {
+  return {.type = type,
+          .user = reader.read<UserId>(),
+          .owner_id = reader.read<std::uint64_t>(),
+          .session_id = reader.read<std::uint64_t>(),
+          .condition = reader.read<std::uint32_t>(),
+          .hint = reader.read<LocationHint>()};
+}
+
+inline void write_command(wire::Writer& writer, const proto::Command& command) {
+  writer.write(CommandType::protobuf, static_cast<std::uint16_t>(command.ByteSizeLong()));
+  wire::write_message(writer, command);
+}
+
+inline std::optional<proto::Command> read_protobuf_command(wire::Reader& reader) {
+  return wire::parse_message<proto::Command>(reader.read_bytes(reader.read<std::uint16_t>()));
+}
+
+}  // namespace cedarline::directory

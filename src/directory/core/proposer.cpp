@@ -1,0 +1,128 @@
+#include "directory/core/proposer.hpp"
+
+#include "directory/core/store_format.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr Duration heartbeat_interval = 1s;
+constexpr Duration recent_commit_age_max = 2500ms;
+
+/// A slow log gets larger entries, not more of them.
+constexpr std::size_t in_flight_count_max = 4;
+constexpr std::size_t waiting_count_max = 256;
+constexpr std::size_t batch_request_count_max = 1024;
+constexpr std::size_t batch_size_max = std::size_t{64} * 1024;
+static_assert(batch_size_max + 2 * datagram_size_max <= log_entry_size_max);
+
+/// A batch expires as a whole, so its requests must be of similar age.
+constexpr Duration batch_open_duration_max = 100ms;
+/// By then the client has retransmitted, or has passed its deadline.
+constexpr Duration batch_lifetime = 3s;
+
+/// An election takes up to about 450 ms and loses the entries in flight. Repeating them within this
+/// range resumes service in under 1 s.
+constexpr Duration repeat_timeout_min = 100ms;
+constexpr Duration repeat_timeout_max = 300ms;
+
+}  // namespace
+
+Proposer::Proposer(TimePoint now, const DirectoryConfig& config, std::uint64_t proposer_id,
+                   const ReplicatedState& state, ReplicatedLog& log,
+                   DirectoryStatistics& statistics)
+    : config_(config),
+      proposer_id_(proposer_id),
+      state_(state),
+      log_(log),
+      statistics_(statistics),
+      last_append_time_(now - heartbeat_interval) {}
+
+bool Proposer::is_full() const { return waiting_.size() >= waiting_count_max; }
+
+PendingRequests& Proposer::add_command(TimePoint now, ByteView command) {
+  if (waiting_.empty() || waiting_.back().commands.size() >= batch_size_max ||
+      waiting_.back().requests.size() >= batch_request_count_max ||
+      now - waiting_.back().creation_time > batch_open_duration_max) {
+    waiting_.push_back({.creation_time = now});
+  }
+  append_elements(waiting_.back().commands, command);
+  return waiting_.back().requests;
+}
+
+std::optional<PendingRequests> Proposer::complete_entry(TimePoint now, const EntryHeader& header) {
+  const auto batch = std::ranges::find(in_flight_, header.sequence,
+                                       [](const Batch& other) { return other.header.sequence; });
+  if (header.proposer_id != proposer_id_ || batch == in_flight_.end()) {
+    return std::nullopt;
+  }
+  last_commit_time_ = now;
+  commit_latency_.add_sample(now - batch->first_append_time);
+  PendingRequests requests = std::move(batch->requests);
+  in_flight_.erase(batch);
+  return requests;
+}
+
+bool Proposer::has_recent_commit(TimePoint now) const {
+  return last_commit_time_ >= now - recent_commit_age_max;
+}
+
+void Proposer::handle_timeout(TimePoint now) {
+  for (std::deque<Batch>* batches : {&in_flight_, &waiting_}) {
+    while (!batches->empty() && now - batches->front().creation_time > batch_lifetime) {
+      statistics_.expired_request_count += batches->front().requests.size();
+      batches->pop_front();
+    }
+  }
+  for (Batch& batch : in_flight_) {
+    if (batch.repeat_time <= now) {
+      ++statistics_.repeated_entry_count;
+      append_batch(now, batch);
+    }
+  }
+  while (get_next_append_time() <= now) {
+    if (waiting_.empty()) {
+      waiting_.push_back({.creation_time = now});
+    }
+    Batch& batch = in_flight_.emplace_back(std::move(waiting_.front()));
+    waiting_.pop_front();
+    batch.header = {.proposer_id = proposer_id_,
+                    .log_time_ns = state_.get_log_time(now).count(),
+                    .sequence = ++sequence_,
+                    .replica_index = config_.replica_index};
+    batch.first_append_time = now;
+    last_append_time_ = now;
+    ++statistics_.proposed_entry_count;
+    append_batch(now, batch);
+  }
+}
+
+TimePoint Proposer::get_next_append_time() const {
+  if (waiting_.empty()) {
+    return in_flight_.empty() ? last_append_time_ + heartbeat_interval : no_deadline;
+  }
+  if (in_flight_.size() >= in_flight_count_max) {
+    return no_deadline;
+  }
+  return std::max(waiting_.back().creation_time,
+                  last_append_time_ + (waiting_.size() > 1 ? Duration{} : config_.batch_interval));
+}
+
+TimePoint Proposer::poll_timeout() const {
+  TimePoint timeout = get_next_append_time();
+  for (const Batch& batch : in_flight_) {
+    timeout = std::min(timeout, batch.repeat_time);
+  }
+  return timeout;
+}
+
+void Proposer::append_batch(TimePoint now, Batch& batch) {
+  batch.repeat_time = now + std::clamp(2 * commit_latency_.get_retransmit_timeout(),
+                                       repeat_timeout_min, repeat_timeout_max);
+  Bytes entry;
+  entry.reserve(1 + sizeof(EntryHeader) + batch.commands.size());
+  append_values(entry, format_version, batch.header);
+  append_elements(entry, batch.commands);
+  log_.append_entry(std::move(entry));
+}
+
+}  // namespace cedarline::directory

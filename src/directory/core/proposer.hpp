@@ -1,0 +1,96 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "base/rtt_estimator.hpp"
+#include "directory/core/config.hpp"
+#include "directory/core/replicated_state.hpp"
+#include "directory/core/reply_sender.hpp"
+
+namespace cedarline::directory {
+
+struct PendingSignIn {
+  Requester requester;
+  CredentialId session;
+  SessionPublicKeys keys;
+  /// Set for a password sign-in.
+  std::optional<std::uint64_t> new_device_id;
+  AddressSample supernodes;
+};
+
+/// create_account or get_challenge.
+struct PendingAccountRequest {
+  Requester requester;
+  std::uint64_t device_id = 0;
+  std::string user_name;
+  bool is_creation = false;
+};
+
+struct PendingSessionRequest {
+  Requester requester;
+  CredentialId session;
+  proto::SessionRequest request;
+};
+
+/// The requests that are answered when one log entry has been applied.
+struct PendingRequests {
+  std::vector<PendingSessionRequest> session_requests;
+  std::vector<PendingSignIn> sign_ins;
+  std::vector<PendingAccountRequest> account_requests;
+
+  std::size_t size() const {
+    return session_requests.size() + sign_ins.size() + account_requests.size();
+  }
+};
+
+/// Gathers commands into log entries, and proposes each until it is applied or too old. A read
+/// joins an entry without a command: the entry's return proves that the state is current.
+class Proposer {
+ public:
+  Proposer(TimePoint now, const DirectoryConfig& config, std::uint64_t proposer_id,
+           const ReplicatedState& state, ReplicatedLog& log, DirectoryStatistics& statistics);
+
+  /// While this is true, the caller drops new requests.
+  bool is_full() const;
+
+  /// Adds `command`, which may be empty, to the next entry. The caller adds its request to the
+  /// result.
+  PendingRequests& add_command(TimePoint now, ByteView command);
+
+  /// Returns the requests that waited for the applied entry, if it is this proposer's.
+  std::optional<PendingRequests> complete_entry(TimePoint now, const EntryHeader& header);
+
+  bool has_recent_commit(TimePoint now) const;
+  void handle_timeout(TimePoint now);
+  TimePoint poll_timeout() const;
+
+ private:
+  struct Batch {
+    TimePoint creation_time;
+    TimePoint first_append_time;
+    TimePoint repeat_time;
+    EntryHeader header;
+    Bytes commands;
+    PendingRequests requests;
+  };
+
+  TimePoint get_next_append_time() const;
+  void append_batch(TimePoint now, Batch& batch);
+
+  const DirectoryConfig& config_;
+  std::uint64_t proposer_id_;
+  const ReplicatedState& state_;
+  ReplicatedLog& log_;
+  DirectoryStatistics& statistics_;
+  /// Both are oldest first. Only the last of `waiting_` takes commands.
+  std::deque<Batch> waiting_;
+  std::deque<Batch> in_flight_;
+  std::uint32_t sequence_ = 0;
+  TimePoint last_append_time_;
+  TimePoint last_commit_time_ = TimePoint::min();
+  RttEstimator commit_latency_;
+};
+
+}  // namespace cedarline::directory

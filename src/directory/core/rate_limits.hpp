@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ids.hpp"
+#include "base/rate_limiter.hpp"
+
+namespace cedarline::directory {
+
+/// One token bucket for each key. Memory is proportional to the buckets that are not full.
+class KeyedRateLimiter {
+ public:
+  explicit KeyedRateLimiter(const Rate& rate) : rate_(rate) {}
+
+  bool try_consume(TimePoint now, std::uint64_t key);
+  bool is_exhausted(TimePoint now, std::uint64_t key) const;
+  Duration get_refill_interval() const { return from_seconds(1 / rate_.units_per_second); }
+
+ private:
+  Rate rate_;
+  absl::flat_hash_map<std::uint64_t, RateLimiter> buckets_;
+  std::size_t sweep_threshold_ = 0;
+};
+
+/// Limits wrong passwords at one replica. Resumes are not subject to it, so guessing never locks
+/// out an enrolled device, and one source alone cannot exhaust an account's limit.
+class GuessLimiter {
+ public:
+  /// Returns the time to wait if a limit is exhausted.
+  std::optional<Duration> find_retry_after(TimePoint now, UserId user, std::uint32_t ip) const;
+  void count_wrong_guess(TimePoint now, UserId user, std::uint32_t ip);
+
+ private:
+  KeyedRateLimiter per_account_and_source_{{.units_per_second = 1.0 / 30, .burst_units = 10}};
+  KeyedRateLimiter per_account_{{.units_per_second = 1.0 / 10, .burst_units = 50}};
+  /// Many users may share one address.
+  KeyedRateLimiter per_source_{{.units_per_second = 5, .burst_units = 500}};
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,218 @@
+#include "directory/core/replicated_state.hpp"
+
+#include "crypto/user_name.hpp"
+#include "directory/core/store_format.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+/// Each replica proposes an entry every second, so a longer gap between entries is an outage.
+constexpr Duration entry_gap_max = 1500ms;
+constexpr Duration replica_timeout = 4s;
+constexpr Duration maintenance_interval = 1s;
+
+/// The front end has checked the size.
+template <typename Value>
+Value read_field(const std::string& field) {
+  return wire::Reader(as_byte_view(field)).read<Value>();
+}
+
+bool is_condition_met(const SessionRow& row, const SignInCommand& command) {
+  if (row.epoch == UINT32_MAX) {
+    return false;
+  }
+  return command.type == CommandType::resume
+             ? row.owner_id == command.owner_id && command.condition > row.resume_counter
+             : row.generation == command.condition;
+}
+
+}  // namespace
+
+ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_count)
+    : store_(store),
+      accounts_(store),
+      sessions_(store),
+      permits_(now),
+      replica_entry_times_(replica_count),
+      live_replica_count_(replica_count) {
+  if (const auto value = store_.get_value(encode_store_key(KeyPrefix::pool_snapshot, 0))) {
+    const auto snapshot = wire::parse_message<proto::PoolSnapshot>(
+        open_versioned_value(*value, "the pool snapshot").read_remaining());
+    CEDARLINE_CHECK(snapshot.has_value());
+    pool_.restore_snapshot(*snapshot);
+    last_entry_time_ = Duration(snapshot->log_time_ns());
+  }
+  log_clock_origin_ = now - last_entry_time_;
+}
+
+EntryHeader ReplicatedState::apply_entry(TimePoint now, Revision revision, ByteView entry) {
+  wire::Reader reader = open_versioned_value(entry, "a log entry");
+  const auto header = reader.read<EntryHeader>();
+  advance_clocks(now, header);
+  // Skipping a command that other replicas apply would diverge from them, so a bad one is fatal.
+  while (reader.get_remaining_size() > 0) {
+    const auto type = reader.read<CommandType>();
+    CEDARLINE_CHECK(type <= CommandType::protobuf);
+    if (type == CommandType::protobuf) {
+      const auto command = read_protobuf_command(reader);
+      CEDARLINE_CHECK(command && command->operation_case() != proto::Command::OPERATION_NOT_SET);
+      apply_command(now, *command);
+    } else {
+      apply_sign_in(read_sign_in_command(reader, type));
+    }
+  }
+  CEDARLINE_CHECK(reader.is_valid());
+  sessions_.persist_changes();
+  store_.commit_revision(revision);
+  return header;
+}
+
+void ReplicatedState::advance_clocks(TimePoint now, const EntryHeader& header) {
+  const Duration entry_time = std::max(last_entry_time_, Duration(header.log_time_ns));
+  const Duration elapsed = std::min(entry_time - last_entry_time_, entry_gap_max);
+  last_entry_time_ = entry_time;
+  log_clock_origin_ = std::min(log_clock_origin_, now - entry_time);
+  service_time_ += elapsed;
+  pool_.advance_time(elapsed);
+  if (header.replica_index < replica_entry_times_.size()) {
+    replica_entry_times_[header.replica_index] = service_time_;
+  }
+  const auto live_count = std::ranges::count_if(
+      replica_entry_times_, [&](Duration time) { return service_time_ - time < replica_timeout; });
+  live_replica_count_ = std::max(static_cast<std::uint32_t>(live_count), 1U);
+
+  if (service_time_ >= next_maintenance_time_) {
+    next_maintenance_time_ = service_time_ + maintenance_interval;
+    permits_.erase_expired(now);
+    pool_.expire_reports();
+    proto::PoolSnapshot snapshot = pool_.create_snapshot();
+    snapshot.set_log_time_ns(entry_time.count());
+    Bytes value{format_version};
+    append_elements(value, wire::serialize_message(snapshot));
+    store_.put_value(encode_store_key(KeyPrefix::pool_snapshot, 0), value);
+  }
+}
+
+void ReplicatedState::apply_sign_in(const SignInCommand& command) {
+  const SessionRow* stored = sessions_.find_row(command.user);
+  SessionRow row = stored != nullptr
+                       ? *stored
+                       : SessionRow{.user = command.user, .list_version = initial_list_version};
+  if (row.session_id == command.session_id) {
+    // A duplicate keeps the hint, which the client may already have been given.
+    if (row.hint == LocationHint{}) {
+      row.hint = command.hint;
+      sessions_.put_row(row);
+    }
+    return;
+  }
+  if (!is_condition_met(row, command)) {
+    return;
+  }
+  if (command.type == CommandType::resume) {
+    row.resume_counter = command.condition;
+  } else {
+    ++row.generation;
+    row.owner_id = command.owner_id;
+    row.resume_counter = 0;
+  }
+  ++row.epoch;
+  row.session_id = command.session_id;
+  row.hint = command.hint;
+  row.hint_sequence = 0;
+  row.previous_write_sequence = static_cast<std::uint8_t>(std::exchange(row.write_sequence, 0));
+  sessions_.put_row(row);
+}
+
+void ReplicatedState::apply_command(TimePoint now, const proto::Command& command) {
+  const UserId user{command.user()};
+  if (command.has_create_account()) {
+    apply_account_creation(user, command.create_account());
+    return;
+  }
+  const SessionRow* stored = sessions_.find_row(user);
+  if (stored == nullptr || stored->session_id != command.session_id()) {
+    return;
+  }
+  SessionRow row = *stored;
+  switch (command.operation_case()) {
+    case proto::Command::kRecordPermit:
+      permits_.record_permit(now, user);
+      break;
+    case proto::Command::kReportRole:
+      pool_.add_report(user, command.report_role());
+      break;
+    case proto::Command::kSignOut:
+      row.owner_id = 0;
+      row.session_id = 0;
+      row.hint = {};
+      break;
+    case proto::Command::kUpdateHint:
+      if (row.hint_sequence != static_cast<std::uint8_t>(command.sequence())) {
+        row.hint_sequence = static_cast<std::uint8_t>(command.sequence());
+        row.hint = read_field<LocationHint>(command.update_hint());
+      }
+      break;
+    default:
+      apply_write(row, command);
+  }
+  if (row != *stored) {
+    sessions_.put_row(row);
+  }
+}
+
+void ReplicatedState::apply_account_creation(UserId user, const proto::AccountCreation& creation) {
+  if (!accounts_.find_account(user)) {
+    accounts_.put_account(user,
+                          {.name = creation.user_name(),
+                           .password_verifier = read_field<PasswordVerifier>(creation.verifier()),
+                           .creation_id = creation.creation_id()});
+  }
+}
+
+void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command) {
+  if (command.sequence() <= row.write_sequence) {
+    return;
+  }
+  row.write_sequence = command.sequence();
+  Account account = accounts_.get_account(row.user);
+  for (const proto::ListChange& change : command.change_lists().changes()) {
+    apply_list_change(account, change);
+  }
+  if (command.has_update_profile()) {
+    account.display_name = command.update_profile();
+  }
+  if (const proto::VerifierChange& change = command.change_verifier();
+      crypto::are_secrets_equal(as_byte_view(change.old_verifier()), account.password_verifier)) {
+    account.password_verifier = read_field<PasswordVerifier>(change.new_verifier());
+    row.owner_id = change.owner_id();
+    // Voids the challenges that were issued for the old password.
+    ++row.generation;
+  }
+  row.list_version = account.list_version;
+  accounts_.put_account(row.user, account);
+}
+
+void ReplicatedState::apply_list_change(Account& account, const proto::ListChange& change) const {
+  const UserId target = crypto::derive_user_id(change.user_name());
+  std::vector<UserId>& list = change.is_block_list() ? account.blocked : account.contacts;
+  const auto position = std::ranges::lower_bound(list, target);
+  const bool is_listed = position != list.end() && *position == target;
+  if (is_listed != change.is_removal()) {
+    return;
+  }
+  const bool revokes_access =
+      change.is_removal() != change.is_block_list() && account.has_contact(target);
+  if (change.is_removal()) {
+    list.erase(position);
+  } else if (list.size() < (change.is_block_list() ? blocked_users_max : contacts_max) &&
+             accounts_.find_account(change.user_name())) {
+    list.insert(position, target);
+  } else {
+    return;
+  }
+  ++account.list_version;
+  account.presence_key_version += revokes_access ? 1 : 0;
+}
+
+}  // namespace cedarline::directory

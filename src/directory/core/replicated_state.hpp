@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include "directory/core/account.hpp"
+#include "directory/core/log_entry.hpp"
+#include "directory/core/permit_table.hpp"
+#include "directory/core/session_table.hpp"
+#include "directory/core/supernode_pool.hpp"
+
+namespace cedarline::directory {
+
+/// The state that the log builds. Applying an entry yields no results and uses no secret: a front
+/// end reads the outcome of its requests from the state afterwards, through const functions only.
+class ReplicatedState {
+ public:
+  ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_count);
+
+  EntryHeader apply_entry(TimePoint now, Revision revision, ByteView entry);
+
+  const AccountStore& get_accounts() const { return accounts_; }
+  const SessionTable& get_sessions() const { return sessions_; }
+  const PermitTable& get_permits() const { return permits_; }
+  const SupernodePool& get_pool() const { return pool_; }
+  Revision get_revision() const { return store_.get_revision(); }
+
+  /// A monotonic clock that replicas share to within the log's latency: the highest time in any
+  /// entry, plus the local time since. Cookies and retry slots use it; no safety decision does.
+  Duration get_log_time(TimePoint now) const { return now - log_clock_origin_; }
+
+  /// Counts the replicas that have lately committed an entry; at least 1.
+  std::uint32_t get_live_replica_count() const { return live_replica_count_; }
+
+ private:
+  void advance_clocks(TimePoint now, const EntryHeader& header);
+  void apply_sign_in(const SignInCommand& command);
+  void apply_command(TimePoint now, const proto::Command& command);
+  void apply_account_creation(UserId user, const proto::AccountCreation& creation);
+  void apply_write(SessionRow& row, const proto::Command& command);
+  void apply_list_change(Account& account, const proto::ListChange& change) const;
+
+  KeyValueStore& store_;
+  AccountStore accounts_;
+  SessionTable sessions_;
+  PermitTable permits_;
+  SupernodePool pool_;
+
+  TimePoint log_clock_origin_;
+  Duration last_entry_time_{};
+  /// Log time without the outages.
+  Duration service_time_{};
+  Duration next_maintenance_time_{};
+  /// The service time of each replica's last entry.
+  std::vector<Duration> replica_entry_times_;
+  std::uint32_t live_replica_count_;
+};
+
+}  // namespace cedarline::directory

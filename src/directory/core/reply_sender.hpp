@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "base/node.hpp"
+#include "directory/core/statistics.hpp"
+#include "directory/protocol/messages.pb.h"
+#include "directory/protocol/plaintext.hpp"
+#include "directory/protocol/tunnel.hpp"
+
+namespace cedarline::directory {
+
+/// What an answer needs of its request.
+struct Requester {
+  Endpoint source;
+  std::optional<TunnelRoute> tunnel_route;
+  /// Over UDP, the size of the request, so that a forged source gains no amplification.
+  std::uint16_t answer_size_max = 0;
+  std::uint64_t nonce = 0;
+  crypto::Key key{};
+};
+
+class ReplySender {
+ public:
+  ReplySender(Transport& transport, const crypto::Suite& suite, Random& random,
+              DirectoryStatistics& statistics)
+      : transport_(transport), suite_(suite), nonces_(random()), statistics_(statistics) {}
+
+  void send_response(const Requester& requester, const proto::Response& response);
+  void send_grant(const Requester& requester, const SignInGrant& grant);
+  void send_failure(const Requester& requester, const Failure& failure);
+
+  /// These two are not encrypted, and do not use Requester::key.
+  void send_cookie(const Requester& requester, std::uint64_t cookie);
+  void send_refusal(const Requester& requester, Duration retry_after, const AdmissionToken& token);
+
+ private:
+  void send_reply(const Requester& requester, ByteView plaintext);
+  void send_answer(const Requester& requester, const wire::Writer& datagram);
+
+  Transport& transport_;
+  const crypto::Suite& suite_;
+  /// A nonce must be unique, not secret.
+  SeededRandom nonces_;
+  DirectoryStatistics& statistics_;
+};
+
+}  // namespace cedarline::directory

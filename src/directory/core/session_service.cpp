@@ -1,0 +1,256 @@
+#include "directory/core/session_service.hpp"
+
+#include "crypto/user_name.hpp"
+#include "directory/core/contact_queries.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+using Request = proto::SessionRequest;
+
+bool is_write(const Request& request) {
+  return request.has_change_lists() || request.has_update_profile() ||
+         request.has_change_password();
+}
+
+void add_addresses(google::protobuf::RepeatedField<std::uint64_t>& field,
+                   const AddressSample& addresses) {
+  for (const Address& address : addresses) {
+    field.Add(address.to_integer());
+  }
+}
+
+/// Returns whether `row` proves that an ended session's last write was never applied.
+bool is_write_unapplied(const SessionRow* row, const Request& request) {
+  if (row == nullptr) {
+    return false;
+  }
+  if (row->epoch == request.epoch()) {
+    return row->write_sequence < request.sequence();
+  }
+  return row->epoch == request.epoch() + 1 &&
+         row->previous_write_sequence != static_cast<std::uint8_t>(request.sequence());
+}
+
+}  // namespace
+
+bool is_session_request_valid(UserId user, const Request& request) {
+  switch (request.operation_case()) {
+    case Request::kChangeLists:
+      return std::cmp_less_equal(request.change_lists().changes_size(), changes_per_write_max) &&
+             std::ranges::all_of(request.change_lists().changes(), [&](const auto& change) {
+               return crypto::normalize_user_name(change.user_name()) == change.user_name() &&
+                      crypto::derive_user_id(change.user_name()) != user;
+             });
+    case Request::kUpdateProfile:
+      return request.update_profile().size() <= display_name_size_max;
+    case Request::kChangePassword:
+      return request.change_password().old_proof().size() == sizeof(PasswordProof) &&
+             request.change_password().new_proof().size() == sizeof(PasswordProof);
+    case Request::kGetSupernodes:
+      return std::cmp_less_equal(request.get_supernodes().attachments_size(), attachments_max);
+    case Request::kReportRole:
+      return request.report_role().role() <= to_underlying(Role::draining);
+    default:
+      return request.operation_case() != Request::OPERATION_NOT_SET;
+  }
+}
+
+void SessionService::handle_request(TimePoint now, PendingSessionRequest pending) {
+  if (const KeyedRateLimiter* limiter = apply_rate_limits(now, pending)) {
+    context_.sender.send_failure(pending.requester,
+                                 {ErrorCode::rate_limited, limiter->get_refill_interval()});
+    return;
+  }
+  context_.statistics.write_count += is_write(pending.request) ? 1 : 0;
+  const proto::Command command = build_command(pending);
+  PendingRequests& requests = command.operation_case() == proto::Command::OPERATION_NOT_SET
+                                  ? context_.proposer.add_command(now, {})
+                                  : context_.propose_command(now, command);
+  requests.session_requests.push_back(std::move(pending));
+}
+
+const KeyedRateLimiter* SessionService::apply_rate_limits(TimePoint now,
+                                                          const PendingSessionRequest& pending) {
+  const std::uint64_t key = pending.session.id;
+  if (!request_limiter_.try_consume(now, key)) {
+    return &request_limiter_;
+  }
+  if (pending.request.has_get_location() && !location_limiter_.try_consume(now, key)) {
+    return &location_limiter_;
+  }
+  if (pending.request.has_change_password() &&
+      old_password_limiter_.is_exhausted(now, to_underlying(pending.session.user))) {
+    return &old_password_limiter_;
+  }
+  return nullptr;
+}
+
+proto::Command SessionService::build_command(const PendingSessionRequest& pending) const {
+  const Request& request = pending.request;
+  proto::Command command;
+  command.set_user(to_underlying(pending.session.user));
+  command.set_session_id(pending.session.id);
+  command.set_sequence(request.sequence());
+  switch (request.operation_case()) {
+    case Request::kChangeLists:
+      *command.mutable_change_lists() = request.change_lists();
+      break;
+    case Request::kUpdateProfile:
+      command.set_update_profile(request.update_profile());
+      break;
+    case Request::kChangePassword:
+      *command.mutable_change_verifier() = build_verifier_change(request.change_password());
+      break;
+    case Request::kSignOut:
+      command.mutable_sign_out();
+      break;
+    case Request::kGetPermit:
+      command.mutable_record_permit();
+      break;
+    case Request::kGetSupernodes: {
+      AddressSample supernodes;
+      for (const std::uint64_t attachment : request.get_supernodes().attachments()) {
+        supernodes.push_back(wire::to_address(attachment));
+      }
+      extend_sample(supernodes,
+                    context_.state.get_pool().sample_supernodes(context_.sampling_random));
+      const LocationHint hint = encode_hint(supernodes);
+      command.set_update_hint(hint.data(), hint.size());
+      break;
+    }
+    case Request::kReportRole:
+      command.mutable_report_role()->set_address(pending.requester.source.address.to_integer());
+      *command.mutable_report_role()->mutable_report() = request.report_role();
+      break;
+    default:
+      break;
+  }
+  return command;
+}
+
+proto::VerifierChange SessionService::build_verifier_change(
+    const proto::PasswordChange& change) const {
+  const auto derive_verifier = [&](const std::string& proof) {
+    return std::string(as_string_view(
+        derive_password_verifier(context_.suite, *wire::parse_fixed_field<PasswordProof>(proof))));
+  };
+  proto::VerifierChange verifier_change;
+  verifier_change.set_old_verifier(derive_verifier(change.old_proof()));
+  verifier_change.set_new_verifier(derive_verifier(change.new_proof()));
+  verifier_change.set_owner_id(
+      context_.authority.derive_owner_id(change.device_id(), change.resume_token()));
+  return verifier_change;
+}
+
+void SessionService::answer_request(TimePoint now, const PendingSessionRequest& pending) {
+  const Request& request = pending.request;
+  const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
+  if (request.has_sign_out()) {
+    context_.sender.send_response(pending.requester, {});
+  } else if (row == nullptr || row->session_id != pending.session.id) {
+    context_.sender.send_failure(
+        pending.requester,
+        {.code = ErrorCode::superseded,
+         .is_outcome_unknown = is_write(request) && !is_write_unapplied(row, request)});
+  } else if (is_write(request) && row->write_sequence != request.sequence()) {
+    context_.sender.send_failure(pending.requester, {ErrorCode::outcome_unknown});
+  } else if (const Outcome outcome = evaluate_request(now, pending, *row)) {
+    context_.sender.send_response(pending.requester, *outcome);
+  } else {
+    context_.sender.send_failure(pending.requester, outcome.error());
+  }
+}
+
+SessionService::Outcome SessionService::evaluate_request(TimePoint now,
+                                                         const PendingSessionRequest& pending,
+                                                         const SessionRow& row) {
+  const Request& request = pending.request;
+  const AccountStore& accounts = context_.state.get_accounts();
+  const auto load_lists = [&] { return ContactQueries(accounts, context_.authority, row.user); };
+  proto::Response response;
+  switch (request.operation_case()) {
+    case Request::kGetPermit:
+      return evaluate_permit(row.user, request.get_permit());
+    case Request::kGetLocation:
+      return find_location(UserId{request.get_location()});
+    case Request::kChangePassword:
+      return evaluate_password_change(now, request.change_password(), row);
+    case Request::kChangeLists:
+      return load_lists().get_change_results(request.change_lists());
+    case Request::kGetPage:
+      return load_lists().get_page(request.get_page());
+    case Request::kGetAccess:
+      return load_lists().get_access(UserId{request.get_access()});
+    case Request::kGetProfile:
+      response.set_display_name(accounts.get_account(row.user).display_name);
+      return response;
+    case Request::kGetSupernodes: {
+      AddressSample added = decode_hint(row.hint);
+      for (const std::uint64_t attachment : request.get_supernodes().attachments()) {
+        added.erase(std::remove(added.begin(), added.end(), wire::to_address(attachment)),
+                    added.end());
+      }
+      return sample_pool(added);
+    }
+    case Request::kReportRole:
+      response = sample_pool({});
+      response.mutable_pool()->set_observed_address(pending.requester.source.address.to_integer());
+      add_addresses(*response.mutable_pool()->mutable_partners(),
+                    context_.state.get_pool().sample_partners(context_.sampling_random, row.user));
+      return response;
+    default:
+      return response;
+  }
+}
+
+SessionService::Outcome SessionService::evaluate_password_change(
+    TimePoint now, const proto::PasswordChange& change, const SessionRow& row) {
+  const proto::VerifierChange expected = build_verifier_change(change);
+  const Account account = context_.state.get_accounts().get_account(row.user);
+  if (row.owner_id == expected.owner_id() &&
+      crypto::are_secrets_equal(account.password_verifier, as_byte_view(expected.new_verifier()))) {
+    return proto::Response();
+  }
+  old_password_limiter_.try_consume(now, to_underlying(row.user));
+  return tl::unexpected(Failure{ErrorCode::wrong_password});
+}
+
+proto::Response SessionService::evaluate_permit(UserId callee,
+                                                const proto::PermitRequest& request) const {
+  proto::Response response;
+  const SessionRow* caller = context_.state.get_sessions().find_row(UserId{request.caller()});
+  response.set_epoch(caller != nullptr ? caller->epoch : 0);
+  if (caller == nullptr || caller->session_id == 0 || caller->epoch != request.caller_epoch()) {
+    response.set_verdict(proto::CALLER_SUPERSEDED);
+  } else if (context_.state.get_accounts().get_account(callee).has_blocked(caller->user)) {
+    response.set_verdict(proto::CALLER_BLOCKED);
+  } else {
+    response.set_verdict(proto::GRANTED);
+    ++context_.statistics.permit_count;
+  }
+  return response;
+}
+
+SessionService::Outcome SessionService::find_location(UserId user) const {
+  ++context_.statistics.location_hint_count;
+  proto::Response response;
+  if (const SessionRow* row = context_.state.get_sessions().find_row(user)) {
+    response.set_epoch(row->epoch);
+    add_addresses(*response.mutable_pool()->mutable_supernodes(), decode_hint(row->hint));
+  } else if (!context_.state.get_accounts().find_account(user)) {
+    return tl::unexpected(Failure{ErrorCode::unknown_user});
+  }
+  return response;
+}
+
+proto::Response SessionService::sample_pool(AddressSample supernodes) const {
+  const SupernodePool& pool = context_.state.get_pool();
+  extend_sample(supernodes, pool.sample_supernodes(context_.sampling_random));
+  proto::Response response;
+  add_addresses(*response.mutable_pool()->mutable_supernodes(), supernodes);
+  response.mutable_pool()->set_supernode_count(pool.get_supernode_count());
+  return response;
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <tl/expected.hpp>
+
+#include "directory/core/rate_limits.hpp"
+#include "directory/core/service_context.hpp"
+
+namespace cedarline::directory {
+
+/// Checks the sizes and ranges that the schema cannot express.
+bool is_session_request_valid(UserId user, const proto::SessionRequest& request);
+
+/// Serves the requests of a signed-in session, once authenticated and validated.
+class SessionService {
+ public:
+  explicit SessionService(const ServiceContext& context) : context_(context) {}
+
+  void handle_request(TimePoint now, PendingSessionRequest pending);
+  void answer_request(TimePoint now, const PendingSessionRequest& pending);
+
+ private:
+  using Outcome = tl::expected<proto::Response, Failure>;
+
+  /// Returns the limiter that refuses the request, or null.
+  const KeyedRateLimiter* apply_rate_limits(TimePoint now, const PendingSessionRequest& pending);
+  /// The operation is not set for a read.
+  proto::Command build_command(const PendingSessionRequest& pending) const;
+  proto::VerifierChange build_verifier_change(const proto::PasswordChange& change) const;
+
+  /// `row` is the requester's, whose session is current.
+  Outcome evaluate_request(TimePoint now, const PendingSessionRequest& pending,
+                           const SessionRow& row);
+  Outcome evaluate_password_change(TimePoint now, const proto::PasswordChange& change,
+                                   const SessionRow& row);
+  proto::Response evaluate_permit(UserId callee, const proto::PermitRequest& request) const;
+  Outcome find_location(UserId user) const;
+  /// The sample starts with `supernodes`.
+  proto::Response sample_pool(AddressSample supernodes) const;
+
+  ServiceContext context_;
+  /// Per session, so that a replaced session cannot exhaust the limits of the current one. The
+  /// burst holds several reads of the longest lists.
+  KeyedRateLimiter request_limiter_{{.units_per_second = 1000, .burst_units = 5000}};
+  KeyedRateLimiter location_limiter_{{.units_per_second = 5, .burst_units = 50}};
+  /// Per user.
+  KeyedRateLimiter old_password_limiter_{{.units_per_second = 1.0 / 30, .burst_units = 10}};
+};
+
+}  // namespace cedarline::directory

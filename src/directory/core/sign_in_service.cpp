@@ -1,0 +1,178 @@
+#include "directory/core/sign_in_service.hpp"
+
+#include "crypto/user_name.hpp"
+
+namespace cedarline::directory {
+
+SignInCommand SignInService::prepare_resume(const CredentialId& device,
+                                            const ResumeRequest& request) const {
+  const std::uint64_t owner_id =
+      context_.authority.derive_owner_id(device.id, request.resume_token);
+  return {
+      .type = CommandType::resume,
+      .user = device.user,
+      .owner_id = owner_id,
+      .session_id = context_.authority.derive_session_id(owner_id, request.counter, request.keys),
+      .condition = static_cast<std::uint32_t>(request.counter)};
+}
+
+void SignInService::propose_sign_in(TimePoint now, const Requester& requester,
+                                    SignInCommand command, const SessionPublicKeys& keys,
+                                    std::optional<std::uint64_t> new_device_id) {
+  AddressSample supernodes = context_.state.get_pool().sample_supernodes(context_.sampling_random);
+  command.hint = encode_hint(supernodes);
+  context_.propose_command(now, command)
+      .sign_ins.push_back({.requester = requester,
+                           .session = {command.user, command.session_id},
+                           .keys = keys,
+                           .new_device_id = new_device_id,
+                           .supernodes = std::move(supernodes)});
+}
+
+bool SignInService::handle_password_request(TimePoint now, const Requester& requester,
+                                            std::uint64_t device_id, ByteView plaintext) {
+  const auto request = wire::parse_message<proto::PasswordRequest>(plaintext);
+  if (!request || crypto::normalize_user_name(request->user_name()) != request->user_name()) {
+    return false;
+  }
+  const UserId user = crypto::derive_user_id(request->user_name());
+  if (request->has_sign_in()) {
+    return handle_password_sign_in(now, requester, {user, device_id}, request->sign_in());
+  }
+  PendingAccountRequest pending{requester, device_id, request->user_name(),
+                                request->has_create_account()};
+  if (request->has_get_challenge()) {
+    context_.proposer.add_command(now, {}).account_requests.push_back(std::move(pending));
+    return true;
+  }
+  const auto proof = wire::parse_fixed_field<PasswordProof>(request->create_account());
+  if (!proof) {
+    return false;
+  }
+  const PasswordVerifier verifier = derive_password_verifier(context_.suite, *proof);
+  proto::Command command;
+  command.set_user(to_underlying(user));
+  command.mutable_create_account()->set_user_name(request->user_name());
+  command.mutable_create_account()->set_verifier(verifier.data(), verifier.size());
+  command.mutable_create_account()->set_creation_id(device_id);
+  ++context_.statistics.write_count;
+  context_.propose_command(now, command).account_requests.push_back(std::move(pending));
+  return true;
+}
+
+// The challenge commits to the verifier that a linearizable read found, so any replica checks the
+// password without reading the store, however far behind it is.
+bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requester,
+                                            const CredentialId& device,
+                                            const proto::PasswordSignIn& request) {
+  const auto proof = wire::parse_fixed_field<PasswordProof>(request.proof());
+  const auto keys = wire::parse_fixed_field<SessionPublicKeys>(request.public_keys());
+  if (!proof || !keys) {
+    return false;
+  }
+  const std::uint32_t ip = requester.source.address.ip;
+  if (const auto retry_after = guess_limiter_.find_retry_after(now, device.user, ip)) {
+    context_.sender.send_failure(requester, {ErrorCode::rate_limited, *retry_after});
+    return true;
+  }
+  const std::uint32_t generation = request.challenge().generation();
+  const ChallengeTag tag = context_.authority.derive_challenge_tag(
+      device, generation, derive_password_verifier(context_.suite, *proof));
+  if (!crypto::are_secrets_equal(tag, as_byte_view(request.challenge().tag()))) {
+    guess_limiter_.count_wrong_guess(now, device.user, ip);
+    context_.sender.send_failure(requester, {ErrorCode::wrong_password});
+    return true;
+  }
+  const std::uint64_t owner_id = context_.authority.derive_owner_id(device.id, 0);
+  propose_sign_in(now, requester,
+                  {.type = CommandType::password_sign_in,
+                   .user = device.user,
+                   .owner_id = owner_id,
+                   .session_id = context_.authority.derive_session_id(owner_id, 0, *keys),
+                   .condition = generation},
+                  *keys, device.id);
+  return true;
+}
+
+void SignInService::answer_account_request(TimePoint now, const PendingAccountRequest& pending) {
+  const auto account = context_.state.get_accounts().find_account(pending.user_name);
+  if (pending.is_creation) {
+    if (account && account->creation_id == pending.device_id) {
+      context_.sender.send_response(pending.requester, {});
+    } else {
+      context_.sender.send_failure(pending.requester, {ErrorCode::account_exists});
+    }
+    return;
+  }
+  if (!account) {
+    context_.sender.send_failure(pending.requester, {ErrorCode::unknown_user});
+    return;
+  }
+  const CredentialId device{crypto::derive_user_id(pending.user_name), pending.device_id};
+  const SessionRow* row = context_.state.get_sessions().find_row(device.user);
+  const std::uint32_t generation = row != nullptr ? row->generation : 0;
+  const ChallengeTag tag =
+      context_.authority.derive_challenge_tag(device, generation, account->password_verifier);
+  const AdmissionToken token = context_.admission.issue_continuation_token(now, device.id);
+  proto::Response response;
+  response.mutable_challenge()->set_generation(generation);
+  response.mutable_challenge()->set_tag(tag.data(), tag.size());
+  response.mutable_challenge()->set_admission_token(&token, sizeof(token));
+  context_.sender.send_response(pending.requester, response);
+}
+
+void SignInService::answer_sign_ins(TimePoint now, std::vector<PendingSignIn> sign_ins) {
+  std::vector<crypto::TicketClaims> claims;
+  std::vector<std::pair<const PendingSignIn*, const SessionRow*>> granted;
+  claims.reserve(sign_ins.size());
+  granted.reserve(sign_ins.size());
+  for (PendingSignIn& sign_in : sign_ins) {
+    const SessionRow* row = context_.state.get_sessions().find_row(sign_in.session.user);
+    if (row == nullptr || row->session_id != sign_in.session.id) {
+      context_.sender.send_failure(sign_in.requester, {ErrorCode::superseded});
+      continue;
+    }
+    const TimePoint permit_expiry = context_.state.get_permits().get_expiry(row->user);
+    if (row->epoch > 1 && permit_expiry > now) {
+      ++context_.statistics.permit_wait_count;
+      awaiting_permit_expiry_.emplace(permit_expiry, std::move(sign_in));
+      continue;
+    }
+    claims.push_back(
+        {row->user, Epoch{row->epoch}, sign_in.keys.exchange_key, sign_in.keys.signing_key});
+    granted.emplace_back(&sign_in, row);
+  }
+
+  const auto tickets = context_.authority.issue_tickets(context_.secure_random, claims);
+  for (std::size_t index = 0; index < granted.size(); ++index) {
+    const auto [sign_in, row] = granted[index];
+    SignInGrant grant{
+        .ticket = tickets[index],
+        .session = {row->session_id, context_.authority.derive_session_secret(sign_in->session)},
+        .list_version = row->list_version,
+        .supernode_count = context_.state.get_pool().get_supernode_count(),
+        .supernodes = decode_hint(row->hint)};
+    extend_sample(grant.supernodes, sign_in->supernodes);
+    if (const auto id = sign_in->new_device_id) {
+      grant.device = {*id, context_.authority.derive_device_secret({row->user, *id})};
+    }
+    ++(grant.device ? context_.statistics.password_sign_in_count
+                    : context_.statistics.resume_count);
+    context_.sender.send_grant(sign_in->requester, grant);
+  }
+}
+
+void SignInService::handle_timeout(TimePoint now) {
+  std::vector<PendingSignIn> sign_ins;
+  while (poll_timeout() <= now) {
+    auto node = awaiting_permit_expiry_.extract(awaiting_permit_expiry_.begin());
+    // A later permit is of a later session, or of this one, which then has its grant already.
+    // Dropping the request bounds its age; a client that still waits retransmits.
+    if (context_.state.get_permits().get_expiry(node.mapped().session.user) <= now) {
+      sign_ins.push_back(std::move(node.mapped()));
+    }
+  }
+  answer_sign_ins(now, std::move(sign_ins));
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "directory/core/rate_limits.hpp"
+#include "directory/core/service_context.hpp"
+
+namespace cedarline::directory {
+
+/// Serves account creation, password sign-in and resume, once authenticated and admitted.
+class SignInService {
+ public:
+  explicit SignInService(const ServiceContext& context) : context_(context) {}
+
+  /// Returns the command without its hint. Its session_id identifies the resume for admission.
+  SignInCommand prepare_resume(const CredentialId& device, const ResumeRequest& request) const;
+  void propose_sign_in(TimePoint now, const Requester& requester, SignInCommand command,
+                       const SessionPublicKeys& keys, std::optional<std::uint64_t> new_device_id);
+
+  /// Returns false if the request is malformed.
+  bool handle_password_request(TimePoint now, const Requester& requester, std::uint64_t device_id,
+                               ByteView plaintext);
+
+  void answer_account_request(TimePoint now, const PendingAccountRequest& pending);
+  void answer_sign_ins(TimePoint now, std::vector<PendingSignIn> sign_ins);
+
+  void handle_timeout(TimePoint now);
+  TimePoint poll_timeout() const {
+    return awaiting_permit_expiry_.empty() ? no_deadline : awaiting_permit_expiry_.begin()->first;
+  }
+
+ private:
+  bool handle_password_sign_in(TimePoint now, const Requester& requester,
+                               const CredentialId& device, const proto::PasswordSignIn& request);
+
+  ServiceContext context_;
+  GuessLimiter guess_limiter_;
+  std::multimap<TimePoint, PendingSignIn> awaiting_permit_expiry_;
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "directory/core/log.pb.h"
+#include "directory/protocol/plaintext.hpp"
+#include "directory/protocol/status.hpp"
+
+namespace cedarline::directory {
+
+/// The peers that have lately reported their role. Reports age only while the log commits, so a
+/// directory outage does not empty the pool, which peers would take for the greatest deficit.
+class SupernodePool {
+ public:
+  void add_report(UserId user, const proto::PoolMember& report);
+  void advance_time(Duration elapsed) { time_ += elapsed; }
+  /// Linear in the pool's size.
+  void expire_reports();
+
+  /// Prefers supernodes that reported on time and have free slots, and distinct failure domains.
+  AddressSample sample_supernodes(Random& random) const;
+  /// Prefers peers that reported lately, and candidates among them.
+  AddressSample sample_partners(Random& random, UserId requester) const;
+  std::uint32_t get_supernode_count() const;
+  void fill_status(ReplicaStatus& status) const;
+
+  /// A part of the pool, which a restarted replica hands out until all have reported again.
+  proto::PoolSnapshot create_snapshot() const;
+  void restore_snapshot(const proto::PoolSnapshot& snapshot);
+
+ private:
+  struct Member {
+    UserId user{};
+    Duration report_time{};
+    Address address;
+    std::uint16_t primary_client_count = 0;
+    std::uint16_t free_slot_count = 0;
+    Role role = Role::client;
+  };
+
+  void remove_supernode(UserId user);
+
+  Duration time_{};
+  std::vector<Member> supernodes_;
+  /// An account has one entry, whatever the number of addresses that it reports from.
+  absl::flat_hash_map<UserId, std::size_t> supernode_indices_;
+  absl::flat_hash_map<UserId, Duration> candidate_report_times_;
+  /// The last clients and candidates to report, oldest first.
+  std::deque<Member> partners_;
+  std::uint64_t primary_client_count_ = 0;
+  std::uint64_t free_slot_count_ = 0;
+  std::uint32_t restored_supernode_count_ = 0;
+};
+
+}  // namespace cedarline::directory

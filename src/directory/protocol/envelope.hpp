@@ -1,0 +1,100 @@
+// The outer layout of directory datagrams, and their encryption.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "base/ids.hpp"
+#include "crypto/suite.hpp"
+#include "directory/protocol/datagram_type.hpp"
+#include "wire/datagram.hpp"
+
+namespace cedarline::directory {
+
+/// Leaves room for the wrapping of a tunnel.
+inline constexpr std::size_t envelope_size_max = 1140;
+inline constexpr std::size_t reply_overhead =
+    wire::header_size + 2 * sizeof(std::uint64_t) + crypto::aead_tag_size;
+inline constexpr std::size_t reply_plaintext_size_max = envelope_size_max - reply_overhead;
+
+/// A booked retry slot. Opaque to the client; all zeros when it has none.
+struct AdmissionToken {
+  std::uint64_t slot = 0;
+  std::uint64_t tag = 0;
+};
+
+struct RequestHeader {
+  /// Random for each transmission. The answer repeats it, which identifies the path and time.
+  std::uint64_t nonce = 0;
+  std::uint64_t cookie = 0;
+  AdmissionToken token;
+};
+
+/// Names a device secret or a session secret, which the directory derives again from it.
+struct CredentialId {
+  UserId user{};
+  std::uint64_t id = 0;
+  bool operator==(const CredentialId&) const = default;
+};
+
+/// Names the result of an exchange between a client's ephemeral key and a directory key.
+struct ExchangeId {
+  crypto::PublicKey ephemeral_key{};
+  std::uint32_t directory_key_prefix = 0;
+};
+
+using KeyId = std::variant<CredentialId, ExchangeId>;
+
+struct RequestKey {
+  DatagramType type{};
+  KeyId id;
+  crypto::Key key{};
+};
+
+struct RequestEnvelope {
+  DatagramType type{};
+  RequestHeader header;
+  KeyId key_id;
+  ByteView associated_data;
+  ByteView ciphertext;
+};
+
+/// A reply, cookie or refusal. `type` selects the fields that are set.
+struct AnswerEnvelope {
+  DatagramType type{};
+  std::uint64_t request_nonce = 0;
+  std::uint64_t cookie = 0;
+  Duration retry_after{};
+  AdmissionToken token;
+  std::uint64_t nonce = 0;
+  ByteView associated_data;
+  ByteView ciphertext;
+};
+
+using PlaintextBuffer = ByteArray<datagram_size_max>;
+
+std::uint32_t get_key_prefix(const crypto::PublicKey& key);
+
+/// Binds the X25519 `shared_secret` to both public keys.
+crypto::Key derive_password_request_key(const crypto::Suite& suite,
+                                        const crypto::Key& shared_secret,
+                                        const crypto::PublicKey& ephemeral_key,
+                                        const crypto::PublicKey& directory_key);
+
+/// The caller pads the result to the size of the largest reply.
+wire::Writer encode_request(const crypto::Suite& suite, const RequestKey& key,
+                            const RequestHeader& header, ByteView plaintext);
+std::optional<RequestEnvelope> parse_request(ByteView datagram);
+std::optional<ByteView> decrypt_request(const crypto::Suite& suite, const crypto::Key& key,
+                                        const RequestEnvelope& request, PlaintextBuffer& buffer);
+
+void write_reply(wire::Writer& writer, const crypto::Suite& suite, const crypto::Key& key,
+                 std::uint64_t request_nonce, std::uint64_t nonce, ByteView plaintext);
+void write_cookie(wire::Writer& writer, std::uint64_t request_nonce, std::uint64_t cookie);
+void write_refusal(wire::Writer& writer, std::uint64_t request_nonce, Duration retry_after,
+                   const AdmissionToken& token);
+std::optional<AnswerEnvelope> parse_answer(ByteView datagram);
+std::optional<ByteView> decrypt_reply(const crypto::Suite& suite, const crypto::Key& key,
+                                      const AnswerEnvelope& reply, PlaintextBuffer& buffer);
+
+}  // namespace cedarline::directory

@@ -1,0 +1,67 @@
+#include "directory/protocol/plaintext.hpp"
+
+#include "base/enum_names.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+enum class ReplyStatus : std::uint8_t { success, failure, failure_with_unknown_outcome };
+
+}  // namespace
+
+void write_reply_status(wire::Writer& writer, const std::optional<Failure>& failure) {
+  if (!failure) {
+    writer.write(ReplyStatus::success);
+    return;
+  }
+  writer.write(failure->is_outcome_unknown ? ReplyStatus::failure_with_unknown_outcome
+                                           : ReplyStatus::failure,
+               failure->code,
+               static_cast<std::uint32_t>(to_milliseconds(failure->retry_after).count()));
+}
+
+std::optional<Failure> read_reply_status(wire::Reader& reader) {
+  const auto status = reader.read<ReplyStatus>();
+  if (status == ReplyStatus::success) {
+    return std::nullopt;
+  }
+  const auto code = reader.read<ErrorCode>();
+  const bool is_known = to_underlying(code) < enum_names<ErrorCode>.size();
+  return Failure{.code = is_known ? code : ErrorCode::unavailable,
+                 .retry_after = std::chrono::milliseconds(reader.read<std::uint32_t>()),
+                 .is_outcome_unknown = status != ReplyStatus::failure};
+}
+
+void write_grant(wire::Writer& writer, const SignInGrant& grant) {
+  crypto::write_ticket(writer, grant.ticket);
+  writer.write(grant.session, grant.list_version, grant.supernode_count,
+               static_cast<std::uint8_t>(grant.supernodes.size()));
+  for (const Address& supernode : grant.supernodes) {
+    writer.write(supernode);
+  }
+  if (grant.device) {
+    writer.write(*grant.device);
+  }
+}
+
+std::optional<SignInGrant> parse_grant(ByteView body) {
+  wire::Reader reader(body);
+  const auto ticket = crypto::read_ticket(reader);
+  if (!ticket) {
+    return std::nullopt;
+  }
+  SignInGrant grant{.ticket = *ticket,
+                    .session = reader.read<Credential>(),
+                    .list_version = reader.read<std::uint32_t>(),
+                    .supernode_count = reader.read<std::uint32_t>()};
+  grant.supernodes.resize(reader.read<std::uint8_t>());
+  for (Address& supernode : grant.supernodes) {
+    supernode = reader.read_address();
+  }
+  if (reader.get_remaining_size() > 0) {
+    grant.device = reader.read<Credential>();
+  }
+  return reader.is_complete() ? std::optional(grant) : std::nullopt;
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,73 @@
+// The fixed layouts inside the encryption: the resume request, the status that starts every reply,
+// and the reply to a sign-in. The rest is in messages.proto.
+#pragma once
+
+#include <optional>
+
+#include <absl/container/inlined_vector.h>
+
+#include "crypto/ticket.hpp"
+#include "directory/protocol/envelope.hpp"
+
+namespace cedarline::directory {
+
+inline constexpr std::size_t sample_size_max = 8;
+using AddressSample = absl::InlinedVector<Address, sample_size_max>;
+
+/// The most that fit one reply, with the longest names and largest versions.
+inline constexpr std::size_t contacts_per_page = 16;
+inline constexpr std::size_t blocked_users_per_page = 30;
+inline constexpr std::size_t changes_per_write_max = 24;
+
+/// Bounds on the plaintext of replies, from which a client computes its padding.
+inline constexpr std::size_t short_reply_size_max = 64;
+inline constexpr std::size_t medium_reply_size_max = 160;
+inline constexpr std::size_t access_size_max = 34;
+
+struct SessionPublicKeys {
+  crypto::PublicKey exchange_key{};
+  crypto::PublicKey signing_key{};
+};
+
+struct ResumeRequest {
+  /// 0 until this device changes the password.
+  std::uint64_t resume_token = 0;
+  /// Rises with each process start; below 2^32.
+  std::uint64_t counter = 0;
+  SessionPublicKeys keys;
+};
+
+struct Credential {
+  std::uint64_t id = 0;
+  crypto::Key secret{};
+};
+
+struct SignInGrant {
+  crypto::Ticket ticket;
+  Credential session;
+  /// Only after a password sign-in.
+  std::optional<Credential> device;
+  std::uint32_t list_version = 0;
+  std::uint32_t supernode_count = 0;
+  AddressSample supernodes;
+};
+
+inline constexpr std::size_t grant_reply_size_max =
+    2 + crypto::ticket_size_max + 2 * sizeof(Credential) + 2 * sizeof(std::uint32_t) +
+    sample_size_max * wire::address_size;
+
+struct Failure {
+  ErrorCode code{};
+  Duration retry_after{};
+  /// For the write of a replaced session: an earlier transmission may have been applied.
+  bool is_outcome_unknown = false;
+};
+
+/// A reply without a failure continues with a SignInGrant or a proto::Response.
+void write_reply_status(wire::Writer& writer, const std::optional<Failure>& failure);
+std::optional<Failure> read_reply_status(wire::Reader& reader);
+
+void write_grant(wire::Writer& writer, const SignInGrant& grant);
+std::optional<SignInGrant> parse_grant(ByteView body);
+
+}  // namespace cedarline::directory
