@@ -7,4 +7,5 @@ target_link_libraries(
   cedarline
   PRIVATE CLI11::CLI11
           cedarline_base
+          cedarline_report
 )

@@ -11,5 +11,6 @@ namespace cedarline::cli {
 // Operators
 
 // Harness
+void add_check_command(CLI::App& app);
 
 }  // namespace cedarline::cli

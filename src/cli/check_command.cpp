@@ -1,0 +1,55 @@
+#include <iostream>
+
+#include "cli/commands.hpp"
+#include "harness/report/evaluation.hpp"
+
+namespace cedarline::cli {
+namespace {
+
+struct CheckArguments {
+  std::vector<std::filesystem::path> inputs;
+  std::filesystem::path output_directory;
+  std::filesystem::path comparison;
+};
+
+/// One run's own directory, else a new one: a merged history must not replace one host's.
+std::filesystem::path get_default_output_directory(
+    const std::vector<std::filesystem::path>& inputs) {
+  const bool is_directory = std::filesystem::is_directory(inputs[0]);
+  const auto directory =
+      is_directory ? inputs[0] : std::filesystem::absolute(inputs[0]).parent_path();
+  return inputs.size() == 1 && is_directory ? directory : directory / "merged";
+}
+
+void run_check(const CheckArguments& arguments) {
+  harness::EvaluationOptions options{.output_directory = arguments.output_directory};
+  if (options.output_directory.empty()) {
+    options.output_directory = get_default_output_directory(arguments.inputs);
+  }
+  if (!arguments.comparison.empty()) {
+    options.comparison = arguments.comparison;
+  }
+  if (const int status = harness::evaluate_histories(arguments.inputs, options, std::cout)) {
+    throw CLI::RuntimeError(status);
+  }
+}
+
+}  // namespace
+
+void add_check_command(CLI::App& app) {
+  auto arguments = std::make_shared<CheckArguments>();
+  CLI::App* command =
+      app.add_subcommand("check", "Merge histories, check every promise and write the reports");
+  command
+      ->add_option("histories", arguments->inputs,
+                   "The output directories or history files of one run")
+      ->required();
+  command->add_option("--out", arguments->output_directory,
+                      "The output directory (default: the only input directory, or else `merged` "
+                      "in the first input's directory)");
+  command->add_option("--compare", arguments->comparison,
+                      "Another run's report.json or output directory, to show side by side");
+  command->callback([arguments] { run_check(*arguments); });
+}
+
+}  // namespace cedarline::cli

@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_checker_model cedarline_history absl::node_hash_map)

@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_checker_promises cedarline_checker_model)

@@ -1,0 +1,63 @@
+#include "harness/checker/promises/storm_recovery.hpp"
+
+#include <fmt/format.h>
+
+namespace cedarline::harness::checker {
+namespace {
+
+constexpr Duration recovery_time_max = 10min;
+constexpr std::uint32_t recovered_permille_min = 950;
+
+}  // namespace
+
+void StormRecovery::handle_record(const Device& device, const record::Started& started) {
+  if (started.cause == StartCause::restart && state_.get_phase() == Phase::measurement) {
+    restarted_devices_[device.index] = &device;
+  }
+}
+
+void StormRecovery::handle_record(const Device& device, const record::SignedIn& /*signed_in*/) {
+  if (restarted_devices_.erase(device.index) != 0) {
+    add_sample(device, to_seconds(state_.get_time() - device.started_at));
+  }
+}
+
+void StormRecovery::handle_record(const Device& device, const record::Stopped& /*stopped*/) {
+  if (restarted_devices_.erase(device.index) != 0 && device.status.is_available &&
+      state_.get_time() - device.started_at > recovery_time_max) {
+    add_sample(device, infinity);
+  }
+}
+
+void StormRecovery::close_samples() {
+  for (const DeviceIndex index : get_sorted_keys(restarted_devices_)) {
+    if (const Device& device = *restarted_devices_.at(index); device.user->current == &device) {
+      add_sample(device, infinity);
+    }
+  }
+  restarted_devices_.clear();
+}
+
+void StormRecovery::add_sample(const Device& device, double seconds) {
+  ++result_.checked_count;
+  sign_in_times_.add_sample(seconds);
+  if (seconds > to_seconds(recovery_time_max)) {
+    state_.add_violation(result_, device,
+                         fmt::format("it restarted at {} and was not signed in {:.0f} s later",
+                                     state_.format_time(device.started_at),
+                                     to_seconds(state_.get_time() - device.started_at)));
+  }
+}
+
+void StormRecovery::add_findings(Findings& findings) {
+  const Metric quantile = sign_in_times_.compute_quantile(recovered_permille_min);
+  findings.metrics["time_to_sign_in_p95"] = quantile;
+  findings.counters["restarts_not_signed_in"] = result_.violation_count;
+  if (quantile.value <= to_seconds(recovery_time_max)) {
+    result_.violation_count = 0;
+    result_.examples.clear();
+  }
+  findings.promises.push_back(result_);
+}
+
+}  // namespace cedarline::harness::checker

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "harness/checker/model/analyzer.hpp"
+#include "harness/checker/model/statistics.hpp"
+
+namespace cedarline::harness::checker {
+
+/// 95% of restarting clients are signed in within 10 minutes of their start. A client that is not
+/// signed in when the drain ends counts as late. Also gives `time_to_sign_in_p95`.
+class StormRecovery : public Analyzer {
+ public:
+  using Analyzer::Analyzer;
+
+  void handle_record(const Device& device, const record::Started& started);
+  void handle_record(const Device& device, const record::SignedIn& signed_in);
+  void handle_record(const Device& device, const record::Stopped& stopped);
+  void close_samples();
+  void add_findings(Findings& findings);
+
+ private:
+  void add_sample(const Device& device, double seconds);
+
+  absl::flat_hash_map<DeviceIndex, const Device*> restarted_devices_;
+  Distribution sign_in_times_;
+  PromiseResult result_{"storm_recovery"};
+};
+
+}  // namespace cedarline::harness::checker

@@ -1,0 +1,171 @@
+#include "harness/checker/verdict.hpp"
+
+#include <fmt/format.h>
+
+namespace cedarline::harness::checker {
+namespace {
+
+/// A load generator is behind if more actions than this are late, or any is later than this.
+constexpr std::uint64_t late_action_percent_max = 1;
+constexpr std::uint32_t lag_ms_max = 3000;
+/// Churn and flaky peers keep a few clients offline at any moment.
+constexpr std::uint64_t initial_online_percent_min = 90;
+/// Records of one process may be timed this far out of order.
+constexpr Duration disorder_max = 1s;
+/// How much shorter than the scenario's duration the measured period may be.
+constexpr Duration duration_tolerance = 3s;
+constexpr std::size_t defect_messages_max = 5;
+constexpr double storm_fraction_max = 0.3;
+
+bool is_within_storm_scope(const ScenarioEvent& event) {
+  if (const auto* restart = std::get_if<RestartEvent>(&event.action)) {
+    return restart->victims.fraction <= storm_fraction_max;
+  }
+  const auto* fault = std::get_if<DirectoryFaultEvent>(&event.action);
+  return fault != nullptr && fault->target != DirectoryTarget::all;
+}
+
+}  // namespace
+
+VerdictRules::VerdictRules(const RunState& state, const HistoryHeader& header,
+                           const ClientCounts& clients)
+    : Analyzer(state),
+      clients_(clients),
+      host_count_(header.host_count),
+      recorded_host_count_(std::max<std::size_t>(header.merged_hosts.size(), 1)) {}
+
+void VerdictRules::add_defect(const std::string& message) {
+  if (++defect_count_ <= defect_messages_max) {
+    defects_.push_back(fmt::format("at {}, {}", state_.format_time(state_.get_time()), message));
+  }
+}
+
+void VerdictRules::validate_record(const Record& record, const Device* device) {
+  ++record_count_;
+  if (state_.get_time() - record.time > disorder_max) {
+    add_defect(fmt::format("a record is {:.3f} s out of order",
+                           to_seconds(state_.get_time() - record.time)));
+  }
+  if (device == nullptr) {
+    // A fault may hit a machine that is off.
+    if (record.device != no_device && !std::holds_alternative<record::Rebound>(record.body) &&
+        !std::holds_alternative<record::ImpairmentChanged>(record.body)) {
+      add_defect(fmt::format("device {} has a record before its first start", record.device));
+    }
+  } else if (const auto* started = std::get_if<record::Started>(&record.body)) {
+    if (device->has_process || started->user != device->user->index) {
+      add_defect(fmt::format("device {} starts while it runs, or as another user", record.device));
+    }
+  }
+}
+
+void VerdictRules::handle_record(const Device& device, const record::Stopped& stopped) {
+  if (stopped.cause == StopCause::unexpected) {
+    add_defect(fmt::format("the process of device {} died unexpectedly", device.index));
+  }
+}
+
+void VerdictRules::handle_run_record(const record::ProcessSampled& sample) {
+  // A sample covers the time before its record, so the first one may be all warm-up.
+  if (state_.is_observing() &&
+      state_.get_time() - state_.get_phase_start(Phase::measurement) > late_action_threshold) {
+    action_count_ += sample.action_count;
+    late_action_count_ += sample.late_action_count;
+    lag_max_ms_ = std::max(lag_max_ms_, sample.lag_max_ms);
+  }
+}
+
+void VerdictRules::handle_run_record(const record::DirectoryFaultChanged& change) {
+  if (!change.is_active) {
+    return;
+  }
+  auto faults = state_.get_directory_faults();
+  faults.emplace(change.replica, change.fault);
+  std::set<std::uint8_t> faulted_replicas;
+  std::set<std::uint8_t> harmed_disks;
+  for (const auto& [replica, fault] : faults) {
+    faulted_replicas.insert(replica);
+    if (fault == DirectoryFault::wipe_disk || fault == DirectoryFault::restore_old_disk) {
+      harmed_disks.insert(replica);
+    }
+  }
+  const std::size_t minority_max = (state_.get_scenario().directory.replicas - 1) / 2;
+  has_faulted_majority_ |= faulted_replicas.size() > minority_max;
+  has_harmed_disk_majority_ |= harmed_disks.size() > minority_max;
+}
+
+bool VerdictRules::is_in_scope(std::string_view promise_id) const {
+  // The client alone keeps the sign-in deadline, whatever happens to the directory.
+  if (promise_id == "sign_in_deadline") {
+    return true;
+  }
+  if (promise_id == "durability" || promise_id == "single_session" ||
+      promise_id == "no_stale_ring") {
+    return !has_harmed_disk_majority_;
+  }
+  return !has_faulted_majority_ && !state_.has_lost_host() &&
+         std::ranges::all_of(state_.get_scenario().events, is_within_storm_scope);
+}
+
+void VerdictRules::add_invalid_reasons(std::vector<std::string>& reasons) const {
+  const Scenario& scenario = state_.get_scenario();
+  reasons.insert(reasons.end(), defects_.begin(), defects_.end());
+  if (recorded_host_count_ < host_count_) {
+    reasons.push_back(
+        fmt::format("the history covers {} of {} hosts", recorded_host_count_, host_count_));
+  }
+  const Duration measured =
+      state_.get_phase_start(Phase::drain) - state_.get_phase_start(Phase::measurement);
+  if (state_.get_phase() != Phase::finished) {
+    reasons.emplace_back("the history ends before the run finished");
+  } else if (measured < scenario.duration - duration_tolerance) {
+    reasons.push_back(fmt::format("the measured period lasted {:.1f} s of the scenario's {:g} s",
+                                  to_seconds(measured), to_seconds(scenario.duration)));
+  }
+  if (100 * clients_.get_initial_online_count() <
+      initial_online_percent_min * scenario.population.online) {
+    reasons.push_back(fmt::format("only {} of {} clients were signed in after the warm-up",
+                                  clients_.get_initial_online_count(), scenario.population.online));
+  }
+  if (100 * late_action_count_ > late_action_percent_max * action_count_ ||
+      lag_max_ms_ > lag_ms_max) {
+    reasons.push_back(fmt::format(
+        "the load generator fell behind: {} of {} actions were over {} ms late (limit {}%), and "
+        "the worst by {} ms (limit {} ms)",
+        late_action_count_, action_count_, late_action_threshold / 1ms, late_action_percent_max,
+        lag_max_ms_, lag_ms_max));
+  }
+}
+
+void VerdictRules::add_findings(Findings& findings) {
+  findings.counters["records"] = record_count_;
+  findings.counters["generator_actions"] = action_count_;
+  findings.counters["generator_late_actions"] = late_action_count_;
+  findings.counters["generator_lag_max_ms"] = lag_max_ms_;
+  add_invalid_reasons(findings.invalid_reasons);
+  bool has_failed = false;
+  for (PromiseResult& promise : findings.promises) {
+    promise.is_judged = is_in_scope(promise.id);
+    has_failed |= promise.is_judged && promise.violation_count > 0;
+  }
+  for (const Expectation& expectation : state_.get_scenario().expectations) {
+    const Metric& metric = findings.metrics.at(expectation.metric);
+    bool is_met = expectation.is_lower_bound ? metric.value >= expectation.bound
+                                             : metric.value <= expectation.bound;
+    if (metric.sample_count == 0) {
+      // A run may well hit no call's path.
+      is_met = expectation.metric == "audio_gap_p99";
+      if (!is_met) {
+        findings.invalid_reasons.push_back(fmt::format("expect.{} has no sample", expectation.key));
+      }
+    }
+    findings.expectations.push_back({expectation, metric, is_met});
+    has_failed |= !is_met;
+  }
+  findings.verdict = has_failed ? Verdict::fail : Verdict::pass;
+  if (!findings.invalid_reasons.empty()) {
+    findings.verdict = Verdict::invalid;
+  }
+}
+
+}  // namespace cedarline::harness::checker

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "harness/checker/metrics/client_counts.hpp"
+
+namespace cedarline::harness::checker {
+
+/// Decides whether the run is valid, which promises its faults leave in scope, and the verdict. It
+/// runs after every other analyzer.
+class VerdictRules : public Analyzer {
+ public:
+  VerdictRules(const RunState& state, const HistoryHeader& header, const ClientCounts& clients);
+
+  /// Sees every record, with its time as recorded and its device if that has started.
+  void validate_record(const Record& record, const Device* device);
+
+  void handle_run_record(const record::ProcessSampled& sample);
+  void handle_run_record(const record::DirectoryFaultChanged& change);
+  void handle_record(const Device& device, const record::Stopped& stopped);
+  void add_findings(Findings& findings);
+
+ private:
+  /// Counts one defect of the history or of a process, and keeps the first few messages.
+  void add_defect(const std::string& message);
+  void add_invalid_reasons(std::vector<std::string>& reasons) const;
+  bool is_in_scope(std::string_view promise_id) const;
+
+  const ClientCounts& clients_;
+  std::size_t host_count_;
+  std::size_t recorded_host_count_;
+  std::uint64_t record_count_ = 0;
+  std::uint64_t defect_count_ = 0;
+  std::vector<std::string> defects_;
+  std::uint64_t action_count_ = 0;
+  std::uint64_t late_action_count_ = 0;
+  std::uint32_t lag_max_ms_ = 0;
+  bool has_faulted_majority_ = false;
+  bool has_harmed_disk_majority_ = false;
+};
+
+}  // namespace cedarline::harness::checker
