@@ -62,8 +62,10 @@ double Value::to_number(double min, double max) const {
   return value;
 }
 
-std::string Value::to_text() const {
-  return trim_text(*get_typed_node<std::string>(*cursor_, "a string"));
+std::string Value::to_text() const { return trim_text(to_verbatim_text()); }
+
+std::string Value::to_verbatim_text() const {
+  return *get_typed_node<std::string>(*cursor_, "a string");
 }
 
 Duration Value::to_duration(Duration min, Duration max) const {

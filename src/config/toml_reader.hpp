@@ -42,6 +42,7 @@ class Value {
   double to_number(double min, double max) const;
   /// Without the surrounding white space.
   std::string to_text() const;
+  std::string to_verbatim_text() const;
   Duration to_duration(Duration min, Duration max) const;
   /// "host:port", where the host is an IPv4 address or a name, which is resolved now.
   Address to_address() const;

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <thread>
+
+#include "runtime/event_loop.hpp"
+
+namespace cedarline::runtime {
+
+/// Runs a loop on a new thread. Destruction waits for the callbacks that were posted before it.
+class LoopThread {
+ public:
+  explicit LoopThread(EventLoop& loop) : loop_(loop), thread_([&loop] { loop.run(); }) {}
+  ~LoopThread() {
+    loop_.post([this] { loop_.stop(); });
+    thread_.join();
+  }
+
+ private:
+  EventLoop& loop_;
+  std::thread thread_;
+};
+
+}  // namespace cedarline::runtime

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/time.hpp"
+#include "runtime/descriptor.hpp"
+
+namespace cedarline::runtime {
+
+/// SIGINT and SIGTERM, for a program that blocks instead of running an EventLoop. The first signal
+/// is recorded; a repeated one kills the process. A process has one instance at a time.
+class TerminationSignal {
+ public:
+  TerminationSignal();
+  ~TerminationSignal();
+
+  /// Returns true as soon as a signal has been received, or false after `timeout`.
+  bool wait_for(Duration timeout) const;
+  bool is_received() const { return wait_for(Duration{}); }
+
+  /// Returns true once `descriptor` is readable, or false if it is not and a signal was received.
+  bool wait_until_readable(int descriptor) const;
+
+ private:
+  Descriptor event_descriptor_;
+};
+
+}  // namespace cedarline::runtime

@@ -1,0 +1,1 @@
+cedarline_add_test(config_test cedarline_config)

@@ -1,0 +1,1 @@
+cedarline_add_test(runtime_test cedarline_runtime)
