@@ -1,0 +1,103 @@
+// libcedarline: one device's connection to a Cedarline network.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "cedarline/types.hpp"
+
+namespace cedarline {
+
+/// The built-in voice: Opus with a jitter buffer and loss concealment. With no source it sends
+/// silence.
+struct AudioOptions {
+  /// An ALSA device for capture and playback, such as "default". It is open only during calls.
+  std::string sound_device;
+  /// A WAV file that each call speaks once, instead of the device's microphone.
+  std::filesystem::path input_file;
+  /// A WAV file that is replaced by the audio that this client receives, call after call.
+  std::filesystem::path output_file;
+};
+
+struct ClientOptions {
+  /// The network's network.toml.
+  std::filesystem::path network_file;
+  /// Holds the session, which resumes at the next start. It is created if it is missing, and
+  /// serves one client at a time.
+  std::filesystem::path state_directory;
+  /// "host:port". The default is every interface, on a free port that is kept across restarts.
+  std::string listen_address;
+  /// Lets the machine's owner refuse the supernode role or cap its bandwidth.
+  SupernodeConfig supernode;
+  /// Off: every call is relayed, and this end does not offer its address to the other.
+  bool allows_direct_media = true;
+  AudioOptions audio;
+
+  // The handlers are optional. They and the reply handlers run one at a time, in order, on one
+  // thread of the client. They may call the client, but must not destroy it or throw.
+
+  /// A resumed session may report `signed_in` before the constructor has returned.
+  std::function<void(const Event&)> on_event;
+  /// A fault that the client survives, such as a missing sound device.
+  std::function<void(const std::string& message)> on_warning;
+  /// Setting it replaces the built-in voice: the application receives the other end's frames here,
+  /// and calls send_audio_frame. `sequence` counts them from 0; they may be lost or reordered.
+  std::function<void(CallId, std::uint32_t sequence, std::span<const std::uint8_t> frame)>
+      on_audio_frame;
+};
+
+/// Every function is thread-safe. Those that return a Reply block, for at most 5 s, and report
+/// failure in Reply::error.
+class Client {
+ public:
+  /// Starts the client's threads, and resumes the stored session if there is one. Throws
+  /// std::runtime_error, with the cause, if an option, a file or the address is unusable.
+  explicit Client(ClientOptions options);
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  /// Answers the open commands, ends the call and hands over the supernode role, in bounded time.
+  /// The session stays resumable.
+  ~Client();
+
+  /// Does not sign in.
+  Reply create_account(std::string user, std::string password);
+  /// Replaces the user's other session. After a refusal that is not final, such as `overloaded`,
+  /// the client keeps retrying and reports the outcome in events.
+  Reply sign_in(std::string user, std::string password);
+  Reply sign_out();
+  Reply get_status();
+  Reply change_password(std::string old_password, std::string new_password);
+  Reply update_profile(std::string display_name);
+  Reply get_profile();
+
+  /// Presence shows only between users who have added each other.
+  Reply add_contact(std::string user);
+  Reply remove_contact(std::string user);
+  Reply block_user(std::string user);
+  Reply unblock_user(std::string user);
+  Reply list_contacts();
+  Reply set_presence(Presence presence);
+
+  /// Succeeds once the callee rings.
+  Reply place_call(std::string user);
+  Reply answer_call(CallId call_id);
+  Reply reject_call(CallId call_id);
+  Reply hang_up(CallId call_id);
+
+  /// The general form of the functions above.
+  Reply execute_command(Command command);
+  /// Returns at once, and calls `on_reply` exactly once.
+  void submit_command(Command command, std::function<void(const Reply&)> on_reply);
+
+  /// Sends 20 ms of a connected call; the built-in voice expects mono Opus. A frame for any other
+  /// call is dropped. Throws std::length_error unless `frame` has 1 to 400 bytes.
+  void send_audio_frame(CallId call_id, std::span<const std::uint8_t> frame);
+
+ private:
+  class Runner;
+  std::unique_ptr<Runner> runner_;
+};
+
+}  // namespace cedarline

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <opus.h>
+
+#include <memory>
+
+#include "audio/jitter_buffer.hpp"
+#include "audio/pcm.hpp"
+
+namespace cedarline::audio {
+
+/// Constant, so that packet sizes tell a relay nothing about the speech.
+inline constexpr int encoded_bits_per_second = 24'000;
+inline constexpr std::size_t encoded_frame_size =
+    encoded_bits_per_second / 8 * audio_frame_interval / 1s;
+static_assert(encoded_frame_size <= audio_frame_size_max);
+
+class Encoder {
+ public:
+  Encoder();
+  Bytes encode_frame(const PcmFrame& frame);
+
+ private:
+  std::unique_ptr<OpusEncoder, decltype(&opus_encoder_destroy)> state_;
+};
+
+class Decoder {
+ public:
+  Decoder();
+  /// Conceals a frame that is missing, malformed or not audio_frame_interval long.
+  PcmFrame decode_frame(const Playout& playout);
+
+ private:
+  std::unique_ptr<OpusDecoder, decltype(&opus_decoder_destroy)> state_;
+  int concealed_frame_count_ = 0;
+};
+
+}  // namespace cedarline::audio

@@ -1,0 +1,68 @@
+#include "audio/jitter_buffer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace cedarline::audio {
+namespace {
+
+/// Depth that was not needed for a whole second is removed.
+constexpr std::int64_t window_interval_count = 50;
+/// The target falls by one frame for every ten seconds without a late frame.
+constexpr std::int64_t target_decay_interval_count = 500;
+
+}  // namespace
+
+void JitterBuffer::insert_frame(std::uint32_t sequence, Bytes frame) {
+  if (!std::exchange(has_received_frame_, true)) {
+    due_sequence_ = sequence - target_depth_;
+  }
+  if (sequence < due_sequence_) {
+    intervals_since_late_frame_ = 0;
+    if (target_depth_ < target_depth_max) {
+      ++target_depth_;
+      ++hold_count_;
+    }
+    return;
+  }
+  frames_.emplace(sequence, std::move(frame));
+  skip_to(sequence - depth_max);
+}
+
+Playout JitterBuffer::pop_frame() {
+  reduce_delay();
+  // With no frame at all the due one may only be delayed, so it keeps its turn.
+  if (frames_.empty() || hold_count_ > 0) {
+    hold_count_ = std::max<std::int64_t>(hold_count_ - 1, 0);
+    return {};
+  }
+  // The frames that an outage lost were concealed while the buffer was empty.
+  skip_to(std::min(frames_.begin()->first, frames_.rbegin()->first - target_depth_));
+  const std::int64_t sequence = due_sequence_++;
+  const auto oldest = frames_.begin();
+  if (oldest->first == sequence) {
+    return {std::move(frames_.extract(oldest).mapped())};
+  }
+  return oldest->first == sequence + 1 ? Playout{oldest->second, true} : Playout{};
+}
+
+std::int64_t JitterBuffer::get_depth() const {
+  return frames_.empty() ? 0 : frames_.rbegin()->first - due_sequence_;
+}
+
+void JitterBuffer::skip_to(std::int64_t sequence) {
+  due_sequence_ = std::max(due_sequence_, sequence);
+  frames_.erase(frames_.begin(), frames_.lower_bound(due_sequence_));
+}
+
+void JitterBuffer::reduce_delay() {
+  window_depth_min_ = std::min(window_depth_min_, get_depth());
+  if (++intervals_since_late_frame_ % target_decay_interval_count == 0) {
+    target_depth_ = std::max(target_depth_ - 1, target_depth_min);
+  }
+  if (intervals_since_late_frame_ % window_interval_count == 0) {
+    skip_to(due_sequence_ + std::exchange(window_depth_min_, depth_max) - target_depth_);
+  }
+}
+
+}  // namespace cedarline::audio

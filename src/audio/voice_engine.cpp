@@ -1,0 +1,101 @@
+#include "audio/voice_engine.hpp"
+
+#include <utility>
+
+#include "audio/sound_device.hpp"
+#include "audio/wav_file.hpp"
+#include "base/result.hpp"
+
+namespace cedarline::audio {
+namespace {
+
+/// After a longer stall, such as a suspend, the missed frames are not sent in a burst.
+constexpr Duration frame_backlog_max = 200ms;
+
+/// Checks the input file too, so that a bad one is reported before the first call.
+std::unique_ptr<Sink> open_recording(const AudioOptions& options) {
+  if (!options.input_file.empty()) {
+    open_wav_source(options.input_file);
+  }
+  if (std::error_code error;
+      std::filesystem::equivalent(options.input_file, options.output_file, error)) {
+    throw InputError("the audio output file would overwrite the input file " +
+                     options.input_file.string());
+  }
+  return options.output_file.empty() ? nullptr : open_wav_sink(options.output_file);
+}
+
+}  // namespace
+
+VoiceEngine::VoiceEngine(AudioOptions options, Callbacks callbacks)
+    : options_(std::move(options)),
+      callbacks_(std::move(callbacks)),
+      recording_(open_recording(options_)),
+      frame_timer_(loop_, [this](TimePoint now) { process_frame(now); }),
+      thread_(loop_) {}
+
+void VoiceEngine::start_call(CallId call_id) {
+  loop_.post([this, call_id] { open_call(call_id); });
+}
+
+void VoiceEngine::stop_call(CallId call_id) {
+  loop_.post([this, call_id] {
+    if (call_ && call_->id == call_id) {
+      call_.reset();
+      frame_timer_.set_deadline(no_deadline);
+    }
+  });
+}
+
+void VoiceEngine::receive_frame(CallId call_id, std::uint32_t sequence, Bytes frame) {
+  loop_.post([this, call_id, sequence, frame = std::move(frame)]() mutable {
+    if (call_ && call_->id == call_id) {
+      call_->jitter_buffer.insert_frame(sequence, std::move(frame));
+    }
+  });
+}
+
+void VoiceEngine::open_call(CallId call_id) {
+  call_ = Call{.id = call_id};
+  if (!options_.input_file.empty()) {
+    try_action([&] { call_->source = open_wav_source(options_.input_file); });
+  } else if (!options_.sound_device.empty()) {
+    try_action([&] { call_->source = open_capture_device(options_.sound_device); });
+  }
+  if (!options_.sound_device.empty()) {
+    try_action([&] { call_->playback = open_playback_device(options_.sound_device); });
+  }
+  call_->next_frame_time = runtime::read_boot_clock();
+  frame_timer_.set_deadline(call_->next_frame_time);
+}
+
+void VoiceEngine::process_frame(TimePoint now) {
+  Call& call = *call_;
+  PcmFrame captured{};
+  if (call.source && !try_action([&] { captured = call.source->read_frame(); })) {
+    call.source.reset();
+  }
+  callbacks_.send_frame(call.id, call.encoder.encode_frame(captured));
+
+  const PcmFrame received = call.decoder.decode_frame(call.jitter_buffer.pop_frame());
+  for (std::unique_ptr<Sink>* sink : {&call.playback, &recording_}) {
+    if (*sink && !try_action([&] { (*sink)->write_frame(received); })) {
+      sink->reset();
+    }
+  }
+  call.next_frame_time =
+      std::max(call.next_frame_time + audio_frame_interval, now - frame_backlog_max);
+  frame_timer_.set_deadline(call.next_frame_time);
+}
+
+bool VoiceEngine::try_action(const std::function<void()>& action) const {
+  try {
+    action();
+    return true;
+  } catch (const std::runtime_error& error) {
+    callbacks_.report_warning(error.what());
+    return false;
+  }
+}
+
+}  // namespace cedarline::audio

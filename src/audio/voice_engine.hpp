@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "audio/codec.hpp"
+#include "cedarline/client.hpp"
+#include "runtime/loop_thread.hpp"
+
+namespace cedarline::audio {
+
+/// Captures, encodes, decodes and plays the audio of one call at a time, on its own thread, so
+/// that a slow device or disk never delays the protocol. Its functions are thread-safe.
+class VoiceEngine {
+ public:
+  /// Both are called on the engine's thread.
+  struct Callbacks {
+    std::function<void(CallId, Bytes frame)> send_frame;
+    std::function<void(const std::string& message)> report_warning;
+  };
+
+  /// Throws InputError if a file cannot be opened. The sound device is open only during a call.
+  VoiceEngine(AudioOptions options, Callbacks callbacks);
+
+  void start_call(CallId call_id);
+  void stop_call(CallId call_id);
+  void receive_frame(CallId call_id, std::uint32_t sequence, Bytes frame);
+
+ private:
+  struct Call {
+    CallId id{};
+    TimePoint next_frame_time;
+    std::unique_ptr<Source> source;
+    std::unique_ptr<Sink> playback;
+    Encoder encoder;
+    Decoder decoder;
+    JitterBuffer jitter_buffer;
+  };
+
+  void open_call(CallId call_id);
+  void process_frame(TimePoint now);
+  /// Reports an exception from `action` as a warning and returns false: the call goes on.
+  bool try_action(const std::function<void()>& action) const;
+
+  AudioOptions options_;
+  Callbacks callbacks_;
+  std::unique_ptr<Sink> recording_;
+  std::optional<Call> call_;
+  runtime::EventLoop loop_;
+  runtime::Timer frame_timer_;
+  runtime::LoopThread thread_;
+};
+
+}  // namespace cedarline::audio

@@ -1,0 +1,79 @@
+#include "client/account_file.hpp"
+
+#include <fmt/format.h>
+
+#include "config/toml_reader.hpp"
+#include "config/values.hpp"
+#include "crypto/secure_random.hpp"
+#include "crypto/user_name.hpp"
+#include "runtime/files.hpp"
+
+namespace cedarline::client {
+namespace {
+
+constexpr Duration status_poll_interval = 20ms;
+constexpr Duration retry_delay_min = 200ms;
+
+bool is_final(ErrorCode code) {
+  return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
+         code == ErrorCode::invalid_argument || code == ErrorCode::limit_exceeded ||
+         code == ErrorCode::storage_failure;
+}
+
+std::optional<Error> create_and_sign_in(Client& client, const Account& account) {
+  const std::optional<Error> error = client.create_account(account.user, account.password).error;
+  return error && error->code != ErrorCode::account_exists
+             ? error
+             : client.sign_in(account.user, account.password).error;
+}
+
+}  // namespace
+
+Account load_account_file(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  const auto document = config::Document::load_file(path);
+  if ((std::filesystem::status(path).permissions() & perms::others_read) != perms::none) {
+    throw InputError(path.string() +
+                     " holds a password but is readable by everyone; set mode 0600");
+  }
+  const config::Value user = document.get_root().get_value("user");
+  const Result<std::string> user_name = crypto::normalize_user_name(user.to_text());
+  if (!user_name) {
+    user.throw_error(user_name.error().message);
+  }
+  Account account{*user_name, document.get_root().get_value("password").to_verbatim_text()};
+  document.reject_unknown_keys();
+  return account;
+}
+
+void generate_account_file(const std::filesystem::path& path, std::string_view user_prefix) {
+  if (!std::filesystem::exists(path)) {
+    crypto::SecureRandom random;
+    runtime::write_file_atomically(path,
+                                   fmt::format("user = \"{}.{}\"\npassword = \"{}\"\n", user_prefix,
+                                               config::format_hex(random.draw_bytes<4>()),
+                                               config::format_hex(random.draw_bytes<16>())));
+  }
+}
+
+void establish_session(Client& client, const Account& account,
+                       const std::function<bool(Duration)>& sleep_for) {
+  Duration delay{};
+  while (sleep_for(delay)) {
+    if (const Status status = client.get_status().status; status.user == account.user) {
+      if (status.is_signed_in) {
+        return;
+      }
+      // The client is resuming or retrying by itself.
+      delay = status_poll_interval;
+    } else if (const std::optional<Error> error = create_and_sign_in(client, account); !error) {
+      return;
+    } else if (is_final(error->code)) {
+      throw InputError(fmt::format("cannot sign in as {}: {}", account.user, error->message));
+    } else {
+      delay = std::max<Duration>(error->retry_after, retry_delay_min);
+    }
+  }
+}
+
+}  // namespace cedarline::client

@@ -1,0 +1,218 @@
+#include "client/runner.hpp"
+
+#include <utility>
+
+#include <fmt/format.h>
+
+#include "client/listen_port.hpp"
+#include "config/network_file.hpp"
+
+namespace cedarline {
+namespace {
+
+constexpr std::uint32_t supernode_capacity_max = 100'000;
+/// A cap that is too low for control traffic and one relayed call is a refusal of the role.
+constexpr std::uint32_t supernode_uplink_kbps_min = 256;
+constexpr std::uint32_t supernode_uplink_kbps_max = 100'000'000;
+
+/// Bounds a handover that finds no other supernode.
+constexpr Duration leave_timeout = 10s;
+constexpr Duration shutdown_poll_interval = 5ms;
+
+/// These bound the memory behind a handler that has stopped returning.
+constexpr std::size_t queued_handlers_for_audio_max = 10'000;
+constexpr std::size_t queued_handlers_for_event_max = 100'000;
+
+Reply make_shutdown_refusal() {
+  return {.error = Error{ErrorCode::cancelled, "the client is shutting down"}};
+}
+
+void check_range(std::string_view name, std::uint32_t value, std::uint32_t min, std::uint32_t max) {
+  if (value < min || value > max) {
+    throw InputError(fmt::format("{} must be from {} to {}, not {}", name, min, max, value));
+  }
+}
+
+overlay::PeerConfig make_peer_config(const ClientOptions& options) {
+  if (options.network_file.empty() || options.state_directory.empty()) {
+    throw InputError("the network file and the state directory must not be empty paths");
+  }
+  check_range("the supernode capacity", options.supernode.capacity, 1, supernode_capacity_max);
+  check_range("the supernode uplink in kbit/s", options.supernode.uplink_kbps,
+              supernode_uplink_kbps_min, supernode_uplink_kbps_max);
+  return {.network = config::load_network_file(options.network_file),
+          .supernode = options.supernode,
+          .allows_direct_media = options.allows_direct_media};
+}
+
+}  // namespace
+
+Client::Runner::Runner(ClientOptions options)
+    : options_(std::move(options)),
+      config_(make_peer_config(options_)),
+      state_store_(options_.state_directory),
+      transport_(client::open_transport(network_loop_, options_)),
+      password_hasher_(network_loop_, crypto::get_sodium_suite(),
+                       [this] { driver_.update_timer(); }),
+      peer_(config_, {*transport_, random_, crypto::get_sodium_suite(), state_store_,
+                      password_hasher_, *this}),
+      driver_(network_loop_, peer_, transport_.get()),
+      shutdown_timer_(network_loop_, [this](TimePoint now) { advance_shutdown(now); }) {
+  if (!options_.on_audio_frame) {
+    voice_ = std::make_unique<audio::VoiceEngine>(
+        options_.audio,
+        audio::VoiceEngine::Callbacks{std::bind_front(&Runner::post_audio_frame, this),
+                                      std::bind_front(&Runner::report_warning, this)});
+  }
+  peer_.start(runtime::read_boot_clock());
+  driver_.update_timer();
+}
+
+void Client::Runner::start_threads() {
+  network_thread_.emplace(network_loop_);
+  handler_thread_.emplace(handler_loop_);
+}
+
+void Client::Runner::shut_down() {
+  is_refusing_commands_ = true;
+  const std::future<void> stop_future = stop_promise_.get_future();
+  network_loop_.post([this] {
+    phase_ = Phase::answering_commands;
+    advance_shutdown(runtime::read_boot_clock());
+  });
+  stop_future.wait();
+  // The network thread outlives the handlers, which may be waiting for its refusals.
+  handler_thread_.reset();
+  network_thread_.reset();
+  // The last handlers may have submitted commands, whose refusals are still due.
+  while (queued_handler_count_ > 0) {
+    const runtime::LoopThread thread(handler_loop_);
+  }
+}
+
+void Client::Runner::advance_shutdown(TimePoint now) {
+  if (phase_ == Phase::answering_commands && open_commands_.empty()) {
+    phase_ = Phase::leaving_network;
+    leave_deadline_ = now + leave_timeout;
+    peer_.request_shutdown(now);
+    driver_.update_timer();
+  }
+  if (phase_ == Phase::leaving_network && (peer_.is_ready_to_exit() || now >= leave_deadline_)) {
+    phase_ = Phase::stopped;
+    stop_promise_.set_value();
+    return;
+  }
+  shutdown_timer_.set_deadline(now + shutdown_poll_interval);
+}
+
+void Client::Runner::post_command(Command command, ReplyCallback callback) {
+  if (is_refusing_commands_) {
+    callback(make_shutdown_refusal());
+    return;
+  }
+  network_loop_.post(
+      [this, command = std::move(command), callback = std::move(callback)]() mutable {
+        if (phase_ != Phase::running) {
+          callback(make_shutdown_refusal());
+        } else if (command.kind == CommandKind::get_status) {
+          callback({.status = get_status()});
+        } else {
+          const CommandId id{++command_count_};
+          open_commands_.emplace(id, std::move(callback));
+          peer_.handle_command(runtime::read_boot_clock(), id, std::move(command));
+          driver_.update_timer();
+        }
+      });
+}
+
+void Client::Runner::post_audio_frame(CallId call_id, Bytes frame) {
+  network_loop_.post([this, call_id, frame = std::move(frame)] {
+    if (connected_call_ == call_id) {
+      ++sent_audio_frame_count_;
+      peer_.send_audio(runtime::read_boot_clock(), call_id, frame);
+      driver_.update_timer();
+    }
+  });
+}
+
+void Client::Runner::post_handler(std::function<void()> handler) {
+  ++queued_handler_count_;
+  handler_loop_.post([this, handler = std::move(handler)] {
+    --queued_handler_count_;
+    handler();
+  });
+}
+
+Status Client::Runner::get_status() const {
+  Status status = peer_.get_status();
+  status.local_address = to_string(transport_->get_local_address());
+  status.malformed_datagram_count += transport_->get_counters().oversized_datagram_count;
+  status.sent_audio_frame_count = sent_audio_frame_count_;
+  status.received_audio_frame_count = received_audio_frame_count_;
+  if (connected_call_ == media_path_.call_id) {
+    status.is_call_direct = media_path_.is_direct;
+    for (const Address& relay : media_path_.relays) {
+      status.relays.push_back(to_string(relay));
+    }
+  }
+  return status;
+}
+
+void Client::Runner::handle_reply(CommandId id, const Reply& reply) {
+  if (const auto entry = open_commands_.extract(id)) {
+    entry.mapped()(reply);
+  }
+}
+
+void Client::Runner::handle_event(const Event& event) {
+  track_call(event);
+  if (!options_.on_event) {
+    return;
+  }
+  if (queued_handler_count_ < queued_handlers_for_event_max) {
+    is_dropping_events_ = false;
+    post_handler([this, event] { options_.on_event(event); });
+  } else if (!std::exchange(is_dropping_events_, true)) {
+    report_warning(
+        fmt::format("events were dropped because {} were unread", queued_handlers_for_event_max));
+  }
+}
+
+void Client::Runner::track_call(const Event& event) {
+  if (event.kind == EventKind::call_connected) {
+    connected_call_ = event.call_id;
+    if (voice_) {
+      voice_->start_call(event.call_id);
+    }
+  } else if (event.kind == EventKind::call_ended && connected_call_ == event.call_id) {
+    connected_call_.reset();
+    if (voice_) {
+      voice_->stop_call(event.call_id);
+    }
+  }
+}
+
+void Client::Runner::handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) {
+  ++received_audio_frame_count_;
+  if (voice_) {
+    voice_->receive_frame(call_id, sequence, to_bytes(frame));
+  } else if (queued_handler_count_ < queued_handlers_for_audio_max) {
+    post_handler([this, call_id, sequence, bytes = to_bytes(frame)] {
+      options_.on_audio_frame(call_id, sequence, bytes);
+    });
+  }
+}
+
+void Client::Runner::handle_trace(const overlay::Trace& trace) {
+  if (const auto* path = std::get_if<overlay::MediaPathChanged>(&trace)) {
+    media_path_ = *path;
+  }
+}
+
+void Client::Runner::report_warning(const std::string& message) {
+  if (options_.on_warning) {
+    post_handler([this, message] { options_.on_warning(message); });
+  }
+}
+
+}  // namespace cedarline

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <future>
+#include <map>
+
+#include "audio/voice_engine.hpp"
+#include "cedarline/client.hpp"
+#include "crypto/secure_random.hpp"
+#include "peer/peer.hpp"
+#include "runtime/file_state_store.hpp"
+#include "runtime/loop_thread.hpp"
+#include "runtime/node_driver.hpp"
+#include "runtime/threaded_password_hasher.hpp"
+
+namespace cedarline {
+
+/// Runs a peer::Peer on a network thread, and the application's handlers on another, so that a
+/// slow handler delays neither the protocol nor the calls that this peer relays.
+class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Observer {
+ public:
+  using ReplyCallback = std::function<void(const Reply&)>;
+
+  explicit Runner(ClientOptions options);
+
+  void start_threads();
+  void shut_down();
+
+  /// `callback` runs on the network thread.
+  void post_command(Command command, ReplyCallback callback);
+  void post_audio_frame(CallId call_id, Bytes frame);
+  void post_handler(std::function<void()> handler);
+
+ private:
+  enum class Phase : std::uint8_t { running, answering_commands, leaving_network, stopped };
+
+  void handle_reply(CommandId id, const Reply& reply) override;
+  void handle_event(const Event& event) override;
+  void handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) override;
+  void handle_trace(const overlay::Trace& trace) override;
+
+  Status get_status() const;
+  void track_call(const Event& event);
+  void report_warning(const std::string& message);
+  void advance_shutdown(TimePoint now);
+
+  const ClientOptions options_;
+  const overlay::PeerConfig config_;
+  runtime::EventLoop handler_loop_;
+  runtime::EventLoop network_loop_;
+  runtime::FileStateStore state_store_;
+  std::unique_ptr<runtime::SocketTransport> transport_;
+  crypto::SecureRandom random_;
+  runtime::ThreadedPasswordHasher password_hasher_;
+  peer::Peer peer_;
+  runtime::NodeDriver driver_;
+
+  std::map<CommandId, ReplyCallback> open_commands_;
+  std::uint64_t command_count_ = 0;
+  std::optional<CallId> connected_call_;
+  overlay::MediaPathChanged media_path_;
+  std::uint64_t sent_audio_frame_count_ = 0;
+  std::uint64_t received_audio_frame_count_ = 0;
+  std::atomic<std::size_t> queued_handler_count_ = 0;
+  bool is_dropping_events_ = false;
+
+  std::atomic<bool> is_refusing_commands_ = false;
+  Phase phase_ = Phase::running;
+  TimePoint leave_deadline_;
+  runtime::Timer shutdown_timer_;
+  std::promise<void> stop_promise_;
+
+  std::unique_ptr<audio::VoiceEngine> voice_;
+  std::optional<runtime::LoopThread> network_thread_;
+  std::optional<runtime::LoopThread> handler_thread_;
+};
+
+}  // namespace cedarline

@@ -1,0 +1,83 @@
+#include "audio/jitter_buffer.hpp"
+
+#include <functional>
+
+#include <gtest/gtest.h>
+
+#include "base/random.hpp"
+
+namespace cedarline::audio {
+namespace {
+
+constexpr int lost = -1;
+
+/// Sends frame N in interval N, with the network delay that `get_delay` returns for it. Returns
+/// the total delay of each frame that was played. All times are in frame intervals.
+std::map<int, int> simulate_playout(int frame_count, const std::function<int(int)>& get_delay) {
+  std::multimap<int, int> arrivals;
+  for (int sequence = 0; sequence < frame_count; ++sequence) {
+    if (const int delay = get_delay(sequence); delay != lost) {
+      arrivals.emplace(sequence + delay, sequence);
+    }
+  }
+  JitterBuffer buffer;
+  std::map<int, int> delays;
+  for (int interval = 0; interval < frame_count + 100; ++interval) {
+    for (auto [arrival, end] = arrivals.equal_range(interval); arrival != end; ++arrival) {
+      buffer.insert_frame(arrival->second, to_bytes(as_byte_view(std::to_string(arrival->second))));
+    }
+    if (const Playout playout = buffer.pop_frame();
+        !playout.frame.empty() && !playout.is_successor) {
+      const int sequence = std::stoi(std::string(as_string_view(playout.frame)));
+      EXPECT_TRUE(delays.empty() || sequence > delays.rbegin()->first);
+      delays[sequence] = interval - sequence;
+    }
+  }
+  return delays;
+}
+
+TEST(JitterBuffer, PlaysReorderedFramesInOrder) {
+  const auto delays = simulate_playout(200, [](int sequence) { return sequence % 3 == 1 ? 2 : 0; });
+  ASSERT_EQ(delays.size(), 200);
+  EXPECT_EQ(delays.at(199), JitterBuffer::target_depth_min);
+}
+
+TEST(JitterBuffer, OutageAddsNoDelay) {
+  const auto delays =
+      simulate_playout(200, [](int sequence) { return sequence / 15 == 4 ? lost : 0; });
+  EXPECT_EQ(delays.size(), 185);
+  EXPECT_EQ(delays.at(75), delays.at(59));
+}
+
+TEST(JitterBuffer, FollowsASlowerPathWithoutLoss) {
+  EXPECT_EQ(simulate_playout(200, [](int sequence) { return sequence < 100 ? 0 : 15; }).size(),
+            200);
+}
+
+TEST(JitterBuffer, RemovesTheDelayOfAStall) {
+  const auto delays =
+      simulate_playout(400, [](int sequence) { return sequence / 100 == 1 ? 200 - sequence : 0; });
+  EXPECT_EQ(delays.at(320), JitterBuffer::target_depth_min);
+}
+
+TEST(JitterBuffer, AdaptsToJitterAndBack) {
+  SeededRandom random(1);
+  const auto delays = simulate_playout(9000, [&](int sequence) {
+    return sequence < 3000 ? static_cast<int>(random.draw_below(8)) : 0;
+  });
+  EXPECT_GE(delays.size(), 9000 - 30);
+  EXPECT_EQ(delays.at(8999), JitterBuffer::target_depth_min);
+}
+
+TEST(JitterBuffer, OffersTheSuccessorOfALostFrame) {
+  JitterBuffer buffer;
+  for (const std::uint8_t sequence : {0, 2, 3}) {
+    buffer.insert_frame(sequence, {sequence});
+  }
+  EXPECT_EQ(buffer.pop_frame().frame, Bytes{0});
+  EXPECT_TRUE(buffer.pop_frame().is_successor);
+  EXPECT_EQ(buffer.pop_frame().frame, Bytes{2});
+}
+
+}  // namespace
+}  // namespace cedarline::audio
