@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_console cedarline_client nlohmann_json::nlohmann_json)

@@ -1,0 +1,89 @@
+#include "console/command_syntax.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "config/values.hpp"
+
+namespace cedarline::console {
+
+const std::vector<CommandSyntax>& get_command_syntaxes() {
+  using enum CommandKind;
+  using enum Parameter;
+  static const std::vector<CommandSyntax> syntaxes{
+      {create_account, {user, password}, "Create an account"},
+      {sign_in, {user, password}, "Sign in, replacing the user's other session"},
+      {sign_out, {}, "Sign out; otherwise the next start resumes the session"},
+      {get_status, {}, "Show the session, the role and the supernodes"},
+      {change_password, {old_password, new_password}, "Change the password"},
+      {update_profile, {display_name}, "Set the display name"},
+      {get_profile, {}, "Show the display name"},
+      {add_contact, {user}, "Add a contact; presence shows once both have added each other"},
+      {remove_contact, {user}, "Remove a contact"},
+      {block_user, {user}, "Refuse a user's calls"},
+      {unblock_user, {user}, "Accept a user's calls again"},
+      {list_contacts, {}, "List the contacts and the blocked users"},
+      {set_presence, {presence}, "Appear online, away, busy or invisible"},
+      {call, {user}, "Place a call"},
+      {answer, {call_id}, "Answer the ringing call"},
+      {reject, {call_id}, "Reject the ringing call"},
+      {hang_up, {call_id}, "End the call"},
+  };
+  return syntaxes;
+}
+
+Result<const CommandSyntax*> find_command_syntax(std::string_view name) {
+  for (const CommandSyntax& syntax : get_command_syntaxes()) {
+    if (to_string(syntax.kind) == name) {
+      return &syntax;
+    }
+  }
+  return make_error(ErrorCode::invalid_argument, "unknown command " + quote_excerpt(name));
+}
+
+bool is_secret(Parameter parameter) { return get_enum_name(parameter).ends_with("password"); }
+
+Result<> set_argument(Command& command, Parameter parameter, std::string text) {
+  switch (parameter) {
+    case Parameter::user:
+      command.user = std::move(text);
+      break;
+    case Parameter::password:
+    case Parameter::old_password:
+      command.password = std::move(text);
+      break;
+    case Parameter::new_password:
+      command.new_password = std::move(text);
+      break;
+    case Parameter::display_name:
+      command.display_name = std::move(text);
+      break;
+    case Parameter::presence:
+      command.presence = parse_enum<Presence>(absl::AsciiStrToLower(config::trim_text(text)))
+                             .value_or(Presence::offline);
+      if (command.presence == Presence::offline) {
+        return make_error(
+            ErrorCode::invalid_argument,
+            "presence must be online, away, busy or invisible, not " + quote_excerpt(text));
+      }
+      break;
+    case Parameter::call_id:
+      if (std::uint64_t number = 0; absl::SimpleAtoi(text, &number)) {
+        command.call_id = CallId{number};
+        break;
+      }
+      return make_error(ErrorCode::invalid_argument,
+                        "call_id must be a non-negative integer, not " + quote_excerpt(text));
+  }
+  return {};
+}
+
+std::string quote_excerpt(std::string_view text) {
+  constexpr std::size_t excerpt_size_max = 128;
+  return nlohmann::json(text.substr(0, excerpt_size_max))
+      .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+}  // namespace cedarline::console

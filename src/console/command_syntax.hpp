@@ -1,0 +1,46 @@
+// The parameters of each command, for the JSON and the interactive interface alike.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/enum_names.hpp"
+#include "base/result.hpp"
+
+namespace cedarline {
+namespace console {
+
+enum class Parameter : std::uint8_t {
+  user,
+  password,
+  old_password,
+  new_password,
+  display_name,
+  presence,
+  call_id
+};
+
+struct CommandSyntax {
+  CommandKind kind{};
+  std::vector<Parameter> parameters;
+  std::string_view summary;
+};
+
+const std::vector<CommandSyntax>& get_command_syntaxes();
+Result<const CommandSyntax*> find_command_syntax(std::string_view name);
+
+bool is_secret(Parameter parameter);
+
+/// Sets one field of `command` from its text form.
+Result<> set_argument(Command& command, Parameter parameter, std::string text);
+
+/// Returns the start of `text`, quoted and escaped, for an error message.
+std::string quote_excerpt(std::string_view text);
+
+}  // namespace console
+
+template <>
+inline constexpr auto enum_names<console::Parameter> = std::to_array<std::string_view>(
+    {"user", "password", "old_password", "new_password", "display_name", "presence", "call_id"});
+
+}  // namespace cedarline

@@ -1,0 +1,112 @@
+#include <atomic>
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include "base/ids.hpp"
+#include "config/values.hpp"
+#include "console/command_syntax.hpp"
+#include "console/consoles.hpp"
+#include "console/text_output.hpp"
+
+namespace cedarline::console {
+namespace {
+
+constexpr std::string_view word_separators = " \t";
+
+Result<std::string> prompt_for_password(LineReader& input, CommandKind kind, Parameter parameter) {
+  const std::string name = absl::StrReplaceAll(std::string(get_enum_name(parameter)), {{"_", " "}});
+  const std::optional<std::string> password = input.read_secret(fmt::format("Enter {}: ", name));
+  if (!password) {
+    return make_error(ErrorCode::cancelled, fmt::format("no {} was entered", name));
+  }
+  const bool is_new = kind == CommandKind::create_account || parameter == Parameter::new_password;
+  if (is_new && input.is_terminal() &&
+      input.read_secret(fmt::format("Repeat {}: ", name)) != password) {
+    return make_error(ErrorCode::invalid_argument, "the two passwords differ");
+  }
+  return *password;
+}
+
+/// A command takes at most one argument from its line. The messages never quote the surplus,
+/// because it may be a password.
+Result<> check_argument(const CommandSyntax& syntax, const std::string& argument) {
+  const std::string_view name = to_string(syntax.kind);
+  const bool takes_argument = !syntax.parameters.empty() && !is_secret(syntax.parameters.front());
+  const bool has_several_words = argument.find_first_of(word_separators) != std::string::npos;
+  if (takes_argument ? has_several_words && syntax.kind != CommandKind::update_profile
+                     : !argument.empty()) {
+    const bool has_secret = std::ranges::any_of(syntax.parameters, is_secret);
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("too many arguments for {}{}", name,
+                                  has_secret ? "; it prompts for the password" : ""));
+  }
+  if (takes_argument && argument.empty() && syntax.parameters.front() != Parameter::call_id) {
+    return make_error(ErrorCode::invalid_argument,
+                      fmt::format("{} needs a {}", name, get_enum_name(syntax.parameters.front())));
+  }
+  return {};
+}
+
+Result<Command> read_command(LineReader& input, const CommandSyntax& syntax,
+                             const std::string& argument, CallId latest_call) {
+  Command command{.kind = syntax.kind};
+  Result<> result = check_argument(syntax, argument);
+  for (const Parameter parameter : syntax.parameters) {
+    if (!result) {
+      break;
+    }
+    if (is_secret(parameter)) {
+      result = prompt_for_password(input, syntax.kind, parameter).and_then([&](std::string text) {
+        return set_argument(command, parameter, std::move(text));
+      });
+    } else if (argument.empty()) {
+      command.call_id = latest_call;
+    } else {
+      result = set_argument(command, parameter, argument);
+    }
+  }
+  return result.map([&] { return command; });
+}
+
+}  // namespace
+
+void run_interactive_console(ClientOptions options, LineReader& input) {
+  std::atomic<CallId> latest_call{};
+  options.on_event = [&latest_call](const Event& event) {
+    if (event.kind == EventKind::ringing || event.kind == EventKind::call_connected) {
+      latest_call = event.call_id;
+    }
+    print_line(format_text_event(event));
+  };
+  Client client(std::move(options));
+  print_line("Type help for the list of commands.");
+  while (const std::optional<std::string> raw_line = input.read_line()) {
+    const std::string line = config::trim_text(*raw_line);
+    const std::string name =
+        absl::AsciiStrToLower(line.substr(0, line.find_first_of(word_separators)));
+    if (name == "quit" || name == "exit") {
+      break;
+    }
+    if (name == "help") {
+      print_line(format_help());
+    } else if (!name.empty()) {
+      const Result<Command> command =
+          find_command_syntax(absl::StrReplaceAll(name, {{"-", "_"}}))
+              .and_then([&](const CommandSyntax* syntax) {
+                return read_command(input, *syntax, config::trim_text(line.substr(name.size())),
+                                    latest_call);
+              });
+      const CommandKind kind = command ? command->kind : CommandKind{};
+      const Reply reply =
+          command ? client.execute_command(*command) : Reply{.error = command.error()};
+      if (kind == CommandKind::call && !reply.error) {
+        latest_call = reply.call_id;
+      }
+      print_line(format_text_reply(kind, reply));
+    }
+  }
+}
+
+}  // namespace cedarline::console

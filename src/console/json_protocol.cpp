@@ -1,0 +1,221 @@
+#include "console/json_protocol.hpp"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "console/command_syntax.hpp"
+#include "console/terminal.hpp"
+
+namespace cedarline::console {
+namespace {
+
+using InputJson = nlohmann::json;
+using OutputJson = nlohmann::ordered_json;
+
+/// Finds the id in a line that is cut off or malformed further on, so that the refusal carries it.
+class IdScanner final : public InputJson::json_sax_t {
+ public:
+  std::string id = "null";
+
+  bool null() override { return handle_value(nullptr); }
+  bool boolean(bool value) override { return handle_value(value); }
+  bool number_integer(number_integer_t value) override { return handle_value(value); }
+  bool number_unsigned(number_unsigned_t value) override { return handle_value(value); }
+  bool number_float(number_float_t value, const string_t&) override { return handle_value(value); }
+  bool string(string_t& value) override { return handle_value(value); }
+  bool binary(binary_t&) override { return false; }
+  bool start_object(std::size_t) override { return !std::exchange(is_inside_object_, true); }
+  bool end_object() override { return false; }
+  bool start_array(std::size_t) override { return false; }
+  bool end_array() override { return false; }
+  bool parse_error(std::size_t, const std::string&, const InputJson::exception&) override {
+    return false;
+  }
+  bool key(string_t& name) override {
+    is_at_id_ = name == "id";
+    return true;
+  }
+
+ private:
+  bool handle_value(const InputJson& value) {
+    if (is_at_id_) {
+      id = value.dump();
+    }
+    return !is_at_id_;
+  }
+
+  bool is_inside_object_ = false;
+  bool is_at_id_ = false;
+};
+
+tl::unexpected<Error> make_argument_error(std::string message) {
+  return make_error(ErrorCode::invalid_argument, std::move(message));
+}
+
+/// Removes the member `name` from `request` and returns its text.
+Result<std::string> take_member(InputJson& request, const std::string& name,
+                                bool is_number = false) {
+  const auto member = request.find(name);
+  if (member == request.end()) {
+    return make_argument_error(fmt::format("the request has no \"{}\"", name));
+  }
+  if (is_number ? !member->is_number() : !member->is_string()) {
+    return make_argument_error(fmt::format("\"{}\" must be a {}, not of type {}", name,
+                                           is_number ? "number" : "string", member->type_name()));
+  }
+  std::string text = is_number ? member->dump() : member->get<std::string>();
+  request.erase(member);
+  return text;
+}
+
+Result<Command> parse_command(InputJson& request) {
+  const auto syntax = take_member(request, "command").and_then(find_command_syntax);
+  if (!syntax) {
+    return tl::unexpected(syntax.error());
+  }
+  Command command{.kind = (*syntax)->kind};
+  for (const Parameter parameter : (*syntax)->parameters) {
+    const Result<> result =
+        take_member(request, std::string(get_enum_name(parameter)), parameter == Parameter::call_id)
+            .and_then([&](std::string text) {
+              return set_argument(command, parameter, std::move(text));
+            });
+    if (!result) {
+      return tl::unexpected(result.error());
+    }
+  }
+  if (!request.empty()) {
+    return make_argument_error(fmt::format("unknown key {} for command {}",
+                                           quote_excerpt(request.begin().key()),
+                                           to_string(command.kind)));
+  }
+  return command;
+}
+
+JsonRequest refuse_line(std::string_view line, tl::unexpected<Error> error) {
+  IdScanner scanner;
+  InputJson::sax_parse(line, &scanner);
+  return {scanner.id, std::move(error)};
+}
+
+OutputJson describe_error(const Error& error) {
+  return {{"error", to_string(error.code)},
+          {"message", error.message},
+          {"retry_after_ms", error.retry_after.count()}};
+}
+
+OutputJson describe_status(const Status& status) {
+  return {{"user", status.user},
+          {"signed_in", status.is_signed_in},
+          {"epoch", status.epoch},
+          {"presence", to_string(status.presence)},
+          {"role", to_string(status.role)},
+          {"address", status.local_address},
+          {"supernodes", status.supernodes},
+          {"primary_clients", status.primary_client_count},
+          {"call_is_direct", status.is_call_direct},
+          {"relays", status.relays},
+          {"audio_frames_sent", status.sent_audio_frame_count},
+          {"audio_frames_received", status.received_audio_frame_count},
+          {"malformed_datagrams", status.malformed_datagram_count},
+          {"unauthenticated_datagrams", status.unauthenticated_datagram_count}};
+}
+
+OutputJson describe_result(CommandKind kind, const Reply& reply) {
+  switch (kind) {
+    case CommandKind::sign_in:
+      return {{"epoch", reply.epoch}};
+    case CommandKind::call:
+      return {{"call_id", reply.call_id}};
+    case CommandKind::get_profile:
+      return {{"display_name", reply.display_name}};
+    case CommandKind::get_status:
+      return describe_status(reply.status);
+    case CommandKind::list_contacts: {
+      OutputJson contacts = OutputJson::array();
+      for (const Contact& contact : reply.contacts) {
+        contacts.push_back({{"user", contact.user}, {"presence", to_string(contact.presence)}});
+      }
+      return {{"contacts", std::move(contacts)}, {"blocked_users", reply.blocked_users}};
+    }
+    default:
+      return OutputJson::object();
+  }
+}
+
+OutputJson describe_event(const Event& event) {
+  switch (event.kind) {
+    case EventKind::signed_in:
+      return {{"user", event.user}, {"epoch", event.epoch}};
+    case EventKind::sign_in_refused: {
+      OutputJson fields = describe_error(event.error);
+      fields["user"] = event.user;
+      return fields;
+    }
+    case EventKind::superseded:
+      return {{"epoch", event.epoch}};
+    case EventKind::ringing:
+      return {{"call_id", event.call_id}, {"user", event.user}, {"epoch", event.epoch}};
+    case EventKind::call_connected:
+      return {{"call_id", event.call_id}, {"user", event.user}};
+    case EventKind::call_ended:
+      return {{"call_id", event.call_id}, {"reason", to_string(event.reason)}};
+    case EventKind::presence_changed:
+      return {{"user", event.user}, {"presence", to_string(event.presence)}};
+    case EventKind::role_changed:
+      return {{"role", to_string(event.role)}};
+  }
+  return OutputJson::object();
+}
+
+std::string format_line(OutputJson line, const OutputJson& fields) {
+  line.update(fields);
+  return line.dump(-1, ' ', /*ensure_ascii=*/true, OutputJson::error_handler_t::replace);
+}
+
+}  // namespace
+
+JsonRequest parse_json_request(std::string_view line) {
+  if (line.size() > line_size_max) {
+    return refuse_line(
+        line, make_error(ErrorCode::limit_exceeded,
+                         fmt::format("the line exceeds the limit of {} bytes", line_size_max)));
+  }
+  InputJson request;
+  try {
+    request = InputJson::parse(line);
+  } catch (const InputJson::parse_error& error) {
+    // The library's message quotes the input, which may be a password.
+    return refuse_line(
+        line, make_argument_error(fmt::format("invalid JSON or UTF-8 at byte {}", error.byte)));
+  } catch (const InputJson::out_of_range&) {
+    return refuse_line(line, make_argument_error("a JSON number is out of range"));
+  }
+  if (!request.is_object()) {
+    return {.command = make_argument_error("a request must be a JSON object")};
+  }
+  if (!request["id"].is_primitive()) {
+    return {.command = make_argument_error("\"id\" must be a number or a string")};
+  }
+  std::string id = request["id"].dump();
+  request.erase("id");
+  return {std::move(id), parse_command(request)};
+}
+
+std::string format_json_error(const std::string& id, const Error& error) {
+  return format_line({{"id", OutputJson::parse(id)}, {"ok", false}}, describe_error(error));
+}
+
+std::string format_json_reply(const std::string& id, CommandKind kind, const Reply& reply) {
+  if (reply.error) {
+    return format_json_error(id, *reply.error);
+  }
+  return format_line({{"id", OutputJson::parse(id)}, {"ok", true}}, describe_result(kind, reply));
+}
+
+std::string format_json_event(const Event& event) {
+  return format_line({{"event", to_string(event.kind)}, {"time_ns", event.time.count()}},
+                     describe_event(event));
+}
+
+}  // namespace cedarline::console

@@ -1,0 +1,22 @@
+// The lines of `cedarline peer --json`, without their line ends.
+#pragma once
+
+#include <string>
+
+#include "base/result.hpp"
+
+namespace cedarline::console {
+
+struct JsonRequest {
+  /// The request's id as JSON text; "null" if it has none.
+  std::string id = "null";
+  Result<Command> command;
+};
+
+JsonRequest parse_json_request(std::string_view line);
+
+std::string format_json_error(const std::string& id, const Error& error);
+std::string format_json_reply(const std::string& id, CommandKind kind, const Reply& reply);
+std::string format_json_event(const Event& event);
+
+}  // namespace cedarline::console

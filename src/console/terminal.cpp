@@ -1,0 +1,75 @@
+#include "console/terminal.hpp"
+
+#include <termios.h>
+
+#include <cstdio>
+
+#include "runtime/files.hpp"
+
+namespace cedarline::console {
+
+void print_line(std::string line) {
+  line += '\n';
+  std::fwrite(line.data(), 1, line.size(), stdout);
+  std::fflush(stdout);
+}
+
+bool LineReader::is_terminal() const { return isatty(descriptor_) != 0; }
+
+std::optional<std::string> LineReader::read_line() {
+  std::string line;
+  bool has_line_end = false;
+  while (!has_line_end && (!unread_.empty() || fill_buffer())) {
+    const std::string_view part = unread_.substr(0, unread_.find('\n'));
+    has_line_end = part.size() < unread_.size();
+    // One byte more for the CR of a CRLF.
+    if (line.size() <= line_size_max + 1) {
+      line += part;
+    }
+    unread_.remove_prefix(part.size() + (has_line_end ? 1 : 0));
+  }
+  if (!has_line_end && (line.empty() || signal_.is_received())) {
+    return std::nullopt;
+  }
+  if (line.ends_with('\r')) {
+    line.pop_back();
+  }
+  return line;
+}
+
+bool LineReader::fill_buffer() {
+  constexpr std::size_t buffer_size = std::size_t{64} << 10;
+  buffer_.resize(buffer_size);
+  while (!is_at_end_) {
+    // What was written before the signal is still read, up to the capacity of a pipe.
+    const bool is_readable = signal_.wait_until_readable(descriptor_);
+    is_at_end_ = signal_.is_received();
+    const ssize_t size = is_readable ? read(descriptor_, buffer_.data(), buffer_.size()) : 0;
+    if (size > 0) {
+      unread_ = std::string_view(buffer_).substr(0, size);
+      return true;
+    }
+    is_at_end_ = is_at_end_ || size == 0 || (errno != EINTR && errno != EAGAIN);
+  }
+  return false;
+}
+
+std::optional<std::string> LineReader::read_secret(std::string_view prompt) {
+  termios original{};
+  if (tcgetattr(descriptor_, &original) != 0) {
+    return read_line();
+  }
+  termios hidden = original;
+  hidden.c_lflag &= ~ECHO;
+  // After a suspend the shell would turn echo back on, and a quit would leave it off.
+  hidden.c_cc[VSUSP] = _POSIX_VDISABLE;
+  hidden.c_cc[VQUIT] = _POSIX_VDISABLE;
+  tcsetattr(descriptor_, TCSANOW, &hidden);
+  runtime::write_fully(STDERR_FILENO, prompt);
+  std::optional<std::string> secret = read_line();
+  tcsetattr(descriptor_, TCSANOW, &original);
+  runtime::write_fully(STDERR_FILENO, "\n");
+  return secret;
+}
+
+}  // namespace cedarline::console

@@ -1,0 +1,40 @@
+// Standard input and output, whether they are a terminal, pipes or files.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "runtime/termination_signal.hpp"
+
+namespace cedarline::console {
+
+inline constexpr std::size_t line_size_max = std::size_t{1} << 20;
+
+/// Writes one whole line to standard output at once. It is thread-safe, and ignores a closed pipe.
+void print_line(std::string line);
+
+class LineReader {
+ public:
+  LineReader(int descriptor, const runtime::TerminationSignal& signal)
+      : descriptor_(descriptor), signal_(signal) {}
+
+  bool is_terminal() const;
+
+  /// Returns the next line without its LF or CRLF, or nothing after the end of the input or a
+  /// termination signal. A line above line_size_max is cut short, but stays above that limit.
+  std::optional<std::string> read_line();
+
+  /// Like read_line. On a terminal it shows `prompt` and does not echo.
+  std::optional<std::string> read_secret(std::string_view prompt);
+
+ private:
+  bool fill_buffer();
+
+  int descriptor_;
+  const runtime::TerminationSignal& signal_;
+  std::string buffer_;
+  std::string_view unread_;
+  bool is_at_end_ = false;
+};
+
+}  // namespace cedarline::console

@@ -1,0 +1,1 @@
+cedarline_add_test(console_test cedarline_console)

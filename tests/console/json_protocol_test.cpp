@@ -1,0 +1,69 @@
+#include "console/json_protocol.hpp"
+
+#include <gmock/gmock.h>
+
+#include "console/command_syntax.hpp"
+#include "console/terminal.hpp"
+
+namespace cedarline::console {
+namespace {
+
+void expect_refusal(const std::string& line, std::string_view expected_id,
+                    const std::string& expected_cause) {
+  const JsonRequest request = parse_json_request(line);
+  ASSERT_FALSE(request.command) << line;
+  EXPECT_EQ(request.id, expected_id);
+  EXPECT_THAT(request.command.error().message, ::testing::HasSubstr(expected_cause));
+  EXPECT_THAT(format_json_error(request.id, request.command.error()),
+              ::testing::Not(::testing::HasSubstr("secret")));
+}
+
+TEST(JsonProtocol, ParsesArguments) {
+  const JsonRequest request = parse_json_request(
+      R"({"id":"a","command":"change_password","old_password":" x ","new_password":"y"})");
+  EXPECT_EQ(request.id, R"("a")");
+  EXPECT_EQ(request.command.value().kind, CommandKind::change_password);
+  EXPECT_EQ(request.command->password, " x ");
+  EXPECT_EQ(request.command->new_password, "y");
+  EXPECT_EQ(parse_json_request("\xef\xbb\xbf{\"command\":\"answer\",\"call_id\":7}")
+                .command.value()
+                .call_id,
+            CallId{7});
+}
+
+TEST(JsonProtocol, EveryCommandHasASyntax) {
+  for (const std::string_view name : enum_names<CommandKind>) {
+    EXPECT_TRUE(find_command_syntax(name)) << name;
+  }
+}
+
+TEST(JsonProtocol, RefusalsNameTheCauseKeepTheIdAndQuoteNoPassword) {
+  expect_refusal("secret", "null", "invalid JSON");
+  expect_refusal(R"({"id":1,"password":"secret)", "1", "invalid JSON");
+  expect_refusal("{\"id\":1,\"password\":\"secret\xff\"}", "1", "UTF-8");
+  expect_refusal(R"({"id":1,"call_id":1e999})", "1", "out of range");
+  expect_refusal(R"({"id":[1]})", "null", "\"id\"");
+  expect_refusal(R"({"id":2})", "2", "\"command\"");
+  expect_refusal(R"({"id":3,"command":"dance"})", "3", "dance");
+  expect_refusal(R"({"command":"sign_in","user":["a"],"id":4})", "4", "\"user\" must be a string");
+  expect_refusal(R"({"id":5,"command":"sign_in","user":"a"})", "5", "\"password\"");
+  expect_refusal(R"({"id":6,"command":"call","user":"a","extra":"secret"})", "6", "extra");
+  expect_refusal(R"({"id":7,"command":"set_presence","presence":"offline"})", "7", "invisible");
+  expect_refusal(R"({"id":8,"command":"answer","call_id":-1})", "8", "call_id");
+  expect_refusal(R"({"id":9,"user":")" + std::string(line_size_max, 'a'), "9", "limit");
+  expect_refusal(std::string(400'000, '[') + std::string(400'000, ']'), "null", "object");
+}
+
+TEST(JsonProtocol, FormatsRepliesAndEvents) {
+  EXPECT_EQ(format_json_reply("1", CommandKind::sign_in, {.epoch = Epoch{2}}),
+            R"({"id":1,"ok":true,"epoch":2})");
+  EXPECT_EQ(
+      format_json_reply("1", CommandKind::call, {.error = Error{ErrorCode::busy, "a\n\xff", 5ms}}),
+      R"({"id":1,"ok":false,"error":"busy","message":"a\n\ufffd","retry_after_ms":5})");
+  EXPECT_EQ(
+      format_json_event({.kind = EventKind::role_changed, .time = 9ns, .role = Role::supernode}),
+      R"({"event":"role_changed","time_ns":9,"role":"supernode"})");
+}
+
+}  // namespace
+}  // namespace cedarline::console
