@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_local_network cedarline_client cedarline_replica cedarline_status)

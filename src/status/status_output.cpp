@@ -1,0 +1,83 @@
+#include "status/status_output.hpp"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+namespace cedarline::status {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string_view get_replica_state(const ReplicaReport& report) {
+  if (!report.status) {
+    return "unreachable";
+  }
+  return report.status->is_serving ? "serving" : "not_serving";
+}
+
+std::string_view get_admission_state(const directory::ReplicaStatus& status) {
+  if (!status.is_serving) {
+    return "unavailable";
+  }
+  return status.is_shedding ? "shedding" : "open";
+}
+
+double get_mean_load(const directory::ReplicaStatus& status) {
+  return static_cast<double>(status.primary_client_count) / std::max(status.supernode_count, 1U);
+}
+
+Json describe_admission(const directory::ReplicaStatus& status) {
+  return {{"state", get_admission_state(status)},
+          {"sign_ins_per_second", status.admission_rate},
+          {"backlog_ms", status.backlog_ms}};
+}
+
+}  // namespace
+
+std::string format_status_json(const NetworkStatus& status) {
+  Json replicas = Json::array();
+  for (const ReplicaReport& report : status.replicas) {
+    replicas.push_back({{"index", replicas.size()},
+                        {"address", to_string(report.address)},
+                        {"state", get_replica_state(report)}});
+    if (report.status) {
+      replicas.back().update({{"revision", report.status->revision},
+                              {"admission", describe_admission(*report.status)}});
+    }
+  }
+  const directory::ReplicaStatus& totals = status.totals;
+  const Json pool{{"supernodes", totals.supernode_count},
+                  {"candidates", totals.candidate_count},
+                  {"primary_clients", totals.primary_client_count},
+                  {"free_slots", totals.free_slot_count},
+                  {"load_mean", get_mean_load(totals)}};
+  return Json{{"serving_replicas", status.serving_replica_count},
+              {"replicas", replicas},
+              {"pool", totals.is_serving ? pool : Json()},
+              {"admission", describe_admission(totals)}}
+      .dump();
+}
+
+std::string format_status_text(const NetworkStatus& status) {
+  std::string text = fmt::format("Replicas:  {} of {} serving\n", status.serving_replica_count,
+                                 status.replicas.size());
+  for (std::size_t index = 0; index < status.replicas.size(); ++index) {
+    const ReplicaReport& report = status.replicas[index];
+    text += fmt::format("  {}  {:<21}  {}", index, to_string(report.address),
+                        get_replica_state(report));
+    text += report.status ? fmt::format(", revision {}\n", report.status->revision) : "\n";
+  }
+  const directory::ReplicaStatus& totals = status.totals;
+  if (!totals.is_serving) {
+    return text + "Pool:      unknown\nAdmission: unavailable";
+  }
+  return text + fmt::format(
+                    "Pool:      {} supernodes, {} candidates\n"
+                    "Load:      {} primary clients, {:.1f} per supernode, {} free slots\n"
+                    "Admission: {}, up to {} sign-ins/s, backlog {} ms",
+                    totals.supernode_count, totals.candidate_count, totals.primary_client_count,
+                    get_mean_load(totals), totals.free_slot_count, get_admission_state(totals),
+                    totals.admission_rate, totals.backlog_ms);
+}
+
+}  // namespace cedarline::status

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "base/time.hpp"
+#include "directory/protocol/status.hpp"
+#include "overlay/config.hpp"
+
+namespace cedarline::status {
+
+struct ReplicaReport {
+  Address address;
+  std::optional<directory::ReplicaStatus> status;  ///< Absent if the replica did not answer.
+};
+
+/// The pool as the most current replica sees it, and admission over all serving replicas.
+struct NetworkStatus {
+  std::vector<ReplicaReport> replicas;
+  std::uint32_t serving_replica_count = 0;
+  directory::ReplicaStatus totals;
+};
+
+/// Asks every replica, and blocks until all have answered or `timeout` has passed.
+NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout = 1s);
+
+}  // namespace cedarline::status

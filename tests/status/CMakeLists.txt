@@ -1,0 +1,1 @@
+cedarline_add_test(status_test cedarline_status)

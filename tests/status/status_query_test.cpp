@@ -1,0 +1,43 @@
+#include <gmock/gmock.h>
+
+#include "runtime/loop_thread.hpp"
+#include "runtime/socket_transport.hpp"
+#include "status/status_output.hpp"
+
+namespace cedarline::status {
+namespace {
+
+TEST(StatusQuery, CombinesReplicasAndFallsBackToTcp) {
+  runtime::EventLoop loop;
+  overlay::NetworkConfig network;
+  std::vector<std::unique_ptr<runtime::SocketTransport>> transports;
+  const auto add_replica = [&](std::optional<Protocol> protocol,
+                               const directory::ReplicaStatus& status) {
+    auto& transport = *transports.emplace_back(std::make_unique<runtime::SocketTransport>(
+        loop, runtime::TransportOptions{.address = {0x7f000001, 0}}));
+    network.replicas.push_back(transport.get_local_address());
+    transport.set_receiver(
+        [&transport, protocol, status](TimePoint, const runtime::ReceivedDatagram& datagram) {
+          const auto nonce = directory::parse_status_request(datagram.bytes);
+          if (nonce && datagram.source.protocol == protocol) {
+            transport.send(datagram.source, directory::encode_status_reply(*nonce, status));
+          }
+        });
+  };
+  add_replica(Protocol::udp, {.is_serving = true, .supernode_count = 1, .admission_rate = 100});
+  add_replica(
+      Protocol::tcp_accepted,
+      {.is_serving = true, .supernode_count = 4, .is_shedding = true, .admission_rate = 50});
+  add_replica(Protocol::udp, {.is_serving = false, .supernode_count = 9, .admission_rate = 7});
+  add_replica(std::nullopt, {});
+  const runtime::LoopThread thread(loop);
+
+  const std::string text = format_status_text(query_network_status(network));
+  for (const char* expected :
+       {"2 of 4 serving", "unreachable", "4 supernodes", "shedding, up to 150"}) {
+    EXPECT_THAT(text, ::testing::HasSubstr(expected));
+  }
+}
+
+}  // namespace
+}  // namespace cedarline::status
