@@ -80,6 +80,7 @@ class Connections {
   /// References to links stay valid until the next handle_datagram or erase_idle_links.
   Link& connect(TimePoint now, const Address& address);
   Link* find_link(LinkId id);
+  bool has_link_to(const Address& address) const { return initiated_by_address_.contains(address); }
 
   /// Returns whether send_frame may be called. If not, advances the handshake.
   bool prepare_to_send(TimePoint now, Link& link);

@@ -20,6 +20,9 @@ class LinkTable final : public Node, private Connections::Owner {
   /// Sets the ticket that initiated links present, or null. It stays valid until the next call.
   void set_ticket(const crypto::Ticket* ticket) { connections_.set_ticket(ticket); }
 
+  /// Returns whether this peer has initiated a link to `address` that has not yet expired.
+  bool has_link_to(const Address& address) const { return connections_.has_link_to(address); }
+
   /// Takes the datagrams of wire::Family::link.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
     connections_.handle_datagram(now, source, datagram);

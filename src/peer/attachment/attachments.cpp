@@ -183,6 +183,12 @@ TimePoint Attachments::upgrade_standby(TimePoint now) {
 }
 
 TimePoint Attachments::search_supernodes(TimePoint now) {
+  const auto is_failing_primary = [](const Attachment& entry) {
+    return entry.is_primary && entry.is_overdue;
+  };
+  if (!context_.config.policy.ticket_reattach && entries_.count_entries(is_failing_primary) > 0) {
+    return no_deadline;  // Its replacement needs a sign-in.
+  }
   while (!entries_.is_full()) {
     // The first set attaches as standbys, so that the primary is chosen among those that answer.
     const bool is_for_primary =
@@ -198,7 +204,8 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
     }
     // After a sign-in the cache starts with the location hint, which the directory has spread.
     const Address first = *cache_.select_supernode(now, held, false);
-    const bool is_hinted = published_.empty() && std::ranges::count(entries_.location_hint, first) > 0;
+    const bool is_hinted =
+        published_.empty() && std::ranges::count(entries_.location_hint, first) > 0;
     entries_.add_entry({.address = is_hinted ? first : *cache_.select_supernode(now, held, true),
                         .is_primary_requested = is_for_primary,
                         .keepalive_time = now});

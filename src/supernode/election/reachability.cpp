@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "link/link_table.hpp"
 #include "supernode/election/reachability.pb.h"
 #include "wire/datagram.hpp"
 #include "wire/protobuf.hpp"
@@ -34,7 +35,9 @@ Reachability::Reachability(overlay::Context& context)
 
 bool Reachability::is_unreachable() const { return silent_round_count_ >= silent_rounds_max; }
 
-void Reachability::record_contact(TimePoint now, const Address& peer) { contact_times_[peer] = now; }
+void Reachability::record_contact(TimePoint now, const Address& peer) {
+  contact_times_[peer] = now;
+}
 
 void Reachability::reset_verdict(TimePoint now) {
   dial_backs_.clear();
@@ -51,8 +54,9 @@ void Reachability::start_round(TimePoint now, std::vector<Address> partners,
   std::vector<Address> dialers;
   std::vector<Address> intermediaries;
   for (const Address& partner : partners) {
-    const bool is_contacted =
-        contact_times_.contains(partner) || absl::c_linear_search(contacted, partner);
+    const bool is_contacted = contact_times_.contains(partner) ||
+                              context_.links.has_link_to(partner) ||
+                              absl::c_linear_search(contacted, partner);
     (is_contacted ? intermediaries : dialers).push_back(partner);
   }
   while (intermediaries.size() < intermediaries_max &&
@@ -100,19 +104,20 @@ void Reachability::handle_message(TimePoint now, const link::Message& message) {
     return;
   }
   port_.send_response(now, *message.request, {});
+  const Address next_hop =
+      wire::to_address(request->has_target() ? request->target() : request->dialer());
+  record_contact(now, next_hop);
   if (request->has_target()) {
     wire::Writer dial_back;
     wire::write_header(dial_back, wire::Family::reachability, dial_back_type);
-    context_.transport.send({wire::to_address(request->target())},
-                            dial_back.write(request->nonce()).get_view());
+    context_.transport.send({next_hop}, dial_back.write(request->nonce()).get_view());
     return;
   }
   reachability::DialBackRequest forwarded;
   forwarded.set_nonce(request->nonce());
   forwarded.set_target(message.source.address.to_integer());
-  port_.send_request(now, port_.connect(now, wire::to_address(request->dialer())),
-                     link::Channel::reachability, wire::serialize_message(forwarded),
-                     request_timeout, {});
+  port_.send_request(now, port_.connect(now, next_hop), link::Channel::reachability,
+                     wire::serialize_message(forwarded), request_timeout, {});
 }
 
 void Reachability::handle_datagram(const Endpoint& source, ByteView datagram) {
@@ -130,7 +135,8 @@ void Reachability::handle_datagram(const Endpoint& source, ByteView datagram) {
     ++context_.drops.unauthenticated;
     return;
   }
-  dial_back->has_arrived = true;
+  // Another component may have contacted the dialer since the round began.
+  dial_back->has_arrived |= !context_.links.has_link_to(dial_back->dialer);
   if (count_arrivals() >= get_required_arrival_count()) {
     is_reachable_ = true;
     silent_round_count_ = 0;
