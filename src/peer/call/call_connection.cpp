@@ -114,7 +114,7 @@ void CallConnection::update_paths(Schedule& schedule) {
 
 // Until the callee rings, the caller may be blocked, and must not learn the callee's address.
 bool CallConnection::allows_direct_path() const {
-  return local_.phase >= call::EndState::RINGING;
+  return context_.peer.config.allows_direct_media && local_.phase >= call::EndState::RINGING;
 }
 
 void CallConnection::publish_state(TimePoint now) {

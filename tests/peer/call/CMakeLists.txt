@@ -1,0 +1,1 @@
+cedarline_add_test(call_test cedarline_call cedarline_relay)

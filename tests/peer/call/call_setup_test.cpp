@@ -1,0 +1,251 @@
+#include "peer/call/call.hpp"
+#include "peer/call/call_fixture.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using CallSetupTest = CallTest;
+
+TEST_F(CallSetupTest, RingsConnectsAndHangsUp) {
+  connect_call();
+  const Event& ringing = *callee.find_event(EventKind::ringing);
+  EXPECT_EQ(ringing.user, "ann");
+  EXPECT_EQ(ringing.call_id, call_id);
+  EXPECT_EQ(ringing.epoch, Epoch{1});
+  EXPECT_EQ(caller.find_event(EventKind::ringing), nullptr);
+  EXPECT_EQ(caller.find_event(EventKind::call_connected)->user, "bob");
+  EXPECT_EQ(as_string_view(callee.audio_frames.at(0)), audio_text);
+  EXPECT_EQ(caller.call_party, callee.user);
+  EXPECT_EQ(world.hint_request_count, 0);
+
+  EXPECT_EQ(run_command(caller, CommandKind::hang_up), std::nullopt);
+  EXPECT_EQ(wait_for_end(caller), CallEndReason::hung_up);
+  EXPECT_EQ(wait_for_end(callee), CallEndReason::remote_hung_up);
+  network.run_for(2s);
+  EXPECT_EQ(count_reservations(), 0);
+  EXPECT_EQ(caller.call_party, std::nullopt);
+  EXPECT_EQ(caller.poll_timeout(), no_deadline);
+  EXPECT_EQ(callee.poll_timeout(), no_deadline);
+}
+
+TEST_F(CallSetupTest, RejectionReachesCaller) {
+  start_ringing();
+  EXPECT_EQ(run_command(callee, CommandKind::reject), std::nullopt);
+  EXPECT_EQ(wait_for_end(caller), CallEndReason::rejected);
+}
+
+TEST_F(CallSetupTest, UnansweredCallRenewsPermitUntilRingTimeout) {
+  start_ringing();
+  EXPECT_EQ(wait_for_end(callee, peer::ring_timeout - 1s), std::nullopt);
+  EXPECT_EQ(wait_for_end(callee, 2s), CallEndReason::no_answer);
+  EXPECT_EQ(wait_for_end(caller), CallEndReason::no_answer);
+}
+
+TEST_F(CallSetupTest, InvalidCommandsNameTheirCause) {
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::not_signed_in);
+  caller.sign_in(list_supernodes(0));
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::unknown_user);
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller, CallId{peer::call_id_limit})),
+            ErrorCode::invalid_argument);
+  EXPECT_EQ(run_command(caller, CommandKind::hang_up), ErrorCode::unknown_call);
+  start_ringing();
+  EXPECT_EQ(wait_for_reply(callee, dial_callee(callee)), ErrorCode::invalid_argument);
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::limit_exceeded);
+  EXPECT_EQ(run_command(caller, CommandKind::answer), ErrorCode::invalid_argument);
+}
+
+TEST_F(CallSetupTest, OfflineCalleeIsUnreachable) {
+  sign_in_both();
+  callee.host.node = nullptr;
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::unreachable);
+  EXPECT_TRUE(caller.events.empty());
+}
+
+TEST_F(CallSetupTest, BlockedCallerNeitherRingsNorLearnsAddress) {
+  world.blocked_callers.insert(caller.user);
+  filter = [](const Packet& packet) {
+    EXPECT_TRUE(is_supernode(packet.source) || is_supernode(packet.destination.address));
+    return true;
+  };
+  sign_in_both();
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::blocked);
+  EXPECT_TRUE(callee.events.empty());
+}
+
+TEST_F(CallSetupTest, HangUpAtAnyMomentLeavesCalleeCallable) {
+  sign_in_both();
+  for (Duration delay{}; delay < 400ms; delay += 20ms) {
+    const CommandId dial = dial_callee(caller);
+    network.run_for(delay);
+    EXPECT_EQ(run_command(caller, CommandKind::hang_up), std::nullopt);
+    EXPECT_EQ(wait_for_reply(caller, dial).value_or(ErrorCode::cancelled), ErrorCode::cancelled);
+    network.run_for(300ms);
+    EXPECT_TRUE(callee.events.empty() || callee.events.back().kind == EventKind::call_ended);
+  }
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+}
+
+TEST_F(CallSetupTest, CallWaitsForBothEndsToSignIn) {
+  world.directory_locations[callee.user] = {Epoch{1}, list_supernodes(5)};
+  callee.publish_location();
+  caller.has_started_sign_in = true;
+  dial_callee(caller);
+  network.run_for(500ms);
+  caller.sign_in({});
+  network.run_for(1s);
+  callee.sign_in(list_supernodes(0));
+  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 600ms));
+}
+
+TEST_F(CallSetupTest, StaleIndexFailsWithoutLocationHints) {
+  world.config.policy.location_hints = false;
+  caller.sign_in(list_supernodes(0));
+  callee.sign_in(list_supernodes(3));
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::unreachable);
+  EXPECT_EQ(world.hint_request_count, 0);
+}
+
+TEST_F(CallSetupTest, RingsThroughTheLastLiveStandby) {
+  sign_in_both();
+  for (std::uint32_t index = 0; index < 5; ++index) {
+    supernodes.erase(get_supernode_address(index));
+  }
+  dial_callee(caller);
+  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 300ms));
+}
+
+TEST_F(CallSetupTest, BurstOfCallsToOneUserRingsOnceAndTheRestAreBusy) {
+  std::list<CallClient> callers;
+  for (std::uint16_t index = 0; index < 90; ++index) {
+    callers.emplace_back(world, Address{3U + index, 1}, "user" + std::to_string(index))
+        .sign_in(list_supernodes(0));
+  }
+  sign_in_both();
+  for (CallClient& client : callers) {
+    dial_callee(client, {});
+  }
+  network.run_for(1s);
+  EXPECT_EQ(callee.events.size(), 1);
+  const auto busy_count = std::ranges::count_if(callers, [](const CallClient& client) {
+    return client.replies.at(CommandId{1}).error.value_or(Error{}).code == ErrorCode::busy;
+  });
+  EXPECT_EQ(busy_count, callers.size() - 1);
+}
+
+TEST_F(CallSetupTest, OnlyTheNewDeviceRingsWhenTheIndexNamesTheOldOne) {
+  sign_in_both();
+  CallClient new_device(world, {3, 1}, "bob");
+  new_device.sign_in(list_supernodes(0));
+  dial_callee(caller);
+  EXPECT_TRUE(wait_for_event(new_device, EventKind::ringing, 1s));
+  EXPECT_TRUE(callee.events.empty());
+}
+
+TEST_F(CallSetupTest, NothingRingsWithoutTheDirectory) {
+  sign_in_both();
+  world.is_directory_up = false;
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::unreachable);
+  EXPECT_TRUE(callee.events.empty());
+}
+
+TEST_F(CallSetupTest, RingStopsWhenThePermitExpires) {
+  start_ringing();
+  world.is_directory_up = false;
+  EXPECT_EQ(wait_for_end(callee, permit_lifetime), CallEndReason::permit_expired);
+  EXPECT_EQ(wait_for_end(caller), CallEndReason::permit_expired);
+}
+
+TEST_F(CallSetupTest, AnswerAfterSuspendFailsEvenBeforeTheTimerFires) {
+  start_ringing();
+  network.now += permit_lifetime;
+  EXPECT_EQ(run_command(callee, CommandKind::answer), ErrorCode::unknown_call);
+  EXPECT_EQ(wait_for_end(callee, 0s), CallEndReason::permit_expired);
+}
+
+TEST_F(CallSetupTest, ConnectedCallOutlivesTheDirectory) {
+  connect_call();
+  world.is_directory_up = false;
+  stream_audio(5s);
+  expect_gaps_below(50ms);
+}
+
+TEST_F(CallSetupTest, ReplacedSessionEndsItsCall) {
+  connect_call();
+  callee.session.reset();
+  callee.links.set_ticket(nullptr);
+  callee.manager.handle_change(network.now, overlay::Change::superseded);
+  EXPECT_EQ(wait_for_end(callee, 0s), CallEndReason::superseded);
+  EXPECT_EQ(wait_for_end(caller), CallEndReason::superseded);
+}
+
+TEST_F(CallSetupTest, OtherPartyEndsTheCallOnSeeingAHigherEpoch) {
+  connect_call();
+  caller.handle_session_seen(network.now, {callee.user, Epoch{1}});
+  EXPECT_EQ(wait_for_end(caller, 0s), std::nullopt);
+  caller.handle_session_seen(network.now, {callee.user, Epoch{2}});
+  EXPECT_EQ(wait_for_end(caller, 0s), CallEndReason::superseded);
+}
+
+TEST_F(CallSetupTest, ClientThatRestartsOnTheSameAddressIsServed) {
+  connect_call();
+  caller.host.node = nullptr;
+  CallClient restarted(world, caller.host.address, "ann");
+  restarted.sign_in(list_supernodes(0));
+  ASSERT_EQ(wait_for_reply(restarted, dial_callee(restarted)), std::nullopt);
+  ASSERT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
+  network.run_for(200ms);
+  callee.audio_frames.clear();
+  callee.manager.send_audio(network.now, call_id, as_byte_view(audio_text));
+  restarted.manager.send_audio(network.now, call_id, as_byte_view(audio_text));
+  network.run_for(100ms);
+  EXPECT_EQ(restarted.path.relays, caller.path.relays);
+  EXPECT_EQ(restarted.audio_frames.size(), 1);
+  EXPECT_EQ(callee.audio_frames.size(), 1);
+}
+
+TEST_F(CallSetupTest, ShutdownWaitsUntilTheHangUpIsAcknowledged) {
+  connect_call();
+  caller.manager.handle_change(network.now, overlay::Change::shutdown_requested);
+  EXPECT_FALSE(caller.manager.is_ready_to_exit());
+  EXPECT_TRUE(network.run_until([&] { return caller.manager.is_ready_to_exit(); }, 200ms));
+  EXPECT_EQ(wait_for_end(callee, 0s), CallEndReason::remote_hung_up);
+}
+
+TEST_F(CallSetupTest, MeetsBothDeadlinesAtTheLongestRoundTripAndFivePercentLoss) {
+  network.one_way_delay = 100ms;
+  sign_in_both();
+  filter = [&](Packet&) { return !world.random.draw_bernoulli(0.05); };
+  for (int index = 0; index < 200; ++index) {
+    dial_callee(caller);
+    ASSERT_TRUE(wait_for_event(callee, EventKind::ringing, 3s)) << index;
+    run_command(callee, CommandKind::answer);
+    stream_audio(1s);
+    run_command(caller, CommandKind::hang_up);
+    ASSERT_EQ(wait_for_end(callee, 2s), CallEndReason::remote_hung_up) << index;
+    for (CallClient* client : {&caller, &callee}) {
+      ASSERT_FALSE(client->audio_frames.empty()) << index;
+      client->audio_frames.clear();
+      client->events.clear();
+    }
+  }
+}
+
+TEST_F(CallSetupTest, CallOnALocalNetworkCostsSupernodesFewDatagrams) {
+  network.one_way_delay = 100us;
+  can_punch = true;
+  sign_in_both();
+  int datagram_count = 0;
+  filter = [&](const Packet& packet) {
+    datagram_count += is_supernode(packet.destination.address) ? 1 : 0;
+    return true;
+  };
+  ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+  run_command(callee, CommandKind::answer);
+  ASSERT_TRUE(wait_for_event(caller, EventKind::call_connected, 1s));
+  run_command(caller, CommandKind::hang_up);
+  network.run_for(5s);
+  EXPECT_LE(datagram_count, 23);
+}
+
+}  // namespace
+}  // namespace cedarline::test

@@ -1,0 +1,249 @@
+#include "peer/call/call_connection.hpp"
+#include "peer/call/call_fixture.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using MediaTest = CallTest;
+
+TEST_F(MediaTest, ReservesTwoRelaysAndUsesOne) {
+  connect_call();
+  EXPECT_FALSE(caller.path.is_direct);
+  EXPECT_EQ(caller.path.relays,
+            (overlay::AddressList{get_supernode_address(3), get_supernode_address(0)}));
+  EXPECT_EQ(callee.path.relays, caller.path.relays);
+  int standby_datagram_count = 0;
+  filter = [&](const Packet& packet) {
+    standby_datagram_count += packet.source == get_supernode_address(0) ? 1 : 0;
+    return true;
+  };
+  stream_audio(30s);
+  EXPECT_LT(standby_datagram_count, 30 * 5);
+  EXPECT_EQ(count_reservations(), 2);
+  expect_gaps_below(50ms);
+}
+
+TEST_F(MediaTest, PunchesDuringRingingAndFallsBackToARelay) {
+  can_punch = true;
+  start_ringing();
+  network.run_for(1s);
+  run_command(callee, CommandKind::answer);
+  EXPECT_TRUE(callee.path.is_direct);
+  stream_audio(30s);
+  EXPECT_EQ(count_reservations(), 2);
+  can_punch = false;
+  stream_audio(2s);
+  EXPECT_FALSE(caller.path.is_direct);
+  can_punch = true;
+  stream_audio(10s);
+  EXPECT_TRUE(caller.path.is_direct);
+  expect_gaps_below(200ms);
+}
+
+TEST_F(MediaTest, RelayOnlyPeerSendsNothingDirectly) {
+  world.config.allows_direct_media = false;
+  connect_call();
+  EXPECT_TRUE(nat_permissions.empty());
+}
+
+TEST_F(MediaTest, SurvivesTheLossOfOneRelayAfterAnother) {
+  connect_call();
+  for (int index = 0; index < 5; ++index) {
+    supernodes.erase(caller.path.relays.front());
+    stream_audio(4s);
+    EXPECT_EQ(count_reservations(), 2);
+  }
+  expect_gaps_below(200ms);
+}
+
+TEST_F(MediaTest, ReplacesALostStandby) {
+  connect_call();
+  const overlay::AddressList relays = caller.path.relays;
+  supernodes.erase(relays[1]);
+  stream_audio(1500ms);
+  supernodes.erase(relays[0]);
+  stream_audio(1s);
+  expect_gaps_below(200ms);
+}
+
+TEST_F(MediaTest, SurvivesTheLossOfBothRelays) {
+  connect_call();
+  for (const Address& relay : caller.path.relays) {
+    supernodes.erase(relay);
+  }
+  stream_audio(3s);
+  expect_gaps_below(650ms);
+}
+
+TEST_F(MediaTest, SurvivesTheLossOfEverySupernodeOfBothEnds) {
+  connect_call();
+  for (std::uint32_t index = 0; index < 6; ++index) {
+    supernodes.erase(get_supernode_address(index));
+  }
+  stream_audio(1s);
+  callee.attach_to({get_supernode_address(7)});
+  stream_audio(5s);
+  expect_gaps_below(3s);
+}
+
+TEST_F(MediaTest, SurvivesTheRestartOfTheOnlySupernode) {
+  const Address address = get_supernode_address(0);
+  world.supernode_addresses = {address};
+  caller.sign_in({address});
+  callee.sign_in({address});
+  ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+  run_command(callee, CommandKind::answer);
+  stream_audio(5s);
+  EXPECT_EQ(count_reservations(), 1);
+  ASSERT_FALSE(callee.audio_frames.empty());
+  supernodes.erase(address);
+  supernodes.try_emplace(address, world, address);
+  callee.attach_to({address});
+  stream_audio(5s);
+  expect_gaps_below(2500ms);
+}
+
+TEST_F(MediaTest, SingleRelayPolicyLosesTheCallWithItsRelay) {
+  world.config.policy.dual_relays = false;
+  connect_call();
+  EXPECT_EQ(count_reservations(), 1);
+  supernodes.erase(caller.path.relays.front());
+  EXPECT_EQ(wait_for_end(caller, peer::connection_timeout + 1s), CallEndReason::connection_lost);
+}
+
+struct NatRebindTest : CallTest, testing::WithParamInterface<std::tuple<bool, int>> {};
+
+TEST_P(NatRebindTest, CallContinuesWhenTheNatChangesPortsMidCall) {
+  const auto [is_direct, end_mask] = GetParam();
+  can_punch = is_direct;
+  connect_call();
+  caller.host.address.port += end_mask & 1;
+  callee.host.address.port += end_mask & 2;
+  stream_audio(10s);
+  expect_gaps_below(300ms);
+  EXPECT_EQ(caller.path.is_direct, is_direct);
+  EXPECT_EQ(callee.path.is_direct, is_direct);
+}
+
+INSTANTIATE_TEST_SUITE_P(Ends, NatRebindTest,
+                         testing::Combine(testing::Bool(), testing::Values(1, 2, 3)));
+
+TEST_F(MediaTest, UsesTcpWhereUdpIsBlocked) {
+  caller.preferred_protocol = callee.preferred_protocol = Protocol::tcp;
+  filter = [](const Packet& packet) { return packet.destination.protocol != Protocol::udp; };
+  connect_call();
+  supernodes.erase(caller.path.relays.front());
+  stream_audio(2s);
+  expect_gaps_below(200ms);
+}
+
+TEST_F(MediaTest, FallsBackToTcpWhenThePreferredProtocolIsWrong) {
+  filter = [](const Packet& packet) { return packet.destination.protocol != Protocol::udp; };
+  connect_call();
+  stream_audio(5s);
+  supernodes.erase(caller.path.relays.front());
+  stream_audio(2s);
+  expect_gaps_below(200ms);
+}
+
+TEST_F(MediaTest, LeavesARelayThatSilentlyDrops) {
+  connect_call();
+  CallSupernode& relay = supernodes.at(caller.path.relays.front());
+  relay.context.drops_forwarded_traffic = true;
+  supernodes.at(get_supernode_address(4)).context.drops_forwarded_traffic = true;
+  stream_audio(5s);
+  expect_gaps_below(200ms);
+  EXPECT_EQ(relay.relay.get_reservation_count(), 0);
+  EXPECT_EQ(supernodes.at(get_supernode_address(5)).relay.get_reservation_count(), 1);
+}
+
+TEST_F(MediaTest, LeavesDrainingRelaysWithoutAGap) {
+  connect_call();
+  const overlay::AddressList relays = caller.path.relays;
+  for (const Address& address : relays) {
+    supernodes.at(address).has_started_drain = true;
+    supernodes.at(address).relay.handle_drain_started(network.now);
+    EXPECT_FALSE(supernodes.at(address).relay.is_ready_to_exit());
+  }
+  stream_audio(2s);
+  for (const Address& address : relays) {
+    EXPECT_TRUE(supernodes.at(address).relay.is_ready_to_exit());
+  }
+  expect_gaps_below(30ms);
+}
+
+TEST_F(MediaTest, FailsOverOnOneWayLossWhileTheReceiverIsMuted) {
+  connect_call();
+  is_callee_muted = true;
+  stream_audio(2s);
+  filter = [&, relay = caller.path.relays.front()](const Packet& packet) {
+    return packet.source != relay || packet.destination.address != callee.host.address;
+  };
+  stream_audio(10s);
+  EXPECT_LT(callee.get_audio_gap_max(), 250ms);
+}
+
+TEST_F(MediaTest, MutedCallStaysUpCheaplyAndFailsOver) {
+  connect_call();
+  network.run_for(2s);
+  int sent_count = 0;
+  filter = [&](const Packet& packet) {
+    sent_count += packet.source == caller.host.address ? 1 : 0;
+    return true;
+  };
+  network.run_for(60s);
+  EXPECT_LT(sent_count, 90);
+  for (const Address& relay : caller.path.relays) {
+    supernodes.erase(relay);
+  }
+  network.run_for(5s);
+  const std::size_t frame_count = callee.audio_frames.size();
+  stream_audio(100ms);
+  EXPECT_GT(callee.audio_frames.size(), frame_count);
+}
+
+TEST_F(MediaTest, ResumesAfterAPartition) {
+  connect_call();
+  filter = [&](const Packet& packet) { return packet.source != callee.host.address; };
+  stream_audio(8s);
+  filter = nullptr;
+  stream_audio(8s);
+  expect_gaps_below(8500ms);
+}
+
+TEST_F(MediaTest, EndsWhenTheOtherEndIsGone) {
+  connect_call();
+  callee.host.node = nullptr;
+  EXPECT_EQ(wait_for_end(caller, peer::connection_timeout + 1s), CallEndReason::connection_lost);
+  EXPECT_LT(world.hint_request_count, 20);
+  network.run_for(2s);
+  EXPECT_EQ(count_reservations(), 0);
+}
+
+TEST_F(MediaTest, ConnectsDirectlyWhenNoRelayHasUplink) {
+  world.config.supernode.uplink_kbps = 100;
+  can_punch = true;
+  connect_call();
+  stream_audio(30s);
+  EXPECT_TRUE(caller.path.is_direct);
+  EXPECT_EQ(count_reservations(), 0);
+  expect_gaps_below(50ms);
+}
+
+TEST(CallFrameTest, LargestStateHasThePaddedSize) {
+  constexpr Address address{UINT32_MAX, UINT16_MAX};
+  constexpr peer::PathId id{UINT32_MAX};
+  constexpr peer::Probe probe{UINT64_MAX, UINT32_MAX};
+  const peer::VersionedState state{call::EndState::ANSWERED,
+                                   call::EndState::BLOCKED,
+                                   id,
+                                   {{id, address}, {id, address}},
+                                   address};
+  const wire::Writer encoded = peer::encode_frame(
+      {UINT32_MAX, state, UINT32_MAX, {address, address, address}, true, probe, probe}, true);
+  EXPECT_EQ(encoded.size(), peer::encode_frame({}, true).size());
+  EXPECT_EQ(std::get<peer::StateFrame>(*peer::parse_call_frame(encoded.get_view())).state, state);
+}
+
+}  // namespace
+}  // namespace cedarline::test

@@ -1,0 +1,1 @@
+cedarline_add_test(relay_test cedarline_call cedarline_relay)

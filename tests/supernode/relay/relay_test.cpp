@@ -1,0 +1,213 @@
+#include <gtest/gtest.h>
+
+#include "protocol/call/messages.pb.h"
+#include "support/call_world.hpp"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using call::MediaType;
+using call::RelayType;
+using call::Side;
+
+constexpr Address supernode_address{100, 1};
+constexpr Address guest_address{2, 1};
+constexpr Address third_party_address{3, 1};
+constexpr crypto::ShortKey secret{1};
+constexpr ByteArray<125> payload{};
+
+struct RelayTest : testing::Test {
+  RelayTest() {
+    owner.sign_in({supernode_address});
+    network.run_for(1s);
+    network.filter = [this](const Packet& packet) {
+      if (packet.source == supernode_address) {
+        received[packet.destination.address].push_back(packet.datagram);
+      }
+      return true;
+    };
+  }
+
+  bool reserve_relay(CallClient& client, const crypto::ShortKey& key) {
+    call::Reservation request;
+    request.set_secret(key.data(), key.size());
+    std::optional<bool> is_granted;
+    client.port.send_request(
+        network.now, client.port.connect(network.now, supernode_address),
+        link::Channel::relay_server, wire::serialize_message(request), 1s,
+        [&](TimePoint, std::optional<ByteView> response) {
+          is_granted =
+              response && wire::parse_message<call::ReservationResult>(*response)->is_granted();
+        });
+    network.run_until([&] { return is_granted.has_value(); }, 2s);
+    received.clear();
+    return is_granted.value();
+  }
+
+  void send_datagram(const Address& source, call::RelayDatagram datagram) {
+    datagram.payload = payload;
+    supernode.handle_datagram(network.now, {source}, call::encode_datagram(datagram).get_view());
+  }
+
+  void send_data(const Address& source, Side side, const crypto::ShortKey& key = secret) {
+    send_datagram(source, {.type = RelayType::data, .token = call::derive_token(key, side)});
+  }
+
+  void send_bind(const Address& source, call::Cookie cookie, const crypto::ShortKey& key = secret) {
+    const call::Token token = call::derive_token(key, Side::guest);
+    send_datagram(source,
+                  {RelayType::bind, token, cookie, call::compute_bind_tag(key, token, cookie)});
+  }
+
+  call::Cookie fetch_cookie(const Address& source) {
+    send_datagram(source, {.type = RelayType::signal});
+    const call::Cookie cookie = call::parse_media_datagram(received[source].back())->cookie;
+    received[source].pop_back();
+    return cookie;
+  }
+
+  std::ptrdiff_t count_received(const Address& address, MediaType type) {
+    return std::ranges::count_if(received[address], [type](const Bytes& datagram) {
+      const auto header = wire::parse_header(datagram);
+      return header->family == wire::Family::media && header->type == to_underlying(type);
+    });
+  }
+
+  CallWorld world;
+  TestNetwork& network = world.network;
+  CallSupernode supernode{world, supernode_address};
+  CallClient owner{world, {1, 1}, "ann"};
+  std::map<Address, std::vector<Bytes>> received;
+};
+
+TEST_F(RelayTest, ForwardsOnlyBetweenValidatedEnds) {
+  send_data(guest_address, Side::guest);
+  EXPECT_EQ(count_received(guest_address, MediaType::unknown_reservation), 1);
+  ASSERT_TRUE(reserve_relay(owner, secret));
+  send_data(guest_address, Side::guest);
+  send_data(owner.host.address, Side::owner);
+  EXPECT_EQ(count_received(guest_address, MediaType::challenge), 1);
+  EXPECT_EQ(count_received(guest_address, MediaType::packet), 0);
+  EXPECT_EQ(count_received(owner.host.address, MediaType::packet), 0);
+
+  send_bind(guest_address, fetch_cookie(guest_address));
+  send_data(owner.host.address, Side::owner);
+  EXPECT_EQ(count_received(guest_address, MediaType::packet), 1);
+  EXPECT_EQ(count_received(owner.host.address, MediaType::packet), 1);
+}
+
+TEST_F(RelayTest, CannotBeUsedToReflectTrafficAtAThirdParty) {
+  ASSERT_TRUE(reserve_relay(owner, secret));
+  send_bind(third_party_address, fetch_cookie(guest_address));
+  send_data(owner.host.address, Side::owner);
+  ASSERT_EQ(received[third_party_address].size(), 1);
+  EXPECT_EQ(received[third_party_address].front().size(), call::notice_size);
+}
+
+TEST_F(RelayTest, TokenWithoutTheSecretCannotMoveAnEnd) {
+  ASSERT_TRUE(reserve_relay(owner, secret));
+  send_bind(guest_address, fetch_cookie(guest_address));
+  send_datagram(third_party_address, {RelayType::bind, call::derive_token(secret, Side::guest),
+                                      fetch_cookie(third_party_address)});
+  send_data(owner.host.address, Side::owner);
+  EXPECT_EQ(count_received(guest_address, MediaType::packet), 1);
+  EXPECT_TRUE(received[third_party_address].empty());
+}
+
+TEST_F(RelayTest, RefusesAClientWithoutATicket) {
+  CallClient anonymous(world, guest_address, "eve");
+  EXPECT_FALSE(reserve_relay(anonymous, secret));
+}
+
+TEST_F(RelayTest, LimitsTheRateOfOneEnd) {
+  ASSERT_TRUE(reserve_relay(owner, secret));
+  send_bind(guest_address, fetch_cookie(guest_address));
+  for (int index = 0; index < 1000; ++index) {
+    send_data(owner.host.address, Side::owner);
+  }
+  EXPECT_GT(count_received(guest_address, MediaType::packet), 100);
+  EXPECT_LT(count_received(guest_address, MediaType::packet), 250);
+}
+
+TEST_F(RelayTest, AdmitsByUplinkAndAsksOverbookedCallsToMove) {
+  world.config.supernode.uplink_kbps = 400;
+  std::uint8_t granted_count = 0;
+  while (reserve_relay(owner, {granted_count})) {
+    ASSERT_LT(++granted_count, supernode::reservations_per_user_max);
+  }
+  EXPECT_EQ(granted_count, 6);
+  EXPECT_EQ(supernode.utilization, 1);
+  for (std::uint8_t index = 0; index < granted_count; ++index) {
+    send_bind(guest_address, fetch_cookie(guest_address), {index});
+    send_data(guest_address, Side::guest, {index});
+  }
+  network.run_for(1s);
+  EXPECT_EQ(count_received(guest_address, MediaType::draining), granted_count - 2);
+}
+
+TEST_F(RelayTest, BoundsAndExpiresTheReservationsOfOneUser) {
+  for (std::uint8_t index = 0; index < 20; ++index) {
+    EXPECT_TRUE(reserve_relay(owner, {index}));
+  }
+  EXPECT_EQ(supernode.relay.get_reservation_count(), supernode::reservations_per_user_max);
+  network.run_for(call::reservation_idle_timeout + 1s);
+  EXPECT_EQ(supernode.relay.get_reservation_count(), 0);
+  EXPECT_EQ(supernode.utilization, 0);
+  EXPECT_EQ(supernode.relay.poll_timeout(), no_deadline);
+}
+
+TEST_F(RelayTest, CountsTruncatedDatagrams) {
+  for (const RelayType type : {RelayType::data, RelayType::bind, RelayType::signal}) {
+    supernode.handle_datagram(network.now, {guest_address},
+                              call::encode_datagram(call::RelayDatagram{type}).get_view());
+  }
+  EXPECT_EQ(supernode.drops.malformed, 3);
+  EXPECT_TRUE(received.empty());
+}
+
+struct CallRouterTest : RelayTest {
+  void send_signal(const Address& source, call::Cookie cookie = {}) {
+    send_datagram(source, {.type = RelayType::signal, .cookie = cookie, .user = owner.user});
+  }
+
+  void send_reply(CallClient& client, std::size_t size) {
+    call::RoutedSignal reply;
+    reply.set_return_id(1);
+    reply.set_payload(std::string(size, 'x'));
+    client.port.send_message(network.now, client.port.connect(network.now, supernode_address),
+                             link::Channel::call_router, wire::serialize_message(reply));
+    network.run_for(200ms);
+  }
+};
+
+TEST_F(CallRouterTest, SignalAllowsOneReplyOfAtMostItsSizeFromItsRecipient) {
+  CallClient other(world, guest_address, "eve");
+  other.sign_in({supernode_address});
+  send_signal(third_party_address);
+  send_reply(other, payload.size());
+  send_reply(owner, payload.size() + 1);
+  EXPECT_TRUE(received[third_party_address].empty());
+  send_reply(owner, payload.size());
+  send_reply(owner, 1);
+  ASSERT_EQ(received[third_party_address].size(), 1);
+  EXPECT_LE(received[third_party_address].front().size(),
+            call::signal_prefix_size + payload.size());
+}
+
+TEST_F(CallRouterTest, FloodDoesNotLockOutAValidatedCaller) {
+  const call::Cookie flood_cookie = fetch_cookie(third_party_address);
+  for (std::uint32_t index = 0; index < 5000; ++index) {
+    send_signal({1000 + index, 1});
+    send_signal(third_party_address, flood_cookie);
+  }
+  const std::size_t delivered_count = received[owner.host.address].size();
+  EXPECT_LE(delivered_count, 30);
+  send_signal(guest_address);
+  ASSERT_EQ(count_received(guest_address, MediaType::challenge), 1);
+  send_signal(guest_address, call::parse_media_datagram(received[guest_address].back())->cookie);
+  EXPECT_EQ(received[owner.host.address].size(), delivered_count + 1);
+}
+
+}  // namespace
+}  // namespace cedarline::test

@@ -1,0 +1,276 @@
+// Real call managers, call routers, relays and links on a TestNetwork, with fakes of the directory,
+// the attachments and the presence index.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "crypto/user_name.hpp"
+#include "link/link_table.hpp"
+#include "peer/call/call_manager.hpp"
+#include "supernode/relay/call_router.hpp"
+#include "supernode/relay/relay.hpp"
+#include "support/test_network.hpp"
+
+namespace cedarline::test {
+
+/// The network, and the state of the fake directory and index. As a node it runs their callbacks.
+struct CallWorld final : Node {
+  explicit CallWorld(const crypto::Suite& suite = crypto::get_sodium_suite()) : suite(suite) {
+    config.network.ticket_keys = {directory_keys.public_key};
+    network.add_host({}).node = this;
+  }
+
+  template <typename Value>
+  void complete_later(overlay::Callback<Value> callback,
+                      std::type_identity_t<Result<Value>> result) {
+    tasks.emplace(network.now + 2 * network.one_way_delay,
+                  [this, callback, result] { callback(network.now, result); });
+  }
+
+  void handle_datagram(TimePoint, const Endpoint&, ByteView) override {}
+  void handle_timeout(TimePoint) override { tasks.extract(tasks.begin()).mapped()(); }
+  TimePoint poll_timeout() const override {
+    return tasks.empty() ? no_deadline : tasks.begin()->first;
+  }
+
+  const crypto::Suite& suite;
+  SeededRandom random{1};
+  crypto::SigningKeyPair directory_keys = suite.derive_signing_keys({1});
+  overlay::PeerConfig config;
+  TestNetwork network;
+  std::multimap<TimePoint, std::function<void()>> tasks;
+  std::map<UserId, overlay::Location> directory_locations;
+  std::map<UserId, overlay::Location> index_locations;
+  std::set<UserId> blocked_callers;
+  std::vector<Address> supernode_addresses;
+  bool is_directory_up = true;
+  int hint_request_count = 0;
+};
+
+/// Owns an overlay::Context, and records the output of its components.
+struct CallNode : Node,
+                  overlay::Observer,
+                  overlay::Listener,
+                  overlay::StateStore,
+                  overlay::PasswordHasher,
+                  link::Handler {
+  CallNode(CallWorld& world, const Address& address)
+      : world(world), host(world.network.add_host(address)) {
+    host.node = this;
+  }
+  ~CallNode() override { host.node = nullptr; }
+
+  std::optional<Bytes> load_record(overlay::StateKey) override { return {}; }
+  bool store_record(overlay::StateKey, ByteView) override { return true; }
+  void hash_password(std::string, const crypto::Salt&, const crypto::PasswordCost&,
+                     PasswordHasher::Callback) override {}
+  void handle_message(TimePoint, const link::Message&) override {}
+  void handle_reply(CommandId id, const Reply& reply) override {
+    CEDARLINE_CHECK(replies.emplace(id, reply).second);
+  }
+  void handle_event(const Event& event) override { events.push_back(event); }
+  void handle_trace(const overlay::Trace& trace) override {
+    path = std::get<overlay::MediaPathChanged>(trace);
+  }
+  void handle_audio(CallId, std::uint32_t sequence, ByteView frame) override {
+    CEDARLINE_CHECK(audio_frames.emplace(sequence, to_bytes(frame)).second);
+    audio_gap_max = get_audio_gap_max();
+    audio_time = world.network.now;
+  }
+
+  /// Includes the current silence.
+  Duration get_audio_gap_max() const {
+    return std::max(audio_gap_max, world.network.now - audio_time.value_or(world.network.now));
+  }
+
+  const Event* find_event(EventKind kind) const {
+    const auto event = std::ranges::find(events, kind, &Event::kind);
+    return event == events.end() ? nullptr : &*event;
+  }
+
+  CallWorld& world;
+  TestNetwork::Host& host;
+  crypto::SessionKeys keys = crypto::generate_session_keys(world.suite, world.random);
+  Protocol preferred_protocol = Protocol::udp;
+  DropCounters drops;
+  link::LinkTable links{{host, world.random, world.suite, keys.exchange,
+                         world.config.network.ticket_keys, preferred_protocol, drops}};
+  overlay::Context context{{host, world.random, world.suite, *this, *this, *this},
+                           world.config,
+                           keys,
+                           links,
+                           *this,
+                           drops,
+                           preferred_protocol};
+
+  std::map<CommandId, Reply> replies;
+  std::vector<Event> events;
+  overlay::MediaPathChanged path;
+  std::map<std::uint32_t, Bytes> audio_frames;
+  std::optional<TimePoint> audio_time;
+  Duration audio_gap_max{};
+};
+
+/// Attaches every session that sends to Channel::attachment_server.
+struct CallSupernode final : CallNode, overlay::SupernodeHost {
+  using CallNode::CallNode;
+
+  void handle_message(TimePoint now, const link::Message& message) override {
+    clients[message.session->user] = {*message.session, message.link};
+    port.send_response(now, *message.request, {});
+  }
+
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
+    if (wire::parse_header(datagram).value_or(wire::Header{}).family == wire::Family::link) {
+      links.handle_datagram(now, source, datagram);
+    } else if (supernode::CallRouter::is_signal(datagram)) {
+      router.handle_datagram(now, source, datagram);
+    } else {
+      relay.handle_datagram(now, source, datagram);
+    }
+  }
+  void handle_timeout(TimePoint now) override {
+    links.handle_timeout(now);
+    if (relay.poll_timeout() <= now) {
+      relay.handle_timeout(now);
+    }
+  }
+  TimePoint poll_timeout() const override {
+    return std::min(links.poll_timeout(), relay.poll_timeout());
+  }
+
+  Address get_public_address() const override { return host.address; }
+  bool is_draining() const override { return has_started_drain; }
+  const overlay::AttachedClient* find_client(UserId user) const override {
+    return clients.contains(user) ? &clients.at(user) : nullptr;
+  }
+  void detach_superseded(TimePoint, const link::SessionId&) override {}
+  std::vector<Address> sample_supernodes(std::size_t) override { return {}; }
+  std::uint32_t get_supernode_count() const override { return 1; }
+  void set_relay_utilization(double value) override { utilization = value; }
+
+  link::Port port{links, link::Channel::attachment_server, *this};
+  supernode::CallRouter router{context, *this};
+  supernode::Relay relay{context, *this};
+  std::map<UserId, overlay::AttachedClient> clients;
+  bool has_started_drain = false;
+  double utilization = 0;
+};
+
+struct CallClient final : CallNode,
+                          overlay::DirectoryService,
+                          overlay::AttachmentService,
+                          overlay::LocationService {
+  CallClient(CallWorld& world, const Address& address, const std::string& name)
+      : CallNode(world, address), name(name), user(crypto::derive_user_id(name)) {}
+
+  /// Starts a new session and attaches it. The index is not told.
+  void sign_in(const overlay::AddressList& supernodes) {
+    overlay::Location& location = world.directory_locations[user];
+    location.epoch = Epoch{to_underlying(location.epoch) + 1};
+    const crypto::TicketClaims claims{user, location.epoch, keys.exchange.public_key,
+                                      keys.signing.public_key};
+    session = {name,
+               crypto::issue_tickets(world.suite, world.directory_keys, world.random, {&claims, 1})
+                   .front()};
+    links.set_ticket(&session->ticket);
+    attach_to(supernodes);
+    manager.handle_change(world.network.now, overlay::Change::signed_in);
+  }
+
+  void attach_to(const overlay::AddressList& supernodes) {
+    attachments = world.directory_locations[user].supernodes = supernodes;
+    const TimePoint now = world.network.now;
+    for (const Address& supernode : supernodes) {
+      port.send_request(now, port.connect(now, supernode), link::Channel::attachment_server, {}, 5s,
+                        {});
+    }
+  }
+
+  void publish_location() { world.index_locations[user] = world.directory_locations[user]; }
+
+  CommandId send_command(const Command& command) {
+    const CommandId id{++command_count};
+    manager.handle_command(world.network.now, id, command);
+    return id;
+  }
+
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
+    if (wire::parse_header(datagram).value_or(wire::Header{}).family == wire::Family::link) {
+      links.handle_datagram(now, source, datagram);
+    } else {
+      manager.handle_datagram(now, source, datagram);
+    }
+  }
+  void handle_timeout(TimePoint now) override {
+    links.handle_timeout(now);
+    manager.handle_timeout(now);
+  }
+  TimePoint poll_timeout() const override {
+    return std::min(links.poll_timeout(), manager.poll_timeout());
+  }
+  void handle_session_seen(TimePoint now, const link::SessionId& seen) override {
+    manager.handle_session_seen(now, seen);
+  }
+
+  const overlay::SessionInfo* get_session() const override { return session ? &*session : nullptr; }
+  bool is_signing_in() const override { return has_started_sign_in; }
+
+  void request_permit(TimePoint now, const link::SessionId& caller,
+                      overlay::Callback<overlay::RingPermit> callback) override {
+    Result<overlay::RingPermit> result = overlay::RingPermit{now + permit_lifetime};
+    if (!world.is_directory_up) {
+      result = make_error(ErrorCode::unavailable, {});
+    } else if (world.directory_locations[user].epoch != session->ticket.claims.epoch ||
+               world.directory_locations[caller.user].epoch != caller.epoch) {
+      result = make_error(ErrorCode::superseded, {});
+    } else if (world.blocked_callers.contains(caller.user)) {
+      result = make_error(ErrorCode::blocked, {});
+    }
+    world.complete_later(callback, result);
+  }
+
+  void fetch_location_hint(TimePoint, UserId target,
+                           overlay::Callback<overlay::Location> callback) override {
+    ++world.hint_request_count;
+    Result<overlay::Location> result = make_error(ErrorCode::unknown_user, {});
+    if (world.directory_locations.contains(target)) {
+      result = world.directory_locations[target];
+    }
+    world.complete_later(callback, result);
+  }
+
+  void find_user(TimePoint, UserId target, overlay::Callback<overlay::Location> callback) override {
+    world.complete_later(callback, world.index_locations[target]);
+  }
+  void set_call_party(TimePoint, std::optional<UserId> party) override { call_party = party; }
+
+  const overlay::AddressList& get_attachments() const override { return attachments; }
+  std::vector<Address> sample_supernodes(std::size_t) override { return world.supernode_addresses; }
+  void report_unresponsive(TimePoint, const Address&) override {}
+
+  // Calls use none of these.
+  void restart_session(TimePoint) override {}
+  void fetch_supernodes(TimePoint, const overlay::AddressList&,
+                        overlay::Callback<overlay::PoolSample>) override {}
+  void report_role(TimePoint, const overlay::RoleReport&,
+                   overlay::Callback<overlay::PoolSample>) override {}
+  void fetch_contact_list(TimePoint, overlay::Callback<overlay::ContactList>) override {}
+  void fetch_contact_access(TimePoint, UserId, overlay::Callback<overlay::ContactAccess>) override {
+  }
+  void change_list(TimePoint, CommandKind, const std::string&,
+                   overlay::Callback<overlay::ListChangeResult>) override {}
+
+  std::string name;
+  UserId user;
+  std::optional<overlay::SessionInfo> session;
+  bool has_started_sign_in = false;
+  overlay::AddressList attachments;
+  std::optional<UserId> call_party;
+  std::uint64_t command_count = 0;
+  link::Port port{links, link::Channel::attachment_client, *this};
+  peer::CallManager manager{context, *this, *this, *this};
+};
+
+}  // namespace cedarline::test
