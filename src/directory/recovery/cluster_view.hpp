@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "directory/recovery/status.pb.h"
+
+namespace cedarline::directory::recovery {
+
+/// The latest status of every replica, as one of them sees it.
+struct ClusterView {
+  std::uint32_t own_index = 0;
+  /// Absent for a replica that does not answer. The own status is always present.
+  std::vector<std::optional<ReplicaStatus>> statuses;
+
+  const ReplicaStatus& get_own_status() const { return *statuses[own_index]; }
+  std::uint32_t get_replica_count() const { return static_cast<std::uint32_t>(statuses.size()); }
+  std::uint32_t get_majority_size() const { return get_replica_count() / 2 + 1; }
+};
+
+/// Returns the voters that have a leader in the newest such generation, the leader first.
+std::vector<std::uint32_t> list_active_voters(const ClusterView& view);
+
+/// Whether the entries that led to `position` are a prefix of `generation`'s log.
+bool is_prefix_of(const StorePosition& position, const Generation& generation);
+
+/// Whether `member`'s log continues `store`, without a gap.
+bool can_follow_log(const StoreStatus& store, const MemberStatus& member);
+
+/// If the own store cannot follow the running log, returns the replicas whose verified store can.
+std::vector<std::uint32_t> list_checkpoint_sources(const ClusterView& view);
+
+bool is_excluded(const Override& operator_override, std::uint32_t replica_index);
+
+}  // namespace cedarline::directory::recovery

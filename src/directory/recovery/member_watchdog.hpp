@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/time.hpp"
+#include "directory/recovery/cluster_view.hpp"
+
+namespace cedarline::directory::recovery {
+
+/// How long a member may lack a leader for no visible reason. It covers the transfer of the
+/// largest log to a learner.
+inline constexpr Duration member_stall_timeout = 60s;
+
+/// Decides when a running member stops. Stopping is always safe, but it is final: the member's
+/// vote is lost. So a member keeps running for as long as a healed network could give it a quorum.
+class MemberWatchdog {
+ public:
+  std::optional<std::string_view> find_stop_reason(TimePoint now, const ClusterView& view,
+                                                   const Override& operator_override);
+
+ private:
+  TimePoint stall_deadline_ = no_deadline;
+};
+
+}  // namespace cedarline::directory::recovery

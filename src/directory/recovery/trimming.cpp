@@ -1,0 +1,37 @@
+#include "directory/recovery/trimming.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <limits>
+
+namespace cedarline::directory::recovery {
+
+std::uint64_t choose_trim_revision(const ClusterView& view, std::uint32_t voter_count,
+                                   std::uint64_t retention_size) {
+  const MemberStatus& own = view.get_own_status().member();
+  const bool waits_for_catch_up = own.log_size() < catch_up_log_size_max;
+  std::uint64_t needed_revision = std::numeric_limits<std::uint64_t>::max();
+  std::vector<std::uint64_t> claims;
+  for (const auto& status : view.statuses) {
+    const StoreStatus& store = status ? status->store() : StoreStatus::default_instance();
+    if (can_follow_log(store, own)) {
+      if (store.is_verified()) {
+        claims.push_back(store.position().revision());
+      }
+      if (waits_for_catch_up) {
+        needed_revision = std::min(needed_revision, store.position().revision());
+      }
+    } else if (store.is_downloading() ? waits_for_catch_up : own.log_size() < retention_size) {
+      return 0;
+    }
+  }
+  // There are fewer voters than a majority only after an operator's override.
+  const std::uint32_t claim_count_min = std::clamp(voter_count, 1U, view.get_majority_size());
+  if (claims.size() < claim_count_min) {
+    return 0;
+  }
+  std::ranges::sort(claims, std::greater());
+  return std::min(needed_revision, claims[claim_count_min - 1]);
+}
+
+}  // namespace cedarline::directory::recovery
