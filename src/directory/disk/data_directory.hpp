@@ -1,0 +1,50 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "directory/recovery/status.pb.h"
+
+namespace cedarline::directory {
+
+/// etcd preallocates two 64 MB segments, and a new generation is built beside the old one.
+inline constexpr std::uintmax_t free_space_min = std::uintmax_t{384} << 20;
+
+/// The layout of a replica's data_dir.
+class DataDirectory {
+ public:
+  explicit DataDirectory(std::filesystem::path root) : root_(std::move(root)) {}
+
+  /// Holds the etcd member's files and their Generation.
+  std::filesystem::path get_log_path() const { return root_ / "log"; }
+  std::filesystem::path get_store_path() const { return root_ / "store"; }
+
+  /// Creates the directory, undoes an interrupted install_directory and deletes scratch files.
+  void clean_up() const;
+
+  /// Returns an unoccupied path for work in progress, deleting what `name` held before.
+  std::filesystem::path reset_scratch_path(const std::string& name) const;
+
+  std::uintmax_t get_free_space() const;
+  bool is_full() const { return get_free_space() < free_space_min; }
+
+ private:
+  std::filesystem::path root_;
+};
+
+/// Makes `source` durable and moves it to `target`. After a crash and DataDirectory::clean_up,
+/// `target` is either its complete predecessor or the complete `source`.
+void install_directory(const std::filesystem::path& source, const std::filesystem::path& target);
+
+/// Writes `message` durably, with a format version and a checksum.
+void write_record_file(const std::filesystem::path& path,
+                       const google::protobuf::MessageLite& message);
+
+/// Returns false if the file is missing or corrupt. Throws InputError for another format version.
+bool read_record_file(const std::filesystem::path& path, google::protobuf::MessageLite& message);
+
+void write_generation(const std::filesystem::path& log_path,
+                      const recovery::Generation& generation);
+std::optional<recovery::Generation> read_generation(const std::filesystem::path& log_path);
+
+}  // namespace cedarline::directory

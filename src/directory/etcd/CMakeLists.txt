@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_etcd cedarline_disk cedarline_rpc)

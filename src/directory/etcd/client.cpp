@@ -1,0 +1,283 @@
+#include "directory/etcd/client.hpp"
+
+#include <atomic>
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <numeric>
+
+#include <fmt/format.h>
+
+#include "directory/disk/checksum.hpp"
+#include "directory/etcd/peer_url.hpp"
+#include "directory/etcd/wal.hpp"
+#include "directory/recovery/trimming.hpp"
+#include "directory/rpc/etcd.grpc.pb.h"
+
+namespace cedarline::directory::etcd {
+namespace {
+
+namespace api = etcdserverpb;
+
+static_assert(recovery::catch_up_log_size_max < log_size_max);
+
+constexpr const char* entry_key = "log/entry";
+constexpr const char* removal_claim_key = "log/removal";
+constexpr const char* key_range_begin = "log/";
+constexpr const char* key_range_end = "log0";
+
+constexpr Duration request_timeout = 2s;
+constexpr Duration read_timeout = 10s;
+/// etcd allows 128 operations in a transaction.
+constexpr std::uint64_t read_batch_size = 64;
+/// Bounds the memory of the appends that wait for a leader.
+constexpr std::size_t pending_appends_max = 1024;
+
+struct PendingAppend {
+  grpc::ClientContext context;
+  api::PutRequest request;
+  api::Ignored response;
+};
+
+void add_to_batch(EntryBatch& batch, api::KeyValue& record) {
+  batch.last_revision = record.mod_revision();
+  if (record.key() == removal_claim_key) {
+    return;
+  }
+  if (!strip_checksum(*record.mutable_value())) {
+    throw DamagedLogError(fmt::format("wrong checksum at etcd revision {}", batch.last_revision));
+  }
+  batch.entries.push_back({record.mod_revision(), std::move(*record.mutable_value())});
+}
+
+std::vector<recovery::Member> to_members(
+    const google::protobuf::RepeatedPtrField<api::Member>& messages) {
+  std::vector<recovery::Member> members;
+  for (const api::Member& message : messages) {
+    members.push_back(
+        {message.id(), parse_peer_url(message.peer_urls().at(0)), message.is_learner()});
+  }
+  return members;
+}
+
+}  // namespace
+
+struct Client::State {
+  explicit State(const std::shared_ptr<grpc::Channel>& channel)
+      : key_values(channel), watch(channel), cluster(channel), maintenance(channel) {}
+
+  api::RangeResponse count_entries(std::uint64_t revision, bool is_serializable) {
+    api::RangeRequest request;
+    request.set_key(entry_key);
+    request.set_revision(revision);
+    request.set_serializable(is_serializable);
+    request.set_count_only(true);
+    return rpc::call_method(key_values, &api::KV::Stub::Range, request, request_timeout);
+  }
+
+  api::KV::Stub key_values;
+  api::Watch::Stub watch;
+  api::Cluster::Stub cluster;
+  api::Maintenance::Stub maintenance;
+  std::atomic<std::uint64_t> log_size = 0;
+
+  std::mutex mutex;
+  std::condition_variable append_finished;
+  std::list<PendingAppend> pending_appends;
+};
+
+Client::Client(const std::shared_ptr<grpc::Channel>& channel)
+    : state_(std::make_unique<State>(channel)) {}
+
+Client::~Client() {
+  std::unique_lock lock(state_->mutex);
+  state_->append_finished.wait(lock, [&] { return state_->pending_appends.empty(); });
+}
+
+std::optional<Status> Client::query_status(Duration timeout) {
+  try {
+    const auto response = rpc::call_method(state_->maintenance, &api::Maintenance::Stub::Status,
+                                           api::Ignored(), timeout);
+    state_->log_size = response.db_size_in_use();
+    return Status{response.header().member_id(), response.leader(), response.db_size_in_use(),
+                  response.is_learner()};
+  } catch (const rpc::RpcError&) {
+    return std::nullopt;
+  }
+}
+
+void Client::append_entry(ByteView entry) {
+  std::unique_lock lock(state_->mutex);
+  if (state_->pending_appends.size() >= pending_appends_max || state_->log_size > log_size_max) {
+    return;
+  }
+  const auto append = state_->pending_appends.emplace(state_->pending_appends.end());
+  lock.unlock();
+  rpc::set_timeout(append->context, request_timeout);
+  append->request.set_key(entry_key);
+  append->request.set_value(entry.data(), entry.size());
+  append_checksum(*append->request.mutable_value());
+  state_->key_values.async()->Put(&append->context, &append->request, &append->response,
+                                  [state = state_.get(), append](const grpc::Status&) {
+                                    const std::scoped_lock callback_lock(state->mutex);
+                                    state->pending_appends.erase(append);
+                                    state->append_finished.notify_all();
+                                  });
+}
+
+std::uint64_t Client::read_last_revision() {
+  return state_->count_entries(0, false).header().revision();
+}
+
+bool Client::is_trimmed(std::uint64_t revision) {
+  try {
+    state_->count_entries(revision, true);
+    return false;
+  } catch (const rpc::RpcError& error) {
+    if (error.get_code() != grpc::OUT_OF_RANGE) {
+      throw;
+    }
+    return true;
+  }
+}
+
+std::uint64_t Client::find_trimmed_revision(std::uint64_t lower_bound) {
+  // No unary method of etcd 3.4 reports the compacted revision without hashing the whole log.
+  std::uint64_t upper_bound = state_->count_entries(0, true).header().revision();
+  for (std::uint64_t probe = lower_bound; lower_bound < upper_bound;
+       probe = std::midpoint(lower_bound, upper_bound)) {
+    if (is_trimmed(probe + 1)) {
+      lower_bound = probe + 1;
+    } else {
+      upper_bound = probe;
+    }
+  }
+  return lower_bound;
+}
+
+std::optional<EntryBatch> Client::read_entries(std::uint64_t after_revision,
+                                               std::uint64_t last_revision) {
+  // A watch that is far behind makes etcd reread the whole backlog for every 1,000 revisions.
+  api::TxnRequest request;
+  last_revision = std::min(last_revision, after_revision + read_batch_size);
+  for (std::uint64_t revision = after_revision + 1; revision <= last_revision; ++revision) {
+    api::RangeRequest& range = *request.add_success()->mutable_range();
+    range.set_key(key_range_begin);
+    range.set_range_end(key_range_end);
+    range.set_revision(revision);
+    range.set_min_mod_revision(revision);
+    range.set_serializable(true);
+  }
+  api::TxnResponse response;
+  try {
+    response = rpc::call_method(state_->key_values, &api::KV::Stub::Txn, request, read_timeout);
+  } catch (const rpc::RpcError& error) {
+    if (error.get_code() != grpc::OUT_OF_RANGE) {
+      throw;
+    }
+    return std::nullopt;
+  }
+  EntryBatch batch{.last_revision = after_revision};
+  for (api::ResponseOp& operation : *response.mutable_responses()) {
+    auto& records = *operation.mutable_range()->mutable_kvs();
+    if (records.size() != 1 || records[0].mod_revision() != batch.last_revision + 1) {
+      throw DamagedLogError(fmt::format("etcd revision {} is missing", batch.last_revision + 1));
+    }
+    add_to_batch(batch, records[0]);
+  }
+  return batch;
+}
+
+void Client::watch_entries(std::uint64_t after_revision, const std::stop_token& stop_token,
+                           const std::function<void(EntryBatch)>& deliver_batch) {
+  grpc::ClientContext context;
+  const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
+  const auto stream = state_->watch.Watch(&context);
+  api::WatchRequest request;
+  request.mutable_create()->set_key(key_range_begin);
+  request.mutable_create()->set_range_end(key_range_end);
+  request.mutable_create()->set_start_revision(after_revision + 1);
+  stream->Write(request);
+  api::WatchResponse response;
+  while (stream->Read(&response) && !response.canceled()) {
+    EntryBatch batch{.last_revision = after_revision};
+    for (auto& event : *response.mutable_events()) {
+      if (event.kv().mod_revision() != batch.last_revision + 1) {
+        return;
+      }
+      add_to_batch(batch, *event.mutable_kv());
+    }
+    after_revision = batch.last_revision;
+    deliver_batch(std::move(batch));
+  }
+}
+
+void Client::trim_log(std::uint64_t revision) {
+  api::CompactionRequest request;
+  request.set_revision(revision);
+  rpc::call_method(state_->key_values, &api::KV::Stub::Compact, request, request_timeout);
+}
+
+void Client::write_snapshot(std::ostream& output, Duration timeout) {
+  grpc::ClientContext context;
+  rpc::set_timeout(context, timeout);
+  const auto stream = state_->maintenance.Snapshot(&context, api::Ignored());
+  for (api::SnapshotResponse response; stream->Read(&response);) {
+    output << response.blob();
+  }
+  if (const grpc::Status status = stream->Finish(); !status.ok()) {
+    throw rpc::RpcError(status);
+  }
+}
+
+RemovalClaim Client::read_removal_claim() {
+  api::RangeRequest request;
+  request.set_key(removal_claim_key);
+  const auto response =
+      rpc::call_method(state_->key_values, &api::KV::Stub::Range, request, request_timeout);
+  if (response.kvs().empty()) {
+    return {};
+  }
+  return {std::stoull(response.kvs(0).value()), response.kvs(0).mod_revision()};
+}
+
+void Client::claim_removal(const RemovalClaim& previous, std::uint64_t member_id) {
+  api::TxnRequest request;
+  api::Compare& compare = *request.add_compare();
+  compare.set_target(api::Compare::MOD);
+  compare.set_key(removal_claim_key);
+  compare.set_mod_revision(previous.revision);
+  api::PutRequest& put = *request.add_success()->mutable_put();
+  put.set_key(removal_claim_key);
+  put.set_value(std::to_string(member_id));
+  rpc::call_method(state_->key_values, &api::KV::Stub::Txn, request, request_timeout);
+}
+
+std::vector<recovery::Member> Client::list_members() {
+  return to_members(rpc::call_method(state_->cluster, &api::Cluster::Stub::MemberList,
+                                     api::Ignored(), request_timeout)
+                        .members());
+}
+
+std::vector<recovery::Member> Client::add_learner(const recovery::MemberAddress& address) {
+  api::MemberAddRequest request;
+  request.add_peer_urls(format_peer_url(address));
+  request.set_is_learner(true);
+  return to_members(
+      rpc::call_method(state_->cluster, &api::Cluster::Stub::MemberAdd, request, request_timeout)
+          .members());
+}
+
+void Client::promote_learner(std::uint64_t member_id) {
+  api::MemberRequest request;
+  request.set_id(member_id);
+  rpc::call_method(state_->cluster, &api::Cluster::Stub::MemberPromote, request, request_timeout);
+}
+
+void Client::remove_member(std::uint64_t member_id) {
+  api::MemberRequest request;
+  request.set_id(member_id);
+  rpc::call_method(state_->cluster, &api::Cluster::Stub::MemberRemove, request, request_timeout);
+}
+
+}  // namespace cedarline::directory::etcd

@@ -1,0 +1,129 @@
+#include "directory/etcd/member_process.hpp"
+
+#include <fcntl.h>
+
+#include <fmt/format.h>
+
+#include "directory/etcd/peer_url.hpp"
+#include "runtime/clock.hpp"
+
+namespace cedarline::directory::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* client_socket_name = "client:0";
+constexpr auto heartbeat_interval = 30ms;
+/// A follower campaigns after one to two times this.
+constexpr auto election_timeout = 300ms;
+/// etcd keeps this many entries in memory, plus 5,000 for slow followers.
+constexpr int snapshot_interval_entries = 5000;
+constexpr Duration socket_creation_timeout = 1s;
+
+std::vector<std::string> make_common_command(const Host& host, const fs::path& data_directory) {
+  const rpc::TlsFiles& tls_files = host.get_tls_files();
+  std::vector<std::string> command{
+      "etcd", "--data-dir=" + data_directory.string(),
+      fmt::format("--listen-client-urls=unixs://{}", client_socket_name),
+      fmt::format("--advertise-client-urls=unixs://{}", client_socket_name),
+      fmt::format("--heartbeat-interval={}", heartbeat_interval.count()),
+      fmt::format("--election-timeout={}", election_timeout.count()),
+      fmt::format("--snapshot-count={}", snapshot_interval_entries),
+      fmt::format("--quota-backend-bytes={}", quota_size), "--pre-vote=true", "--max-wals=2",
+      "--max-snapshots=2", "--experimental-backend-bbolt-freelist-type=map",
+      // The check refuses a learner while any voter is down. plan_admission_step replaces it.
+      "--strict-reconfig-check=false",
+      // Certificates name replicas, not addresses. The chain of trust is still verified.
+      "--experimental-peer-skip-client-san-verification=true", "--enable-grpc-gateway=false",
+      "--logger=zap", "--log-level=error", "--log-outputs=stderr"};
+  for (const char* prefix : {"--", "--peer-"}) {
+    command.push_back(fmt::format("{}client-cert-auth=true", prefix));
+    command.push_back(fmt::format("{}trusted-ca-file={}", prefix, tls_files.authority.string()));
+    command.push_back(fmt::format("{}cert-file={}", prefix, tls_files.certificate.string()));
+    command.push_back(fmt::format("{}key-file={}", prefix, tls_files.private_key.string()));
+  }
+  return command;
+}
+
+}  // namespace
+
+Host::Host(std::uint32_t replica_index, fs::path socket_directory, rpc::TlsFiles tls_files)
+    : replica_index_(replica_index),
+      socket_directory_(std::move(socket_directory)),
+      socket_directory_descriptor_(open(socket_directory_.c_str(), O_DIRECTORY | O_CLOEXEC)),
+      tls_files_(std::move(tls_files)) {
+  if (!socket_directory_descriptor_.is_open()) {
+    runtime::throw_system_error(socket_directory_.string());
+  }
+}
+
+std::string Host::get_socket_path(const std::string& socket_name) const {
+  return fmt::format("/proc/self/fd/{}/{}", socket_directory_descriptor_.get(), socket_name);
+}
+
+runtime::ProcessOptions Host::make_process_options(const std::vector<std::string>& command) const {
+  const char* const search_path = std::getenv("PATH");
+  // SIGHUP to the process group reloads the supervisor, and must not end etcd.
+  runtime::ProcessOptions options{
+      .command = {"env", "--ignore-environment", "--ignore-signal=HUP",
+                  "--chdir=" + socket_directory_.string(),
+                  fmt::format("PATH={}", search_path != nullptr ? search_path : "/usr/bin")}};
+  options.command.insert(options.command.end(), command.begin(), command.end());
+  return options;
+}
+
+Address get_member_address(const Address& peer_address, std::uint32_t slot) {
+  return {peer_address.ip, static_cast<std::uint16_t>(peer_address.port + 1 + slot)};
+}
+
+std::vector<std::string> make_identity_flags(const recovery::MemberAddress& own_address,
+                                             std::span<const recovery::MemberAddress> members) {
+  std::vector<std::string> assignments;
+  for (const recovery::MemberAddress& member : members) {
+    assignments.push_back(get_peer_socket_name(member) + "=" + format_peer_url(member));
+  }
+  return {"--name=" + get_peer_socket_name(own_address),
+          "--initial-advertise-peer-urls=" + format_peer_url(own_address),
+          fmt::format("--initial-cluster={}", fmt::join(assignments, ","))};
+}
+
+std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
+    const Host& host, const fs::path& data_directory, const Address& peer_address,
+    std::uint32_t slot, std::span<const recovery::MemberAddress> members) {
+  std::vector<std::string> flags = make_identity_flags({host.get_replica_index(), slot}, members);
+  flags.emplace_back("--initial-cluster-state=existing");
+  flags.push_back("--listen-peer-urls=https://" +
+                  to_string(get_member_address(peer_address, slot)));
+  return std::make_unique<MemberProcess>(host, data_directory, flags);
+}
+
+std::unique_ptr<MemberProcess> MemberProcess::start_isolated(const Host& host,
+                                                             const fs::path& data_directory) {
+  // A lone member waits out one election timeout before it leads, so the timeout is short.
+  const std::vector<std::string> flags{"--force-new-cluster=true",
+                                       "--name=isolated",
+                                       "--listen-peer-urls=unixs://isolated:0",
+                                       "--initial-advertise-peer-urls=unixs://isolated:0",
+                                       "--initial-cluster=isolated=unixs://isolated:0",
+                                       "--heartbeat-interval=2",
+                                       "--election-timeout=10"};
+  return std::make_unique<MemberProcess>(host, data_directory, flags);
+}
+
+MemberProcess::MemberProcess(const Host& host, const fs::path& data_directory,
+                             const std::vector<std::string>& flags) {
+  const std::string socket_path = host.get_socket_path(client_socket_name);
+  fs::remove(socket_path);
+  std::vector<std::string> command = make_common_command(host, data_directory);
+  command.insert(command.end(), flags.begin(), flags.end());
+  process_.emplace(host.make_process_options(command));
+  // Dialling before the socket exists would cost one reconnection back-off.
+  const TimePoint deadline = runtime::read_boot_clock() + socket_creation_timeout;
+  while (!fs::exists(socket_path) && runtime::read_boot_clock() < deadline &&
+         !process_->wait_for_exit(2ms)) {
+  }
+  client_ = std::make_shared<Client>(
+      rpc::create_channel("unix:" + socket_path, host.get_tls_files(), host.get_replica_index()));
+}
+
+}  // namespace cedarline::directory::etcd

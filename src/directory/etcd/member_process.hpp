@@ -1,0 +1,68 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "base/address.hpp"
+#include "directory/etcd/client.hpp"
+#include "runtime/process.hpp"
+
+namespace cedarline::directory::etcd {
+
+/// What every etcd process of one replica shares.
+class Host {
+ public:
+  /// `socket_directory` exists.
+  Host(std::uint32_t replica_index, std::filesystem::path socket_directory,
+       rpc::TlsFiles tls_files);
+
+  std::uint32_t get_replica_index() const { return replica_index_; }
+  const rpc::TlsFiles& get_tls_files() const { return tls_files_; }
+
+  /// Valid in this process only. It fits sockaddr_un however long the directory's path is.
+  std::string get_socket_path(const std::string& socket_name) const;
+
+  /// Runs `command` in the socket directory, without the ETCD_* and proxy variables of this
+  /// process. The child stays in the process group, and dies with the calling thread.
+  runtime::ProcessOptions make_process_options(const std::vector<std::string>& command) const;
+
+ private:
+  std::uint32_t replica_index_;
+  std::filesystem::path socket_directory_;
+  runtime::Descriptor socket_directory_descriptor_;
+  rpc::TlsFiles tls_files_;
+};
+
+/// Where the member in `slot` listens, given its replica's peer address.
+Address get_member_address(const Address& peer_address, std::uint32_t slot);
+
+/// The flags that name a new member and its cluster, for etcd and `etcdctl snapshot restore`.
+std::vector<std::string> make_identity_flags(const recovery::MemberAddress& own_address,
+                                             std::span<const recovery::MemberAddress> members);
+
+/// A running etcd. Destroying it kills the process: a member never runs twice, so it has nothing
+/// to save.
+class MemberProcess {
+ public:
+  /// Starts a founder, from a restored seed, or a learner, from an empty `data_directory`.
+  static std::unique_ptr<MemberProcess> start_clustered(
+      const Host& host, const std::filesystem::path& data_directory, const Address& peer_address,
+      std::uint32_t slot, std::span<const recovery::MemberAddress> members);
+
+  /// Starts the only member of a cluster that no other process can reach.
+  static std::unique_ptr<MemberProcess> start_isolated(const Host& host,
+                                                       const std::filesystem::path& data_directory);
+
+  MemberProcess(const Host& host, const std::filesystem::path& data_directory,
+                const std::vector<std::string>& flags);
+
+  const std::shared_ptr<Client>& get_client() const { return client_; }
+  std::optional<int> poll_exit() { return process_->poll_exit(); }
+  std::optional<int> wait_for_exit(Duration timeout) { return process_->wait_for_exit(timeout); }
+
+ private:
+  std::optional<runtime::ChildProcess> process_;
+  std::shared_ptr<Client> client_;
+};
+
+}  // namespace cedarline::directory::etcd

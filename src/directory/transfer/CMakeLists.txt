@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_transfer cedarline_store cedarline_rpc)

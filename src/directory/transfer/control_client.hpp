@@ -1,0 +1,38 @@
+#pragma once
+
+#include "base/address.hpp"
+#include "directory/rpc/channel.hpp"
+#include "directory/rpc/control.grpc.pb.h"
+#include "directory/transfer/download.hpp"
+
+namespace cedarline::directory {
+
+/// A connection to one replica's control service. Calls block, and throw rpc::RpcError.
+class ControlClient {
+ public:
+  using Stub = rpc::ControlV1::Stub;
+
+  static constexpr Duration default_timeout = 3s;
+
+  ControlClient(const Address& address, const rpc::TlsFiles& tls_files, std::uint32_t replica_index)
+      : stub_(rpc::create_channel("ipv4:" + to_string(address), tls_files, replica_index)) {}
+
+  template <typename Method, typename Request>
+  auto call_method(Method method, const Request& request, Duration timeout = default_timeout) {
+    return rpc::call_method(stub_, method, request, timeout);
+  }
+
+  void download_export(const rpc::Manifest& manifest, const std::filesystem::path& output_directory,
+                       const DownloadOptions& options);
+
+  /// Downloads a new checkpoint, and verifies it as a store. `prepare_space` is first called with
+  /// its size. Returns the generation that it belongs to.
+  recovery::Generation download_checkpoint(
+      const std::filesystem::path& output_directory, const DownloadOptions& options,
+      const std::function<void(std::uint64_t size)>& prepare_space = {});
+
+ private:
+  Stub stub_;
+};
+
+}  // namespace cedarline::directory
