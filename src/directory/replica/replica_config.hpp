@@ -12,12 +12,18 @@ namespace cedarline::directory {
 /// A peer address stands for this many consecutive TCP ports: the control service's, then etcd's.
 inline constexpr std::uint16_t peer_port_count = 3;
 
+inline constexpr std::size_t replica_count_max = 5;
+
+constexpr bool is_valid_replica_count(std::size_t count) {
+  return count % 2 == 1 && count <= replica_count_max;
+}
+
 struct ReplicaConfig {
   /// This replica's position in peer_addresses and in network.toml.
   std::uint32_t index = 0;
   std::filesystem::path data_directory;
   std::filesystem::path key_directory;
-  /// Holds the lock, etcd's Unix sockets and etcd's log.
+  /// Holds the lock and etcd's Unix sockets.
   std::filesystem::path runtime_directory;
   std::filesystem::path network_file;
 
@@ -29,6 +35,7 @@ struct ReplicaConfig {
   /// How much log is kept so that an absent replica can return without a state transfer.
   std::uint32_t log_retention_mib = 128;
   std::uint32_t cache_mib = 512;
+  /// For the store's flushes and compactions.
   std::uint32_t thread_count = 1;
 
   // SIGHUP reloads the rest.
@@ -39,6 +46,8 @@ struct ReplicaConfig {
   /// The whole tier's sign-ins per second; 0 means whatever the replicas can do.
   std::uint32_t sign_in_capacity = 0;
   Policy policy;
+
+  double get_transfer_bytes_per_second() const { return transfer_mib_per_second * 0x1p20; }
 };
 
 /// Throws InputError.

@@ -1,0 +1,126 @@
+#include "directory/replica/bulk_import.hpp"
+
+#include <future>
+#include <list>
+
+#include <fmt/format.h>
+
+#include "base/result.hpp"
+#include "crypto/secure_random.hpp"
+#include "directory/replica/origin.hpp"
+#include "directory/replica/replica_config.hpp"
+#include "directory/store/store_builder.hpp"
+#include "runtime/files.hpp"
+#include "runtime/process.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// For the values in the runs of all threads.
+constexpr std::size_t sort_buffer_size = std::size_t{2} << 30;
+/// Above the revision of an empty store, so that the first generation starts from the import.
+constexpr std::uint64_t imported_revision = 1;
+
+void check_unused(const ReplicaConfig& config) {
+  const DataDirectory data_directory(config.data_directory);
+  data_directory.clean_up();
+  const auto generation = read_generation(data_directory.get_log_path());
+  if (!generation || !generation->is_origin() ||
+      RocksStore(data_directory.get_store_path()).get_position().revision() != 0) {
+    throw InputError(
+        config.data_directory.string() +
+        ": accounts can be imported only once, after `init` and before the first start");
+  }
+}
+
+class RunGenerator {
+ public:
+  RunGenerator(StoreBuilder& builder, std::uint64_t account_count,
+               const AccountGenerator& generate_account)
+      : builder_(builder), generate_account_(generate_account), users_(account_count) {}
+
+  void generate_runs(std::uint32_t thread_count) {
+    std::vector<std::future<void>> workers(thread_count);
+    for (auto& worker : workers) {
+      worker = std::async(std::launch::async,
+                          [=, this] { run_worker(sort_buffer_size / thread_count); });
+    }
+    for (auto& worker : workers) {
+      worker.get();
+    }
+    std::ranges::sort(users_);
+    if (const auto first = std::ranges::adjacent_find(users_, {}, &IndexedUser::first);
+        first != users_.end()) {
+      throw InputError(fmt::format("accounts {} and {} have the same user id (\"{}\")",
+                                   first->second + 1, std::next(first)->second + 1,
+                                   generate_account_(first->second).name));
+    }
+  }
+
+ private:
+  using IndexedUser = std::pair<UserId, std::uint64_t>;
+
+  void run_worker(std::size_t run_size_max) try {
+    StoreBuilder::Run run;
+    std::size_t run_size = 0;
+    for (std::uint64_t index = next_index_++; index < users_.size(); index = next_index_++) {
+      KeyValuePair pair = encode_imported_account(generate_account_(index));
+      users_[index] = {*parse_account_key(pair.key), index};
+      run_size += pair.value.capacity();
+      run.emplace_back(std::move(pair.key), std::move(pair.value));
+      if (run_size >= run_size_max) {
+        builder_.add_run(std::exchange(run, {}));
+        run_size = 0;
+      }
+    }
+    builder_.add_run(std::move(run));
+  } catch (...) {
+    next_index_ = users_.size();  // Stops the other workers.
+    throw;
+  }
+
+  StoreBuilder& builder_;
+  const AccountGenerator& generate_account_;
+  std::vector<IndexedUser> users_;
+  std::atomic<std::uint64_t> next_index_ = 0;
+};
+
+}  // namespace
+
+void import_accounts(std::span<const fs::path> config_files, std::uint64_t account_count,
+                     const AccountGenerator& generate_account) {
+  if (account_count > imported_accounts_max) {
+    throw InputError(fmt::format("cannot import {} accounts: the limit is {}", account_count,
+                                 imported_accounts_max));
+  }
+  std::list<runtime::DirectoryLock> locks;
+  std::vector<DataDirectory> data_directories;
+  std::vector<fs::path> store_paths;
+  for (const fs::path& config_file : config_files) {
+    const ReplicaConfig config = load_replica_config(config_file);
+    locks.emplace_back(config.runtime_directory);
+    check_unused(config);
+    store_paths.push_back(
+        data_directories.emplace_back(config.data_directory).reset_scratch_path("store"));
+  }
+
+  runtime::raise_open_file_limit();
+  const std::uint32_t thread_count = std::max(1U, std::thread::hardware_concurrency());
+  StoreBuilder builder(store_paths.at(0), thread_count);
+  RunGenerator(builder, account_count, generate_account).generate_runs(thread_count);
+  recovery::StorePosition position;
+  position.set_generation_id(crypto::SecureRandom()());
+  position.set_revision(imported_revision);
+  builder.finish_store(position);
+
+  for (std::size_t index = 1; index < store_paths.size(); ++index) {
+    fs::copy(store_paths[0], store_paths[index]);
+  }
+  for (std::size_t index = 0; index < store_paths.size(); ++index) {
+    install_origin(data_directories[index], store_paths[index], 0);
+  }
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,124 @@
+#include "directory/replica/cluster_files.hpp"
+
+#include <fmt/format.h>
+
+#include "base/result.hpp"
+#include "config/network_file.hpp"
+#include "directory/replica/certificates.hpp"
+#include "directory/replica/key_file.hpp"
+#include "directory/replica/origin.hpp"
+#include "directory/store/store_builder.hpp"
+#include "runtime/files.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint32_t loopback_ip = 0x7f000001;
+
+ClusterFiles get_paths(const fs::path& root, std::size_t replica_count) {
+  ClusterFiles files{.network_file = root / "network.toml"};
+  for (std::size_t index = 0; index < replica_count; ++index) {
+    files.config_files.push_back(root / fmt::format("replica-{}/replica.toml", index));
+  }
+  return files;
+}
+
+void check_addresses(std::vector<Address> addresses) {
+  if (!is_valid_replica_count(addresses.size())) {
+    throw InputError(fmt::format("expected 1, 3 or 5 replicas, found {}", addresses.size()));
+  }
+  std::ranges::sort(addresses);
+  for (auto address = addresses.begin(); address != addresses.end(); ++address) {
+    const auto next = std::next(address);
+    const int end_port =
+        next != addresses.end() && next->ip == address->ip ? next->port : UINT16_MAX + 1;
+    if (address->port == 0 || address->port + replica_port_count > end_port) {
+      throw InputError(fmt::format("the replica at {} needs {} consecutive ports of its own",
+                                   to_string(*address), replica_port_count));
+    }
+  }
+}
+
+void check_absent(const ClusterFiles& files) {
+  if (fs::exists(files.network_file)) {
+    throw InputError(files.network_file.string() + " exists already");
+  }
+  // The files of an interrupted attempt may be replaced, but not those of a replica with data.
+  for (const fs::path& config_file : files.config_files) {
+    if (fs::exists(config_file)) {
+      throw InputError(config_file.string() + " exists already");
+    }
+  }
+}
+
+Address add_port_offset(const Address& address, int offset) {
+  return {address.ip, static_cast<std::uint16_t>(address.port + offset)};
+}
+
+ReplicaConfig make_config(const ClusterOptions& options, std::uint32_t index,
+                          const fs::path& directory) {
+  const Address& address = options.replica_addresses[index];
+  const bool is_loopback = address.ip >> 24 == loopback_ip >> 24;
+  ReplicaConfig config{
+      .index = index,
+      .data_directory = directory / "data",
+      .key_directory = directory / "keys",
+      .runtime_directory = directory / "run",
+      .network_file = directory / "network.toml",
+      .client_listen_address = address,
+      .peer_listen_address = add_port_offset(address, 1),
+      .health_listen_address = add_port_offset(
+          {is_loopback ? address.ip : loopback_ip, address.port}, 1 + peer_port_count),
+      .thread_count = options.thread_count,
+      .sign_in_capacity = options.sign_in_capacity,
+      .policy = options.policy};
+  for (const Address& replica_address : options.replica_addresses) {
+    config.peer_addresses.push_back(add_port_offset(replica_address, 1));
+  }
+  return config;
+}
+
+void create_data_directory(const DataDirectory& data_directory) {
+  data_directory.clean_up();
+  const fs::path store_path = data_directory.reset_scratch_path("store");
+  StoreBuilder(store_path, 1).finish_store({});
+  install_origin(data_directory, store_path, 0);
+}
+
+}  // namespace
+
+ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& options) {
+  check_addresses(options.replica_addresses);
+  ClusterFiles files = get_paths(root, options.replica_addresses.size());
+  check_absent(files);
+  const KeyFile key_file = generate_key_file();
+  overlay::NetworkConfig network{.replicas = options.replica_addresses,
+                                 .password_cost = options.password_cost};
+  set_public_keys(key_file, network);
+
+  std::vector<ReplicaConfig> configs;
+  std::vector<fs::path> key_directories;
+  for (const fs::path& config_file : files.config_files) {
+    const ReplicaConfig& config =
+        configs.emplace_back(make_config(options, configs.size(), config_file.parent_path()));
+    write_key_file(config.key_directory, key_file);
+    config::write_network_file(config.network_file, network);
+    create_data_directory(DataDirectory(config.data_directory));
+    key_directories.push_back(config.key_directory);
+  }
+  create_certificates(key_directories);
+  for (const ReplicaConfig& config : configs) {
+    write_replica_config(files.config_files[config.index], config);
+  }
+  config::write_network_file(files.network_file, network);
+  return files;
+}
+
+ClusterFiles list_cluster_files(const fs::path& root) {
+  return get_paths(root,
+                   config::load_network_file(get_paths(root, 0).network_file).replicas.size());
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,165 @@
+#include "directory/replica/monitoring_server.hpp"
+
+#include <httplib.h>
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include "base/result.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr std::size_t handler_thread_count = 4;
+constexpr int service_unavailable_status = 503;
+
+class MetricList {
+ public:
+  void add_counter(const std::string& name, const char* help, std::uint64_t value) {
+    add_metric(name + "_total", help, prometheus::MetricType::Counter).counter.value =
+        static_cast<double>(value);
+  }
+
+  template <typename Number>
+  void add_gauge(const std::string& name, const char* help, Number value) {
+    add_metric(name, help, prometheus::MetricType::Gauge).gauge.value = static_cast<double>(value);
+  }
+
+  std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  prometheus::ClientMetric& add_metric(const std::string& name, const char* help,
+                                       prometheus::MetricType type) {
+    families_.push_back({"cedarline_directory_" + name, help, type, {}});
+    return families_.back().metric.emplace_back();
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_request_metrics(MetricList& list, const DirectoryStatistics& counts) {
+  list.add_counter("datagrams", "Datagrams received.", counts.datagram_count);
+  list.add_counter("malformed_datagrams", "Dropped as malformed.", counts.drops.malformed);
+  list.add_counter("unauthenticated_datagrams", "Dropped as unauthenticated.",
+                   counts.drops.unauthenticated);
+  list.add_counter("resumes", "Sign-ins with a device secret.", counts.resume_count);
+  list.add_counter("password_sign_ins", "Sign-ins with a password.", counts.password_sign_in_count);
+  list.add_counter("wrong_passwords", "Wrong passwords.", counts.wrong_password_count);
+  list.add_counter("superseded_requests", "Requests of replaced sessions.",
+                   counts.superseded_count);
+  list.add_counter("rate_limited_requests", "Requests over a rate limit.",
+                   counts.rate_limited_count);
+  list.add_counter("permits", "Ring permits.", counts.permit_count);
+  list.add_counter("permit_waits", "Sign-ins that waited for a permit.", counts.permit_wait_count);
+  list.add_counter("location_hints", "Location hints.", counts.location_hint_count);
+  list.add_counter("writes", "Account and contact changes.", counts.write_count);
+  list.add_counter("cookies", "Address cookies demanded.", counts.cookie_count);
+  list.add_counter("overload_refusals", "Refusals with a retry slot.",
+                   counts.overload_refusal_count);
+  list.add_counter("expired_requests", "Requests dropped from a queue.",
+                   counts.expired_request_count);
+  list.add_counter("proposed_entries", "Log entries proposed.", counts.proposed_entry_count);
+  list.add_counter("repeated_entries", "Log entries proposed again.", counts.repeated_entry_count);
+  list.add_counter("applied_entries", "Log entries applied.", counts.applied_entry_count);
+}
+
+void add_load_metrics(MetricList& list, const ReplicaStatus& status) {
+  list.add_gauge("supernodes", "Supernodes in the network.", status.supernode_count);
+  list.add_gauge("candidates", "Peers that could become supernodes.", status.candidate_count);
+  list.add_gauge("primary_clients", "Clients on all supernodes.", status.primary_client_count);
+  list.add_gauge("free_slots", "Free slots on all supernodes.", status.free_slot_count);
+  list.add_gauge("shedding", "1 while sign-ins get retry slots.", status.is_shedding);
+  list.add_gauge("admission_rate", "Sign-ins admitted per second.", status.admission_rate);
+  list.add_gauge("backlog_seconds", "Time until the last retry slot.", status.backlog_ms / 1e3);
+}
+
+void add_replication_metrics(MetricList& list, const ReplicaState& state,
+                             const ReplicaHealth& health) {
+  const recovery::ClusterView view = state.get_view();
+  const recovery::ReplicaStatus& own = view.get_own_status();
+  list.add_gauge("serving", "1 while the replica answers clients.", health.is_serving);
+  list.add_gauge("voter", "1 while its etcd member votes.", health.is_voter);
+  list.add_gauge("leader", "1 while its etcd member leads.", health.is_leader);
+  list.add_gauge("generation", "The number of its generation.", health.generation);
+  list.add_gauge("replicas", "Configured replicas.", view.get_replica_count());
+  list.add_gauge(
+      "reachable_replicas", "Replicas that answer it, itself included.",
+      std::ranges::count_if(view.statuses, [](const auto& status) { return status.has_value(); }));
+  list.add_gauge("applied_revision", "The last applied log revision.", health.applied_revision);
+  list.add_gauge("durable_revision", "The store's durable revision.",
+                 own.store().position().revision());
+  list.add_gauge("trimmed_revision", "The last discarded log revision.",
+                 own.member().trimmed_revision());
+  list.add_gauge("log_bytes", "Bytes in use in etcd's database.", own.member().log_size());
+  list.add_gauge("free_disk_bytes", "Free space in data_dir.",
+                 state.data_directory.get_free_space());
+}
+
+std::string format_metrics(const ReplicaState& state, const ServiceState& service) {
+  const ServiceReport report = service.report.load();
+  MetricList list;
+  add_replication_metrics(list, state, assess_health(state, service));
+  add_load_metrics(list, report.status);
+  add_request_metrics(list, report.statistics);
+  return list.format_text();
+}
+
+}  // namespace
+
+ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& service) {
+  const recovery::MemberStatus member = state.member_status.load();
+  const recovery::StoreStatus store = state.store_status.load();
+  const ReplicaStatus status = service.report.load().status;
+  ReplicaHealth health{.is_voter = state.voting_member.load() != nullptr,
+                       .is_leader = member.is_leader(),
+                       .generation = member.generation().number(),
+                       .applied_revision = status.revision};
+  if (store.is_downloading()) {
+    health.state = "downloading a checkpoint";
+  } else if (!health.is_voter || !member.has_leader()) {
+    health.state = member.activity().empty() ? "inspecting the disk" : member.activity();
+  } else if (!recovery::can_follow_log(store, member)) {
+    health.state = "no usable store";
+  } else {
+    health.is_serving = store.is_caught_up() && status.is_serving;
+    health.state = health.is_serving ? "serving" : "applying the log";
+  }
+  return health;
+}
+
+MonitoringServer::MonitoringServer(const Address& address, const ReplicaState& state,
+                                   const ServiceState& service)
+    : server_(std::make_unique<httplib::Server>()) {
+  server_->new_task_queue = [] { return new httplib::ThreadPool(handler_thread_count); };
+  // An idle connection would hold a handler thread.
+  server_->set_keep_alive_max_count(1);
+  server_->set_payload_max_length(0);
+  // The default, SO_REUSEPORT, would let two replicas share the port unnoticed.
+  server_->set_socket_options([](int socket) {
+    const int is_enabled = 1;
+    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+  });
+  server_->Get("/health", [&](const httplib::Request&, httplib::Response& response) {
+    const ReplicaHealth health = assess_health(state, service);
+    if (!health.is_serving) {
+      response.status = service_unavailable_status;
+    }
+    response.set_content(format_health(health) + "\n", "application/json");
+  });
+  server_->Get("/metrics", [&](const httplib::Request&, httplib::Response& response) {
+    response.set_content(format_metrics(state, service), "text/plain; version=0.0.4");
+  });
+  const std::string text = to_string(address);
+  if (!server_->bind_to_port(text.substr(0, text.find(':')), address.port)) {
+    throw InputError("cannot listen on the health address " + text);
+  }
+  thread_ = std::jthread([this] { server_->listen_after_bind(); });
+  // Server::stop does nothing before the server runs.
+  while (!server_->is_running()) {
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+MonitoringServer::~MonitoringServer() { server_->stop(); }
+
+}  // namespace cedarline::directory

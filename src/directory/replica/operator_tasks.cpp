@@ -1,0 +1,189 @@
+#include "directory/replica/operator_tasks.hpp"
+
+#include <future>
+
+#include <fmt/format.h>
+
+#include "base/result.hpp"
+#include "directory/recovery/formation.hpp"
+#include "directory/replica/origin.hpp"
+#include "directory/replica/replica_config.hpp"
+#include "directory/store/rocks_store.hpp"
+#include "directory/transfer/control_client.hpp"
+#include "runtime/clock.hpp"
+#include "runtime/files.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration status_timeout = 1s;
+constexpr Duration recovery_timeout = 2min;
+constexpr Duration recovery_poll_interval = 200ms;
+
+ControlClient connect_to_replica(const ReplicaConfig& config, std::uint32_t index) {
+  return {config.peer_addresses[index], rpc::TlsFiles(config.key_directory), index};
+}
+
+std::optional<recovery::ReplicaStatus> query_status(const ReplicaConfig& config,
+                                                    std::uint32_t index) {
+  try {
+    return connect_to_replica(config, index)
+        .call_method(&ControlClient::Stub::GetStatus, rpc::Empty(), status_timeout);
+  } catch (const rpc::RpcError&) {
+    return std::nullopt;
+  }
+}
+
+recovery::ClusterView query_view(const ReplicaConfig& config) {
+  std::vector<std::future<std::optional<recovery::ReplicaStatus>>> queries(
+      config.peer_addresses.size());
+  for (std::uint32_t index = 0; index < queries.size(); ++index) {
+    queries[index] = std::async(std::launch::async, query_status, std::cref(config), index);
+  }
+  recovery::ClusterView view{.own_index = config.index};
+  for (auto& query : queries) {
+    view.statuses.push_back(query.get());
+  }
+  return view;
+}
+
+void check_override(const recovery::ClusterView& view, const recovery::Override& request) {
+  for (const std::uint32_t index : request.excluded_replicas()) {
+    if (index >= view.get_replica_count()) {
+      throw InputError(fmt::format("--without {}: there are only {} replicas, numbered from 0",
+                                   index, view.get_replica_count()));
+    }
+  }
+  if (!recovery::list_active_voters(view).empty()) {
+    throw InputError("the directory has a quorum, so it needs no recovery");
+  }
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    const bool is_excluded = recovery::is_excluded(request, index);
+    if (is_excluded && view.statuses[index]) {
+      throw InputError(fmt::format("--without {0}: replica {0} is running", index));
+    }
+    if (!is_excluded && !view.statuses[index]) {
+      throw InputError(
+          fmt::format("replica {0} does not answer: start it, or pass --without {0}", index));
+    }
+  }
+  if (std::ranges::none_of(view.statuses, [](const auto& status) {
+        return status && status->store().has_position();
+      })) {
+    throw InputError("no running replica has a store: restore a backup");
+  }
+}
+
+void describe_risk(const recovery::ClusterView& view, std::ostream& output) {
+  std::uint64_t safe_revision = 0;
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    const auto& status = view.statuses[index];
+    if (status && status->store().has_position()) {
+      const std::uint64_t revision = status->store().position().revision();
+      safe_revision = std::max(safe_revision, revision);
+      output << fmt::format("replica {}: has applied revision {}\n", index, revision);
+    } else {
+      output << fmt::format("replica {}: {}\n", index, status ? "has no store" : "excluded");
+    }
+  }
+  output << fmt::format(
+      "Changes acknowledged after revision {} may be lost. Each is on at least {} disks, so none "
+      "is lost if fewer than {} replicas are excluded, empty, damaged or rolled back.\n"
+      "Excluded replicas must be stopped, not merely unreachable.\n",
+      safe_revision, view.get_majority_size(), view.get_majority_size());
+}
+
+}  // namespace
+
+std::uint64_t create_backup(const fs::path& config_file, const fs::path& backup_directory) {
+  const ReplicaConfig config = load_replica_config(config_file);
+  const fs::path target = (fs::absolute(backup_directory) / "").parent_path();
+  const fs::path partial_path = target.string() + ".partial";
+  for (const fs::path& path : {target, partial_path}) {
+    if (fs::exists(path)) {
+      throw InputError(path.string() + " exists already");
+    }
+  }
+  for (std::uint32_t offset = 0; offset < config.peer_addresses.size(); ++offset) {
+    const std::uint32_t index = (config.index + offset) % config.peer_addresses.size();
+    const auto status = query_status(config, index);
+    if (!status || !status->member().has_leader() || !status->store().is_caught_up()) {
+      continue;
+    }
+    // A backup has the layout of a data_dir.
+    const DataDirectory backup(partial_path);
+    backup.clean_up();
+    const fs::path store_path = backup.reset_scratch_path("store");
+    const recovery::Generation generation =
+        connect_to_replica(config, index)
+            .download_checkpoint(store_path,
+                                 {.bytes_per_second = config.get_transfer_bytes_per_second()});
+    const std::uint64_t revision = RocksStore(store_path).get_position().revision();
+    install_origin(backup, store_path, generation.number());
+    backup.clean_up();
+    fs::rename(partial_path, target);
+    runtime::sync_directory(target.parent_path());
+    return revision;
+  }
+  throw InputError("no replica is serving");
+}
+
+std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup_directory) {
+  const ReplicaConfig config = load_replica_config(config_file);
+  const DataDirectory backup(backup_directory);
+  const auto generation = read_generation(backup.get_log_path());
+  if (!generation) {
+    throw InputError(backup_directory.string() + " is not a complete backup");
+  }
+  const runtime::DirectoryLock lock(config.runtime_directory);
+  const DataDirectory data_directory(config.data_directory);
+  data_directory.clean_up();
+  if (fs::exists(data_directory.get_log_path()) || fs::exists(data_directory.get_store_path())) {
+    throw InputError(config.data_directory.string() + " holds data: move it away first");
+  }
+  const fs::path store_path = data_directory.reset_scratch_path("store");
+  fs::copy(backup.get_store_path(), store_path);
+  std::optional<RocksStore> store(store_path);
+  store->verify_checksums();
+  const std::uint64_t revision = store->get_position().revision();
+  store.reset();
+  if (revision != generation->revision_base()) {
+    throw InputError(fmt::format("{} is damaged: it holds revision {}, expected {}",
+                                 backup_directory.string(), revision, generation->revision_base()));
+  }
+  install_origin(data_directory, store_path,
+                 generation->number() + recovery::forced_generation_step);
+  return revision;
+}
+
+void force_recovery(const fs::path& config_file, std::vector<std::uint32_t> excluded_replicas,
+                    bool is_confirmed, std::ostream& output) {
+  const ReplicaConfig config = load_replica_config(config_file);
+  std::ranges::sort(excluded_replicas);
+  recovery::Override request;
+  request.mutable_excluded_replicas()->Add(excluded_replicas.begin(), excluded_replicas.end());
+  const recovery::ClusterView view = query_view(config);
+  check_override(view, request);
+  describe_risk(view, output);
+  output.flush();
+  if (!is_confirmed) {
+    throw InputError("nothing was changed: pass --accept-data-loss to proceed");
+  }
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    if (view.statuses[index]) {
+      connect_to_replica(config, index).call_method(&ControlClient::Stub::SetOverride, request);
+    }
+  }
+  const TimePoint deadline = runtime::read_boot_clock() + recovery_timeout;
+  while (recovery::list_active_voters(query_view(config)).empty()) {
+    if (runtime::read_boot_clock() > deadline) {
+      throw std::runtime_error("the replicas have no leader yet: see their logs");
+    }
+    std::this_thread::sleep_for(recovery_poll_interval);
+  }
+  output << "The directory has a leader again.\n";
+}
+
+}  // namespace cedarline::directory

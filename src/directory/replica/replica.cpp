@@ -1,0 +1,160 @@
+#include "directory/replica/replica.hpp"
+
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "base/result.hpp"
+#include "directory/replica/key_file.hpp"
+#include "directory/replica/monitoring_server.hpp"
+#include "directory/replica/store_supervisor.hpp"
+#include "directory/supervisor/control_server.hpp"
+#include "directory/supervisor/event_log.hpp"
+#include "directory/supervisor/member_supervisor.hpp"
+#include "directory/supervisor/peer_forwarder.hpp"
+#include "runtime/clock.hpp"
+#include "runtime/event_loop.hpp"
+#include "runtime/files.hpp"
+#include "runtime/thread_sleep.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr Duration failure_backoff_min = 50ms;
+constexpr Duration failure_backoff_max = 1s;
+constexpr Duration maintenance_interval = 100ms;
+
+SupervisorOptions make_supervisor_options(const ReplicaConfig& config) {
+  return {.replica_index = config.index,
+          .data_directory = config.data_directory,
+          .key_directory = config.key_directory,
+          .runtime_directory = config.runtime_directory,
+          .peer_listen_address = config.peer_listen_address,
+          .peer_addresses = config.peer_addresses,
+          .log_retention_size = std::uint64_t{config.log_retention_mib} << 20};
+}
+
+void check_programs_installed() {
+  runtime::ChildProcess search(
+      {.command = {"/bin/sh", "-c", "command -v etcd && command -v etcdctl"},
+       .log_file = "/dev/null"});
+  if (search.wait_for_exit(1min) != 0) {
+    throw InputError("etcd and etcdctl are not both in PATH: install etcd-server and etcd-client");
+  }
+}
+
+class Replica {
+ public:
+  Replica(runtime::EventLoop& loop, const ReplicaConfig& config)
+      : loop_(loop),
+        service_{load_keys(config)},
+        lock_(config.runtime_directory),
+        state_(make_supervisor_options(config)),
+        control_server_(state_),
+        forwarder_(state_),
+        monitoring_server_(config.health_listen_address, state_, service_),
+        member_supervisor_(state_),
+        store_supervisor_(state_, service_),
+        maintenance_timer_(loop, [this](TimePoint now) { run_maintenance(now); }) {
+    service_.config.store(config);
+    state_.data_directory.clean_up();
+    log_event("replica_started", {{"replica", config.index}});
+    maintenance_timer_.set_deadline(runtime::read_boot_clock());
+    store_thread_ = start_repeating_thread(
+        "store_failed", std::bind_front(&StoreSupervisor::run_store, &store_supervisor_));
+    member_thread_ = start_repeating_thread(
+        "member_failed", std::bind_front(&MemberSupervisor::run_member, &member_supervisor_));
+  }
+
+  ~Replica() { store_thread_.request_stop(); }
+
+  /// A bad file leaves the previous configuration in force.
+  void reload_config(const std::filesystem::path& config_file) try {
+    const ReplicaConfig config = load_replica_config(config_file);
+    if (config.peer_addresses.size() != state_.options.peer_addresses.size()) {
+      throw InputError("the number of peer_addresses cannot change");
+    }
+    for (std::uint32_t index = 0; index < config.peer_addresses.size(); ++index) {
+      if (index != state_.options.replica_index) {
+        state_.get_peer(index).set_address(config.peer_addresses[index]);
+      }
+    }
+    forwarder_.close_outdated_connections();
+    service_.config.modify([&](ReplicaConfig& current) {
+      current.policy = config.policy;
+      current.sign_in_capacity = config.sign_in_capacity;
+    });
+    log_event("config_reloaded");
+  } catch (const std::exception& error) {
+    log_failure("config_rejected", error.what());
+  }
+
+ private:
+  static DirectoryKeys load_keys(const ReplicaConfig& config) {
+    return derive_keys(load_key_file(config.key_directory));
+  }
+
+  /// Runs `task` again whenever it ends. Only an InputError ends the replica.
+  std::jthread start_repeating_thread(const char* failure_event,
+                                      std::function<void(const std::stop_token&)> task) {
+    return std::jthread(
+        [this, failure_event, task = std::move(task)](const std::stop_token& stop_token) {
+          for (Duration delay{}; runtime::sleep_unless_stopped(stop_token, delay);) {
+            try {
+              task(stop_token);
+              delay = state_poll_interval;
+            } catch (const InputError&) {
+              loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });
+              return;
+            } catch (const std::exception& error) {
+              log_failure(failure_event, error.what());
+              delay = std::clamp(2 * delay, failure_backoff_min, failure_backoff_max);
+            }
+          }
+        });
+  }
+
+  void run_maintenance(TimePoint now) try {
+    maintenance_timer_.set_deadline(now + maintenance_interval);
+    const ReplicaHealth health = assess_health(state_, service_);
+    if (health.state != logged_health_.state || health.is_leader != logged_health_.is_leader) {
+      log_event("state_changed", {{"state", health.state}, {"is_leader", health.is_leader}});
+      logged_health_ = health;
+    }
+    state_.exports.remove_idle_exports(now);
+  } catch (const std::filesystem::filesystem_error& error) {
+    log_failure("export_removal_failed", error.what());
+  }
+
+  runtime::EventLoop& loop_;
+  ServiceState service_;
+  runtime::DirectoryLock lock_;
+  ReplicaState state_;
+  ControlServer control_server_;
+  PeerForwarder forwarder_;
+  MonitoringServer monitoring_server_;
+  MemberSupervisor member_supervisor_;
+  StoreSupervisor store_supervisor_;
+  ReplicaHealth logged_health_;
+  runtime::Timer maintenance_timer_;
+  std::jthread store_thread_;
+  std::jthread member_thread_;
+};
+
+}  // namespace
+
+void run_replica(const std::filesystem::path& config_file) {
+  umask(S_IRWXG | S_IRWXO);
+  std::signal(SIGPIPE, SIG_IGN);
+  runtime::raise_open_file_limit();
+  runtime::EventLoop loop;
+  std::optional<Replica> replica;
+  loop.watch_signals({SIGINT, SIGTERM}, [&](int) { loop.stop(); });
+  loop.watch_signals({SIGHUP}, [&](int) { replica->reload_config(config_file); });
+  const ReplicaConfig config = load_replica_config(config_file);
+  check_programs_installed();
+  replica.emplace(loop, config);
+  loop.run();
+}
+
+}  // namespace cedarline::directory

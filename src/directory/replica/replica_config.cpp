@@ -1,0 +1,137 @@
+#include "directory/replica/replica_config.hpp"
+
+#include <fmt/format.h>
+
+#include "config/policy_table.hpp"
+#include "config/values.hpp"
+#include "directory/recovery/admission.hpp"
+#include "runtime/files.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+namespace fs = std::filesystem;
+
+static_assert(peer_port_count == 1 + recovery::member_slot_count);
+
+constexpr std::int64_t config_format_version = 1;
+constexpr std::int64_t thread_count_max = 256;
+constexpr std::int64_t mib_max = 1 << 20;
+constexpr std::int64_t log_retention_mib_max = 2048;
+constexpr std::int64_t sign_in_capacity_max = 1'000'000'000;
+
+constexpr const char* config_template = R"(# One directory replica. Paths are relative to this file.
+# SIGHUP reloads peer_addresses, sign_in_capacity and [policy].
+version = {version}
+
+# This replica's position in peer_addresses and in the network file.
+index = {index}
+network = {network}
+key_dir = {key_dir}
+# A replica rebuilds data_dir from the other replicas if it is lost.
+data_dir = {data_dir}
+# Holds a lock and Unix sockets.
+runtime_dir = {runtime_dir}
+
+# Where this replica dials each replica: the port given, and the next two.
+peer_addresses = [{peer_addresses}]
+
+# Caps the sign-ins per second of the whole tier. With 0, only measured capacity does.
+sign_in_capacity = {sign_in_capacity}
+# Threads for the store's flushes and compactions.
+threads = {threads}
+cache_mib = {cache_mib}
+# How fast this replica downloads a checkpoint.
+transfer_mib_per_second = {transfer_rate}
+# How much log is kept so that an absent replica can return without a checkpoint.
+log_retention_mib = {log_retention}
+
+[listen]
+clients = "{clients}"
+peers = "{peers}"
+# /health and /metrics, without authentication.
+health = "{health}"
+
+{policy})";
+
+fs::path read_path(const config::Table& table, std::string_view key) {
+  return fs::absolute(table.get_value(key).to_path()).lexically_normal();
+}
+
+Address read_peer_address(const config::Value& value) {
+  const Address address = value.to_address();
+  if (address.port + peer_port_count - 1 > UINT16_MAX) {
+    value.throw_error(fmt::format("{} consecutive ports are needed", peer_port_count));
+  }
+  return address;
+}
+
+/// A path inside the file's directory is written relative to it, so that the directory can move.
+std::string quote_path(const fs::path& path, const fs::path& config_file) {
+  const fs::path absolute_path = fs::absolute(path).lexically_normal();
+  const fs::path relative_path =
+      absolute_path.lexically_relative(fs::absolute(config_file).lexically_normal().parent_path());
+  return config::quote_string(
+      (relative_path.string().starts_with("..") ? absolute_path : relative_path).string());
+}
+
+}  // namespace
+
+ReplicaConfig load_replica_config(const fs::path& path) {
+  const auto document = config::Document::load_file(path);
+  const config::Table root = document.get_root();
+  root.get_value("version").to_integer(config_format_version, config_format_version);
+  ReplicaConfig config;
+  const config::Value peer_addresses = root.get_value("peer_addresses");
+  for (const config::Value& value : peer_addresses.to_array(1, replica_count_max)) {
+    config.peer_addresses.push_back(read_peer_address(value));
+  }
+  if (!is_valid_replica_count(config.peer_addresses.size())) {
+    peer_addresses.throw_error("expected 1, 3 or 5 addresses");
+  }
+  config.index = root.get_value("index").to_integer(0, std::ssize(config.peer_addresses) - 1);
+  config.network_file = read_path(root, "network");
+  config.key_directory = read_path(root, "key_dir");
+  config.data_directory = read_path(root, "data_dir");
+  config.runtime_directory = read_path(root, "runtime_dir");
+  root.read_integer("sign_in_capacity", config.sign_in_capacity, 0, sign_in_capacity_max);
+  root.read_integer("threads", config.thread_count, 1, thread_count_max);
+  root.read_integer("cache_mib", config.cache_mib, 1, mib_max);
+  root.read_integer("transfer_mib_per_second", config.transfer_mib_per_second, 1, mib_max);
+  root.read_integer("log_retention_mib", config.log_retention_mib, 0, log_retention_mib_max);
+  const config::Table listen = root.get_table("listen");
+  config.client_listen_address = listen.get_value("clients").to_address();
+  config.peer_listen_address = read_peer_address(listen.get_value("peers"));
+  config.health_listen_address = listen.get_value("health").to_address();
+  config.policy = config::read_policy(root.get_table("policy"));
+  document.reject_unknown_keys();
+  return config;
+}
+
+void write_replica_config(const fs::path& path, const ReplicaConfig& config) {
+  std::vector<std::string> peer_addresses;
+  peer_addresses.reserve(config.peer_addresses.size());
+  for (const Address& address : config.peer_addresses) {
+    peer_addresses.push_back(config::quote_string(to_string(address)));
+  }
+  using fmt::arg;
+  runtime::write_file_atomically(
+      path,
+      fmt::format(config_template, arg("version", config_format_version),
+                  arg("index", config.index), arg("network", quote_path(config.network_file, path)),
+                  arg("key_dir", quote_path(config.key_directory, path)),
+                  arg("data_dir", quote_path(config.data_directory, path)),
+                  arg("runtime_dir", quote_path(config.runtime_directory, path)),
+                  arg("peer_addresses", fmt::join(peer_addresses, ", ")),
+                  arg("sign_in_capacity", config.sign_in_capacity),
+                  arg("threads", config.thread_count), arg("cache_mib", config.cache_mib),
+                  arg("transfer_rate", config.transfer_mib_per_second),
+                  arg("log_retention", config.log_retention_mib),
+                  arg("clients", to_string(config.client_listen_address)),
+                  arg("peers", to_string(config.peer_listen_address)),
+                  arg("health", to_string(config.health_listen_address)),
+                  arg("policy", config::format_policy(config.policy))),
+      {.mode = 0644});
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,140 @@
+#include "directory/supervisor/control_server.hpp"
+
+#include <fmt/format.h>
+#include <grpcpp/server_builder.h>
+
+#include "base/result.hpp"
+#include "crypto/secure_random.hpp"
+#include "directory/supervisor/event_log.hpp"
+#include "directory/supervisor/sponsor.hpp"
+#include "runtime/clock.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+using grpc::ServerContext;
+using grpc::Status;
+
+template <typename Handler>
+Status run_handler(const Handler& handler) {
+  try {
+    handler();
+    return Status::OK;
+  } catch (const rpc::RpcError& error) {
+    return {error.get_code(), error.what()};
+  } catch (const std::exception& error) {
+    return {grpc::INTERNAL, error.what()};
+  }
+}
+
+void require_condition(bool condition, const char* message) {
+  if (!condition) {
+    throw rpc::RpcError({grpc::FAILED_PRECONDITION, message});
+  }
+}
+
+class ControlService final : public rpc::ControlV1::Service {
+ public:
+  explicit ControlService(ReplicaState& state) : state_(state) {}
+
+  Status GetStatus(ServerContext*, const rpc::Empty*, recovery::ReplicaStatus* response) override {
+    *response->mutable_member() = state_.member_status.load();
+    *response->mutable_store() = state_.store_status.load();
+    return Status::OK;
+  }
+
+  Status AdmitLearner(ServerContext* context, const rpc::AdmitRequest* request,
+                      rpc::AdmitResponse* response) override {
+    return run_handler([&] {
+      const recovery::ClusterView view = state_.get_view();
+      require_condition(request->replica_index() < view.get_replica_count() &&
+                            request->replica_index() != view.own_index,
+                        "replica_index does not name another replica");
+      const auto member = get_voting_member();
+      *response =
+          admit_learner(*member->client, view, *request, [&] { return context->IsCancelled(); });
+      require_condition(response->has_learner(), "the learner was removed again");
+      *response->mutable_generation() = member->generation;
+    });
+  }
+
+  Status PromoteLearner(ServerContext*, const rpc::PromoteRequest* request, rpc::Empty*) override {
+    return run_handler([&] {
+      promote_learner(*get_voting_member()->client, state_.options.peer_addresses.size(), *request);
+    });
+  }
+
+  Status ExportCheckpoint(ServerContext*, const rpc::Empty*, rpc::Manifest* response) override {
+    return run_handler([&] {
+      const auto store = state_.store.load().lock();
+      require_condition(store != nullptr, "the replica has no store");
+      const std::uint64_t revision = store->get_position().revision();
+      const std::uint64_t export_id = crypto::SecureRandom()();
+      const auto path =
+          state_.data_directory.reset_scratch_path(fmt::format("export-{:x}", export_id));
+      store->write_checkpoint(path);
+      *response = state_.exports.add_export(runtime::read_boot_clock(), export_id, path);
+      response->set_revision(revision);
+      *response->mutable_generation() = state_.member_status.load().generation();
+    });
+  }
+
+  Status ExportSeed(ServerContext*, const rpc::SeedRequest* request,
+                    rpc::Manifest* response) override {
+    if (rpc::Manifest manifest = state_.seed_manifest.load();
+        manifest.generation().id() == request->generation_id()) {
+      *response = std::move(manifest);
+    }
+    return Status::OK;
+  }
+
+  Status ReadChunk(ServerContext*, const rpc::ChunkRequest* request,
+                   rpc::Chunk* response) override {
+    return run_handler(
+        [&] { *response = state_.exports.read_chunk(runtime::read_boot_clock(), *request); });
+  }
+
+  Status ReleaseExport(ServerContext*, const rpc::ReleaseRequest* request, rpc::Empty*) override {
+    return run_handler([&] { state_.exports.remove_export(request->export_id()); });
+  }
+
+  Status SetOverride(ServerContext*, const recovery::Override* request, rpc::Empty*) override {
+    return run_handler([&] {
+      require_condition(!recovery::is_excluded(*request, state_.options.replica_index),
+                        "the override excludes this replica");
+      require_condition(recovery::list_active_voters(state_.get_view()).empty(),
+                        "the directory has a quorum");
+      log_event("override_set", {{"excluded_replicas", request->excluded_replicas()}});
+      state_.operator_override.store(*request);
+    });
+  }
+
+ private:
+  std::shared_ptr<VotingMember> get_voting_member() const {
+    auto member = state_.voting_member.load();
+    require_condition(member != nullptr, "the replica is not a voter");
+    return member;
+  }
+
+  ReplicaState& state_;
+};
+
+}  // namespace
+
+ControlServer::ControlServer(ReplicaState& state)
+    : service_(std::make_unique<ControlService>(state)) {
+  const std::string address = to_string(state.options.peer_listen_address);
+  grpc::ServerBuilder builder;
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddListeningPort(address, rpc::create_server_credentials(state.host.get_tls_files()));
+  builder.RegisterService(service_.get());
+  server_ = builder.BuildAndStart();
+  if (!server_) {
+    throw InputError("cannot listen on the peer address " + address);
+  }
+}
+
+// A deadline of now cancels the calls in progress.
+ControlServer::~ControlServer() { server_->Shutdown(gpr_now(GPR_CLOCK_MONOTONIC)); }
+
+}  // namespace cedarline::directory

@@ -1,0 +1,36 @@
+#include "directory/supervisor/event_log.hpp"
+
+#include <spdlog/logger.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+namespace cedarline::directory {
+namespace {
+
+void write_line(spdlog::level::level_enum level, std::string_view event,
+                const nlohmann::ordered_json& fields) {
+  static spdlog::logger logger = [] {
+    spdlog::logger result("replica", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+    result.set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",%v)",
+                       spdlog::pattern_time_type::utc);
+    return result;
+  }();
+  nlohmann::ordered_json object{{"event", event}};
+  if (fields.is_object()) {
+    object.update(fields);
+  }
+  // The pattern supplies the opening brace.
+  logger.log(level,
+             object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace).substr(1));
+}
+
+}  // namespace
+
+void log_event(std::string_view event, const nlohmann::ordered_json& fields) {
+  write_line(spdlog::level::info, event, fields);
+}
+
+void log_failure(std::string_view event, std::string_view cause) {
+  write_line(spdlog::level::warn, event, {{"cause", cause}});
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,13 @@
+// A replica's log: one JSON object per line on standard error.
+#pragma once
+
+#include <string_view>
+
+#include <nlohmann/json.hpp>
+
+namespace cedarline::directory {
+
+void log_event(std::string_view event, const nlohmann::ordered_json& fields = {});
+void log_failure(std::string_view event, std::string_view cause);
+
+}  // namespace cedarline::directory

@@ -1,0 +1,70 @@
+#include "directory/supervisor/log_follower.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "directory/etcd/wal.hpp"
+#include "directory/supervisor/event_log.hpp"
+#include "runtime/thread_sleep.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+/// A watch catches up by 1,000 revisions per pass.
+constexpr std::uint64_t watch_backlog_max = 500;
+
+}  // namespace
+
+void LogFollower::follow_log(const std::stop_token& stop_token) {
+  while (recovery::list_checkpoint_sources(state_.get_view()).empty()) {
+    if (const auto member = state_.voting_member.load(); member && !member->is_damaged) {
+      try {
+        follow_member(*member, stop_token);
+      } catch (const etcd::DamagedLogError& error) {
+        log_failure("log_damaged", error.what());
+        member->is_damaged = true;
+      } catch (const rpc::RpcError& error) {
+        log_failure("log_read_failed", error.what());
+      }
+    }
+    if (!runtime::sleep_unless_stopped(stop_token, state_poll_interval)) {
+      return;
+    }
+  }
+}
+
+void LogFollower::follow_member(VotingMember& member, const std::stop_token& stop_token) {
+  if (!recovery::is_prefix_of(position_, member.generation)) {
+    return;
+  }
+  etcd::Client& client = *member.client;
+  const std::uint64_t base = member.generation.revision_base();
+  if (position_.generation_id() != member.generation.id()) {
+    position_.set_generation_id(member.generation.id());
+    sink_.begin_generation(member.generation.id());
+  }
+  for (bool is_far_behind = true; is_far_behind;) {
+    const std::uint64_t last_revision = base + client.read_last_revision();
+    is_far_behind = last_revision > position_.revision() + watch_backlog_max;
+    while (position_.revision() < last_revision) {
+      auto batch = client.read_entries(position_.revision() - base, last_revision - base);
+      if (!batch || stop_token.stop_requested()) {
+        return;
+      }
+      deliver_batch(std::move(*batch), base);
+    }
+  }
+  sink_.set_caught_up(true);
+  const absl::Cleanup report_end = [&] { sink_.set_caught_up(false); };
+  client.watch_entries(position_.revision() - base, stop_token,
+                       [&](etcd::EntryBatch batch) { deliver_batch(std::move(batch), base); });
+}
+
+void LogFollower::deliver_batch(etcd::EntryBatch batch, std::uint64_t revision_base) {
+  position_.set_revision(revision_base + batch.last_revision);
+  for (etcd::Entry& entry : batch.entries) {
+    entry.revision += revision_base;
+  }
+  sink_.apply_entries(std::move(batch.entries));
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "directory/supervisor/replica_state.hpp"
+
+namespace cedarline::directory {
+
+/// Reads the log for one open store, from whichever local member is a voter.
+class LogFollower {
+ public:
+  /// Called in log order. Its methods may block.
+  class Sink {
+   public:
+    virtual ~Sink() = default;
+    virtual void begin_generation(std::uint64_t generation_id) = 0;
+    /// The entries carry log revisions, not etcd's.
+    virtual void apply_entries(std::vector<etcd::Entry> entries) = 0;
+    /// Every entry that was committed a moment ago has been delivered, or that no longer holds.
+    virtual void set_caught_up(bool is_caught_up) = 0;
+  };
+
+  LogFollower(ReplicaState& state, recovery::StorePosition position, Sink& sink)
+      : state_(state), position_(std::move(position)), sink_(sink) {}
+
+  /// Returns when it is stopped, or when the store has to be replaced by a checkpoint.
+  void follow_log(const std::stop_token& stop_token);
+
+ private:
+  void follow_member(VotingMember& member, const std::stop_token& stop_token);
+  void deliver_batch(etcd::EntryBatch batch, std::uint64_t revision_base);
+
+  ReplicaState& state_;
+  recovery::StorePosition position_;
+  Sink& sink_;
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,141 @@
+#include "directory/supervisor/member_supervisor.hpp"
+
+#include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
+
+#include "directory/recovery/member_watchdog.hpp"
+#include "directory/recovery/trimming.hpp"
+#include "directory/supervisor/event_log.hpp"
+#include "runtime/clock.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr Duration status_interval = 100ms;
+constexpr Duration status_timeout = 250ms;
+constexpr Duration trim_interval = 2s;
+
+}  // namespace
+
+void MemberSupervisor::run_member(const std::stop_token& stop_token) {
+  const absl::Cleanup withdraw_member = [&] {
+    state_.voting_member.store(nullptr);
+    state_.member_status.store({});
+  };
+  const std::optional<MemberStart> start = guard_.wait_for_start(stop_token);
+  if (!start) {
+    return;
+  }
+  state_.member_status.modify([&](recovery::MemberStatus& status) {
+    status.set_role(start->learner_id ? recovery::ROLE_LEARNER : recovery::ROLE_VOTER);
+    status.set_member_id(start->learner_id.value_or(0));
+    status.set_is_forced_founder(start->is_forced);
+    status.set_activity(start->learner_id ? "catching up as a learner" : "electing a leader");
+    *status.mutable_generation() = start->generation;
+  });
+  log_event("member_started", {{"generation", start->generation.number()},
+                               {"is_learner", start->learner_id.has_value()}});
+  const auto process = etcd::MemberProcess::start_clustered(
+      state_.host, state_.data_directory.get_log_path(), state_.options.peer_listen_address,
+      start->slot, start->members);
+  log_event("member_stopped", {{"reason", watch_member(*process, *start, stop_token)}});
+}
+
+std::string MemberSupervisor::watch_member(etcd::MemberProcess& process, const MemberStart& start,
+                                           const std::stop_token& stop_token) {
+  const auto member = std::make_shared<VotingMember>();
+  member->client = process.get_client();
+  member->generation = start.generation;
+  recovery::MemberWatchdog watchdog;
+  TimePoint next_trim_time{};
+  while (!stop_token.stop_requested()) {
+    const std::optional<etcd::Status> status = member->client->query_status(status_timeout);
+    publish_status(status.value_or(etcd::Status()), member);
+    const bool is_active = status && status->leader_id != 0 && !status->is_learner;
+    state_.set_polling_urgent(!is_active);
+
+    const TimePoint now = runtime::read_boot_clock();
+    const recovery::ClusterView view = state_.get_view();
+    if (const auto reason = watchdog.find_stop_reason(
+            now, view, state_.operator_override.load().value_or(recovery::Override()))) {
+      return std::string(*reason);
+    }
+    if (member->is_damaged) {
+      return "its log is damaged";
+    }
+    try {
+      if (status && status->is_learner) {
+        request_promotion(view);
+      } else if (is_active && now >= next_trim_time) {
+        next_trim_time = now + trim_interval;
+        maintain_log(*member, view);
+      }
+    } catch (const rpc::RpcError& error) {
+      log_failure(is_active ? "trim_failed" : "promotion_failed", error.what());
+    }
+    if (const auto exit_status =
+            process.wait_for_exit(is_active ? status_interval : state_poll_interval)) {
+      return fmt::format("etcd exited with status {}", *exit_status);
+    }
+  }
+  return "the replica is shutting down";
+}
+
+void MemberSupervisor::publish_status(const etcd::Status& etcd_status,
+                                      const std::shared_ptr<VotingMember>& member) {
+  const bool is_voter = etcd_status.member_id != 0 && !etcd_status.is_learner;
+  const bool has_leader = etcd_status.leader_id != 0;
+  if (is_voter) {
+    state_.voting_member.store(member);
+  }
+  if (has_leader) {
+    state_.operator_override.store(std::nullopt);
+  }
+  state_.member_status.modify([&](recovery::MemberStatus& status) {
+    status.set_has_leader(has_leader);
+    status.set_is_leader(has_leader && etcd_status.leader_id == etcd_status.member_id);
+    status.set_is_forced_founder(status.is_forced_founder() && !has_leader);
+    if (is_voter) {
+      status.set_role(recovery::ROLE_VOTER);
+      status.set_member_id(etcd_status.member_id);
+      status.set_log_size(etcd_status.log_size);
+      status.set_activity("no quorum: electing a leader");
+    }
+  });
+}
+
+// The learner answers, so it has caught up with the log.
+void MemberSupervisor::request_promotion(const recovery::ClusterView& view) {
+  const std::vector<std::uint32_t> voters = recovery::list_active_voters(view);
+  if (voters.empty() || !recovery::can_follow_log(view.get_own_status().store(),
+                                                  view.statuses[voters.front()]->member())) {
+    return;
+  }
+  rpc::PromoteRequest request;
+  request.set_replica_index(view.own_index);
+  request.set_member_id(view.get_own_status().member().member_id());
+  state_.get_peer(voters.front())
+      .get_client()
+      ->call_method(&ControlClient::Stub::PromoteLearner, request);
+}
+
+void MemberSupervisor::maintain_log(const VotingMember& member, const recovery::ClusterView& view) {
+  const recovery::MemberStatus& status = view.get_own_status().member();
+  const std::uint64_t base = member.generation.revision_base();
+  const std::uint64_t known_trimmed_revision = std::max(status.trimmed_revision(), base);
+  if (status.is_leader()) {
+    const auto voter_count =
+        std::ranges::count(member.client->list_members(), false, &recovery::Member::is_learner);
+    const std::uint64_t revision =
+        recovery::choose_trim_revision(view, voter_count, state_.options.log_retention_size);
+    // etcd keeps the revision that it is told to compact to.
+    if (revision > base + member.client->find_trimmed_revision(known_trimmed_revision - base) + 1) {
+      member.client->trim_log(revision - base);
+    }
+  }
+  const std::uint64_t trimmed_revision =
+      base + member.client->find_trimmed_revision(known_trimmed_revision - base);
+  state_.member_status.modify([&](auto& own) { own.set_trimmed_revision(trimmed_revision); });
+}
+
+}  // namespace cedarline::directory

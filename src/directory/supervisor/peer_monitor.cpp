@@ -1,0 +1,74 @@
+#include "directory/supervisor/peer_monitor.hpp"
+
+#include "directory/supervisor/event_log.hpp"
+#include "runtime/clock.hpp"
+#include "runtime/thread_sleep.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr Duration poll_interval = 200ms;
+constexpr Duration urgent_poll_interval = 20ms;
+constexpr Duration poll_timeout = 1s;
+/// Discards what this replica knew before it was paused.
+constexpr Duration sample_lifetime = 3s;
+static_assert(2 * poll_timeout + poll_interval < sample_lifetime);
+/// After a partition, TCP's retransmission back-off can keep a connection silent for minutes.
+constexpr int failures_per_connection_max = 3;
+
+}  // namespace
+
+PeerMonitor::PeerMonitor(std::uint32_t replica_index, const Address& address,
+                         rpc::TlsFiles tls_files)
+    : replica_index_(replica_index), tls_files_(std::move(tls_files)) {
+  address_.store(address);
+  reconnect_client();
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { poll_status(stop_token); });
+}
+
+void PeerMonitor::set_address(const Address& address) {
+  if (address != address_.load()) {
+    address_.store(address);
+    reconnect_client();
+  }
+}
+
+void PeerMonitor::reconnect_client() {
+  client_.modify([&](std::shared_ptr<ControlClient>& client) {
+    client = std::make_shared<ControlClient>(address_.load(), tls_files_, replica_index_);
+  });
+}
+
+std::optional<recovery::ReplicaStatus> PeerMonitor::get_status() const {
+  std::optional<Sample> sample = sample_.load();
+  if (!sample || runtime::read_boot_clock() - sample->request_time > sample_lifetime) {
+    return std::nullopt;
+  }
+  return std::move(sample->status);
+}
+
+void PeerMonitor::poll_status(const std::stop_token& stop_token) {
+  int failure_count = 0;
+  do {
+    try {
+      if (failure_count >= failures_per_connection_max) {
+        failure_count = 0;
+        reconnect_client();
+      }
+      const TimePoint request_time = runtime::read_boot_clock();
+      sample_.store(Sample{
+          get_client()->call_method(&ControlClient::Stub::GetStatus, rpc::Empty(), poll_timeout),
+          request_time});
+      failure_count = 0;
+    } catch (const std::exception& error) {
+      if (sample_.load()) {
+        log_event("replica_unreachable", {{"replica", replica_index_}, {"cause", error.what()}});
+      }
+      sample_.store(std::nullopt);
+      ++failure_count;
+    }
+  } while (
+      runtime::sleep_unless_stopped(stop_token, is_urgent_ ? urgent_poll_interval : poll_interval));
+}
+
+}  // namespace cedarline::directory

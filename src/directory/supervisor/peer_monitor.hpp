@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "directory/supervisor/guarded.hpp"
+#include "directory/transfer/control_client.hpp"
+
+namespace cedarline::directory {
+
+/// Polls one other replica's status on a thread of its own. Thread-safe.
+class PeerMonitor {
+ public:
+  PeerMonitor(std::uint32_t replica_index, const Address& address, rpc::TlsFiles tls_files);
+
+  Address get_address() const { return address_.load(); }
+  void set_address(const Address& address);
+
+  /// While recovery waits for the peer, it is polled ten times as often.
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+
+  /// Absent if the last poll failed.
+  std::optional<recovery::ReplicaStatus> get_status() const;
+  std::shared_ptr<ControlClient> get_client() const { return client_.load(); }
+
+ private:
+  struct Sample {
+    recovery::ReplicaStatus status;
+    TimePoint request_time;
+  };
+
+  void reconnect_client();
+  void poll_status(const std::stop_token& stop_token);
+
+  std::uint32_t replica_index_;
+  rpc::TlsFiles tls_files_;
+  Guarded<Address> address_;
+  Guarded<std::shared_ptr<ControlClient>> client_;
+  Guarded<std::optional<Sample>> sample_;
+  std::atomic<bool> is_urgent_ = true;
+  std::jthread thread_;
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,35 @@
+#include "directory/supervisor/replica_state.hpp"
+
+namespace cedarline::directory {
+
+ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
+    : options(initial_options),
+      data_directory(options.data_directory),
+      host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory)) {
+  for (std::uint32_t index = 0; index < options.peer_addresses.size(); ++index) {
+    if (index != options.replica_index) {
+      peers_[index] =
+          std::make_unique<PeerMonitor>(index, options.peer_addresses[index], host.get_tls_files());
+    }
+  }
+}
+
+recovery::ClusterView ReplicaState::get_view() const {
+  recovery::ClusterView view{.own_index = options.replica_index};
+  view.statuses.resize(options.peer_addresses.size());
+  for (const auto& [index, peer] : peers_) {
+    view.statuses[index] = peer->get_status();
+  }
+  recovery::ReplicaStatus& own_status = view.statuses[view.own_index].emplace();
+  *own_status.mutable_member() = member_status.load();
+  *own_status.mutable_store() = store_status.load();
+  return view;
+}
+
+void ReplicaState::set_polling_urgent(bool is_urgent) const {
+  for (const auto& [index, peer] : peers_) {
+    peer->set_urgent(is_urgent);
+  }
+}
+
+}  // namespace cedarline::directory
