@@ -25,8 +25,7 @@ proto::Response ContactQueries::get_page(const proto::PageRequest& request) cons
   response.set_contact_count(account_.contacts.size());
   response.set_blocked_count(account_.blocked.size());
   const std::vector<UserId>& list = request.is_block_list() ? account_.blocked : account_.contacts;
-  const std::size_t page_size =
-      request.is_block_list() ? blocked_users_per_page : contacts_per_page;
+  const std::size_t page_size = get_page_size(request.is_block_list());
   const std::size_t end = std::min(list.size(), request.offset() + page_size);
   for (std::size_t index = request.offset(); index < end; ++index) {
     const auto other_account = accounts_.find_account(list[index]);

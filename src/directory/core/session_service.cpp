@@ -8,11 +8,6 @@ namespace {
 
 using Request = proto::SessionRequest;
 
-bool is_write(const Request& request) {
-  return request.has_change_lists() || request.has_update_profile() ||
-         request.has_change_password();
-}
-
 void add_addresses(google::protobuf::RepeatedField<std::uint64_t>& field,
                    const AddressSample& addresses) {
   for (const Address& address : addresses) {
@@ -33,28 +28,6 @@ bool is_write_unapplied(const SessionRow* row, const Request& request) {
 }
 
 }  // namespace
-
-bool is_session_request_valid(UserId user, const Request& request) {
-  switch (request.operation_case()) {
-    case Request::kChangeLists:
-      return std::cmp_less_equal(request.change_lists().changes_size(), changes_per_write_max) &&
-             std::ranges::all_of(request.change_lists().changes(), [&](const auto& change) {
-               return crypto::normalize_user_name(change.user_name()) == change.user_name() &&
-                      crypto::derive_user_id(change.user_name()) != user;
-             });
-    case Request::kUpdateProfile:
-      return request.update_profile().size() <= display_name_size_max;
-    case Request::kChangePassword:
-      return request.change_password().old_proof().size() == sizeof(PasswordProof) &&
-             request.change_password().new_proof().size() == sizeof(PasswordProof);
-    case Request::kGetSupernodes:
-      return std::cmp_less_equal(request.get_supernodes().attachments_size(), attachments_max);
-    case Request::kReportRole:
-      return request.report_role().role() <= to_underlying(Role::draining);
-    default:
-      return request.operation_case() != Request::OPERATION_NOT_SET;
-  }
-}
 
 void SessionService::handle_request(TimePoint now, PendingSessionRequest pending) {
   if (const KeyedRateLimiter* limiter = apply_rate_limits(now, pending)) {

@@ -4,11 +4,9 @@
 
 #include "directory/core/rate_limits.hpp"
 #include "directory/core/service_context.hpp"
+#include "directory/protocol/session_request.hpp"
 
 namespace cedarline::directory {
-
-/// Checks the sizes and ranges that the schema cannot express.
-bool is_session_request_valid(UserId user, const proto::SessionRequest& request);
 
 /// Serves the requests of a signed-in session, once authenticated and validated.
 class SessionService {
@@ -41,7 +39,7 @@ class SessionService {
   /// Per session, so that a replaced session cannot exhaust the limits of the current one. The
   /// burst holds several reads of the longest lists.
   KeyedRateLimiter request_limiter_{{.units_per_second = 1000, .burst_units = 5000}};
-  KeyedRateLimiter location_limiter_{{.units_per_second = 5, .burst_units = 50}};
+  KeyedRateLimiter location_limiter_{{.units_per_second = 10, .burst_units = 50}};
   /// Per user.
   KeyedRateLimiter old_password_limiter_{{.units_per_second = 1.0 / 30, .burst_units = 10}};
 };

@@ -19,10 +19,12 @@ inline constexpr std::size_t contacts_per_page = 16;
 inline constexpr std::size_t blocked_users_per_page = 30;
 inline constexpr std::size_t changes_per_write_max = 24;
 
-/// Bounds on the plaintext of replies, from which a client computes its padding.
+constexpr std::size_t get_page_size(bool is_block_list) {
+  return is_block_list ? blocked_users_per_page : contacts_per_page;
+}
+
+/// Bounds the plaintext of a failure, challenge, permit or location.
 inline constexpr std::size_t short_reply_size_max = 64;
-inline constexpr std::size_t medium_reply_size_max = 160;
-inline constexpr std::size_t access_size_max = 34;
 
 struct SessionPublicKeys {
   crypto::PublicKey exchange_key{};

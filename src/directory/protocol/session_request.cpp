@@ -1,0 +1,61 @@
+#include "directory/protocol/session_request.hpp"
+
+#include "crypto/user_name.hpp"
+#include "directory/protocol/password.hpp"
+#include "directory/protocol/plaintext.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+using Request = proto::SessionRequest;
+
+/// An encoded proto::Access without a name.
+constexpr std::size_t access_size_max = 34;
+/// Holds a display name, or two samples of addresses.
+constexpr std::size_t medium_reply_size_max = 160;
+
+}  // namespace
+
+bool is_write(const Request& request) {
+  return request.has_change_lists() || request.has_update_profile() ||
+         request.has_change_password();
+}
+
+std::size_t get_reply_size_max(const Request& request) {
+  switch (request.operation_case()) {
+    case Request::kGetPage:
+      return reply_plaintext_size_max;
+    case Request::kChangeLists:
+      return short_reply_size_max + access_size_max * request.change_lists().changes_size();
+    case Request::kGetProfile:
+    case Request::kGetSupernodes:
+    case Request::kReportRole:
+      return medium_reply_size_max;
+    default:
+      return short_reply_size_max;
+  }
+}
+
+bool is_session_request_valid(UserId user, const Request& request) {
+  switch (request.operation_case()) {
+    case Request::kChangeLists:
+      return std::cmp_less_equal(request.change_lists().changes_size(), changes_per_write_max) &&
+             std::ranges::all_of(request.change_lists().changes(), [&](const auto& change) {
+               return crypto::normalize_user_name(change.user_name()) == change.user_name() &&
+                      crypto::derive_user_id(change.user_name()) != user;
+             });
+    case Request::kUpdateProfile:
+      return request.update_profile().size() <= display_name_size_max;
+    case Request::kChangePassword:
+      return request.change_password().old_proof().size() == sizeof(PasswordProof) &&
+             request.change_password().new_proof().size() == sizeof(PasswordProof);
+    case Request::kGetSupernodes:
+      return std::cmp_less_equal(request.get_supernodes().attachments_size(), attachments_max);
+    case Request::kReportRole:
+      return request.report_role().role() <= to_underlying(Role::draining);
+    default:
+      return request.operation_case() != Request::OPERATION_NOT_SET;
+  }
+}
+
+}  // namespace cedarline::directory

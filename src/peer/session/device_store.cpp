@@ -1,0 +1,61 @@
+#include "peer/session/device_store.hpp"
+
+#include <tuple>
+
+#include <fmt/core.h>
+
+namespace cedarline::peer {
+namespace {
+
+constexpr std::uint8_t record_version = 1;
+
+}  // namespace
+
+DeviceStore::DeviceStore(overlay::Context& context)
+    : context_(context), stored_protocol_(context.preferred_protocol) {
+  const auto bytes = context.state_store.load_record(overlay::StateKey::session);
+  if (!bytes) {
+    return;
+  }
+  wire::Reader reader(*bytes);
+  const auto version = reader.read<std::uint8_t>();
+  stored_protocol_ = reader.read<Protocol>();
+  record_.user_name = as_string_view(reader.read_bytes(reader.read<std::uint8_t>()));
+  record_.device = reader.read<directory::Credential>();
+  record_.resume_counter = reader.read<std::uint64_t>();
+  record_.resume_token = reader.read<std::uint64_t>();
+  record_.next_resume_token = reader.read<std::uint64_t>();
+  if (version != record_version || stored_protocol_ > Protocol::tcp || !reader.is_complete()) {
+    throw InputError(
+        fmt::format("the session record in the state directory ({} bytes, format version {}) is "
+                    "not a valid record of version {}; delete it and sign in again",
+                    bytes->size(), version, record_version));
+  }
+  context.preferred_protocol = stored_protocol_;
+}
+
+bool DeviceStore::store_record(const DeviceRecord& record) {
+  stored_protocol_ = context_.preferred_protocol;
+  wire::Writer writer;
+  writer.write(record_version, stored_protocol_, static_cast<std::uint8_t>(record.user_name.size()))
+      .write_bytes(as_byte_view(record.user_name))
+      .write(record.device, record.resume_counter, record.resume_token, record.next_resume_token);
+  if (!context_.state_store.store_record(overlay::StateKey::session, writer.get_view())) {
+    return false;
+  }
+  record_ = record;
+  return true;
+}
+
+void DeviceStore::erase_record() {
+  record_ = {};
+  std::ignore = store_record(record_);
+}
+
+void DeviceStore::store_protocol_if_changed() {
+  if (stored_protocol_ != context_.preferred_protocol) {
+    std::ignore = store_record(record_);
+  }
+}
+
+}  // namespace cedarline::peer

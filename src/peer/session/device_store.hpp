@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+
+#include "directory/protocol/plaintext.hpp"
+#include "overlay/component.hpp"
+
+namespace cedarline::peer {
+
+/// What lets this device resume without the password.
+struct DeviceRecord {
+  /// Empty when there is no session to resume.
+  std::string user_name;
+  directory::Credential device;
+  std::uint64_t resume_counter = 0;
+  std::uint64_t resume_token = 0;
+  /// The token of a password change whose outcome is not known; otherwise 0.
+  std::uint64_t next_resume_token = 0;
+};
+
+/// Keeps the DeviceRecord and Context::preferred_protocol under StateKey::session.
+class DeviceStore {
+ public:
+  /// Loads both. Throws InputError if the stored record has an unknown format.
+  explicit DeviceStore(overlay::Context& context);
+
+  const DeviceRecord& get_record() const { return record_; }
+
+  /// Returns false, and changes nothing, if the record could not be made durable.
+  [[nodiscard]] bool store_record(const DeviceRecord& record);
+
+  /// A credential that remains on disk after a storage failure is refused at the next resume.
+  void erase_record();
+  void store_protocol_if_changed();
+
+ private:
+  overlay::Context& context_;
+  DeviceRecord record_;
+  Protocol stored_protocol_;
+};
+
+}  // namespace cedarline::peer

@@ -1,0 +1,299 @@
+#include "peer/session/directory_client.hpp"
+
+#include "peer/session/errors.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+using directory::DatagramType;
+
+/// A retry slot is awaited within the request only if this much of its time remains afterwards.
+constexpr Duration time_after_slot_min = 1500ms;
+/// Bounds a request that is refused again and again with short waits.
+constexpr std::uint8_t refusal_count_max = 2;
+/// A refusal is not authenticated, and a tunnel's supernode could have forged it.
+constexpr Duration tunnelled_retry_after_max = 30s;
+constexpr Duration direct_retry_after_max = 11min;
+constexpr Duration probe_interval = 60s;
+
+}  // namespace
+
+tl::unexpected<Error> DirectoryAnswer::get_error() const {
+  return make_directory_error(
+      failure->is_outcome_unknown ? ErrorCode::outcome_unknown : failure->code,
+      failure->retry_after);
+}
+
+DirectoryClient::DirectoryClient(overlay::Context& context, SupernodeSampler sample_supernodes)
+    : context_(context),
+      sample_supernodes_(std::move(sample_supernodes)),
+      port_(context.links, link::Channel::tunnel_client, *this),
+      replica_rtts_(context.config.network.replicas.size()),
+      preferred_replica_index_(context.random.draw_below(replica_rtts_.size())) {
+  CEDARLINE_CHECK(!replica_rtts_.empty() && replica_rtts_.size() <= UINT8_MAX);
+}
+
+directory::RequestKey DirectoryClient::create_password_request_key() const {
+  const crypto::PublicKey& directory_key = context_.config.network.directory_key;
+  const crypto::ExchangeKeyPair keys =
+      context_.suite.derive_exchange_keys(context_.random.draw_bytes<sizeof(crypto::Key)>());
+  // With an invalid pinned key, nobody can decrypt the request and it times out.
+  const crypto::Key secret =
+      context_.suite.compute_shared_secret(keys, directory_key).value_or(keys.secret_key);
+  return {DatagramType::password_request,
+          directory::ExchangeId{keys.public_key, directory::get_key_prefix(directory_key)},
+          directory::derive_password_request_key(context_.suite, secret, keys.public_key,
+                                                 directory_key)};
+}
+
+DirectoryClient::RequestId DirectoryClient::send_request(TimePoint now, DirectoryRequest request,
+                                                         Callback callback) {
+  Exchange& exchange = exchanges_[++request_count_];
+  exchange.request = std::move(request);
+  exchange.callback = std::move(callback);
+  run_step(now, exchange);
+  update_timeout();
+  return request_count_;
+}
+
+TransmissionSchedule DirectoryClient::get_schedule(const Exchange& exchange) const {
+  return context_.config.policy.jittered_backoff ? exchange.request.schedule : fixed_schedule;
+}
+
+void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
+  const TransmissionSchedule schedule = get_schedule(exchange);
+  const std::size_t step_index = exchange.step_index++;
+  if (step_index >= schedule.size()) {
+    exchange.next_step_time = no_deadline;
+    return;
+  }
+  if (step_index == 0) {
+    exchange.first_replica_index = preferred_replica_index_;
+  }
+  const TransmissionStep& step = schedule[step_index];
+  const auto replica_index =
+      static_cast<std::uint8_t>((exchange.first_replica_index + step_index) % replica_rtts_.size());
+  exchange.next_step_time = now + std::max(step.delay_min, get_retransmit_timeout({replica_index}));
+  if (exchange.request.requires_direct_udp) {
+    transmit_request(now, exchange, {replica_index}, udp_cookie_);
+    return;
+  }
+
+  // Until UDP has worked, a firewall is as likely a cause of silence as a dead replica.
+  const bool uses_both_protocols =
+      step.uses_other_protocol || (step_index == 1 && !is_udp_confirmed_);
+  for (const Protocol protocol : {Protocol::udp, Protocol::tcp}) {
+    if (uses_both_protocols || protocol == context_.preferred_protocol) {
+      // A sign-in proves with a new cookie that it is still waiting.
+      transmit_request(now, exchange, {replica_index, protocol}, 0);
+    }
+  }
+  if (step.uses_tunnel) {
+    for (const Address& supernode : sample_supernodes_(1)) {
+      transmit_request(now, exchange, {.replica_index = replica_index, .tunnel = supernode}, 0);
+    }
+  } else if (preferred_tunnel_) {
+    transmit_request(now, exchange, {.replica_index = replica_index, .tunnel = preferred_tunnel_},
+                     0);
+  }
+}
+
+void DirectoryClient::transmit_request(TimePoint now, Exchange& exchange, const Path& path,
+                                       std::uint64_t cookie) {
+  const DirectoryRequest& request = exchange.request;
+  const std::uint64_t nonce = context_.random();
+  exchange.transmissions.push_back({nonce, now, path});
+  wire::Writer datagram = directory::encode_request(
+      context_.suite, request.key, {nonce, cookie, request.token}, request.plaintext);
+  if (path.protocol == Protocol::udp) {
+    datagram.pad_to(directory::reply_overhead + request.reply_size_max);
+  }
+  if (request.attempt_kind) {
+    context_.observer.handle_trace(overlay::DirectoryDatagramSent{*request.attempt_kind});
+  }
+  if (path.tunnel) {
+    wire::Writer payload;
+    payload.write(path.replica_index).write_bytes(datagram.get_view());
+    port_.send_message(now, port_.connect(now, *path.tunnel), link::Channel::tunnel_server,
+                       payload.get_view());
+  } else {
+    context_.transport.send({context_.config.network.replicas[path.replica_index], path.protocol},
+                            datagram.get_view());
+  }
+}
+
+Duration DirectoryClient::get_retransmit_timeout(const Path& path) const {
+  return std::min(replica_rtts_[path.replica_index].get_retransmit_timeout(),
+                  directory_retransmit_timeout_max);
+}
+
+void DirectoryClient::finish_exchange(TimePoint now, RequestId id, DirectoryAnswer answer) {
+  const Exchange exchange = std::move(exchanges_.extract(id).mapped());
+  if (answer.failure && exchange.request.is_write) {
+    const ErrorCode code = answer.failure->code;
+    // One replica's refusal says nothing of the transmissions to the others.
+    const bool is_refusal = code == ErrorCode::overloaded || code == ErrorCode::rate_limited;
+    answer.failure->is_outcome_unknown |=
+        code == ErrorCode::unavailable || (is_refusal && !exchange.transmissions.empty());
+  }
+  answer.token = exchange.request.token;
+  exchange.callback(now, answer);
+}
+
+void DirectoryClient::update_timeout() {
+  next_timeout_ = no_deadline;
+  for (const auto& [id, exchange] : exchanges_) {
+    next_timeout_ = std::min({next_timeout_, exchange.next_step_time, exchange.request.deadline});
+  }
+}
+
+void DirectoryClient::handle_timeout(TimePoint now) {
+  // A callback may add and remove exchanges.
+  for (auto next = exchanges_.begin(); next != exchanges_.end();) {
+    const RequestId id = next->first;
+    Exchange& exchange = next->second;
+    if (exchange.request.deadline <= now) {
+      finish_exchange(now, id, {exchange.failure});
+    } else if (exchange.next_step_time <= now) {
+      run_step(now, exchange);
+    }
+    next = exchanges_.upper_bound(id);
+  }
+  update_timeout();
+}
+
+void DirectoryClient::handle_message(TimePoint now, const link::Message& message) {
+  handle_answer(now, message.payload);
+}
+
+// Only those on a transmission's path know its nonce, so the source address proves nothing more. An
+// unknown nonce is normal: it is of a hedged transmission whose request has been answered.
+void DirectoryClient::handle_answer(TimePoint now, ByteView datagram) {
+  const auto answer = directory::parse_answer(datagram);
+  if (!answer) {
+    ++context_.drops.malformed;
+    return;
+  }
+  for (auto& [id, exchange] : exchanges_) {
+    const auto match =
+        std::ranges::find(exchange.transmissions, answer->request_nonce, &Transmission::nonce);
+    if (match == exchange.transmissions.end()) {
+      continue;
+    }
+    const Transmission transmission = *match;
+    // A supernode that forwards a request and forges a refusal must not make a write look
+    // unapplied.
+    if (transmission.path.tunnel) {
+      match->accepts_cookie = false;
+    } else {
+      exchange.transmissions.erase(match);
+    }
+    if (answer->type == DatagramType::reply) {
+      handle_reply(now, id, transmission, *answer);
+    } else if (answer->type == DatagramType::cookie) {
+      handle_cookie(now, id, transmission, answer->cookie);
+    } else {
+      handle_refusal(now, id, transmission, *answer);
+    }
+    update_timeout();
+    return;
+  }
+}
+
+void DirectoryClient::handle_reply(TimePoint now, RequestId id, const Transmission& transmission,
+                                   const directory::AnswerEnvelope& reply) {
+  directory::PlaintextBuffer buffer;
+  const auto plaintext =
+      directory::decrypt_reply(context_.suite, exchanges_.at(id).request.key.key, reply, buffer);
+  if (!plaintext) {
+    ++context_.drops.unauthenticated;
+    return;
+  }
+  prefer_path(now, transmission);
+  wire::Reader reader(*plaintext);
+  finish_exchange(now, id, {directory::read_reply_status(reader), reader.read_remaining()});
+}
+
+void DirectoryClient::handle_cookie(TimePoint now, RequestId id, const Transmission& transmission,
+                                    std::uint64_t cookie) {
+  const Path& path = transmission.path;
+  Exchange& exchange = exchanges_.at(id);
+  if (!path.tunnel) {
+    learn_protocol(now, path.protocol);
+    udp_cookie_ = path.protocol == Protocol::udp ? cookie : udp_cookie_;
+  }
+  if (exchange.request.key.type == DatagramType::probe_request) {
+    finish_exchange(now, id, {});
+    return;
+  }
+  if (!transmission.accepts_cookie) {
+    return;
+  }
+  transmit_request(now, exchange, path, cookie);
+  exchange.transmissions.back().accepts_cookie = false;
+  if (!path.tunnel) {
+    // Returning the cookies of the other replicas too would book a slot at each.
+    for (Transmission& other : exchange.transmissions) {
+      other.accepts_cookie = false;
+    }
+    exchange.next_step_time = now + get_retransmit_timeout(path);
+  }
+}
+
+void DirectoryClient::handle_refusal(TimePoint now, RequestId id, const Transmission& transmission,
+                                     const directory::AnswerEnvelope& refusal) {
+  Exchange& exchange = exchanges_.at(id);
+  const bool is_tunnelled = transmission.path.tunnel.has_value();
+  exchange.request.token = refusal.token;
+  exchange.failure = {
+      ErrorCode::overloaded,
+      std::clamp<Duration>(refusal.retry_after, 1ms,
+                           is_tunnelled ? tunnelled_retry_after_max : direct_retry_after_max)};
+  if (is_tunnelled) {
+    return;
+  }
+  prefer_path(now, transmission);
+  const TimePoint slot = now + exchange.failure.retry_after;
+  if (slot + time_after_slot_min > exchange.request.deadline ||
+      ++exchange.refusal_count > refusal_count_max) {
+    finish_exchange(now, id, {exchange.failure});
+    return;
+  }
+  exchange.step_index = 0;
+  exchange.next_step_time = slot;
+}
+
+void DirectoryClient::prefer_path(TimePoint now, const Transmission& transmission) {
+  const Path& path = transmission.path;
+  preferred_replica_index_ = path.replica_index;
+  preferred_tunnel_ = path.tunnel;
+  if (!path.tunnel) {
+    replica_rtts_[path.replica_index].add_sample(now - transmission.time);
+    learn_protocol(now, path.protocol);
+  }
+}
+
+// TCP may have answered first by chance, so a probe gives UDP a separate test.
+void DirectoryClient::learn_protocol(TimePoint now, Protocol answered_protocol) {
+  if (answered_protocol == Protocol::udp) {
+    is_udp_confirmed_ = true;
+    next_probe_time_ = TimePoint::min();
+  }
+  context_.preferred_protocol = is_udp_confirmed_ ? Protocol::udp : Protocol::tcp;
+  if (answered_protocol == Protocol::udp || now < next_probe_time_) {
+    return;
+  }
+  next_probe_time_ = now + probe_interval;
+  send_request(now,
+               {.key = {.type = DatagramType::probe_request,
+                        .key = context_.random.draw_bytes<sizeof(crypto::Key)>()},
+                .reply_size_max = 0,
+                .deadline = now + command_timeout,
+                .schedule = background_schedule,
+                .requires_direct_udp = true},
+               [this](TimePoint /*now*/, const DirectoryAnswer& answer) {
+                 is_udp_confirmed_ = !answer.failure;
+               });
+}
+
+}  // namespace cedarline::peer

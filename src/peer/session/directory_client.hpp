@@ -1,0 +1,127 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/rtt_estimator.hpp"
+#include "directory/protocol/plaintext.hpp"
+#include "overlay/services.hpp"
+#include "peer/session/schedule.hpp"
+
+namespace cedarline::peer {
+
+struct DirectoryRequest {
+  directory::RequestKey key;
+  Bytes plaintext;
+  /// Of the reply's plaintext. The request is padded, because no reply is larger than its request.
+  std::size_t reply_size_max = directory::short_reply_size_max;
+  TimePoint deadline;
+  TransmissionSchedule schedule = urgent_schedule;
+  bool requires_direct_udp = false;
+  /// A write that gets no definite answer fails with outcome_unknown.
+  bool is_write = false;
+  /// Set to trace each datagram.
+  std::optional<overlay::AttemptKind> attempt_kind;
+  directory::AdmissionToken token;
+};
+
+struct DirectoryAnswer {
+  std::optional<directory::Failure> failure;
+  /// Without a failure. Valid during the callback.
+  ByteView body;
+  /// The slot for a retry.
+  directory::AdmissionToken token;
+
+  /// Requires `failure`.
+  tl::unexpected<Error> get_error() const;
+};
+
+/// Carries encrypted requests to some replica: retransmission, failover, TCP, tunnels, cookies and
+/// retry slots that fall before the deadline. It learns Context::preferred_protocol.
+class DirectoryClient final : private link::Handler {
+ public:
+  using SupernodeSampler = std::function<std::vector<Address>(std::size_t count)>;
+  using Callback = std::function<void(TimePoint now, const DirectoryAnswer& answer)>;
+  /// Never 0.
+  using RequestId = std::uint64_t;
+
+  DirectoryClient(overlay::Context& context, SupernodeSampler sample_supernodes);
+
+  /// `callback` is called once, by the request's deadline, and not from within this call.
+  RequestId send_request(TimePoint now, DirectoryRequest request, Callback callback);
+  /// Discards the callback.
+  void cancel_request(RequestId id) { exchanges_.erase(id); }
+
+  /// Draws an ephemeral key for the requests of one password sign-in or account creation.
+  directory::RequestKey create_password_request_key() const;
+
+  void handle_answer(TimePoint now, ByteView datagram);
+  void handle_timeout(TimePoint now);
+  TimePoint poll_timeout() const { return next_timeout_; }
+
+ private:
+  struct Path {
+    std::uint8_t replica_index = 0;
+    Protocol protocol = Protocol::udp;
+    std::optional<Address> tunnel;
+  };
+
+  struct Transmission {
+    std::uint64_t nonce = 0;
+    TimePoint time;
+    Path path;
+    bool accepts_cookie = true;
+  };
+
+  struct Exchange {
+    DirectoryRequest request;
+    Callback callback;
+    /// Those that no replica is known to have answered.
+    std::vector<Transmission> transmissions;
+    std::size_t step_index = 0;
+    std::uint8_t first_replica_index = 0;
+    std::uint8_t refusal_count = 0;
+    TimePoint next_step_time;
+    /// Reported if the deadline passes.
+    directory::Failure failure{ErrorCode::unavailable};
+  };
+
+  void handle_message(TimePoint now, const link::Message& message) override;
+
+  TransmissionSchedule get_schedule(const Exchange& exchange) const;
+  void run_step(TimePoint now, Exchange& exchange);
+  void transmit_request(TimePoint now, Exchange& exchange, const Path& path, std::uint64_t cookie);
+  Duration get_retransmit_timeout(const Path& path) const;
+  void finish_exchange(TimePoint now, RequestId id, DirectoryAnswer answer);
+  void update_timeout();
+
+  void handle_reply(TimePoint now, RequestId id, const Transmission& transmission,
+                    const directory::AnswerEnvelope& reply);
+  void handle_cookie(TimePoint now, RequestId id, const Transmission& transmission,
+                     std::uint64_t cookie);
+  void handle_refusal(TimePoint now, RequestId id, const Transmission& transmission,
+                      const directory::AnswerEnvelope& refusal);
+
+  /// Makes the path of an answered transmission the first choice.
+  void prefer_path(TimePoint now, const Transmission& transmission);
+  void learn_protocol(TimePoint now, Protocol answered_protocol);
+
+  overlay::Context& context_;
+  SupernodeSampler sample_supernodes_;
+  link::Port port_;
+  std::map<RequestId, Exchange> exchanges_;
+  RequestId request_count_ = 0;
+  TimePoint next_timeout_ = no_deadline;
+
+  std::vector<RttEstimator> replica_rtts_;
+  std::uint64_t udp_cookie_ = 0;
+  TimePoint next_probe_time_ = TimePoint::min();
+  /// Set while the last reply came through this supernode.
+  std::optional<Address> preferred_tunnel_;
+  std::uint8_t preferred_replica_index_;
+  bool is_udp_confirmed_ = false;
+};
+
+}  // namespace cedarline::peer

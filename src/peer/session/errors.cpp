@@ -1,0 +1,67 @@
+#include "peer/session/errors.hpp"
+
+#include <fmt/core.h>
+
+#include "base/constants.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+std::string_view describe_error(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::not_signed_in:
+      return "this device is not signed in";
+    case ErrorCode::account_exists:
+      return "an account with this user name exists";
+    case ErrorCode::unknown_user:
+      return "no account has this user name";
+    case ErrorCode::wrong_password:
+      return "the password is wrong";
+    case ErrorCode::superseded:
+      return "a newer sign-in owns the session";
+    case ErrorCode::overloaded:
+      return "the directory is overloaded";
+    case ErrorCode::rate_limited:
+      return "the directory's rate limit for this request is exceeded";
+    case ErrorCode::unavailable:
+      return "the directory did not answer before the deadline";
+    case ErrorCode::outcome_unknown:
+      return "the write was not acknowledged; it may or may not have been applied";
+    case ErrorCode::blocked:
+      return "the caller is blocked";
+    case ErrorCode::cancelled:
+      return "a later sign_in or sign_out cancelled the sign-in";
+    case ErrorCode::storage_failure:
+      return "the session record could not be written to the state directory";
+    default:
+      return to_string(code);
+  }
+}
+
+}  // namespace
+
+tl::unexpected<Error> make_directory_error(ErrorCode code, Duration retry_after) {
+  return make_error(code, std::string(describe_error(code)), retry_after);
+}
+
+tl::unexpected<Error> make_hashing_timeout_error(Duration retry_after) {
+  return make_error(ErrorCode::unavailable, "password hashing did not finish before the deadline",
+                    retry_after);
+}
+
+Result<> check_size_limit(std::string_view parameter, std::string_view value, std::size_t limit) {
+  if (value.size() > limit) {
+    return make_error(ErrorCode::limit_exceeded, fmt::format("{} has {} bytes; the limit is {}",
+                                                             parameter, value.size(), limit));
+  }
+  return {};
+}
+
+Result<> check_password(std::string_view parameter, std::string_view password) {
+  if (password.empty()) {
+    return make_error(ErrorCode::invalid_argument, fmt::format("{} is empty", parameter));
+  }
+  return check_size_limit(parameter, password, password_size_max);
+}
+
+}  // namespace cedarline::peer

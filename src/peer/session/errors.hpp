@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/result.hpp"
+
+namespace cedarline::peer {
+
+/// Returns the error with the standard message for a directory request that failed with `code`.
+tl::unexpected<Error> make_directory_error(ErrorCode code, Duration retry_after = {});
+
+tl::unexpected<Error> make_hashing_timeout_error(Duration retry_after = {});
+
+/// `parameter` names `value` in the error message.
+Result<> check_size_limit(std::string_view parameter, std::string_view value, std::size_t limit);
+Result<> check_password(std::string_view parameter, std::string_view password);
+
+}  // namespace cedarline::peer

@@ -1,0 +1,54 @@
+// When, and over which paths, a directory request is transmitted. Each step goes to the next
+// replica, and the steps are the whole budget of a request.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "base/time.hpp"
+
+namespace cedarline::peer {
+
+struct TransmissionStep {
+  /// The next step follows after this or the retransmission timeout, whichever is longer.
+  Duration delay_min{};
+  /// Each is in addition to the preferred protocol.
+  bool uses_other_protocol = false;
+  bool uses_tunnel = false;
+};
+
+using TransmissionSchedule = std::span<const TransmissionStep>;
+
+/// Caps the effect of a round-trip sample that included a permit wait or an election.
+inline constexpr Duration directory_retransmit_timeout_max = 300ms;
+
+/// Reaches three replicas, and so a live one of five, within two retransmission timeouts. The late
+/// steps recover a reply that was lost after a permit wait.
+inline constexpr auto urgent_schedule = std::to_array<TransmissionStep>({
+    {.delay_min = 80ms},
+    {.delay_min = 120ms},
+    {.delay_min = 250ms, .uses_other_protocol = true},
+    {.delay_min = 400ms, .uses_tunnel = true},
+    {.delay_min = 700ms, .uses_other_protocol = true, .uses_tunnel = true},
+    {.delay_min = 900ms},
+    {.delay_min = 1s, .uses_tunnel = true},
+    {},
+});
+
+/// For requests that no call waits for.
+inline constexpr auto background_schedule =
+    std::to_array<TransmissionStep>({{350ms}, {400ms}, {600ms}, {900ms}, {1200ms}, {}});
+
+/// For a sign-in after an unanswered attempt: what is sent to a paused replica waits in its queue.
+inline constexpr auto silence_schedule = std::to_array<TransmissionStep>({
+    {.delay_min = 600ms},
+    {.delay_min = 1s, .uses_tunnel = true},
+    {.delay_min = 1800ms, .uses_other_protocol = true},
+    {},
+});
+
+/// For every request without Policy::jittered_backoff.
+inline constexpr auto fixed_schedule = std::to_array<TransmissionStep>(
+    {{500ms}, {500ms, true}, {500ms}, {500ms, true}, {500ms}, {500ms, true}, {500ms}, {500ms}, {}});
+
+}  // namespace cedarline::peer

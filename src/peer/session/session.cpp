@@ -1,0 +1,160 @@
+#include "peer/session/session.hpp"
+
+#include "link/link_table.hpp"
+#include "peer/session/errors.hpp"
+
+namespace cedarline::peer {
+
+using overlay::Change;
+
+Session::Session(overlay::Context& context, DirectoryClient::SupernodeSampler sample_supernodes)
+    : context_(context),
+      device_store_(context),
+      client_(context, std::move(sample_supernodes)),
+      sign_in_(context, client_, device_store_, *this),
+      queue_(*this, timers_),
+      account_commands_(context, client_, device_store_, queue_, timers_) {}
+
+void Session::handle_command(TimePoint now, CommandId id, const Command& command) {
+  if (const Result<> started = start_command(now, id, command); !started) {
+    context_.fail_command(id, started.error());
+  }
+}
+
+Result<> Session::start_command(TimePoint now, CommandId id, const Command& command) {
+  switch (command.kind) {
+    case CommandKind::create_account:
+      return account_commands_.create_account(now, id, command);
+    case CommandKind::change_password:
+      return account_commands_.change_password(now, id, command);
+    case CommandKind::update_profile:
+      return account_commands_.update_profile(now, id, command);
+    case CommandKind::get_profile:
+      account_commands_.get_profile(now, id);
+      return {};
+    case CommandKind::sign_in:
+      return check_password("password", command.password).map([&] {
+        if (!active_) {
+          queue_.discard_requests(now);
+        }
+        sign_in_.start_password_sign_in(now, id, command);
+      });
+    default:
+      CEDARLINE_CHECK(command.kind == CommandKind::sign_out);
+      if (get_user_name().empty() && !is_signing_in()) {
+        return make_directory_error(ErrorCode::not_signed_in);
+      }
+      sign_in_.cancel_sign_in(now);
+      device_store_.erase_record();
+      sign_out(now, id);
+      return {};
+  }
+}
+
+// Without its secrets the session cannot be live, so the sign-out succeeds even if the directory
+// never hears of it.
+void Session::sign_out(TimePoint now, std::optional<CommandId> id) {
+  if (active_) {
+    context_.broadcast.handle_change(now, Change::session_ending);
+  }
+  directory::proto::SessionRequest request;
+  request.mutable_sign_out();
+  send_request(now, std::move(request), now + command_timeout,
+               [this, id](TimePoint /*now*/, const auto& /*result*/) {
+                 if (id) {
+                   context_.observer.handle_reply(*id, {});
+                 }
+               });
+  end_session(now, Change::signed_out);
+}
+
+void Session::end_session(TimePoint now, Change change) {
+  context_.links.set_ticket(nullptr);
+  active_.reset();
+  queue_.discard_requests(now);
+  context_.broadcast.handle_change(now, change);
+}
+
+void Session::restart_session(TimePoint now) {
+  if (!active_) {
+    return;
+  }
+  if (!is_signing_in()) {
+    sign_in_.start_resume(now);
+  }
+  end_session(now, Change::signed_out);
+}
+
+void Session::handle_superseded(TimePoint now) {
+  const Event event{.kind = EventKind::superseded,
+                    .user = get_user_name(),
+                    .epoch = active_ ? active_->info.ticket.claims.epoch : Epoch{}};
+  device_store_.erase_record();
+  end_session(now, Change::superseded);
+  context_.emit_event(now, event);
+}
+
+void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
+  if (active_ && active_->info.user_name == get_user_name()) {
+    end_session(now, Change::signed_out);
+  } else if (active_) {
+    sign_out(now, std::nullopt);
+  }
+  active_ = ActiveSession{
+      .info = {.user_name = get_user_name(),
+               .ticket = grant.ticket,
+               .pool = {.supernodes = {grant.supernodes.begin(), grant.supernodes.end()},
+                        .supernode_count = grant.supernode_count},
+               .list_version = grant.list_version},
+      .credential = grant.session};
+  context_.links.set_ticket(&active_->info.ticket);
+  context_.emit_event(
+      now,
+      {.kind = EventKind::signed_in, .user = get_user_name(), .epoch = grant.ticket.claims.epoch});
+  context_.broadcast.handle_change(now, Change::signed_in);
+  queue_.send_next_request(now);
+}
+
+void Session::handle_final_refusal(TimePoint now, bool was_resume) {
+  if (was_resume) {
+    handle_superseded(now);
+  } else if (!active_) {
+    queue_.discard_requests(now);
+    // The refused password sign-in has cancelled a resume.
+    if (!get_user_name().empty()) {
+      sign_in_.start_resume(now);
+    }
+  }
+}
+
+void Session::handle_change(TimePoint now, Change change) {
+  if (change == Change::started && !get_user_name().empty()) {
+    sign_in_.start_resume(now);
+  }
+}
+
+void Session::handle_session_seen(TimePoint now, const link::SessionId& session) {
+  if (active_ && session.user == active_->info.ticket.claims.user &&
+      session.epoch > active_->info.ticket.claims.epoch) {
+    handle_superseded(now);
+  }
+}
+
+void Session::handle_datagram(TimePoint now, const Endpoint& /*source*/, ByteView datagram) {
+  client_.handle_answer(now, datagram);
+  device_store_.store_protocol_if_changed();
+}
+
+void Session::handle_timeout(TimePoint now) {
+  client_.handle_timeout(now);
+  sign_in_.handle_timeout(now);
+  queue_.handle_timeout(now);
+  timers_.handle_timeout(now);
+}
+
+TimePoint Session::poll_timeout() const {
+  return std::min({client_.poll_timeout(), sign_in_.poll_timeout(), queue_.poll_timeout(),
+                   timers_.poll_timeout()});
+}
+
+}  // namespace cedarline::peer

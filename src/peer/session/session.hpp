@@ -1,0 +1,87 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "peer/session/account_commands.hpp"
+#include "peer/session/sign_in.hpp"
+
+namespace cedarline::peer {
+
+/// The device's session at the directory, from sign-in or resume to sign-out or replacement.
+/// session.cpp has its life cycle, and session_requests.cpp the requests made under it.
+class Session final : public overlay::Component,
+                      public overlay::DirectoryService,
+                      private SessionChannel,
+                      private SignIn::Owner {
+ public:
+  /// Throws InputError if the stored session record has an unknown format.
+  Session(overlay::Context& context, DirectoryClient::SupernodeSampler sample_supernodes);
+
+  /// Takes create_account, sign_in, sign_out, change_password, update_profile and get_profile.
+  /// `command.user` is normalized.
+  void handle_command(TimePoint now, CommandId id, const Command& command);
+
+  /// Takes the datagrams of wire::Family::directory.
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+
+  /// Empty when the device has no session to use or resume.
+  const std::string& get_user_name() const { return device_store_.get_record().user_name; }
+
+  void handle_change(TimePoint now, overlay::Change change) override;
+  void handle_session_seen(TimePoint now, const link::SessionId& session) override;
+  void handle_timeout(TimePoint now) override;
+  TimePoint poll_timeout() const override;
+
+  const overlay::SessionInfo* get_session() const override {
+    return active_ ? &active_->info : nullptr;
+  }
+  bool is_signing_in() const override { return sign_in_.is_in_progress(); }
+  void restart_session(TimePoint now) override;
+  void request_permit(TimePoint now, const link::SessionId& caller,
+                      overlay::Callback<overlay::RingPermit> callback) override;
+  void fetch_location_hint(TimePoint now, UserId user,
+                           overlay::Callback<overlay::Location> callback) override;
+  void fetch_supernodes(TimePoint now, const overlay::AddressList& attachments,
+                        overlay::Callback<overlay::PoolSample> callback) override;
+  void report_role(TimePoint now, const overlay::RoleReport& report,
+                   overlay::Callback<overlay::PoolSample> callback) override;
+  void fetch_contact_list(TimePoint now, overlay::Callback<overlay::ContactList> callback) override;
+  void fetch_contact_access(TimePoint now, UserId contact,
+                            overlay::Callback<overlay::ContactAccess> callback) override;
+  void change_list(TimePoint now, CommandKind kind, const std::string& user_name,
+                   overlay::Callback<overlay::ListChangeResult> callback) override;
+
+ private:
+  struct ActiveSession {
+    overlay::SessionInfo info;
+    directory::Credential credential;
+    std::uint32_t write_sequence = 0;
+    std::uint32_t hint_sequence = 0;
+  };
+
+  Result<> start_command(TimePoint now, CommandId id, const Command& command);
+  /// Ends the active session here at once, and replies to `id` when the directory has been told.
+  void sign_out(TimePoint now, std::optional<CommandId> id);
+  void end_session(TimePoint now, overlay::Change change);
+  void handle_superseded(TimePoint now);
+  void handle_grant(TimePoint now, const directory::SignInGrant& grant) override;
+  void handle_final_refusal(TimePoint now, bool was_resume) override;
+
+  bool is_session_pending() const override { return !active_ && is_signing_in(); }
+  void send_request(TimePoint now, directory::proto::SessionRequest request, TimePoint deadline,
+                    DirectoryResponseCallback callback) override;
+  Result<directory::proto::Response> interpret_answer(TimePoint now, std::uint64_t session_id,
+                                                      bool is_write, const DirectoryAnswer& answer);
+
+  overlay::Context& context_;
+  DeviceStore device_store_;
+  TimerQueue timers_;
+  DirectoryClient client_;
+  SignIn sign_in_;
+  RequestQueue queue_;
+  AccountCommands account_commands_;
+  std::optional<ActiveSession> active_;
+};
+
+}  // namespace cedarline::peer

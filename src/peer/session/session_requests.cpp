@@ -1,0 +1,239 @@
+// The requests of a signed-in Session, and the conversion of their responses.
+#include <fmt/core.h>
+
+#include "crypto/user_name.hpp"
+#include "directory/protocol/session_request.hpp"
+#include "peer/session/errors.hpp"
+#include "peer/session/session.hpp"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+namespace proto = directory::proto;
+
+/// Returns a callback that passes on an error, or the response as `convert(now, response)` gives
+/// it.
+template <typename Value, typename Converter>
+DirectoryResponseCallback adapt_callback(overlay::Callback<Value> callback, Converter convert) {
+  return [callback = std::move(callback), convert](TimePoint now,
+                                                   const Result<proto::Response>& result) {
+    callback(now, result ? Result<Value>(convert(now, *result)) : tl::unexpected(result.error()));
+  };
+}
+
+template <typename List>
+List convert_addresses(const google::protobuf::RepeatedField<std::uint64_t>& field) {
+  List addresses;
+  std::ranges::transform(field, std::back_inserter(addresses), wire::to_address);
+  return addresses;
+}
+
+overlay::PoolSample convert_pool(TimePoint /*now*/, const proto::Response& response) {
+  const proto::Pool& pool = response.pool();
+  overlay::PoolSample sample;
+  sample.supernodes = convert_addresses<std::vector<Address>>(pool.supernodes());
+  sample.partners = convert_addresses<std::vector<Address>>(pool.partners());
+  sample.supernode_count = pool.supernode_count();
+  sample.observed_address = wire::to_address(pool.observed_address());
+  return sample;
+}
+
+overlay::PresenceKey convert_presence_key(const proto::Access& access) {
+  return {access.presence_key_version(),
+          wire::Reader(as_byte_view(access.presence_key())).read<crypto::ShortKey>()};
+}
+
+overlay::ContactAccess convert_access(UserId user, const proto::Access& access) {
+  overlay::ContactAccess converted{.user = user, .list_version = access.list_version()};
+  if (!access.presence_key().empty()) {
+    converted.presence_key = convert_presence_key(access);
+  }
+  return converted;
+}
+
+const proto::Access& get_first_contact(const proto::Response& response) {
+  return response.contacts().empty() ? proto::Access::default_instance() : response.contacts(0);
+}
+
+overlay::ContactList convert_lists(TimePoint /*now*/, const proto::Response& response) {
+  overlay::ContactList list{
+      .list_version = response.own_access().list_version(),
+      .own_presence_key = convert_presence_key(response.own_access()),
+      .blocked_users = {response.blocked_names().begin(), response.blocked_names().end()}};
+  for (const proto::Access& access : response.contacts()) {
+    list.contacts.push_back(
+        {access.user_name(), convert_access(crypto::derive_user_id(access.user_name()), access)});
+  }
+  return list;
+}
+
+Result<overlay::ListChangeResult> convert_list_change(CommandKind kind, UserId target,
+                                                      const proto::Response& response) {
+  const proto::Access& access = get_first_contact(response);
+  if (!access.has_error_code()) {
+    return overlay::ListChangeResult{response.own_access().list_version(),
+                                     convert_presence_key(response.own_access()),
+                                     convert_access(target, access)};
+  }
+  if (access.error_code() != to_underlying(ErrorCode::limit_exceeded)) {
+    return make_directory_error(ErrorCode::unknown_user);
+  }
+  const bool is_block = kind == CommandKind::block_user;
+  return make_error(
+      ErrorCode::limit_exceeded,
+      fmt::format("the {} list is full; the limit is {} users", is_block ? "block" : "contact",
+                  is_block ? blocked_users_max : contacts_max));
+}
+
+}  // namespace
+
+void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoint deadline,
+                           DirectoryResponseCallback callback) {
+  if (!active_) {
+    timers_.schedule_failure(now, std::move(callback),
+                             make_directory_error(ErrorCode::not_signed_in));
+    return;
+  }
+  const crypto::TicketClaims& claims = active_->info.ticket.claims;
+  const bool is_write = directory::is_write(request);
+  DirectoryRequest options{.key = {directory::DatagramType::session_request,
+                                   directory::CredentialId{claims.user, active_->credential.id},
+                                   active_->credential.secret},
+                           .reply_size_max = directory::get_reply_size_max(request),
+                           .deadline = deadline,
+                           .requires_direct_udp = request.has_report_role(),
+                           .is_write = is_write};
+  if (is_write) {
+    request.set_sequence(++active_->write_sequence);
+    request.set_epoch(to_underlying(claims.epoch));
+  } else if (request.has_get_supernodes()) {
+    request.set_sequence(++active_->hint_sequence);
+    options.attempt_kind = overlay::AttemptKind::reattach;
+    context_.observer.handle_trace(overlay::DirectoryAttemptStarted{*options.attempt_kind});
+  } else if (request.has_report_role() || request.has_get_access() ||
+             request.get_page().offset() > 0) {
+    options.schedule = background_schedule;
+  }
+  options.plaintext = wire::serialize_message(request);
+  client_.send_request(
+      now, std::move(options),
+      [this, session_id = active_->credential.id, is_write, callback = std::move(callback)](
+          TimePoint now, const DirectoryAnswer& answer) {
+        callback(now, interpret_answer(now, session_id, is_write, answer));
+      });
+}
+
+Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t session_id,
+                                                  bool is_write, const DirectoryAnswer& answer) {
+  const bool is_session_active = active_ && active_->credential.id == session_id;
+  if (answer.failure) {
+    if (is_session_active && answer.failure->code == ErrorCode::superseded) {
+      handle_superseded(now);
+    }
+    return answer.get_error();
+  }
+  auto response = wire::parse_message<proto::Response>(answer.body);
+  if (response && is_session_active) {
+    return std::move(*response);
+  }
+  if (is_write) {
+    return make_directory_error(ErrorCode::outcome_unknown);
+  }
+  return make_directory_error(response ? ErrorCode::not_signed_in : ErrorCode::unavailable);
+}
+
+void Session::request_permit(TimePoint now, const link::SessionId& caller,
+                             overlay::Callback<overlay::RingPermit> callback) {
+  proto::SessionRequest request;
+  request.mutable_get_permit()->set_caller(to_underlying(caller.user));
+  request.mutable_get_permit()->set_caller_epoch(to_underlying(caller.epoch));
+  const auto convert = [this, caller, expiry = now + permit_lifetime](
+                           TimePoint now,
+                           const proto::Response& response) -> Result<overlay::RingPermit> {
+    if (response.verdict() == proto::GRANTED) {
+      return overlay::RingPermit{expiry};
+    }
+    if (response.verdict() == proto::CALLER_BLOCKED) {
+      return make_directory_error(ErrorCode::blocked);
+    }
+    context_.broadcast.handle_session_seen(now, {caller.user, Epoch{response.epoch()}});
+    return make_error(ErrorCode::superseded, "the caller's session is not current");
+  };
+  send_request(now, std::move(request), now + command_timeout,
+               adapt_callback(std::move(callback), convert));
+}
+
+void Session::fetch_location_hint(TimePoint now, UserId user,
+                                  overlay::Callback<overlay::Location> callback) {
+  proto::SessionRequest request;
+  request.set_get_location(to_underlying(user));
+  const auto convert = [](TimePoint /*now*/, const proto::Response& response) {
+    return overlay::Location{Epoch{response.epoch()},
+                             convert_addresses<overlay::AddressList>(response.pool().supernodes())};
+  };
+  send_request(now, std::move(request), now + command_timeout,
+               adapt_callback(std::move(callback), convert));
+}
+
+void Session::fetch_supernodes(TimePoint now, const overlay::AddressList& attachments,
+                               overlay::Callback<overlay::PoolSample> callback) {
+  proto::SessionRequest request;
+  proto::SupernodeRequest& operation = *request.mutable_get_supernodes();
+  for (const Address& attachment : attachments) {
+    operation.add_attachments(attachment.to_integer());
+  }
+  send_request(now, std::move(request), now + command_timeout,
+               adapt_callback(std::move(callback), convert_pool));
+}
+
+void Session::report_role(TimePoint now, const overlay::RoleReport& report,
+                          overlay::Callback<overlay::PoolSample> callback) {
+  proto::SessionRequest request;
+  request.mutable_report_role()->set_role(to_underlying(report.role));
+  request.mutable_report_role()->set_primary_client_count(report.primary_client_count);
+  request.mutable_report_role()->set_free_slot_count(report.free_slot_count);
+  send_request(now, std::move(request), now + command_timeout,
+               adapt_callback(std::move(callback), convert_pool));
+}
+
+void Session::fetch_contact_list(TimePoint now, overlay::Callback<overlay::ContactList> callback) {
+  proto::SessionRequest request;
+  request.mutable_get_page();
+  queue_.add_request(now, std::move(request), now + command_timeout,
+                     adapt_callback(std::move(callback), convert_lists));
+}
+
+void Session::fetch_contact_access(TimePoint now, UserId contact,
+                                   overlay::Callback<overlay::ContactAccess> callback) {
+  proto::SessionRequest request;
+  request.set_get_access(to_underlying(contact));
+  const auto convert = [contact](TimePoint /*now*/, const proto::Response& response) {
+    return convert_access(contact, get_first_contact(response));
+  };
+  send_request(now, std::move(request), now + command_timeout,
+               adapt_callback(std::move(callback), convert));
+}
+
+void Session::change_list(TimePoint now, CommandKind kind, const std::string& user_name,
+                          overlay::Callback<overlay::ListChangeResult> callback) {
+  if (user_name == get_user_name()) {
+    timers_.schedule_failure(
+        now, std::move(callback),
+        make_error(ErrorCode::invalid_argument, "user must not be the signed-in user"));
+    return;
+  }
+  proto::SessionRequest request;
+  proto::ListChange& change = *request.mutable_change_lists()->add_changes();
+  change.set_user_name(user_name);
+  change.set_is_block_list(kind == CommandKind::block_user || kind == CommandKind::unblock_user);
+  change.set_is_removal(kind == CommandKind::remove_contact || kind == CommandKind::unblock_user);
+  const auto convert = [kind, target = crypto::derive_user_id(user_name)](
+                           TimePoint /*now*/, const proto::Response& response) {
+    return convert_list_change(kind, target, response);
+  };
+  queue_.add_request(now, std::move(request), now + command_timeout,
+                     adapt_callback(std::move(callback), convert));
+}
+
+}  // namespace cedarline::peer

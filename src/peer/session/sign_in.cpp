@@ -1,0 +1,245 @@
+#include "peer/session/sign_in.hpp"
+
+#include "crypto/user_name.hpp"
+#include "peer/session/errors.hpp"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+namespace proto = directory::proto;
+
+/// The back-off after each consecutive unanswered attempt is uniform up to these bounds. They start
+/// high because an attempt has already tried every path for several seconds.
+constexpr auto backoff_bounds = std::to_array<Duration>({6s, 24s, 30s});
+/// The delay without Policy::jittered_backoff.
+constexpr Duration fixed_backoff = 1s;
+/// The advice to the user after a refusal that is not retried automatically.
+constexpr Duration final_retry_after = 1s;
+
+bool is_final(ErrorCode code) {
+  return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
+         code == ErrorCode::superseded;
+}
+
+}  // namespace
+
+void SignIn::start_resume(TimePoint now) {
+  cancel_sign_in(now);
+  const DeviceRecord& record = device_store_.get_record();
+  progress_ = std::make_shared<Progress>();
+  progress_->user_name = record.user_name;
+  progress_->key = {
+      directory::DatagramType::resume_request,
+      directory::CredentialId{crypto::derive_user_id(record.user_name), record.device.id},
+      record.device.secret};
+  start_attempt(now);
+}
+
+void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& command) {
+  // The key is the login id. Keeping it makes a late commit of the cancelled sign-in a duplicate of
+  // this one, where it would otherwise supersede it.
+  const bool is_repetition =
+      progress_ && !progress_->is_resume() && progress_->user_name == command.user;
+  const directory::RequestKey key =
+      is_repetition ? progress_->key : client_.create_password_request_key();
+  const directory::AdmissionToken token =
+      is_repetition ? progress_->token : directory::AdmissionToken{};
+  cancel_sign_in(now);
+  progress_ = std::make_shared<Progress>(
+      Progress{.user_name = command.user, .key = key, .command = id, .token = token});
+  context_.password_hasher.hash_password(
+      command.password, directory::derive_password_salt(context_.suite, command.user),
+      context_.config.network.password_cost,
+      [this, progress = std::weak_ptr(progress_)](TimePoint now, const crypto::Key& hash) {
+        if (progress.expired()) {
+          return;
+        }
+        progress_->proof = hash;
+        if (progress_->is_attempt_open && progress_->request == 0) {
+          send_password_step(now);
+        }
+      });
+  start_attempt(now);
+}
+
+void SignIn::cancel_sign_in(TimePoint now) {
+  if (progress_ && progress_->is_attempt_open) {
+    client_.cancel_request(progress_->request);
+    report_refusal(now, make_directory_error(ErrorCode::cancelled, final_retry_after).value());
+  }
+  progress_.reset();
+}
+
+TimePoint SignIn::poll_timeout() const {
+  // An open request has the attempt's deadline, and reports why it failed.
+  return progress_ && progress_->request == 0 ? progress_->timer : no_deadline;
+}
+
+void SignIn::handle_timeout(TimePoint now) {
+  if (poll_timeout() > now) {
+    return;
+  }
+  if (progress_->is_attempt_open) {
+    progress_->timer = now + fixed_backoff;
+    report_refusal(now, make_hashing_timeout_error(fixed_backoff).value());
+  } else {
+    start_attempt(now);
+  }
+}
+
+void SignIn::start_attempt(TimePoint now) {
+  progress_->is_attempt_open = true;
+  progress_->timer = now + command_timeout;
+  context_.observer.handle_trace(overlay::DirectoryAttemptStarted{progress_->get_kind()});
+  if (progress_->is_resume()) {
+    send_resume(now);
+  } else {
+    send_password_step(now);
+  }
+}
+
+void SignIn::send_resume(TimePoint now) {
+  DeviceRecord record = device_store_.get_record();
+  if (!progress_->is_counter_stored) {
+    ++record.resume_counter;
+    if (!device_store_.store_record(record)) {
+      fail_attempt(now, {ErrorCode::storage_failure});
+      return;
+    }
+    progress_->is_counter_stored = true;
+  }
+  wire::Writer plaintext;
+  plaintext.write(directory::ResumeRequest{
+      record.resume_token,
+      record.resume_counter,
+      {context_.keys.exchange.public_key, context_.keys.signing.public_key}});
+  send_request(now, plaintext.get_view(), directory::grant_reply_size_max);
+}
+
+void SignIn::send_password_step(TimePoint now) {
+  proto::PasswordRequest request;
+  request.set_user_name(progress_->user_name);
+  if (!progress_->challenge) {
+    request.mutable_get_challenge();
+    send_request(now, wire::serialize_message(request), directory::short_reply_size_max);
+  } else if (progress_->proof) {
+    const directory::SessionPublicKeys keys{context_.keys.exchange.public_key,
+                                            context_.keys.signing.public_key};
+    request.mutable_sign_in()->set_proof(progress_->proof->data(), progress_->proof->size());
+    request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));
+    *request.mutable_sign_in()->mutable_challenge() = *progress_->challenge;
+    send_request(now, wire::serialize_message(request), directory::grant_reply_size_max);
+  }
+}
+
+void SignIn::send_request(TimePoint now, ByteView plaintext, std::size_t reply_size_max) {
+  DirectoryRequest request{.key = progress_->key,
+                           .plaintext = to_bytes(plaintext),
+                           .reply_size_max = reply_size_max,
+                           .deadline = progress_->timer,
+                           .attempt_kind = progress_->get_kind(),
+                           .token = progress_->token};
+  if (progress_->unanswered_attempt_count > 0) {
+    request.schedule = silence_schedule;
+  }
+  progress_->request =
+      client_.send_request(now, std::move(request), std::bind_front(&SignIn::handle_answer, this));
+}
+
+void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
+  progress_->request = 0;
+  progress_->token = answer.token;
+  std::optional<ErrorCode> error;
+  if (!answer.failure) {
+    const bool expects_grant = progress_->is_resume() || progress_->challenge;
+    error = expects_grant ? accept_grant(now, answer.body) : accept_challenge(now, answer.body);
+  } else if (answer.failure->code == ErrorCode::superseded && progress_->is_resume() &&
+             device_store_.get_record().next_resume_token != 0) {
+    error = resume_with_next_token(now);
+  } else {
+    fail_attempt(now, *answer.failure);
+  }
+  if (error) {
+    fail_attempt(now, {*error});
+  }
+}
+
+std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, ByteView body) {
+  const auto response = wire::parse_message<proto::Response>(body);
+  if (!response || !response->has_challenge()) {
+    return ErrorCode::unavailable;
+  }
+  progress_->challenge = response->challenge();
+  progress_->token = wire::Reader(as_byte_view(response->challenge().admission_token()))
+                         .read<directory::AdmissionToken>();
+  progress_->unanswered_attempt_count = 0;
+  send_password_step(now);
+  return std::nullopt;
+}
+
+std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, ByteView body) {
+  const auto grant = directory::parse_grant(body);
+  if (!grant) {
+    return ErrorCode::unavailable;
+  }
+  if (grant->device && !device_store_.store_record({progress_->user_name, *grant->device})) {
+    return ErrorCode::storage_failure;
+  }
+  const std::optional<CommandId> command = progress_->command;
+  progress_.reset();
+  owner_.handle_grant(now, *grant);
+  if (command) {
+    context_.observer.handle_reply(*command, {.epoch = grant->ticket.claims.epoch});
+  }
+  return std::nullopt;
+}
+
+// The old token is refused for good, so either the password change was applied or the device is
+// superseded.
+std::optional<ErrorCode> SignIn::resume_with_next_token(TimePoint now) {
+  DeviceRecord record = device_store_.get_record();
+  record.resume_token = std::exchange(record.next_resume_token, 0);
+  if (!device_store_.store_record(record)) {
+    return ErrorCode::storage_failure;
+  }
+  send_resume(now);
+  return std::nullopt;
+}
+
+void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
+  if (is_final(failure.code)) {
+    report_refusal(now, make_directory_error(failure.code, final_retry_after).value());
+    const bool was_resume = progress_->is_resume();
+    progress_.reset();
+    owner_.handle_final_refusal(now, was_resume);
+    return;
+  }
+  Duration retry_after = failure.retry_after;
+  if (retry_after == Duration{}) {
+    retry_after = draw_backoff();
+  } else {
+    progress_->unanswered_attempt_count = 0;
+  }
+  progress_->timer = now + retry_after;
+  report_refusal(now, make_directory_error(failure.code, retry_after).value());
+}
+
+void SignIn::report_refusal(TimePoint now, const Error& error) {
+  progress_->is_attempt_open = false;
+  context_.emit_event(
+      now, {.kind = EventKind::sign_in_refused, .user = progress_->user_name, .error = error});
+  if (const auto command = std::exchange(progress_->command, std::nullopt)) {
+    context_.fail_command(*command, error);
+  }
+}
+
+Duration SignIn::draw_backoff() {
+  const std::size_t index =
+      std::min<std::size_t>(progress_->unanswered_attempt_count++, backoff_bounds.size() - 1);
+  return context_.config.policy.jittered_backoff
+             ? context_.random.draw_duration(1ms, backoff_bounds[index])
+             : fixed_backoff;
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "directory/protocol/messages.pb.h"
+#include "directory/protocol/password.hpp"
+#include "peer/session/device_store.hpp"
+#include "peer/session/directory_client.hpp"
+
+namespace cedarline::peer {
+
+/// Runs one password sign-in or resume at a time, as a series of attempts. Each attempt is granted,
+/// or ends in a `sign_in_refused` event, within command_timeout. All attempts carry the same
+/// condition, so a retry never displaces a newer login.
+class SignIn {
+ public:
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    /// The DeviceStore holds the device that was granted the session.
+    virtual void handle_grant(TimePoint now, const directory::SignInGrant& grant) = 0;
+    virtual void handle_final_refusal(TimePoint now, bool was_resume) = 0;
+  };
+
+  SignIn(overlay::Context& context, DirectoryClient& client, DeviceStore& device_store,
+         Owner& owner)
+      : context_(context), client_(client), device_store_(device_store), owner_(owner) {}
+
+  /// Each cancels the sign-in in progress. A resume requires a stored device.
+  void start_resume(TimePoint now);
+  void start_password_sign_in(TimePoint now, CommandId id, const Command& command);
+  void cancel_sign_in(TimePoint now);
+
+  bool is_in_progress() const { return progress_ != nullptr; }
+
+  void handle_timeout(TimePoint now);
+  TimePoint poll_timeout() const;
+
+ private:
+  struct Progress {
+    std::string user_name;
+    directory::RequestKey key;
+    /// Answered when the first attempt ends.
+    std::optional<CommandId> command;
+    directory::AdmissionToken token;
+
+    bool is_attempt_open = false;
+    /// The open attempt's deadline, or the start of the next attempt.
+    TimePoint timer;
+    DirectoryClient::RequestId request = 0;
+    std::uint32_t unanswered_attempt_count = 0;
+
+    bool is_counter_stored = false;
+    std::optional<directory::PasswordProof> proof;
+    std::optional<directory::proto::Challenge> challenge;
+
+    bool is_resume() const { return key.type == directory::DatagramType::resume_request; }
+    overlay::AttemptKind get_kind() const {
+      return is_resume() ? overlay::AttemptKind::resume : overlay::AttemptKind::password_sign_in;
+    }
+  };
+
+  void start_attempt(TimePoint now);
+  void send_resume(TimePoint now);
+  /// Sends the next request of a password sign-in, unless it waits for the proof.
+  void send_password_step(TimePoint now);
+  void send_request(TimePoint now, ByteView plaintext, std::size_t reply_size_max);
+
+  void handle_answer(TimePoint now, const DirectoryAnswer& answer);
+  /// Each returns the cause of its failure, if any.
+  std::optional<ErrorCode> accept_challenge(TimePoint now, ByteView body);
+  std::optional<ErrorCode> accept_grant(TimePoint now, ByteView body);
+  std::optional<ErrorCode> resume_with_next_token(TimePoint now);
+
+  void fail_attempt(TimePoint now, const directory::Failure& failure);
+  void report_refusal(TimePoint now, const Error& error);
+  Duration draw_backoff();
+
+  overlay::Context& context_;
+  DirectoryClient& client_;
+  DeviceStore& device_store_;
+  Owner& owner_;
+  /// Shared only so that the password hasher's callback can detect a cancellation.
+  std::shared_ptr<Progress> progress_;
+};
+
+}  // namespace cedarline::peer

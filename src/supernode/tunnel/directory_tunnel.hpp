@@ -1,0 +1,35 @@
+#pragma once
+
+#include <array>
+
+#include "base/rate_limiter.hpp"
+#include "directory/protocol/tunnel.hpp"
+#include "overlay/supernode_services.hpp"
+
+namespace cedarline::supernode {
+
+/// Forwards directory datagrams for clients that cannot reach a replica. It cannot read them, sends
+/// only to replicas and to validated links, and keeps no state for a request.
+class DirectoryTunnel final : public overlay::SupernodeComponent, private link::Handler {
+ public:
+  explicit DirectoryTunnel(overlay::Context& context);
+
+  /// Takes the datagrams of wire::Family::tunnel.
+  void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+
+  void handle_timeout(TimePoint /*now*/) override {}
+  TimePoint poll_timeout() const override { return no_deadline; }
+
+ private:
+  void handle_message(TimePoint now, const link::Message& message) override;
+  directory::TunnelRoute encode_route(link::LinkId link) const;
+
+  overlay::Context& context_;
+  link::Port port_;
+  crypto::ShortKey route_key_;
+  RateLimiter total_limiter_;
+  /// Indexed by link id, modulo the size.
+  std::array<RateLimiter, 256> link_limiters_;
+};
+
+}  // namespace cedarline::supernode
