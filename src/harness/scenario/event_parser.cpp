@@ -132,15 +132,9 @@ DurationRange read_duration_range(const config::Value& value, Duration min, Dura
 }
 
 ScenarioEvent read_event(const config::Table& table, const Scenario& scenario) {
-  const config::Value time = table.get_value("at");
   ScenarioEvent event{
-      time.to_duration(0s, limits::duration_max),
+      table.get_value("at").to_duration(0s, limits::duration_max),
       make_variant<ScenarioEvent::Action>(table.get_value("kind").to_choice(event_kind_names))};
-  if (event.at >= scenario.duration) {
-    time.throw_error(fmt::format("{} is not within the scenario's duration of {}",
-                                 config::format_duration(event.at),
-                                 config::format_duration(scenario.duration)));
-  }
   std::visit(ActionReader(table, scenario), event.action);
   return event;
 }

@@ -1,5 +1,6 @@
 #include "harness/scenario/formatter.hpp"
 
+#include <ranges>
 #include <sstream>
 
 #include <fmt/format.h>
@@ -22,12 +23,17 @@ Duration get_maximum(DurationRange range) { return range.max; }
 
 }  // namespace
 
-std::string format_resolved_toml(std::string_view scenario_text, std::string_view defaults_text) {
+std::string format_resolved_toml(std::string_view scenario_text, std::string_view defaults_text,
+                                 const std::vector<std::size_t>& omitted_events) {
   toml::table defaults = toml::parse(defaults_text);
   defaults.erase("event");
   defaults.erase("expect");
   toml::table scenario = toml::parse(scenario_text);
   insert_missing_keys(scenario, defaults);
+  for (const std::size_t index : std::views::reverse(omitted_events)) {
+    toml::array& events = *scenario["event"].as_array();
+    events.erase(events.cbegin() + static_cast<std::ptrdiff_t>(index));
+  }
   std::ostringstream text;
   text << scenario << '\n';
   return text.str();

@@ -8,6 +8,7 @@
 #include "base/constants.hpp"
 #include "config/network_file.hpp"
 #include "config/policy_table.hpp"
+#include "config/values.hpp"
 #include "harness/scenario/event_parser.hpp"
 #include "harness/scenario/formatter.hpp"
 #include "harness/scenario/limits.hpp"
@@ -148,6 +149,26 @@ std::vector<Expectation> read_expectations(const Table& table) {
   return expectations;
 }
 
+/// An event after the end is a mistake in a file, but not when `--set duration` has shortened the
+/// run. Then it is left out, and its index is returned.
+std::vector<std::size_t> read_events(const Table& root, bool is_shortened, Scenario& scenario) {
+  const std::vector<Table> tables = root.get_tables("event", limits::events_max);
+  std::vector<std::size_t> omitted_events;
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const ScenarioEvent event = read_event(tables[index], scenario);
+    if (event.at < scenario.duration) {
+      scenario.events.push_back(event);
+    } else if (is_shortened) {
+      omitted_events.push_back(index);
+    } else {
+      tables[index].get_value("at").throw_error(fmt::format(
+          "{} is not within the scenario's duration of {}", config::format_duration(event.at),
+          config::format_duration(scenario.duration)));
+    }
+  }
+  return omitted_events;
+}
+
 Scenario read_scenario(config::Document document, const std::vector<std::string>& overrides) {
   for (const std::string& assignment : overrides) {
     document.apply_override(assignment);
@@ -158,13 +179,14 @@ Scenario read_scenario(config::Document document, const std::vector<std::string>
 
   const Table root = document.get_root();
   read_settings(root, scenario);
-  for (const Table& event : root.get_tables("event", limits::events_max)) {
-    scenario.events.push_back(read_event(event, scenario));
-  }
+  const bool is_shortened = std::ranges::any_of(
+      overrides, [](const std::string& assignment) { return assignment.starts_with("duration"); });
+  const std::vector<std::size_t> omitted_events = read_events(root, is_shortened, scenario);
   scenario.expectations = read_expectations(root.get_table("expect"));
   document.reject_unknown_keys();
   validate_settings(root, scenario);
-  scenario.resolved_toml = format_resolved_toml(document.format_text(), default_scenario_text);
+  scenario.resolved_toml =
+      format_resolved_toml(document.format_text(), default_scenario_text, omitted_events);
   return scenario;
 }
 

@@ -72,7 +72,7 @@ RecoveryTime::Thresholds RecoveryTime::compute_thresholds() const {
 }
 
 bool RecoveryTime::is_recovered(std::size_t start_second, const Thresholds& thresholds) const {
-  return sum_range(pool_.get_sizes(), start_second, window_seconds) / window_seconds >=
+  return std::ranges::min(std::span(pool_.get_sizes()).subspan(start_second, window_seconds)) >=
              thresholds.pool_size_min &&
          sum_range(directory_.get_sign_in_attempts(), start_second, window_seconds) <=
              thresholds.attempts_max;

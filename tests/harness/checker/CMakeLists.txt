@@ -1,0 +1,1 @@
+cedarline_add_test(checker_test cedarline_checker)

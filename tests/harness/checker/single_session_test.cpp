@@ -1,0 +1,81 @@
+#include "harness/checker/history_fixture.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+using SingleSession = HistoryFixture;
+
+TEST_F(SingleSession, OrderlyTakeoverPasses) {
+  add_takeover();
+  add_record(10'500ms, 1, record::Superseded{});
+  add_command(12s, 1, {.kind = CommandKind::add_contact}, ErrorCode::superseded);
+  add_refused_call(14s, 1, {call, 0}, ErrorCode::superseded);
+  expect_pass();
+}
+
+TEST_F(SingleSession, OneEpochOnTwoDevicesFails) {
+  add_login(10s, 10, 1, record::SignedIn{Epoch{1}});
+  expect_violation("single_session", "was given epoch 1");
+}
+
+TEST_F(SingleSession, LowerEpochFailsUnlessTheLoginsOverlap) {
+  add_login(10s, 10, 1, record::SignedIn{Epoch{5}});
+  add_login(10'500ms, 11, 1, record::SignedIn{Epoch{3}});
+  expect_pass();
+  add_login(20s, 12, 1, record::SignedIn{Epoch{4}});
+  expect_violation("single_session", "newer login was given the lower epoch 4");
+}
+
+TEST_F(SingleSession, EpochThatGoesBackFails) {
+  add_record(1s, 0, record::SignedIn{Epoch{3}});
+  add_record(2s, 0, record::SignedIn{Epoch{2}});
+  expect_violation("single_session", "went back");
+}
+
+TEST_F(SingleSession, OldDeviceRegainsTheSessionOnlyByALogin) {
+  add_takeover();
+  add_restart(20s, 1);
+  add_record(21s, 1, record::SignedIn{Epoch{3}});
+  expect_violation("single_session", "took the session back");
+  add_command(20s, 1, {.kind = CommandKind::sign_in});
+  expect_pass();
+}
+
+TEST_F(SingleSession, WriteMaySucceedOnlyIfSentBeforeTheReplacement) {
+  add_takeover();
+  add_command(10'999ms, 1, {.kind = CommandKind::update_profile});
+  add_command(161s, 10, {.kind = CommandKind::get_profile});
+  expect_pass();
+  add_command(11'001ms, 1, {1, CommandKind::update_profile});
+  expect_violation("single_session", "update_profile sent at 11.001 s");
+  use_two_hosts();
+  expect_pass();
+  EXPECT_EQ(get_promise("single_session").unordered_count, 1);
+}
+
+TEST_F(SingleSession, CallFromAReplacedSessionFails) {
+  add_takeover();
+  add_ring(12s, 1, {call, 0});
+  expect_violation("single_session", "the dial of call 1");
+}
+
+TEST_F(SingleSession, AnswerByAReplacedSessionFails) {
+  add_takeover();
+  add_connected_call(11'100ms);
+  expect_violation("single_session", "the answer of call 1");
+}
+
+TEST_F(SingleSession, SupersedingTheNewestLoginFails) {
+  add_takeover();
+  add_record(20s, 10, record::Superseded{});
+  expect_violation("single_session", "no other device has a newer login");
+}
+
+TEST_F(SingleSession, RefusingTheOwnersResumeFails) {
+  add_restart(20s, 1);
+  add_record(21s, 1, record::SignInRefused{ErrorCode::superseded, 1000});
+  expect_violation("single_session", "no other device has a newer login");
+}
+
+}  // namespace
+}  // namespace cedarline::harness

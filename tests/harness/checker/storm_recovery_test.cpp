@@ -1,0 +1,53 @@
+#include "harness/checker/history_fixture.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+class StormRecovery : public HistoryFixture {
+ protected:
+  /// Restarts 100 clients, of which `refused_count` never sign in again.
+  void add_storm(DeviceIndex refused_count) {
+    for (DeviceIndex device = 100; device < 200; ++device) {
+      add_client(device);
+      add_restart(10s, device);
+      if (device < 100 + refused_count) {
+        add_record(12s, device, record::SignInRefused{ErrorCode::overloaded, 900'000});
+      } else {
+        add_record(12s, device, record::SignedIn{Epoch{2}});
+      }
+    }
+  }
+};
+
+TEST_F(StormRecovery, NinetyFivePercentPasses) {
+  add_storm(5);
+  expect_pass();
+  expect_metric("time_to_sign_in_p95", 2, 100);
+}
+
+TEST_F(StormRecovery, NinetyFourPercentFails) {
+  add_storm(6);
+  expect_violation("storm_recovery", "was not signed in");
+  expect_metric("time_to_sign_in_p95", infinity, 100);
+}
+
+TEST_F(StormRecovery, SignInMustComeWithinTenMinutes) {
+  for (std::size_t index = 0; index < 3; ++index) {
+    records[index].time += 1000s;
+  }
+  add_storm(6);
+  add_record(611s, 100, record::SignedIn{Epoch{2}});
+  expect_violation("storm_recovery", "601 s later");
+  records.back().time = 610s;
+  expect_pass();
+}
+
+TEST_F(StormRecovery, DeviceThatWasReplacedIsNotCounted) {
+  add_takeover();
+  add_restart(20s, 1);
+  add_record(21s, 1, record::SignInRefused{ErrorCode::superseded, 1000});
+  expect_pass();
+}
+
+}  // namespace
+}  // namespace cedarline::harness

@@ -1,0 +1,59 @@
+#include "harness/checker/history_fixture.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+class TimeToCallable : public HistoryFixture {
+ protected:
+  TimeToCallable() {
+    add_restart(10s, 1);
+    add_record(11s, 1, record::SignedIn{Epoch{2}});
+    add_refused_call(10s, 0, {CallId{1}, 1, CallPurpose::start_probe});
+  }
+
+  const record::CallDialed second_probe{CallId{2}, 1, CallPurpose::start_probe};
+};
+
+TEST_F(TimeToCallable, RunsFromTheStartToTheFirstRing) {
+  add_ring(11s, 0, second_probe, 1500ms);
+  add_ring(13s, 2, {CallId{3}, 1, CallPurpose::start_probe});
+  for (const char* suffix : {"p50", "p95", "p99", "p999"}) {
+    expect_metric(std::string("time_to_callable_") + suffix, 2.5, 1);
+  }
+  EXPECT_EQ(check_history().causes.at("slowest_starts").at(0).outcome, "slow_attach_or_invite");
+}
+
+TEST_F(TimeToCallable, NeverIsInfiniteDespiteAnUnverifiedBusyReply) {
+  add_refused_call(12s, 0, second_probe, ErrorCode::busy);
+  expect_metric("time_to_callable_p50", infinity, 1);
+}
+
+TEST_F(TimeToCallable, TimeCutOffIsExcluded) {
+  add_record(12s, 1, record::ImpairmentChanged{.is_cut_off = true});
+  add_record(40s, 1, record::ImpairmentChanged{});
+  add_ring(40s, 0, second_probe, 1s);
+  expect_metric("time_to_callable_p50", 3, 1);
+}
+
+TEST_F(TimeToCallable, KillWithinThirtySecondsIsCountedApart) {
+  add_record(40s, 1, record::Stopped{});
+  expect_metric("time_to_callable_p50", 0, 0);
+  EXPECT_EQ(check_history().counters.at("starts_interrupted_before_callable"), 1);
+  records.back().time = 41s;
+  expect_metric("time_to_callable_p50", infinity, 1);
+}
+
+using OrphanRecovery = HistoryFixture;
+
+TEST_F(OrphanRecovery, RunsFromTheDeathOfThePrimary) {
+  add_record(-5s, 1, record::PrimaryChanged{3});
+  add_record(-5s, 2, record::PrimaryChanged{3});
+  add_record(5s, 2, record::PrimaryChanged{0});
+  add_record(10s, 3, record::Stopped{});
+  add_ring(11s, 0, {CallId{1}, 1, CallPurpose::orphan_probe}, 500ms);
+  add_ring(20s, 0, {CallId{2}, 2, CallPurpose::orphan_probe});
+  expect_metric("orphan_recovery_p99", 1.5, 1);
+}
+
+}  // namespace
+}  // namespace cedarline::harness

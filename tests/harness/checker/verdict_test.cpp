@@ -1,0 +1,80 @@
+#include "harness/checker/history_fixture.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+using VerdictRules = HistoryFixture;
+
+TEST_F(VerdictRules, ExpectationsBoundMetricsInclusively) {
+  add_ring(1s, 0, {CallId{1}, 1});
+  add_refused_call(1s, 2, {CallId{2}, 3});
+  overrides = {"expect.call_failure_rate=0.5", "expect.call_setup_success_min=0.5"};
+  expect_pass();
+  for (const char* assignment :
+       {"expect.call_failure_rate=0.49", "expect.call_setup_success_min=0.51"}) {
+    overrides = {assignment};
+    EXPECT_EQ(check_history().verdict, Verdict::fail);
+  }
+}
+
+TEST_F(VerdictRules, ExpectationWithoutASampleIsInvalidExceptForAudioGaps) {
+  overrides = {"expect.audio_gap_p99=1s"};
+  expect_pass();
+  overrides = {"expect.dropped_calls_max=0"};
+  expect_invalid("expect.dropped_calls_max has no sample");
+}
+
+TEST_F(VerdictRules, LateGeneratorIsInvalid) {
+  add_record(10s, no_device, record::ProcessSampled{1000, 10, 3000});
+  expect_pass();
+  records.back().body = record::ProcessSampled{1000, 11, 300};
+  expect_invalid("fell behind");
+  records.back().body = record::ProcessSampled{1000, 1, 3001};
+  expect_invalid("fell behind");
+}
+
+TEST_F(VerdictRules, IncompleteRunIsInvalid) {
+  header.host_count = 2;
+  expect_invalid("covers 1 of 2 hosts");
+  overrides = {"population.online=5", "duration=200s"};
+  expect_invalid("only 4 of 5 clients");
+  expect_invalid("lasted 100.0 s");
+  records.erase(records.begin());
+  expect_invalid("ends before the run finished");
+}
+
+TEST_F(VerdictRules, CrashOrInconsistentHistoryIsInvalid) {
+  add_record(1s, 0, record::Stopped{StopCause::unexpected});
+  add_record(1s, 1, record::Started{1});
+  add_record(1s, 99, record::SignedIn{});
+  expect_invalid("device 0 died");
+  expect_invalid("device 1 starts while it runs");
+  expect_invalid("device 99 has a record before its first start");
+}
+
+TEST_F(VerdictRules, StormPromisesAreJudgedOnlyInTheirScope) {
+  add_record(-10s, 0, record::PresenceWatched{1});
+  overrides = {"event.0={at = '1s', kind = 'restart', fraction = 0.30, downtime = '1s'}"};
+  add_record(1s, no_device, record::DirectoryFaultChanged{0, DirectoryFault::kill, true});
+  expect_violation("presence_lag", "user 1");
+  overrides.emplace_back("event.0.fraction=0.31");
+  EXPECT_EQ(check_history().verdict, Verdict::pass);
+  EXPECT_EQ(get_promise("presence_lag").violation_count, 1);
+  overrides = {"event.0={at = '1s', kind = 'rebind', fraction = 0.1}"};
+  EXPECT_FALSE(get_promise("presence_lag").is_judged);
+  overrides.clear();
+  add_record(2s, no_device, record::DirectoryFaultChanged{1, DirectoryFault::pause, true});
+  EXPECT_FALSE(get_promise("presence_lag").is_judged);
+  EXPECT_TRUE(get_promise("durability").is_judged);
+}
+
+TEST_F(VerdictRules, SafetyIsJudgedUnlessAMajorityOfDisksIsHarmedAtOnce) {
+  add_record(1s, no_device, record::DirectoryFaultChanged{0, DirectoryFault::wipe_disk, true});
+  add_record(9s, no_device, record::DirectoryFaultChanged{1, DirectoryFault::wipe_disk, true});
+  EXPECT_FALSE(get_promise("durability").is_judged);
+  add_record(5s, no_device, record::DirectoryFaultChanged{0, DirectoryFault::wipe_disk, false});
+  EXPECT_TRUE(get_promise("durability").is_judged);
+}
+
+}  // namespace
+}  // namespace cedarline::harness

@@ -1,0 +1,1 @@
+cedarline_add_test(history_test cedarline_history)

@@ -1,0 +1,1 @@
+cedarline_add_test(report_test cedarline_report)
