@@ -40,6 +40,7 @@ TEST_F(CallSetup, BusyReplyCountsOnlyIfTheCalleeHasACall) {
 
 TEST_F(CallSetup, JustStartedCalleeCountsAndIsClassified) {
   add_record(9s, no_device, record::DirectoryFaultChanged{0, DirectoryFault::pause, true});
+  add_record(-5s, 0, record::PrimaryChanged{3});
   add_restart(10s, 1);
   add_refused_call(10s, 0, {call, 1});
   expect_metric("call_failure_rate", 1, 1);

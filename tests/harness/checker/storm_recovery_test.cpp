@@ -11,7 +11,7 @@ class StormRecovery : public HistoryFixture {
       add_client(device);
       add_restart(10s, device);
       if (device < 100 + refused_count) {
-        add_record(12s, device, record::SignInRefused{ErrorCode::overloaded, 900'000});
+        add_record(12s, device, record::SignInRefused{ErrorCode::overloaded, 2'000'000});
       } else {
         add_record(12s, device, record::SignedIn{Epoch{2}});
       }
