@@ -3,6 +3,10 @@
 namespace cedarline::peer {
 namespace {
 
+/// Packets to relays that the other end has named and that have not echoed a probe. It bounds what
+/// that end can aim at a third party.
+constexpr Rate unconfirmed_relay_rate{.units_per_second = 8, .burst_units = 200};
+
 /// A packet decrypts only on the path that it was sent on.
 std::uint64_t compute_nonce(const Path& path, std::uint32_t packet_number) {
   return (std::uint64_t{to_underlying(path.id)} << 32) | packet_number;
@@ -77,7 +81,11 @@ bool PathSet::decrypt_packet(Path& path, ByteView packet, wire::Writer& frame) c
 }
 
 void PathSet::send_frame(TimePoint now, Path& path, const Endpoint& destination, ByteView frame,
-                         bool is_active) const {
+                         bool is_active) {
+  if (path.is_relay() && !path.is_own && !path.is_confirmed() &&
+      !unconfirmed_relay_limiter_.try_consume(now, unconfirmed_relay_rate)) {
+    return;
+  }
   const wire::Writer packet = encrypt_packet(path, frame);
   if (!path.is_relay()) {
     const call::MediaDatagram datagram{

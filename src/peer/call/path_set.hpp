@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "base/rate_limiter.hpp"
 #include "base/rtt_estimator.hpp"
 #include "crypto/replay_window.hpp"
 #include "peer/call/call_context.hpp"
@@ -87,12 +88,13 @@ class PathSet {
 
   /// `is_active` tells a relay that the path is the one in use.
   void send_frame(TimePoint now, Path& path, const Endpoint& destination, ByteView frame,
-                  bool is_active) const;
+                  bool is_active);
 
  private:
   CallContext& context_;
   call::CallKeys keys_;
   std::list<Path> paths_;
+  RateLimiter unconfirmed_relay_limiter_;
 };
 
 }  // namespace cedarline::peer
