@@ -1,0 +1,198 @@
+#include "peer/peer.hpp"
+
+#include <algorithm>
+
+#include "crypto/user_name.hpp"
+#include "link/link_table.hpp"
+#include "peer/attachment/attachments.hpp"
+#include "peer/call/call_manager.hpp"
+#include "peer/presence/presence_client.hpp"
+#include "peer/session/session.hpp"
+#include "supernode/supernode.hpp"
+#include "wire/datagram.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+bool has_user_argument(CommandKind kind) {
+  using enum CommandKind;
+  return kind == create_account || kind == sign_in || kind == add_contact ||
+         kind == remove_contact || kind == block_user || kind == unblock_user || kind == call;
+}
+
+}  // namespace
+
+struct Peer::Components final : overlay::Listener {
+  Components(const overlay::PeerConfig& config, const overlay::Environment& environment)
+      : keys(crypto::generate_session_keys(environment.suite, environment.random)),
+        links({.transport = environment.transport,
+               .random = environment.random,
+               .suite = environment.suite,
+               .exchange_keys = keys.exchange,
+               .ticket_keys = config.network.ticket_keys,
+               .preferred_protocol = preferred_protocol,
+               .drops = drops,
+               .accepts_links = config.supernode.mode != overlay::SupernodeMode::never}),
+        context{environment, config, keys, links, *this, drops, preferred_protocol},
+        session(context,
+                [this](std::size_t count) { return attachments.sample_supernodes(count); }),
+        attachments(context, session),
+        presence(context, session, attachments),
+        calls(context, session, attachments, presence) {
+    if (config.supernode.mode != overlay::SupernodeMode::never) {
+      supernode = std::make_unique<supernode::Supernode>(context, session, attachments);
+    }
+  }
+
+  /// Visits each component after those that it depends on.
+  template <typename Visitor>
+  void visit_components(const Visitor& visitor) {
+    visitor(session);
+    visitor(attachments);
+    visitor(presence);
+    visitor(calls);
+    if (supernode) {
+      visitor(*supernode);
+    }
+  }
+
+  void handle_change(TimePoint now, overlay::Change change) override {
+    visit_components([&](overlay::Component& component) { component.handle_change(now, change); });
+  }
+
+  void handle_session_seen(TimePoint now, const link::SessionId& seen_session) override {
+    visit_components(
+        [&](overlay::Component& component) { component.handle_session_seen(now, seen_session); });
+  }
+
+  crypto::SessionKeys keys;
+  DropCounters drops;
+  Protocol preferred_protocol = Protocol::udp;
+  link::LinkTable links;
+  overlay::Context context;
+  Session session;
+  Attachments attachments;
+  PresenceClient presence;
+  CallManager calls;
+  /// Null when the owner refuses the role.
+  std::unique_ptr<supernode::Supernode> supernode;
+};
+
+Peer::Peer(const overlay::PeerConfig& config, const overlay::Environment& environment)
+    : components_(std::make_unique<Components>(config, environment)) {}
+
+Peer::~Peer() = default;
+
+void Peer::start(TimePoint now) { components_->handle_change(now, overlay::Change::started); }
+
+void Peer::handle_command(TimePoint now, CommandId id, Command command) {
+  if (has_user_argument(command.kind)) {
+    auto user_name = crypto::normalize_user_name(command.user);
+    if (!user_name) {
+      components_->context.fail_command(id, user_name.error());
+      return;
+    }
+    command.user = std::move(*user_name);
+  }
+  switch (command.kind) {
+    using enum CommandKind;
+    case create_account:
+    case sign_in:
+    case sign_out:
+    case change_password:
+    case update_profile:
+    case get_profile:
+      components_->session.handle_command(now, id, command);
+      break;
+    case add_contact:
+    case remove_contact:
+    case block_user:
+    case unblock_user:
+    case list_contacts:
+    case set_presence:
+      components_->presence.handle_command(now, id, command);
+      break;
+    case call:
+    case answer:
+    case reject:
+    case hang_up:
+      components_->calls.handle_command(now, id, command);
+      break;
+    case get_status:
+      components_->context.observer.handle_reply(id, Reply{.status = this->get_status()});
+      break;
+  }
+}
+
+void Peer::send_audio(TimePoint now, CallId call_id, ByteView frame) {
+  components_->calls.send_audio(now, call_id, frame);
+}
+
+void Peer::request_shutdown(TimePoint now) {
+  components_->handle_change(now, overlay::Change::shutdown_requested);
+  if (components_->session.get_session() != nullptr) {
+    components_->handle_change(now, overlay::Change::session_ending);
+  }
+}
+
+bool Peer::is_ready_to_exit() const {
+  bool is_ready = true;
+  components_->visit_components([&](const overlay::Component& component) {
+    is_ready = is_ready && component.is_ready_to_exit();
+  });
+  return is_ready;
+}
+
+Status Peer::get_status() const {
+  Status status{.user = std::string(components_->session.get_user_name()),
+                .malformed_datagram_count = components_->drops.malformed,
+                .unauthenticated_datagram_count = components_->drops.unauthenticated};
+  if (const overlay::SessionInfo* session = components_->session.get_session()) {
+    status.is_signed_in = true;
+    status.epoch = session->ticket.claims.epoch;
+    status.presence = components_->presence.get_presence();
+  }
+  for (const Address& address : components_->attachments.get_attachments()) {
+    status.supernodes.push_back(to_string(address));
+  }
+  if (components_->supernode) {
+    status.role = components_->supernode->get_role();
+    status.primary_client_count = components_->supernode->get_primary_client_count();
+  }
+  return status;
+}
+
+void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  const auto header = wire::parse_header(datagram);
+  if (!header) {
+    ++components_->drops.malformed;
+  } else if (header->family == wire::Family::link) {
+    components_->links.handle_datagram(now, source, datagram);
+  } else if (header->family == wire::Family::directory) {
+    components_->session.handle_datagram(now, source, datagram);
+  } else if (header->family == wire::Family::media) {
+    components_->calls.handle_datagram(now, source, datagram);
+  } else if (components_->supernode) {
+    components_->supernode->handle_datagram(now, source, datagram);
+  } else {
+    ++components_->drops.unauthenticated;
+  }
+}
+
+void Peer::handle_timeout(TimePoint now) {
+  components_->links.handle_timeout(now);
+  components_->visit_components([&](auto& component) {
+    if (component.poll_timeout() <= now) {
+      component.handle_timeout(now);
+    }
+  });
+}
+
+TimePoint Peer::poll_timeout() const {
+  TimePoint timeout = components_->links.poll_timeout();
+  components_->visit_components(
+      [&](const auto& component) { timeout = std::min(timeout, component.poll_timeout()); });
+  return timeout;
+}
+
+}  // namespace cedarline::peer
