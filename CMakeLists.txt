@@ -13,6 +13,9 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>"
                     "$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-array-bounds>")
 
+# Clang reports a deprecated call inside std::stable_sort of libstdc++ 12.
+add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
+
 option(BUILD_TESTING "Build the tests" ON)
 
 include(cmake/dependencies.cmake)

@@ -6,6 +6,7 @@ target_compile_definitions(cedarline PRIVATE CEDARLINE_VERSION="${PROJECT_VERSIO
 target_link_libraries(
   cedarline
   PRIVATE CLI11::CLI11
+          cedarline_simulator
           cedarline_base
           cedarline_report
 )

@@ -11,6 +11,7 @@ namespace cedarline::cli {
 // Operators
 
 // Harness
+void add_simulate_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 
 }  // namespace cedarline::cli

@@ -18,6 +18,7 @@ int run_command_line(int argument_count, char** arguments) {
   // Operators
 
   // Harness
+  add_simulate_command(app);
   add_check_command(app);
 
   try {

@@ -179,7 +179,7 @@ std::optional<Duration> HostLink::admit_packet(TimePoint now, MappingId mapping,
   Duration delay = impairment_.extra_delay;
   bool is_lost = impairment_.extra_loss > 0 && random_.draw_bernoulli(impairment_.extra_loss);
   if (is_replica(source.address)) {
-    delay += draw_path_delay(source.address);
+    delay += std::max(draw_path_delay(source.address) - environment_.fabric_delay, Duration{});
     is_lost = draw_path_loss(source.address, true) || is_lost;
   }
   if (is_udp) {

@@ -35,6 +35,8 @@ struct LinkEnvironment {
   std::uint64_t seed = 0;
   /// Replicas run without an emulator, so a host applies both directions of its path to them.
   std::vector<Address> replicas;
+  /// How long the fabric itself takes to deliver a replica's packet.
+  Duration fabric_delay{};
 };
 
 /// Bytes on the wire, with IP and transport headers, by the datagram's wire::Family.

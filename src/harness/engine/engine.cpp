@@ -65,6 +65,13 @@ class Engine::Shard {
     }
   }
 
+  void wake_actors() {
+    for (std::size_t actor = index_; actor < engine_.actor_count_;
+         actor += engine_.shards_.size()) {
+      schedule_timer(static_cast<ActorIndex>(actor), get_window_start());
+    }
+  }
+
   void run_window() {
     receive_packets();
     auto entry = calendar_.extract(engine_.window_index_);
@@ -240,6 +247,12 @@ void Engine::run(TimePoint start_time, const ActorFactory& create_actor,
 void Engine::send_packet(ActorIndex sender, ActorIndex receiver, Duration delay,
                          const PacketHeader& header, ByteView datagram) {
   shards_[get_shard_index(sender)]->send_packet(sender, receiver, delay, header, datagram);
+}
+
+void Engine::wake_all_actors() {
+  for (const auto& shard : shards_) {
+    shard->wake_actors();
+  }
 }
 
 std::uint64_t Engine::get_event_count() const {

@@ -48,6 +48,10 @@ class Engine {
   void send_packet(ActorIndex sender, ActorIndex receiver, Duration delay,
                    const PacketHeader& header, ByteView datagram);
 
+  /// Called between windows: every actor gets a timeout at the start of the next one.
+  void wake_all_actors();
+
+  Duration get_window() const { return window_; }
   /// The actors of one shard never run at the same time.
   std::size_t get_shard_count() const { return shards_.size(); }
   std::size_t get_shard_index(ActorIndex actor) const { return actor % shards_.size(); }

@@ -1,0 +1,79 @@
+#include <iostream>
+#include <thread>
+
+#include <fmt/core.h>
+
+#include "cli/commands.hpp"
+#include "cli/scenario_arguments.hpp"
+#include "harness/report/evaluation.hpp"
+#include "harness/simulator/fault_search.hpp"
+#include "harness/simulator/simulation.hpp"
+
+namespace cedarline::cli {
+namespace {
+
+constexpr Duration progress_interval = 10s;
+constexpr int thread_count_max = 256;
+
+struct SimulateArguments {
+  ScenarioArguments scenario;
+  std::optional<std::size_t> thread_count;
+  std::uint64_t schedule_count = 0;
+  bool omits_history = false;
+};
+
+int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments& arguments) {
+  harness::SimulationOptions options = harness::get_default_simulation_options(
+      scenario, arguments.scenario.get_workload_options(scenario));
+  options.thread_count = arguments.thread_count.value_or(options.thread_count);
+  auto next_report_time = std::chrono::steady_clock::now() + progress_interval;
+  options.report_progress = [&](const harness::SimulationProgress& progress) {
+    if (const auto now = std::chrono::steady_clock::now(); now >= next_report_time) {
+      next_report_time = now + progress_interval;
+      fmt::print(stderr, "simulated time {:.0f} s of {:.0f} s, {} events\n",
+                 to_seconds(progress.time), to_seconds(scenario.duration), progress.event_count);
+    }
+  };
+  harness::Evaluation evaluation({.runner = "simulate", .scenario = scenario.resolved_toml},
+                                 {.output_directory = arguments.scenario.get_output_directory(),
+                                  .writes_history = !arguments.omits_history});
+  harness::run_simulation(scenario, options, evaluation);
+  return evaluation.write_reports(std::cout);
+}
+
+int run_simulate_command(const SimulateArguments& arguments) {
+  const harness::Scenario scenario = arguments.scenario.load_scenario();
+  if (arguments.schedule_count == 0) {
+    return simulate_scenario(scenario, arguments);
+  }
+  const harness::FaultSearchOptions options{
+      arguments.schedule_count,
+      arguments.thread_count.value_or(std::max(std::thread::hardware_concurrency(), 1U)),
+      arguments.scenario.get_output_directory()};
+  return harness::search_fault_schedules(scenario, options, std::cout) == 0 ? 0 : 1;
+}
+
+}  // namespace
+
+void add_simulate_command(CLI::App& app) {
+  auto arguments = std::make_shared<SimulateArguments>();
+  CLI::App& command = *app.add_subcommand("simulate", "Run a scenario in virtual time");
+  arguments->scenario.add_options(command);
+  command
+      .add_option("--threads", arguments->thread_count,
+                  "Threads to use; the history does not depend on it")
+      ->check(CLI::Range(1, thread_count_max));
+  command.add_flag("--no-history", arguments->omits_history, "Write only the reports");
+  command
+      .add_option(
+          "--random-faults", arguments->schedule_count,
+          "Replace the events by this many random fault schedules, and judge the safety promises")
+      ->check(CLI::PositiveNumber);
+  command.callback([arguments] {
+    if (const int status = run_simulate_command(*arguments); status != 0) {
+      throw CLI::RuntimeError(status);
+    }
+  });
+}
+
+}  // namespace cedarline::cli

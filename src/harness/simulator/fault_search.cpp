@@ -1,0 +1,107 @@
+#include "harness/simulator/fault_search.hpp"
+
+#include <atomic>
+#include <fstream>
+#include <map>
+#include <mutex>
+#include <sstream>
+#include <thread>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "harness/report/evaluation.hpp"
+#include "harness/simulator/random_faults.hpp"
+#include "harness/simulator/simulation.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+constexpr std::array safety_promises{"durability", "sign_in_deadline", "single_session",
+                                     "no_stale_ring"};
+constexpr double log_fault_probability = 0.002;
+constexpr std::uint64_t progress_line_count = 20;
+
+/// Returns the schedule's line of schedules.jsonl. It has the key `failure` if the schedule failed.
+nlohmann::json simulate_schedule(const Scenario& base, std::uint64_t seed,
+                                 const std::filesystem::path& output_directory) {
+  nlohmann::json result{{"seed", seed}};
+  try {
+    const Scenario scenario = draw_fault_scenario(base, seed);
+    std::filesystem::create_directories(output_directory);
+    std::ofstream(output_directory / "scenario.toml") << scenario.resolved_toml;
+    Evaluation evaluation({.runner = "simulate", .scenario = scenario.resolved_toml},
+                          {output_directory});
+    SimulationOptions options =
+        get_default_simulation_options(scenario, get_default_options(scenario));
+    options.thread_count = 1;
+    // Even seeds have a well-behaved log, so their scenario.toml alone reproduces them.
+    options.log_fault_probability = seed % 2 == 0 ? 0 : log_fault_probability;
+    run_simulation(scenario, options, evaluation);
+    std::ostringstream summary;
+    result["exit_status"] = evaluation.write_reports(summary);
+    const auto report = nlohmann::json::parse(std::ifstream(output_directory / "report.json"));
+    result["metrics"] = report.at("metrics");
+    for (const char* promise : safety_promises) {
+      const nlohmann::json& verdict = report.at("promises").at(promise);
+      result["checked"][promise] = verdict.at("checked");
+      if (verdict.at("violations") != 0) {
+        result["failure"] = fmt::format("{} is violated", promise);
+      }
+    }
+  } catch (const std::exception& error) {
+    result["failure"] = error.what();
+  }
+  return result;
+}
+
+}  // namespace
+
+std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOptions& options,
+                                     std::ostream& output) {
+  std::filesystem::create_directories(options.output_directory);
+  std::ofstream results(options.output_directory / "schedules.jsonl");
+  std::atomic<std::uint64_t> next_index = 0;
+  std::mutex result_mutex;
+  std::uint64_t finished_count = 0;
+  std::uint64_t failed_count = 0;
+  std::map<std::string, std::uint64_t> checked_counts;
+  const auto run_worker = [&] {
+    for (std::uint64_t index = next_index++; index < options.schedule_count; index = next_index++) {
+      const std::uint64_t seed = base.seed + index;
+      const auto run_directory = options.output_directory / fmt::format("seed-{}", seed);
+      nlohmann::json result = simulate_schedule(base, seed, run_directory);
+      const std::scoped_lock lock(result_mutex);
+      results << result << '\n';
+      for (const auto& [promise, count] : result["checked"].items()) {
+        checked_counts[promise] += count.get<std::uint64_t>();
+      }
+      if (result.contains("failure")) {
+        ++failed_count;
+        output << fmt::format(
+            "FAILED seed {0}: {1}. See {2}; repeat with --seed {0} --random-faults 1\n", seed,
+            result["failure"].get<std::string>(), run_directory.string());
+      } else if (options.schedule_count > 1) {
+        std::filesystem::remove_all(run_directory);
+      }
+      if (++finished_count % (options.schedule_count / progress_line_count + 1) == 0) {
+        output << fmt::format("{} of {} schedules\n", finished_count, options.schedule_count);
+      }
+      output.flush();
+    }
+  };
+  {
+    std::vector<std::jthread> workers;
+    while (workers.size() < options.thread_count) {
+      workers.emplace_back(run_worker);
+    }
+  }
+  for (const auto& [promise, count] : checked_counts) {
+    output << fmt::format("{}: {} checks\n", promise, count);
+  }
+  output << fmt::format("schedules: {} passed, {} failed\n", finished_count - failed_count,
+                        failed_count);
+  return failed_count;
+}
+
+}  // namespace cedarline::harness

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <filesystem>
+#include <ostream>
+
+#include "harness/scenario/scenario.hpp"
+
+namespace cedarline::harness {
+
+struct FaultSearchOptions {
+  std::uint64_t schedule_count = 1;
+  std::size_t thread_count = 1;
+  std::filesystem::path output_directory;
+};
+
+/// Simulates random fault schedules with consecutive seeds from `base.seed`, and judges the four
+/// safety promises. Writes one line per schedule to schedules.jsonl, and keeps seed-N/ for each
+/// failure, or for a single schedule. Returns the number of failed schedules.
+std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOptions& options,
+                                     std::ostream& output);
+
+}  // namespace cedarline::harness

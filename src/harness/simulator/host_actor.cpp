@@ -1,0 +1,75 @@
+#include "harness/simulator/host_actor.hpp"
+
+#include <bit>
+
+#include "harness/engine/model_suite.hpp"
+#include "wire/codec.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+/// Mappings take the upper half of the port range in rotation.
+constexpr std::uint32_t mapped_port_count = 32768;
+constexpr std::uint64_t peer_random_stream = 0x70656572;
+
+using EncodedMessage = ByteArray<sizeof(HostMessage)>;
+
+}  // namespace
+
+HostActor::HostActor(World& world, DeviceIndex index)
+    : world_(world),
+      output_(world.get_output(index)),
+      random_(hash_integers(world.workload.scenario.seed, peer_random_stream, index)),
+      index_(index),
+      ip_(get_host_ip(index, world.workload.population.get_profile(index).region,
+                      world.workload.scenario.population.regions)),
+      host_(world.workload, index, *this) {}
+
+void HostActor::handle_packet(TimePoint now, const PacketHeader& header, ByteView datagram) {
+  const std::uint16_t port = header.destination.port;
+  if (port == host_message_port) {
+    host_.handle_message(now,
+                         std::bit_cast<HostMessage>(wire::Reader(datagram).read<EncodedMessage>()));
+  } else if (port == listening_port) {
+    host_.handle_packet(now, listening_mapping, header.source, datagram);
+  } else if (port >= mapped_port_count) {
+    host_.handle_packet(now,
+                        MappingId{newest_mapping_ - (newest_mapping_ - port) % mapped_port_count},
+                        header.source, datagram);
+  }
+  update_busy_count();
+}
+
+void HostActor::handle_timeout(TimePoint now) {
+  if (world_.phase >= Phase::drain && phase_ != world_.phase) {
+    phase_ = world_.phase;
+    host_.begin_phase(now, phase_);
+  }
+  host_.handle_timeout(now);
+  update_busy_count();
+}
+
+void HostActor::update_busy_count() {
+  if (phase_ >= Phase::drain && is_busy_ != host_.has_open_work()) {
+    is_busy_ = !is_busy_;
+    output_.busy_host_count += is_busy_ ? 1 : -1;
+  }
+}
+
+void HostActor::send_packet(MappingId mapping, const Endpoint& destination, Duration delay,
+                            ByteView datagram) {
+  newest_mapping_ = std::max(newest_mapping_, to_underlying(mapping));
+  const std::uint16_t port = mapping == listening_mapping
+                                 ? listening_port
+                                 : mapped_port_count + to_underlying(mapping) % mapped_port_count;
+  world_.send_datagram(index_, {ip_, port}, destination, delay, datagram);
+}
+
+const crypto::Suite& HostActor::get_suite() { return get_model_suite(); }
+
+void HostActor::send_message(DeviceIndex receiver, const HostMessage& message) {
+  world_.engine.send_packet(index_, receiver, {}, {.destination = {.port = host_message_port}},
+                            std::bit_cast<EncodedMessage>(message));
+}
+
+}  // namespace cedarline::harness

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "harness/simulator/world.hpp"
+#include "harness/workload/host.hpp"
+#include "harness/workload/memory_state_store.hpp"
+
+namespace cedarline::harness {
+
+/// Runs one Host on the engine, with its state directory in memory.
+class HostActor final : public Actor, private HostPlatform {
+ public:
+  HostActor(World& world, DeviceIndex index);
+
+  void handle_packet(TimePoint now, const PacketHeader& header, ByteView datagram) override;
+  void handle_timeout(TimePoint now) override;
+  TimePoint poll_timeout() const override { return host_.poll_timeout(); }
+
+ private:
+  void update_busy_count();
+
+  void send_packet(MappingId mapping, const Endpoint& destination, Duration delay,
+                   ByteView datagram) override;
+  void close_mapping(MappingId /*mapping*/) override {}
+  std::uint32_t get_public_ip() const override { return ip_; }
+  RecordSink& get_record_sink() override { return output_; }
+  record::ProcessSampled& get_process_totals() override { return output_.totals; }
+  const crypto::Suite& get_suite() override;
+  Random& get_random() override { return random_; }
+  overlay::StateStore& get_state_store() override { return state_store_; }
+  void erase_state() override { state_store_ = {}; }
+  void send_message(DeviceIndex receiver, const HostMessage& message) override;
+  DeviceIndex find_host(const Address& address) const override { return world_.find_host(address); }
+
+  World& world_;
+  ShardOutput& output_;
+  SeededRandom random_;
+  DeviceIndex index_;
+  std::uint32_t ip_;
+  std::uint32_t newest_mapping_ = 0;
+  Phase phase_ = Phase::warm_up;
+  bool is_busy_ = false;
+  MemoryStateStore state_store_;
+  Host host_;
+};
+
+}  // namespace cedarline::harness

@@ -1,0 +1,169 @@
+#include "harness/simulator/random_faults.hpp"
+
+#include <cmath>
+#include <sstream>
+
+#include <fmt/core.h>
+#include <toml++/toml.h>
+
+#include "base/random.hpp"
+#include "harness/scenario/parser.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+/// A harmed disk counts as harmed until its replica has caught up.
+constexpr Duration disk_recovery_margin = 10s;
+
+std::string format_milliseconds(Duration duration) {
+  return fmt::format("{}ms", to_milliseconds(duration).count());
+}
+
+class ScheduleGenerator {
+ public:
+  ScheduleGenerator(const Scenario& base, std::uint64_t seed) : base_(base), random_(seed) {}
+
+  toml::array draw_events() {
+    using Self = ScheduleGenerator;
+    for (const auto add_event :
+         {&Self::add_restart, &Self::add_suspend, &Self::add_partition, &Self::add_degrade,
+          &Self::add_rebind, &Self::add_clock_jump, &Self::add_call_surge,
+          &Self::add_directory_fault, &Self::add_directory_fault}) {
+      do {
+        (this->*add_event)();
+      } while (random_.draw_bernoulli(0.3));
+    }
+    return std::move(events_);
+  }
+
+ private:
+  /// Small values are as likely as large ones in each order of magnitude.
+  double draw_log_uniform(double low, double high) {
+    return low * std::pow(high / low, random_.draw_fraction());
+  }
+  Duration draw_length(Duration low, Duration high) {
+    return from_seconds(draw_log_uniform(to_seconds(low), to_seconds(high)));
+  }
+  std::string draw_length_text(Duration low, Duration high) {
+    return format_milliseconds(draw_length(low, high));
+  }
+
+  /// A third of the events follow the previous one closely, since faults that overlap find more.
+  toml::table& add_event(std::string_view kind) {
+    const Duration latest_time = base_.duration * 3 / 4;
+    time_ = random_.draw_bernoulli(1.0 / 3) ? std::min(time_ + draw_length(10ms, 5s), latest_time)
+                                            : random_.draw_duration({}, latest_time);
+    return events_.emplace_back<toml::table>(
+        toml::table{{"kind", kind}, {"at", format_milliseconds(time_)}});
+  }
+
+  toml::table& add_peer_event(std::string_view kind, double fraction_max) {
+    toml::table& event = add_event(kind);
+    event.insert("fraction", draw_log_uniform(0.02, fraction_max));
+    if (random_.draw_bernoulli(0.2)) {
+      event.insert("region",
+                   static_cast<std::int64_t>(random_.draw_below(base_.population.regions)));
+    }
+    return event;
+  }
+
+  void draw_supernode_fraction(toml::table& event) {
+    if (random_.draw_bernoulli(0.5)) {
+      event.insert("supernode_fraction", random_.draw_fraction());
+    }
+  }
+
+  void add_restart() {
+    toml::table& event = add_peer_event("restart", 1);
+    draw_supernode_fraction(event);
+    event.insert("window", draw_length_text(100ms, 30s));
+    const Duration downtime = draw_length(100ms, 15s);
+    event.insert("downtime",
+                 toml::array{format_milliseconds(downtime), format_milliseconds(2 * downtime)});
+    event.insert("repeat", random_.draw_bernoulli(0.2) ? 3 : 1);
+    event.insert("graceful", random_.draw_bernoulli(0.2));
+    event.insert("lose_state_fraction", draw_log_uniform(0.01, 1));
+  }
+
+  void add_suspend() {
+    toml::table& event = add_peer_event("suspend", 0.5);
+    draw_supernode_fraction(event);
+    event.insert("duration", draw_length_text(500ms, 40s));
+  }
+
+  void add_partition() {
+    toml::table& event = add_peer_event("partition", 0.5);
+    event.insert("duration", draw_length_text(500ms, 40s));
+    event.insert("one_way", random_.draw_bernoulli(0.5));
+    event.insert("from", random_.draw_bernoulli(0.5) ? "all" : "directory");
+  }
+
+  void add_degrade() {
+    toml::table& event = add_peer_event("degrade", 0.5);
+    event.insert("duration", draw_length_text(2s, 40s));
+    event.insert("loss", draw_log_uniform(0.01, 0.4));
+    event.insert("extra_delay", draw_length_text(10ms, 1500ms));
+  }
+
+  void add_rebind() { add_peer_event("rebind", 1); }
+
+  void add_clock_jump() {
+    toml::table& event = add_peer_event("clock_jump", 1);
+    const Duration offset = draw_length(1s, 24h);
+    event.insert("offset", format_milliseconds(random_.draw_bernoulli(0.5) ? offset : -offset));
+  }
+
+  void add_call_surge() {
+    toml::table& event = add_event("call_surge");
+    event.insert("multiplier", draw_log_uniform(1.5, 5));
+    event.insert("duration", draw_length_text(2s, 20s));
+  }
+
+  void add_directory_fault() {
+    toml::table& event = add_event("directory_fault");
+    const Duration duration = draw_length(100ms, 15s);
+    auto fault = static_cast<DirectoryFault>(random_.draw_below(enum_names<DirectoryFault>.size()));
+    const auto target =
+        static_cast<DirectoryTarget>(random_.draw_below(enum_names<DirectoryTarget>.size()));
+    const bool harms_disk =
+        fault == DirectoryFault::wipe_disk || fault == DirectoryFault::restore_old_disk;
+    if (harms_disk && (target == DirectoryTarget::all ||
+                       !try_reserve_disk_fault({time_, time_ + duration + disk_recovery_margin}))) {
+      fault = DirectoryFault::kill;
+    }
+    event.insert("fault", get_enum_name(fault));
+    event.insert("target", get_enum_name(target));
+    event.insert("duration", format_milliseconds(duration));
+  }
+
+  bool try_reserve_disk_fault(const DurationRange& period) {
+    if (std::ranges::any_of(disk_faults_, [&](const DurationRange& other) {
+          return period.min < other.max && other.min < period.max;
+        })) {
+      return false;
+    }
+    disk_faults_.push_back(period);
+    return true;
+  }
+
+  const Scenario& base_;
+  SeededRandom random_;
+  toml::array events_;
+  /// Of the latest event.
+  Duration time_{};
+  std::vector<DurationRange> disk_faults_;
+};
+
+}  // namespace
+
+Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed) {
+  toml::table table = toml::parse(base.resolved_toml);
+  table.erase("expect");
+  table.insert_or_assign("seed", static_cast<std::int64_t>(seed));
+  table.insert_or_assign("event", ScheduleGenerator(base, seed).draw_events());
+  std::ostringstream text;
+  text << table;
+  return parse_scenario(text.str(), fmt::format("random fault schedule {}", seed));
+}
+
+}  // namespace cedarline::harness

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "harness/engine/engine.hpp"
+#include "harness/simulator/addressing.hpp"
+#include "harness/workload/workload.hpp"
+
+namespace cedarline::harness {
+
+/// What the actors of one engine shard produce. The simulation reads it between windows.
+struct alignas(64) ShardOutput final : RecordSink {
+  void add_record(const Record& record) override { records.push_back(record); }
+
+  std::vector<Record> records;
+  record::ProcessSampled totals;
+  /// The hosts for which the current phase must wait.
+  std::int64_t busy_host_count = 0;
+};
+
+/// What the actors of one simulation share. Each host is the actor with its index, and the whole
+/// directory is the actor after them.
+struct World {
+  ActorIndex get_directory_actor() const { return workload.population.get_host_count(); }
+  ShardOutput& get_output(ActorIndex actor) { return outputs[engine.get_shard_index(actor)]; }
+
+  DeviceIndex find_host(const Address& address) const {
+    const DeviceIndex host = find_host_by_ip(address.ip, workload.scenario.population.regions);
+    return host < workload.population.get_host_count() ? host : no_device;
+  }
+
+  void send_datagram(ActorIndex sender, const Address& source, const Endpoint& destination,
+                     Duration delay, ByteView datagram) const {
+    const DeviceIndex host = find_host(destination.address);
+    engine.send_packet(sender, host == no_device ? get_directory_actor() : host, delay,
+                       {{source, reverse_protocol(destination.protocol)}, destination.address},
+                       datagram);
+  }
+
+  const Workload& workload;
+  Engine& engine;
+  std::vector<ShardOutput> outputs = std::vector<ShardOutput>(engine.get_shard_count());
+  /// Changed only between windows, after which every actor gets a timeout.
+  Phase phase = Phase::warm_up;
+};
+
+}  // namespace cedarline::harness
