@@ -21,6 +21,8 @@ class Agent final : public overlay::Observer {
   void begin_phase(Phase phase);
   bool has_open_work(Phase phase) const;
   Role get_role() const { return role_; }
+  /// The peer is signed in and has a supernode.
+  bool is_attached() const { return is_signed_in_ && is_attached_; }
 
   /// Returns false if the device is not signed in, attached and idle.
   bool try_dial_probe(const host_message::ProbeRequest& request);

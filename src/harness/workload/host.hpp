@@ -41,6 +41,7 @@ class Host {
   bool has_open_work() const;
 
   bool is_running() const { return device_.is_running(); }
+  bool is_attached() const { return agent_ && agent_->is_attached(); }
   Role get_role() const { return agent_ ? agent_->get_role() : Role::client; }
   const HostState& get_state() const { return device_.get_state(); }
 

@@ -1,0 +1,2 @@
+cedarline_add_library(cedarline_swarm cedarline_config cedarline_replica cedarline_report
+                      cedarline_runtime cedarline_workload)

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+
+#include <absl/container/btree_map.h>
+
+#include "harness/swarm/process_recorder.hpp"
+#include "runtime/socket_transport.hpp"
+
+namespace cedarline::harness {
+
+/// Timers of one millisecond share a wake-up of the process.
+constexpr TimePoint round_up_to_tick(TimePoint time) {
+  return time == no_deadline ? time : TimePoint(to_milliseconds(time.time_since_epoch()));
+}
+
+/// Holds the packets of a process for their emulated delay. The emulated uplinks bound its size.
+class DelayQueue {
+ public:
+  using Socket = std::shared_ptr<runtime::SocketTransport>;
+
+  DelayQueue(runtime::EventLoop& loop, ProcessRecorder& recorder);
+
+  /// The packet keeps `socket` open, because a packet in flight outlives its sender.
+  void send_packet(TimePoint time, Socket socket, const Endpoint& destination, ByteView datagram);
+  /// Drops the reference later: a socket must not be destroyed from its own receiver.
+  void release_socket(Socket socket);
+
+  /// Blocks until the packets that are due within `timeout` have been sent.
+  void flush_packets(Duration timeout);
+
+ private:
+  struct Packet {
+    Socket socket;
+    Endpoint destination;
+    Bytes datagram;
+  };
+
+  void send_due_packets(TimePoint now);
+
+  ProcessRecorder& recorder_;
+  absl::btree_multimap<TimePoint, Packet> packets_;
+  std::vector<Socket> released_sockets_;
+  runtime::Timer timer_;
+};
+
+}  // namespace cedarline::harness

@@ -1,0 +1,52 @@
+#include "harness/swarm/process_recorder.hpp"
+
+namespace cedarline::harness {
+
+ProcessRecorder::ProcessRecorder(runtime::EventLoop& loop, const std::filesystem::path& path,
+                                 const HistoryHeader& header, TimePoint measurement_start,
+                                 Duration sample_interval)
+    : writer_(path, header),
+      measurement_start_(measurement_start),
+      is_measuring_(lag_origin_ >= measurement_start),
+      flush_timer_(loop, [this](TimePoint) { writer_.flush_records(); }),
+      sample_timer_(loop, [this, sample_interval](TimePoint now) {
+        record_totals(now);
+        sample_timer_.set_deadline(now + sample_interval);
+      }) {
+  sample_timer_.set_deadline(is_measuring_ ? lag_origin_ + sample_interval : measurement_start);
+}
+
+void ProcessRecorder::add_record(const Record& record) {
+  writer_.add_record(record);
+  if (std::holds_alternative<record::CommandSent>(record.body) ||
+      std::holds_alternative<record::CallDialed>(record.body) ||
+      std::holds_alternative<record::CallCommandSent>(record.body)) {
+    writer_.flush_records();
+  } else {
+    flush_timer_.set_deadline(TimePoint{});
+  }
+}
+
+void ProcessRecorder::add_action(TimePoint now, TimePoint deadline) {
+  const Duration lag = std::max(now - std::max(deadline, lag_origin_), Duration{});
+  ++totals_.action_count;
+  totals_.late_action_count += lag > late_action_threshold ? 1 : 0;
+  totals_.lag_max_ms = std::max(totals_.lag_max_ms, static_cast<std::uint32_t>(lag / 1ms));
+}
+
+// The totals of the warm-up are discarded.
+void ProcessRecorder::record_totals(TimePoint now) {
+  const record::ProcessSampled totals = std::exchange(totals_, {});
+  if (std::exchange(is_measuring_, true)) {
+    add_record({.time = now - measurement_start_, .body = totals});
+  }
+}
+
+void ProcessRecorder::close_file() {
+  record_totals(runtime::read_boot_clock());
+  flush_timer_.set_deadline(no_deadline);
+  sample_timer_.set_deadline(no_deadline);
+  writer_.close_file();
+}
+
+}  // namespace cedarline::harness

@@ -1,0 +1,161 @@
+#include "harness/swarm/socket_host.hpp"
+
+#include <csignal>
+#include <ctime>
+
+#include "harness/swarm/message_codec.hpp"
+#include "harness/workload/memory_state_store.hpp"
+#include "runtime/file_state_store.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+/// Packets that have left a machine arrive even if it stops, so its process sends them first.
+constexpr Duration in_flight_timeout = 200ms;
+
+/// Stops this process with SIGSTOP until `wake_time`, or until another process continues it.
+void stop_process_until(TimePoint wake_time) {
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGCONT;
+  const Duration expiry = wake_time.time_since_epoch();
+  // The timer repeats, because its first SIGCONT may precede the SIGSTOP.
+  const itimerspec setting{.it_interval = {.tv_nsec = Duration(10ms).count()},
+                           .it_value = {.tv_sec = expiry / 1s, .tv_nsec = (expiry % 1s).count()}};
+  timer_t timer{};
+  if (timer_create(CLOCK_BOOTTIME, &event, &timer) != 0 ||
+      timer_settime(timer, TIMER_ABSTIME, &setting, nullptr) != 0) {
+    runtime::throw_system_error("cannot set the timer that ends a suspend");
+  }
+  std::raise(SIGSTOP);
+  timer_delete(timer);
+}
+
+}  // namespace
+
+SocketHost::SocketHost(const WorkerContext& context, DeviceIndex index)
+    : context_(context),
+      index_(index),
+      is_standalone_(context.layout.is_standalone(index)),
+      address_(context.layout.get_host_address(index)),
+      host_(context.workload, index, *this, context.status.host_state),
+      timer_(context.loop, [this](TimePoint now) { handle_timeout(now); }) {
+  open_state_store();
+  // The socket stays open while the peer is stopped, so the kernel sends no RST or ICMP error.
+  if (context.workload.population.get_profile(index).nat == NatClass::public_address) {
+    sockets_[listening_mapping] = open_socket(listening_mapping);
+  }
+  update_timer();
+}
+
+DelayQueue::Socket SocketHost::open_socket(MappingId mapping) {
+  runtime::TransportOptions options{.address = address_,
+                                    .bind_timeout = runtime::process_exit_timeout};
+  if (mapping != listening_mapping) {
+    options = {.address = {address_.ip, 0}, .accepts_tcp = false};
+  }
+  auto socket = std::make_shared<runtime::SocketTransport>(context_.loop, options);
+  socket->set_receiver([this, mapping](TimePoint now, const runtime::ReceivedDatagram& datagram) {
+    now_ = now;
+    host_.handle_packet(now, mapping, datagram.source, datagram.bytes);
+    update_timer();
+  });
+  return socket;
+}
+
+void SocketHost::send_packet(MappingId mapping, const Endpoint& destination, Duration delay,
+                             ByteView datagram) {
+  DelayQueue::Socket& socket = sockets_[mapping];
+  if (!socket) {
+    socket = open_socket(mapping);
+  }
+  context_.delay_queue.send_packet(now_ + delay, socket, destination, datagram);
+}
+
+void SocketHost::close_mapping(MappingId mapping) {
+  if (auto entry = sockets_.extract(mapping)) {
+    context_.delay_queue.release_socket(std::move(entry.mapped()));
+  }
+}
+
+void SocketHost::handle_message(TimePoint now, const HostMessage& message) {
+  now_ = now;
+  host_.handle_message(now, message);
+  update_timer();
+}
+
+void SocketHost::begin_phase(TimePoint now, Phase phase) {
+  now_ = now;
+  host_.begin_phase(now, phase);
+  update_timer();
+}
+
+void SocketHost::handle_timeout(TimePoint now) {
+  now_ = now;
+  context_.recorder.add_action(now, due_time_);
+  host_.handle_timeout(now);
+  update_timer();
+}
+
+// A timer that is overdue keeps its deadline, so that other inputs neither starve it nor hide its
+// lag.
+void SocketHost::update_timer() {
+  if (timer_.get_deadline() > now_) {
+    due_time_ = round_up_to_tick(std::max(host_.poll_timeout(), now_));
+    timer_.set_deadline(due_time_);
+  }
+}
+
+std::filesystem::path SocketHost::get_state_directory() const {
+  return context_.plan.state_directory / "peers" / std::to_string(index_);
+}
+
+// In a shard, one peer's fsync would stall thousands of others.
+void SocketHost::open_state_store() {
+  if (is_standalone_) {
+    state_store_ = std::make_unique<runtime::FileStateStore>(get_state_directory());
+  } else {
+    state_store_ = std::make_unique<MemoryStateStore>();
+  }
+}
+
+void SocketHost::erase_state() {
+  state_store_.reset();
+  if (is_standalone_) {
+    std::filesystem::remove_all(get_state_directory());
+  }
+  open_state_store();
+}
+
+void SocketHost::send_message(DeviceIndex receiver, const HostMessage& message) {
+  context_.message_socket.send(
+      {context_.layout.get_message_address(receiver)},
+      as_byte_view(encode_host_message(context_.plan.deployment.run_id, {receiver, message})));
+}
+
+DeviceIndex SocketHost::find_host(const Address& address) const {
+  return context_.layout.find_host(address);
+}
+
+// The process signals itself, between two inputs of the peer, so its history is complete.
+void SocketHost::handle_stop() {
+  if (!is_standalone_) {
+    return;
+  }
+  context_.status.phase = Phase::warm_up;
+  context_.status.host_state = host_.get_state();
+  context_.delay_queue.flush_packets(in_flight_timeout);
+  context_.recorder.close_file();
+  context_.status.is_restarting = true;
+  std::raise(SIGKILL);
+}
+
+void SocketHost::handle_freeze(TimePoint wake_time) {
+  if (is_standalone_) {
+    context_.delay_queue.flush_packets(std::min(in_flight_timeout, wake_time - now_));
+    stop_process_until(wake_time);
+    context_.recorder.exclude_lag_before(std::min(wake_time, runtime::read_boot_clock()));
+  }
+}
+
+}  // namespace cedarline::harness

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "harness/swarm/worker_context.hpp"
+#include "harness/workload/host.hpp"
+
+namespace cedarline::harness {
+
+/// Runs a Host on real sockets, one for each of its NAT mappings. A standalone host has its state
+/// on disk, and its stops and freezes are signals to its process.
+class SocketHost final : private HostPlatform {
+ public:
+  SocketHost(const WorkerContext& context, DeviceIndex index);
+
+  const Host& get_host() const { return host_; }
+  void handle_message(TimePoint now, const HostMessage& message);
+  void begin_phase(TimePoint now, Phase phase);
+
+ private:
+  DelayQueue::Socket open_socket(MappingId mapping);
+  void open_state_store();
+  std::filesystem::path get_state_directory() const;
+  void handle_timeout(TimePoint now);
+  void update_timer();
+
+  void send_packet(MappingId mapping, const Endpoint& destination, Duration delay,
+                   ByteView datagram) override;
+  void close_mapping(MappingId mapping) override;
+  std::uint32_t get_public_ip() const override { return address_.ip; }
+  RecordSink& get_record_sink() override { return context_.recorder; }
+  record::ProcessSampled& get_process_totals() override { return context_.recorder.get_totals(); }
+  const crypto::Suite& get_suite() override { return crypto::get_sodium_suite(); }
+  Random& get_random() override { return context_.random; }
+  overlay::StateStore& get_state_store() override { return *state_store_; }
+  void erase_state() override;
+  void send_message(DeviceIndex receiver, const HostMessage& message) override;
+  DeviceIndex find_host(const Address& address) const override;
+  void handle_stop() override;
+  void handle_freeze(TimePoint wake_time) override;
+
+  const WorkerContext& context_;
+  DeviceIndex index_;
+  bool is_standalone_;
+  Address address_;
+  /// Of the current input.
+  TimePoint now_ = runtime::read_boot_clock();
+  TimePoint due_time_;
+  std::map<MappingId, DelayQueue::Socket> sockets_;
+  std::unique_ptr<overlay::StateStore> state_store_;
+  Host host_;
+  runtime::Timer timer_;
+};
+
+}  // namespace cedarline::harness

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "crypto/secure_random.hpp"
+#include "harness/swarm/delay_queue.hpp"
+#include "harness/swarm/run_plan.hpp"
+#include "harness/swarm/worker_table.hpp"
+
+namespace cedarline::harness {
+
+/// What the hosts of one worker process share.
+struct WorkerContext {
+  const RunPlan& plan;
+  const Workload& workload;
+  const Layout& layout;
+  WorkerStatus& status;
+  runtime::EventLoop& loop;
+  ProcessRecorder& recorder;
+  DelayQueue& delay_queue;
+  runtime::SocketTransport& message_socket;
+  crypto::SecureRandom& random;
+};
+
+}  // namespace cedarline::harness

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <span>
+
+#include "harness/workload/host_state.hpp"
+#include "runtime/descriptor.hpp"
+
+namespace cedarline::harness {
+
+/// Written by the supervisor.
+struct alignas(8) RunControl {
+  std::atomic<TimePoint> warm_up_start = no_deadline;
+  /// Workers begin the drain on their own clock, and the read-back when they see it here.
+  std::atomic<Phase> phase = Phase::warm_up;
+};
+
+/// Written by one worker, and then by the process that replaces it.
+struct WorkerStatus {
+  std::atomic<bool> is_ready = false;
+  /// The process is about to kill itself, and `host_state` is final.
+  std::atomic<bool> is_restarting = false;
+  /// The phase to which `has_open_work` refers.
+  std::atomic<Phase> phase = Phase::warm_up;
+  std::atomic<bool> has_open_work = false;
+  std::atomic<std::uint32_t> running_count = 0;
+  std::atomic<std::uint32_t> attached_count = 0;
+  std::atomic<std::uint32_t> supernode_count = 0;
+  /// Of a standalone host.
+  HostState host_state;
+};
+
+static_assert(std::atomic<TimePoint>::is_always_lock_free);
+
+/// Anonymous memory that a supervisor shares with its workers. It survives a worker's SIGKILL.
+class WorkerTable {
+ public:
+  /// Creates a table. Both constructors throw std::system_error.
+  explicit WorkerTable(std::size_t worker_count);
+  /// Maps the table that another process created.
+  explicit WorkerTable(runtime::Descriptor descriptor);
+  WorkerTable(const WorkerTable&) = delete;
+  WorkerTable& operator=(const WorkerTable&) = delete;
+  ~WorkerTable();
+
+  int get_descriptor() const { return descriptor_.get(); }
+  RunControl& get_control() const { return *static_cast<RunControl*>(memory_); }
+  std::span<WorkerStatus> get_statuses() const;
+
+ private:
+  runtime::Descriptor descriptor_;
+  std::size_t size_ = 0;
+  void* memory_ = nullptr;
+};
+
+}  // namespace cedarline::harness
