@@ -57,7 +57,8 @@ void Agent::handle_message(const HostMessage& message) {
     if (position == stop_subscribers_.end() || *position != message.sender) {
       stop_subscribers_.insert(position, message.sender);
     }
-  } else if (std::holds_alternative<host_message::StopNotice>(body) && message.sender == primary_) {
+  } else if (std::holds_alternative<host_message::StopNotice>(body) &&
+             message.sender == primary_.supernode) {
     probe_target_.open_probe(CallPurpose::orphan_probe);
   } else if (const auto* charge = std::get_if<host_message::RelayCharge>(&body);
              charge != nullptr && traffic_meter_) {
@@ -195,16 +196,17 @@ void Agent::handle_trace(const overlay::Trace& trace) {
 
 void Agent::handle_attachments(const overlay::AttachmentsChanged& attachments) {
   is_attached_ = !attachments.supernodes.empty();
-  const DeviceIndex primary =
+  const DeviceIndex supernode =
       is_attached_ ? device_.get_platform().find_host(attachments.supernodes.front()) : no_device;
-  if (primary == primary_) {
+  const bool is_standby = is_attached_ && !attachments.has_primary;
+  if (supernode == primary_.supernode && is_standby == primary_.is_standby) {
     return;
   }
-  primary_ = primary;
-  device_.add_record(record::PrimaryChanged{primary});
-  if (primary != no_device &&
+  primary_ = {.supernode = supernode, .is_standby = is_standby};
+  device_.add_record(primary_);
+  if (supernode != no_device &&
       device_.is_sampled(device_.get_workload().options.probe_sample_fraction)) {
-    device_.send_message(primary, host_message::StopSubscription{});
+    device_.send_message(supernode, host_message::StopSubscription{});
   }
 }
 

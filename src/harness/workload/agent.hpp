@@ -54,7 +54,7 @@ class Agent final : public overlay::Observer {
   std::unique_ptr<TrafficMeter> traffic_meter_;
   /// Sorted.
   std::vector<DeviceIndex> stop_subscribers_;
-  DeviceIndex primary_ = no_device;
+  record::PrimaryChanged primary_;
   Role role_ = Role::client;
   bool is_signed_in_ = false;
   bool is_attached_ = false;
