@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "base/ids.hpp"
 #include "harness/history/writer.hpp"
 #include "harness/swarm/directory_controller.hpp"
 #include "harness/swarm/worker_pool.hpp"

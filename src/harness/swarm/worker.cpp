@@ -4,10 +4,12 @@
 
 #include <fmt/format.h>
 
+#include "base/check.hpp"
 #include "config/network_file.hpp"
 #include "harness/scenario/parser.hpp"
 #include "harness/swarm/message_codec.hpp"
 #include "harness/swarm/socket_host.hpp"
+#include "runtime/files.hpp"
 
 namespace cedarline::harness {
 namespace {

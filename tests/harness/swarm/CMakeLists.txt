@@ -1,0 +1,1 @@
+cedarline_add_test(swarm_test cedarline_swarm)

@@ -1,0 +1,1 @@
+cedarline_add_test(workload_test cedarline_workload)

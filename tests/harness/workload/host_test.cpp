@@ -1,0 +1,163 @@
+// One Host with a real peer, on a network that never answers.
+#include "harness/workload/host.hpp"
+
+#include <gmock/gmock.h>
+
+#include "harness/workload/memory_state_store.hpp"
+#include "harness/workload/test_workload.hpp"
+
+namespace cedarline::harness {
+namespace {
+
+using testing::ElementsAre;
+
+class TestPlatform final : public HostPlatform, public RecordSink {
+ public:
+  void send_packet(MappingId, const Endpoint&, Duration, ByteView) override { ++packet_count; }
+  void close_mapping(MappingId) override {}
+  std::uint32_t get_public_ip() const override { return 0x7f10'0001; }
+  RecordSink& get_record_sink() override { return *this; }
+  record::ProcessSampled& get_process_totals() override { return totals; }
+  const crypto::Suite& get_suite() override { return crypto::get_sodium_suite(); }
+  Random& get_random() override { return random; }
+  overlay::StateStore& get_state_store() override { return store; }
+  void erase_state() override { ++erase_count; }
+  void send_message(DeviceIndex, const HostMessage& message) override {
+    messages.push_back(message);
+  }
+  DeviceIndex find_host(const Address&) const override { return no_device; }
+  void add_record(const Record& record) override { records.push_back(record); }
+
+  /// Returns the times, in seconds, of the records of type Body in the measured period.
+  template <typename Body>
+  std::vector<double> list_times() const {
+    std::vector<double> times;
+    for (const Record& record : records) {
+      if (std::holds_alternative<Body>(record.body) && record.time >= 0s) {
+        times.push_back(to_seconds(record.time));
+      }
+    }
+    return times;
+  }
+
+  SeededRandom random{1};
+  MemoryStateStore store;
+  record::ProcessSampled totals;
+  std::vector<Record> records;
+  std::vector<HostMessage> messages;
+  int packet_count = 0;
+  int erase_count = 0;
+};
+
+struct TestHost {
+  explicit TestHost(Workload test_workload) : workload(std::move(test_workload)) {
+    host.emplace(workload, 0, platform);
+  }
+
+  /// `end` counts from the start of the measured period.
+  void run_until(Duration end) {
+    while (host->poll_timeout() <= workload.measurement_start + end) {
+      now = std::max(now, host->poll_timeout());
+      host->handle_timeout(now);
+    }
+  }
+
+  Workload workload;
+  TestPlatform platform;
+  TimePoint now;
+  std::optional<Host> host;
+};
+
+std::string format_event(const std::string& at, const std::string& kind, const std::string& keys) {
+  return "[[event]]\nat = '" + at + "'\nkind = '" + kind + "'\nfraction = 1.0\n" + keys + "\n";
+}
+
+std::string format_restart(const std::string& at, const std::string& downtime) {
+  return format_event(at, "restart", "window = '0s'\ndowntime = '" + downtime + "'");
+}
+
+TEST(HostTest, OverlappingOutagesMerge) {
+  TestHost test(make_test_workload(format_restart("10s", "10s") + "lose_state = true\n" +
+                                   format_restart("15s", "10s")));
+  test.run_until(1min);
+  EXPECT_THAT(test.platform.list_times<record::Stopped>(), ElementsAre(10));
+  EXPECT_THAT(test.platform.list_times<record::Started>(), ElementsAre(25));
+  EXPECT_EQ(test.platform.list_times<record::CommandSent>().front(), 25);
+  EXPECT_EQ(test.platform.erase_count, 1);
+}
+
+TEST(HostTest, FrozenHostSendsNothing) {
+  TestHost test(make_test_workload(format_event("10s", "suspend", "duration = '2m'")));
+  test.run_until(10s);
+  const int packet_count = test.platform.packet_count;
+  test.run_until(129s);
+  EXPECT_EQ(test.platform.packet_count, packet_count);
+  test.run_until(3min);
+  EXPECT_GT(test.platform.packet_count, packet_count);
+  EXPECT_THAT(test.platform.list_times<record::FreezeChanged>(), ElementsAre(10, 130));
+}
+
+TEST(HostTest, ReplacementContinuesTheScheduleAndItsImpairments) {
+  TestHost test(make_test_workload(format_event("5s", "partition", "duration = '1m'") +
+                                   format_restart("10s", "10s")));
+  test.run_until(10s);
+  const HostState state = test.host->get_state();
+  test.host.emplace(test.workload, 0, test.platform, state);
+  const int packet_count = test.platform.packet_count;
+  test.run_until(1min);
+  EXPECT_THAT(test.platform.list_times<record::Started>(), ElementsAre(20));
+  EXPECT_EQ(test.platform.packet_count, packet_count);
+}
+
+TEST(HostTest, CallsArriveAtTheirRateEvenIfAllFail) {
+  TestHost test(make_test_workload(
+      "[[event]]\nat = '10h'\nkind = 'call_surge'\nmultiplier = 3.0\nduration = '10h'",
+      {"duration=20h", "traffic.calls_per_user_hour=10", "traffic.activity_zipf=0"}));
+  test.run_until(21h);
+  const std::vector<double> times = test.platform.list_times<record::CallDialed>();
+  const auto surge_start = std::ranges::lower_bound(times, to_seconds(10h));
+  EXPECT_NEAR(static_cast<double>(surge_start - times.begin()), 100, 30);
+  EXPECT_NEAR(static_cast<double>(times.end() - surge_start), 300, 55);
+  EXPECT_LT(times.back(), to_seconds(20h));
+}
+
+TEST(HostTest, SampledStartIsProbedUntilADialSucceeds) {
+  Workload workload = make_test_workload(format_restart("10s", "10s"));
+  workload.options.probe_sample_fraction = 1;
+  TestHost test(std::move(workload));
+  test.run_until(20s);
+  ASSERT_EQ(test.platform.messages.size(), 1);
+  test.run_until(21s);
+  ASSERT_EQ(test.platform.messages.size(), 3);
+  const auto request = std::get<host_message::ProbeRequest>(test.platform.messages[0].body);
+  test.host->handle_message(test.now, {1, host_message::ProbeSucceeded{request.probe_number}});
+  test.run_until(1min);
+  EXPECT_EQ(test.platform.messages.size(), 3);
+}
+
+TEST(HostTest, ArbiterHitsTheStatedShareOfFewSupernodes) {
+  TestHost test(make_test_workload(format_restart("10s", "10s") + "supernode_fraction = 0.33",
+                                   {"event.0.fraction=0.3"}));
+  for (DeviceIndex supernode = 1; supernode <= 25; ++supernode) {
+    test.host->handle_message(test.now, {supernode, host_message::VictimQuery{0}});
+  }
+  EXPECT_EQ(
+      std::ranges::count_if(test.platform.messages,
+                            [](const HostMessage& message) {
+                              return std::get<host_message::VictimReply>(message.body).is_victim;
+                            }),
+      8);
+}
+
+TEST(HostTest, DriftingClockKeepsThePeersDeadlines) {
+  Workload workload = make_test_workload(format_restart("10s", "10s"));
+  workload.options.clock_drift_ppm = clock_drift_ppm_max;
+  TestHost test(std::move(workload));
+  test.run_until(26s);
+  const double refusal_time = test.platform.list_times<record::CommandReplied>().front();
+  EXPECT_NEAR(refusal_time - 20, to_seconds(command_timeout), 0.05);
+  EXPECT_NE(refusal_time - 20, to_seconds(command_timeout));
+}
+
+}  // namespace
+}  // namespace cedarline::harness
