@@ -15,6 +15,7 @@
 #include "harness/swarm/run_directories.hpp"
 #include "harness/swarm/supervisor.hpp"
 #include "harness/workload/imported_account.hpp"
+#include "runtime/clock.hpp"
 #include "runtime/sockets.hpp"
 
 namespace cedarline::harness {
@@ -86,9 +87,6 @@ class Run {
     std::vector<fs::path> config_files;
     for (const auto& [index, config_file] : list_local_replicas(plan_, workload_.scenario)) {
       config_files.push_back(config_file);
-    }
-    if (config_files.empty()) {
-      return;
     }
     const std::uint32_t account_count = workload_.scenario.population.accounts;
     fmt::print(stderr, "Importing {} accounts\n", account_count);
@@ -213,7 +211,10 @@ void run_swarm(const Scenario& scenario, const RunOptions& options, const SwarmS
   check_start_time(warm_up_start);
   const Run run(scenario, options, deployment, share.machine_index, share.clock_error_bound);
   copy_cluster_files(share.directory, run.get_plan(), scenario);
-  run.import_accounts();
+  // The replicas on other machines download the accounts when they start.
+  if (share.machine_index == deployment.get_replica_machine(0)) {
+    run.import_accounts();
+  }
   check_start_time(warm_up_start);
   run.run_processes(warm_up_start);
   merge_histories({options.output_directory}, options.output_directory / history_file_name);
