@@ -9,4 +9,5 @@ target_link_libraries(
           cedarline_simulator
           cedarline_base
           cedarline_report
+          cedarline_swarm
 )

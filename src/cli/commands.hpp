@@ -12,6 +12,10 @@ namespace cedarline::cli {
 
 // Harness
 void add_simulate_command(CLI::App& app);
+void add_storm_command(CLI::App& app);
+void add_prepare_swarm_command(CLI::App& app);
+void add_swarm_command(CLI::App& app);
+void add_swarm_worker_command(CLI::App& app);
 void add_check_command(CLI::App& app);
 
 }  // namespace cedarline::cli

@@ -19,6 +19,10 @@ int run_command_line(int argument_count, char** arguments) {
 
   // Harness
   add_simulate_command(app);
+  add_storm_command(app);
+  add_prepare_swarm_command(app);
+  add_swarm_command(app);
+  add_swarm_worker_command(app);
   add_check_command(app);
 
   try {
