@@ -135,8 +135,8 @@ std::vector<UserId> ContactBook::handle_timeout(TimePoint now) {
       due_users.push_back(contact.get_user());
     }
   }
-  std::ranges::stable_sort(due_users, {}, [this](UserId user) {
-    return find_contact(user)->observation->access_read_time;
+  std::ranges::sort(due_users, {}, [this](UserId user) {
+    return std::pair(find_contact(user)->observation->access_read_time, user);
   });
   return due_users;
 }

@@ -80,12 +80,13 @@ bool is_applicable(const Update& update, const Version& held) {
 }
 
 Record apply_update(const Update& update, const Record* held) {
-  CEDARLINE_CHECK(is_applicable(update, get_version(held)));
+  if (update.kind == UpdateKind::complete) {
+    return update.record;
+  }
+  CEDARLINE_CHECK(held != nullptr && is_applicable(update, held->version));
   Record record = update.kind == UpdateKind::status ? *held : update.record;
   record.version = update.record.version;
-  if (update.kind == UpdateKind::body) {
-    record.ticket = held->ticket;
-  }
+  record.ticket = held->ticket;
   return record;
 }
 

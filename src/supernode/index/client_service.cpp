@@ -119,7 +119,8 @@ bool ClientService::handle_publication(TimePoint now, const link::SessionId& ses
     return false;
   }
   const Record& record = updates->front().record;
-  if (link::SessionId{record.get_user(), record.version.epoch} != session) {
+  if (link::SessionId{record.get_user(), record.version.epoch} != session ||
+      record.version.is_detached()) {
     ++context_.drops.unauthenticated;
     return false;
   }

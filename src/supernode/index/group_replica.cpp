@@ -72,6 +72,12 @@ bool GroupReplica::handle_batch(TimePoint now, const Address& sender, ByteView b
         (held == nullptr && get_record_count() >= records_max)) {
       continue;
     }
+    // The detached bit is unsigned, so it is taken only from a member of the group.
+    if (update.record.version.is_detached() &&
+        (is_publication || !membership_.is_in_own_group(sender))) {
+      ++context_.drops.unauthenticated;
+      return false;
+    }
     const bool is_new_epoch = update.record.version.epoch != get_version(held).epoch;
     if (!is_new_epoch) {
       update.kind = std::min(update.kind, UpdateKind::body);  // The held ticket is verified.

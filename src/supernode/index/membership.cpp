@@ -229,6 +229,11 @@ bool Membership::is_live(Lease lease) const {
   return entry != members_.end() && entry->second.lease == lease;
 }
 
+bool Membership::is_in_own_group(const Address& address) const {
+  const Position position = get_position(address);
+  return get_own_group().contains(position) && members_.contains(position);
+}
+
 bool Membership::has_live_lease(const Record& record) const {
   return std::ranges::any_of(record.body.leases, [this](Lease lease) { return is_live(lease); });
 }

@@ -38,6 +38,7 @@ class Membership {
   Group get_group(Position position) const { return Group::from_position(position, depth_); }
   Group get_own_group() const { return get_group(own_position_); }
   bool is_live(Lease lease) const;
+  bool is_in_own_group(const Address& address) const;
   /// Returns whether any lease that `record` names is live.
   bool has_live_lease(const Record& record) const;
 

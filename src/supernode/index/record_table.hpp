@@ -34,7 +34,9 @@ struct RecordTable final : RecordSource {
   }
 
   void store_record(TimePoint now, const Record& record) {
-    entries[record.get_user()] = {std::make_unique<Record>(record), now};
+    Entry& entry = entries[record.get_user()];
+    entry.record = std::make_unique<Record>(record);
+    entry.use_time = now;
   }
 
   absl::btree_map<UserId, Entry> entries;

@@ -89,6 +89,18 @@ TEST_F(PresenceForgeryTest, OnlyANamedSupernodeReportsADetachment) {
   EXPECT_EQ(devices[0].event_counts["bob"], 1);
 }
 
+TEST_F(PresenceForgeryTest, OnlyAMemberGossipsADetachment) {
+  Bytes batch;
+  const Record record{.version = presence::Version{Epoch{1}, 2}.to_detached(),
+                      .ticket = devices[1].ticket};
+  presence::append_update(batch, record, record.version);
+  Request request;
+  request.set_gossip(batch.data(), batch.size());
+  send_as_stranger(request);
+  EXPECT_GT(supernodes[0].drops.unauthenticated, 0);
+  EXPECT_EQ(devices[0].event_counts["bob"], 1);
+}
+
 TEST_F(PresenceForgeryTest, MalformedRequestIsCounted) {
   Request request;
   request.set_gossip("truncated");
