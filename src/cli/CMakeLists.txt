@@ -10,4 +10,5 @@ target_link_libraries(
           cedarline_base
           cedarline_report
           cedarline_swarm
+          cedarline_replica
 )

@@ -9,6 +9,7 @@ namespace cedarline::cli {
 // Users
 
 // Operators
+void add_directory_commands(CLI::App& app);
 
 // Harness
 void add_simulate_command(CLI::App& app);

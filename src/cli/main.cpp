@@ -16,6 +16,7 @@ int run_command_line(int argument_count, char** arguments) {
   // Users
 
   // Operators
+  add_directory_commands(app);
 
   // Harness
   add_simulate_command(app);
