@@ -42,6 +42,7 @@ void LogFollower::follow_member(VotingMember& member, const std::stop_token& sto
     position_.set_generation_id(member.generation.id());
     sink_.begin_generation(member.generation.id());
   }
+  position_.set_revision(std::max(position_.revision(), base + etcd::empty_revision));
   for (bool is_far_behind = true; is_far_behind;) {
     const std::uint64_t last_revision = base + client.read_last_revision();
     is_far_behind = last_revision > position_.revision() + watch_backlog_max;

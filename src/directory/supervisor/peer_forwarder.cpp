@@ -55,9 +55,9 @@ void copy_stream(const std::shared_ptr<Connection>& connection, Input& input, Ou
       });
 }
 
-void start_connection(const std::shared_ptr<Connection>& connection) {
-  const asio::ip::tcp::endpoint endpoint(asio::ip::address_v4(connection->remote_address.ip),
-                                         connection->remote_address.port);
+void start_connection(const std::shared_ptr<Connection>& connection, std::uint32_t slot) {
+  const Address address = etcd::get_member_address(connection->remote_address, slot);
+  const asio::ip::tcp::endpoint endpoint(asio::ip::address_v4(address.ip), address.port);
   connection->remote_socket.async_connect(endpoint, [connection](std::error_code error) {
     if (error) {
       return;
@@ -84,7 +84,7 @@ class PeerForwarder::Worker {
             state.host.get_socket_path(etcd::get_peer_socket_name({index, slot}));
         std::filesystem::remove(path);
         listeners_.push_back({UnixProtocol::acceptor(io_context_, path),
-                              asio::steady_timer(io_context_), state.get_peer(index)});
+                              asio::steady_timer(io_context_), state.get_peer(index), slot});
         accept_connection(listeners_.back());
       }
     }
@@ -109,6 +109,7 @@ class PeerForwarder::Worker {
     UnixProtocol::acceptor acceptor;
     asio::steady_timer retry_timer;
     const PeerMonitor& peer;
+    std::uint32_t slot;
   };
 
   void accept_connection(Listener& listener) {
@@ -122,7 +123,7 @@ class PeerForwarder::Worker {
         const auto connection = std::make_shared<Connection>(std::move(socket), listener.peer);
         std::erase_if(connections_, [](const auto& reference) { return reference.expired(); });
         connections_.push_back(connection);
-        start_connection(connection);
+        start_connection(connection, listener.slot);
       }
       accept_connection(listener);
     });
