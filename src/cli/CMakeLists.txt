@@ -6,6 +6,8 @@ target_compile_definitions(cedarline PRIVATE CEDARLINE_VERSION="${PROJECT_VERSIO
 target_link_libraries(
   cedarline
   PRIVATE CLI11::CLI11
+          cedarline_console
+          cedarline_local_network
           cedarline_simulator
           cedarline_base
           cedarline_report

@@ -7,6 +7,9 @@
 namespace cedarline::cli {
 
 // Users
+void add_peer_command(CLI::App& app);
+void add_up_command(CLI::App& app);
+void add_status_command(CLI::App& app);
 
 // Operators
 void add_directory_commands(CLI::App& app);

@@ -14,6 +14,9 @@ int run_command_line(int argument_count, char** arguments) {
   app.require_subcommand(1);
 
   // Users
+  add_peer_command(app);
+  add_up_command(app);
+  add_status_command(app);
 
   // Operators
   add_directory_commands(app);

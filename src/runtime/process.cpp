@@ -92,7 +92,8 @@ std::vector<std::string> merge_environment(const std::vector<std::string>& overr
   sigset_t previous_mask;
   sigfillset(&all_signals);
   pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
-  const pid_t pid = vfork();  // NOLINT(clang-analyzer-security.insecureAPI.vfork)
+  // NOLINTNEXTLINE(bugprone-unsafe-functions,clang-analyzer-security.insecureAPI.vfork)
+  const pid_t pid = vfork();
   if (pid == 0) {
     execute_child(launch);  // NOLINT(clang-analyzer-unix.Vfork)
   }

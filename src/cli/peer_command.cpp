@@ -1,0 +1,101 @@
+#include <csignal>
+
+#include "cli/commands.hpp"
+#include "console/consoles.hpp"
+#include "console/json_protocol.hpp"
+#include "console/text_output.hpp"
+#include "runtime/process.hpp"
+
+namespace cedarline::cli {
+namespace {
+
+struct PeerArguments {
+  ClientOptions options;
+  std::filesystem::path account_file;
+  std::string supernode_mode = "automatic";
+  bool is_json = false;
+};
+
+const std::map<std::string, SupernodeMode>& get_supernode_modes() {
+  static const std::map<std::string, SupernodeMode> modes{{"never", SupernodeMode::never},
+                                                          {"automatic", SupernodeMode::automatic},
+                                                          {"always", SupernodeMode::always}};
+  return modes;
+}
+
+ClientOptions make_client_options(const PeerArguments& arguments, bool has_terminal) {
+  ClientOptions options = arguments.options;
+  options.supernode.mode = get_supernode_modes().at(arguments.supernode_mode);
+  const bool is_attended = has_terminal && !arguments.is_json && arguments.account_file.empty();
+  if (options.audio.sound_device == "none") {
+    options.audio.sound_device.clear();
+  } else if (options.audio.sound_device.empty() && is_attended) {
+    options.audio.sound_device = "default";
+  }
+  options.on_warning = [](const std::string& message) {
+    std::fprintf(stderr, "cedarline: warning: %s\n", message.c_str());
+  };
+  return options;
+}
+
+void run_peer(const PeerArguments& arguments) {
+  // A closed output must not cut the graceful shutdown short.
+  std::signal(SIGPIPE, SIG_IGN);
+  runtime::raise_open_file_limit();
+  const runtime::TerminationSignal signal;
+  console::LineReader input(STDIN_FILENO, signal);
+  ClientOptions options = make_client_options(arguments, input.is_terminal());
+  if (!arguments.account_file.empty()) {
+    const auto format_event =
+        arguments.is_json ? console::format_json_event : console::format_text_event;
+    options.on_event = [format_event](const Event& event) {
+      console::print_line(format_event(event));
+    };
+    console::run_unattended_peer(std::move(options), arguments.account_file, signal);
+  } else if (arguments.is_json) {
+    console::run_json_console(std::move(options), input);
+  } else {
+    console::run_interactive_console(std::move(options), input);
+  }
+}
+
+}  // namespace
+
+void add_peer_command(CLI::App& app) {
+  const auto arguments = std::make_shared<PeerArguments>();
+  ClientOptions& options = arguments->options;
+  CLI::App& command = *app.add_subcommand("peer", "Run one client, which may become a supernode");
+  command.add_option("--network", options.network_file, "The network's network.toml")->required();
+  command.add_option("--state-dir", options.state_directory, "This device's state directory")
+      ->required();
+  command.add_flag("--json", arguments->is_json,
+                   "Read requests and write replies and events as JSON lines");
+  command.add_option("--listen", options.listen_address,
+                     "host:port [every interface, on the previous or a free port]");
+  command
+      .add_option("--supernode", arguments->supernode_mode,
+                  "Whether this machine serves as a supernode")
+      ->check(CLI::IsMember(get_supernode_modes()))
+      ->capture_default_str();
+  command
+      .add_option("--supernode-capacity", options.supernode.capacity,
+                  "The most primary clients to serve")
+      ->capture_default_str();
+  command
+      .add_option("--supernode-uplink-kbps", options.supernode.uplink_kbps,
+                  "The most bandwidth to spend on others")
+      ->capture_default_str();
+  command.add_flag("!--relay-only", options.allows_direct_media,
+                   "Relay every call, and do not offer this address to the other party");
+  command.add_option("--sound-device", options.audio.sound_device,
+                     "An ALSA device, or none [default when interactive, otherwise none]");
+  command.add_option("--audio-input", options.audio.input_file, "A WAV file to speak in each call");
+  command.add_option("--audio-output", options.audio.output_file,
+                     "A WAV file to record the received audio in");
+  command.add_option(
+      "--account-file", arguments->account_file,
+      "Run unattended, without reading input, as the user and password in this TOML file");
+  command.callback([arguments] { run_peer(*arguments); });
+}
+
+}  // namespace cedarline::cli

@@ -1,0 +1,54 @@
+#include <thread>
+
+#include "cli/commands.hpp"
+#include "config/network_file.hpp"
+#include "console/terminal.hpp"
+#include "status/status_output.hpp"
+
+namespace cedarline::cli {
+namespace {
+
+constexpr Duration watch_interval = 1s;
+constexpr int not_serving_status = 1;
+
+struct StatusArguments {
+  std::filesystem::path network_file;
+  bool is_json = false;
+  bool is_watching = false;
+};
+
+void run_status(const StatusArguments& arguments) {
+  const overlay::NetworkConfig network = config::load_network_file(arguments.network_file);
+  const auto format_status =
+      arguments.is_json ? status::format_status_json : status::format_status_text;
+  if (arguments.is_watching) {
+    const std::string clear_screen =
+        !arguments.is_json && isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[J" : "";
+    while (std::ferror(stdout) == 0) {
+      const auto next_query_time = std::chrono::steady_clock::now() + watch_interval;
+      console::print_line(clear_screen + format_status(status::query_network_status(network)));
+      std::this_thread::sleep_until(next_query_time);
+    }
+    return;
+  }
+  const status::NetworkStatus status = status::query_network_status(network);
+  console::print_line(format_status(status));
+  if (status.serving_replica_count == 0) {
+    throw CLI::RuntimeError(not_serving_status);
+  }
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  const auto arguments = std::make_shared<StatusArguments>();
+  CLI::App& command =
+      *app.add_subcommand("status", "Show the replicas, the supernode pool and admission");
+  command.add_option("--network", arguments->network_file, "The network's network.toml")
+      ->required();
+  command.add_flag("--json", arguments->is_json, "Print one JSON line per query");
+  command.add_flag("--watch", arguments->is_watching, "Query every second until interrupted");
+  command.callback([arguments] { run_status(*arguments); });
+}
+
+}  // namespace cedarline::cli

@@ -1,0 +1,69 @@
+"""The interactive `cedarline peer` on a pseudoterminal."""
+
+import os
+import select
+import signal
+import subprocess
+import termios
+
+from driver import CEDARLINE, DEFAULT_TIMEOUT, Network, wait_for_audio
+
+PASSWORD = "correct horse"
+
+
+class Terminal:
+    def __init__(self, network: Network) -> None:
+        self.controller, self.device = os.openpty()
+        network.callback(os.close, self.controller)
+        network.callback(os.close, self.device)
+        self.process = network.enter_context(subprocess.Popen(
+            [CEDARLINE, "peer", "--network", network.network_file, "--state-dir",
+             network.directory / "terminal", "--sound-device", "null"],
+            stdin=self.device, stdout=self.device, stderr=self.device))
+        network.callback(self.process.kill)
+        self.transcript = ""
+        self._search_offset = 0
+
+    def wait_for_text(self, expected: str) -> None:
+        while (index := self.transcript.find(expected, self._search_offset)) < 0:
+            readable, _, _ = select.select([self.controller], [], [], DEFAULT_TIMEOUT)
+            assert readable, f"expected {expected!r} in:\n{self.transcript}"
+            self.transcript += os.read(self.controller, 4096).decode()
+        self._search_offset = index + len(expected)
+
+    def type_line(self, line: str, expected: str) -> None:
+        os.write(self.controller, line.encode() + b"\n")
+        self.wait_for_text(expected)
+
+
+def test_user_signs_in_and_holds_a_call_without_showing_the_password(network: Network) -> None:
+    bob = network.start_user("bob")
+    terminal = Terminal(network)
+    terminal.type_line("help", "add_contact USER")
+    terminal.type_line("dance", "unknown command")
+    terminal.type_line("sign_in ann inline-password", "prompts for the password")
+    for repetition, expected in (("typo", "differ"), (PASSWORD, "Account created")):
+        terminal.type_line("create_account ann", "Enter password: ")
+        terminal.type_line(PASSWORD, "Repeat password: ")
+        terminal.type_line(repetition, expected)
+    terminal.type_line("sign_in Ann", "Enter password: ")
+    terminal.type_line(PASSWORD, "Signed in as ann")
+
+    bob.run_command("call", user="ann")
+    terminal.wait_for_text("bob is calling")
+    terminal.type_line("answer", "Connected to bob")
+    wait_for_audio(bob)
+    terminal.type_line("hang_up", "Call ended")
+    terminal.type_line("get_status", "signed in as ann")
+    terminal.type_line("quit", "quit")
+    assert terminal.process.wait(DEFAULT_TIMEOUT) == 0
+    assert PASSWORD not in terminal.transcript and "warning" not in terminal.transcript
+
+
+def test_interrupt_at_the_password_prompt_restores_echo(network: Network) -> None:
+    terminal = Terminal(network)
+    terminal.type_line("sign_in ann", "Enter password: ")
+    terminal.process.send_signal(signal.SIGINT)
+    assert terminal.process.wait(DEFAULT_TIMEOUT) == 0
+    local_modes = termios.tcgetattr(terminal.device)[3]
+    assert local_modes & termios.ECHO

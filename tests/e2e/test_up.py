@@ -1,0 +1,69 @@
+"""`cedarline up` and `cedarline status`."""
+
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+
+from driver import CEDARLINE, JsonProcess, Network, connect_call, run_cedarline, wait_until
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return bool(Path(f"/proc/{pid}/cmdline").read_bytes())
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_nodes_stop_with_up_and_a_second_run_keeps_the_data(network: Network,
+                                                            signal_number: int) -> None:
+    network.start_user("ann").run_command("update_profile", display_name="Ann")
+    expected_status = -signal.SIGKILL if signal_number == signal.SIGKILL else 0
+    assert network.up.stop_process(signal_number) == expected_status
+    nodes = network.replicas + network.supernodes
+    wait_until(lambda: not any(is_running(node["pid"]) for node in nodes))
+    assert run_cedarline("status", "--network", network.network_file).returncode == 1
+
+    with Network(network.directory) as second_run:
+        device = second_run.start_peer("second-device")
+        device.sign_in("ann")
+        assert device.run_command("get_profile")["display_name"] == "Ann"
+
+
+def test_commands_restart_killed_nodes_and_status_follows(network: Network) -> None:
+    watch = JsonProcess([CEDARLINE, "status", "--network", network.network_file, "--json",
+                         "--watch"])
+    network.callback(watch.stop_process)
+    status = network.get_status()
+    assert (status["serving_replicas"], status["pool"]["supernodes"]) == (3, 4)
+    assert status["admission"]["state"] == "open"
+
+    victims = [network.replicas[0], *network.supernodes]
+    for node in victims:
+        network.signal_node(node)
+    status = watch.wait_for_message({"serving_replicas": 2}, timeout=30)
+    assert status["replicas"][0]["state"] == "unreachable"
+    for node in victims:
+        network.restart_node(node)
+    wait_until(lambda: network.get_status()["serving_replicas"] == 3)
+    connect_call(network.start_user("ann", "--supernode", "never"),
+                 network.start_user("bob", "--supernode", "never"))
+
+
+def test_smallest_network_carries_a_call(tmp_path: Path) -> None:
+    with Network(tmp_path / "réseau local", "--replicas", 1, "--supernodes", 1) as network:
+        connect_call(network.start_user("ann"), network.start_user("bob"))
+        result = run_cedarline("up", "--dir", network.network_file.parent)
+        assert result.returncode == 2 and "in use" in result.stderr
+    result = run_cedarline("up", "--dir", network.network_file.parent, "--replicas", 3)
+    assert result.returncode == 2 and "--replicas 1" in result.stderr
+
+
+def test_port_in_use_is_reported_before_a_network_is_created(tmp_path: Path) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        result = run_cedarline("up", "--dir", tmp_path, "--base-port", port)
+    assert result.returncode == 2 and str(port) in result.stderr
+    assert not (tmp_path / "network.toml").exists()
