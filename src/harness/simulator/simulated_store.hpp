@@ -11,7 +11,7 @@
 
 namespace cedarline::harness {
 
-/// A replica's disk: its writes, over imported values that are generated when they are read.
+/// A replica's disk: its writes, over imported values that all replicas share.
 /// Copying it copies the disk.
 class SimulatedStore final : public directory::KeyValueStore {
  public:

@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <thread>
 
-#include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
-#include "crypto/user_name.hpp"
+#include "base/result.hpp"
 #include "harness/engine/model_suite.hpp"
 #include "harness/simulator/directory_actor.hpp"
 #include "harness/simulator/host_actor.hpp"
-#include "harness/workload/imported_account.hpp"
+#include "harness/simulator/imported_accounts.hpp"
 
 namespace cedarline::harness {
 namespace {
@@ -21,24 +20,6 @@ constexpr Duration window_max = 10ms;
 constexpr Duration totals_interval = 1s;
 /// With fewer, a thread waits at the barrier longer than it works.
 constexpr std::uint32_t hosts_per_thread_min = 5000;
-
-SimulatedStore import_accounts(const Workload& workload) {
-  auto users = std::make_shared<absl::flat_hash_map<UserId, UserIndex>>();
-  users->reserve(workload.scenario.population.accounts);
-  for (UserIndex user = 0; user < workload.scenario.population.accounts; ++user) {
-    users->emplace(crypto::derive_user_id(format_user_name(user)), user);
-  }
-  return SimulatedStore([users, &workload](ByteView key) -> std::optional<Bytes> {
-    const std::optional<UserId> user_id = directory::parse_account_key(key);
-    const auto user = user_id ? users->find(*user_id) : users->end();
-    if (user == users->end()) {
-      return std::nullopt;
-    }
-    return directory::encode_imported_account(
-               make_imported_account(workload.population, get_model_suite(), user->second))
-        .value;
-  });
-}
 
 overlay::NetworkConfig create_network_config(const Scenario& scenario,
                                              const directory::DirectoryKeys& keys) {
@@ -72,7 +53,7 @@ class Simulation {
   }
 
   void run() {
-    const SimulatedStore imported_store = import_accounts(workload_);
+    const SimulatedStore imported_store = import_accounts(workload_, options_.thread_count);
     const auto create_actor = [&](ActorIndex index) -> std::unique_ptr<Actor> {
       if (index == world_.get_directory_actor()) {
         return std::make_unique<DirectoryActor>(start_time, world_, keys_, imported_store,

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "harness/simulator/simulated_store.hpp"
+#include "harness/workload/workload.hpp"
+
+namespace cedarline::harness {
+
+/// Returns a store with every account of the workload. Its copies share the imported values.
+SimulatedStore import_accounts(const Workload& workload, std::size_t thread_count);
+
+}  // namespace cedarline::harness
