@@ -42,7 +42,6 @@ class Admission {
 
   void set_tier_capacity(double sign_ins_per_second) { tier_capacity_ = sign_ins_per_second; }
   void set_queue_delay(Duration queue_delay) { queue_delay_ = queue_delay; }
-  Duration get_queue_delay() const { return queue_delay_; }
   void fill_status(TimePoint now, ReplicaStatus& status) const;
 
  private:

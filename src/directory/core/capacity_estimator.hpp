@@ -7,7 +7,7 @@
 
 namespace cedarline::directory {
 
-/// Finds the sign-in rate at which the socket's receive queue stays short. As in CoDel, only the
+/// Finds the sign-in rate at which the replica's queues stay short. As in CoDel, only the
 /// minimum delay of a window counts, so a burst or a pause that drains is not taken for overload.
 class CapacityEstimator {
  public:
@@ -19,13 +19,17 @@ class CapacityEstimator {
     if (now < window_start_ + window) {
       return;
     }
-    const double admitted_rate = admission_count_ / to_seconds(now - window_start_);
+    const double elapsed_seconds = to_seconds(now - window_start_);
+    const double admitted_rate = admission_count_ / elapsed_seconds;
+    const double queue_growth = to_seconds(queue_delay - initial_queue_delay_) / elapsed_seconds;
     if (min_queue_delay_ <= queue_delay_target) {
       rate_ = std::min(rate_ * increase_factor, rate_max);
-    } else if (admitted_rate > rate_min) {
-      rate_ = std::max(std::min(rate_, admitted_rate) * decrease_factor, rate_min);
+    } else if (admitted_rate > rate_min && queue_growth > -drain_rate_min) {
+      const double service_rate = std::min(rate_, admitted_rate) / (1 + queue_growth);
+      rate_ = std::max(service_rate * decrease_factor, rate_min);
     }
     window_start_ = now;
+    initial_queue_delay_ = queue_delay;
     admission_count_ = 0;
     min_queue_delay_ = queue_delay;
   }
@@ -34,7 +38,9 @@ class CapacityEstimator {
   static constexpr Duration window = 100ms;
   static constexpr Duration queue_delay_target = 20ms;
   static constexpr double increase_factor = 1.05;
-  static constexpr double decrease_factor = 0.9;
+  static constexpr double decrease_factor = 0.85;
+  /// Seconds of delay per second. Lowering the rate while the queue drains faster would undershoot.
+  static constexpr double drain_rate_min = 0.1;
   /// Below this rate, sign-ins are not what fills the queue.
   static constexpr double rate_min = 1000;
   static constexpr double rate_max = 500'000;
@@ -42,6 +48,7 @@ class CapacityEstimator {
   double rate_ = rate_max;
   TimePoint window_start_;
   std::uint32_t admission_count_ = 0;
+  Duration initial_queue_delay_{};
   Duration min_queue_delay_{};
 };
 

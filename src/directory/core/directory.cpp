@@ -28,16 +28,18 @@ void Directory::handle_timeout(TimePoint now) { components_->front_end.handle_ti
 TimePoint Directory::poll_timeout() const { return components_->front_end.poll_timeout(); }
 
 void Directory::handle_log_entry(TimePoint now, Revision revision, ByteView entry) {
-  components_->front_end.handle_entry_applied(now,
-                                              components_->state.apply_entry(now, revision, entry));
+  const EntryHeader header = components_->state.apply_entry(now, revision, entry);
+  if (components_->front_end.handle_entry_applied(now, header)) {
+    components_->state.mark_caught_up();
+  }
 }
 
 void Directory::set_queue_delay(Duration queue_delay) {
-  components_->front_end.get_admission().set_queue_delay(queue_delay);
+  components_->front_end.set_queue_delay(queue_delay);
 }
 
 void Directory::set_sign_in_capacity(double sign_ins_per_second) {
-  components_->front_end.get_admission().set_tier_capacity(sign_ins_per_second);
+  components_->front_end.set_sign_in_capacity(sign_ins_per_second);
 }
 
 const DirectoryStatistics& Directory::get_statistics() const {

@@ -46,7 +46,7 @@ void FrontEnd::handle_datagram(TimePoint now, const Endpoint& source, ByteView d
     return;
   }
   if (proposer_.is_full() ||
-      (config_.policy.booked_retries && admission_.get_queue_delay() > queue_delay_max)) {
+      (config_.policy.booked_retries && socket_queue_delay_ > queue_delay_max)) {
     ++statistics_.expired_request_count;
     return;
   }
@@ -135,8 +135,7 @@ void FrontEnd::handle_session_request(TimePoint now, Input& input) {
     // Other peers will send to this address.
     send_cookie(now, requester);
   } else if ((request->has_get_page() || request->has_get_access()) &&
-             config_.policy.booked_retries &&
-             admission_.get_queue_delay() > list_read_queue_delay_max) {
+             config_.policy.booked_retries && socket_queue_delay_ > list_read_queue_delay_max) {
     sender_.send_refusal(requester, sampling_random_.draw_duration(1s, 10s), {});
   } else {
     session_service_.handle_request(now, {requester, session, std::move(*request)});
@@ -157,6 +156,7 @@ bool FrontEnd::try_admit(TimePoint now, const Input& input, std::uint64_t client
   if (input.is_admitted) {
     return true;
   }
+  admission_.set_queue_delay(socket_queue_delay_ + proposer_.get_queue_delay(now));
   const AdmissionDecision decision = admission_.decide_admission(
       now, client_id, input.envelope.header.token, has_valid_cookie(now, input));
   switch (decision.verdict) {
@@ -200,11 +200,11 @@ void FrontEnd::serve_arrival_queue(TimePoint now) {
   }
 }
 
-void FrontEnd::handle_entry_applied(TimePoint now, const EntryHeader& header) {
+bool FrontEnd::handle_entry_applied(TimePoint now, const EntryHeader& header) {
   ++statistics_.applied_entry_count;
   auto requests = proposer_.complete_entry(now, header);
   if (!requests) {
-    return;
+    return false;
   }
   // Permits are among the session requests, and outrank sign-ins.
   for (const PendingSessionRequest& pending : requests->session_requests) {
@@ -214,6 +214,7 @@ void FrontEnd::handle_entry_applied(TimePoint now, const EntryHeader& header) {
   for (const PendingAccountRequest& pending : requests->account_requests) {
     sign_in_service_.answer_account_request(now, pending);
   }
+  return true;
 }
 
 void FrontEnd::handle_timeout(TimePoint now) {

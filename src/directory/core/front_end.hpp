@@ -20,10 +20,12 @@ class FrontEnd final : public Node {
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
 
-  /// The state may be at the entry's revision or any later one.
-  void handle_entry_applied(TimePoint now, const EntryHeader& header);
+  /// The state may be at the entry's revision or any later one. Returns whether this front end was
+  /// waiting for the entry.
+  bool handle_entry_applied(TimePoint now, const EntryHeader& header);
 
-  Admission& get_admission() { return admission_; }
+  void set_queue_delay(Duration queue_delay) { socket_queue_delay_ = queue_delay; }
+  void set_sign_in_capacity(double rate) { admission_.set_tier_capacity(rate); }
   const DirectoryStatistics& get_statistics() const { return statistics_; }
   ReplicaStatus get_status(TimePoint now) const;
 
@@ -69,6 +71,7 @@ class FrontEnd final : public Node {
   SessionService session_service_;
   /// Only without Policy::booked_retries.
   std::deque<QueuedDatagram> arrival_queue_;
+  Duration socket_queue_delay_{};
   PlaintextBuffer plaintext_buffer_{};
 };
 

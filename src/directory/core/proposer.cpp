@@ -62,6 +62,11 @@ std::optional<PendingRequests> Proposer::complete_entry(TimePoint now, const Ent
   return requests;
 }
 
+Duration Proposer::get_queue_delay(TimePoint now) const {
+  const bool is_committing = last_commit_time_ >= now - repeat_timeout_min;
+  return is_committing && !waiting_.empty() ? now - waiting_.front().creation_time : Duration{};
+}
+
 bool Proposer::has_recent_commit(TimePoint now) const {
   return last_commit_time_ >= now - recent_commit_age_max;
 }

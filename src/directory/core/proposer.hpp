@@ -26,6 +26,8 @@ struct PendingAccountRequest {
   std::uint64_t device_id = 0;
   std::string user_name;
   bool is_creation = false;
+  /// Set for the retry of a sign-in: when the user gave the command, in log time.
+  std::optional<Duration> command_time;
 };
 
 struct PendingSessionRequest {
@@ -61,6 +63,10 @@ class Proposer {
 
   /// Returns the requests that waited for the applied entry, if it is this proposer's.
   std::optional<PendingRequests> complete_entry(TimePoint now, const EntryHeader& header);
+
+  /// Returns how long commands wait because the log is slower than their arrival. A log that
+  /// commits nothing is not overloaded but without a leader, so that gives 0.
+  Duration get_queue_delay(TimePoint now) const;
 
   bool has_recent_commit(TimePoint now) const;
   void handle_timeout(TimePoint now);

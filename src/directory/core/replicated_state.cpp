@@ -1,6 +1,7 @@
 #include "directory/core/replicated_state.hpp"
 
 #include "crypto/user_name.hpp"
+#include "directory/core/epoch_floor.hpp"
 #include "directory/core/store_format.hpp"
 
 namespace cedarline::directory {
@@ -33,6 +34,7 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
       accounts_(store),
       sessions_(store),
       permits_(now),
+      epoch_floor_(load_epoch_floor(store)),
       replica_entry_times_(replica_count),
       live_replica_count_(replica_count) {
   if (const auto value = store_.get_value(encode_store_key(KeyPrefix::pool_snapshot, 0))) {
@@ -115,8 +117,13 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command) {
     ++row.generation;
     row.owner_id = command.owner_id;
     row.resume_counter = 0;
+    if (has_caught_up_) {
+      recent_logins_.record_login(
+          last_entry_time_, row.user,
+          last_entry_time_ - std::chrono::milliseconds(command.command_age_ms));
+    }
   }
-  ++row.epoch;
+  row.epoch = std::max(row.epoch, epoch_floor_) + 1;
   row.session_id = command.session_id;
   row.hint = command.hint;
   row.hint_sequence = 0;

@@ -5,6 +5,7 @@
 #include "directory/core/account.hpp"
 #include "directory/core/log_entry.hpp"
 #include "directory/core/permit_table.hpp"
+#include "directory/core/recent_logins.hpp"
 #include "directory/core/session_table.hpp"
 #include "directory/core/supernode_pool.hpp"
 
@@ -18,10 +19,15 @@ class ReplicatedState {
 
   EntryHeader apply_entry(TimePoint now, Revision revision, ByteView entry);
 
+  /// Logins are recorded only from here on: the log clock stops while every replica is down, so an
+  /// earlier one may look more recent than it is.
+  void mark_caught_up() { has_caught_up_ = true; }
+
   const AccountStore& get_accounts() const { return accounts_; }
   const SessionTable& get_sessions() const { return sessions_; }
   const PermitTable& get_permits() const { return permits_; }
   const SupernodePool& get_pool() const { return pool_; }
+  const RecentLogins& get_recent_logins() const { return recent_logins_; }
   Revision get_revision() const { return store_.get_revision(); }
 
   /// A monotonic clock that replicas share to within the log's latency: the highest time in any
@@ -44,6 +50,9 @@ class ReplicatedState {
   SessionTable sessions_;
   PermitTable permits_;
   SupernodePool pool_;
+  RecentLogins recent_logins_;
+  std::uint32_t epoch_floor_;
+  bool has_caught_up_ = false;
 
   TimePoint log_clock_origin_;
   Duration last_entry_time_{};

@@ -16,15 +16,12 @@ void add_addresses(google::protobuf::RepeatedField<std::uint64_t>& field,
 }
 
 /// Returns whether `row` proves that an ended session's last write was never applied.
-bool is_write_unapplied(const SessionRow* row, const Request& request) {
-  if (row == nullptr) {
-    return false;
+bool is_write_unapplied(const SessionRow& row, const Request& request) {
+  if (row.epoch == request.epoch()) {
+    return row.write_sequence < request.sequence();
   }
-  if (row->epoch == request.epoch()) {
-    return row->write_sequence < request.sequence();
-  }
-  return row->epoch == request.epoch() + 1 &&
-         row->previous_write_sequence != static_cast<std::uint8_t>(request.sequence());
+  return row.epoch == request.epoch() + 1 &&
+         row.previous_write_sequence != static_cast<std::uint8_t>(request.sequence());
 }
 
 }  // namespace
@@ -121,11 +118,14 @@ void SessionService::answer_request(TimePoint now, const PendingSessionRequest& 
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
   if (request.has_sign_out()) {
     context_.sender.send_response(pending.requester, {});
-  } else if (row == nullptr || row->session_id != pending.session.id) {
+  } else if (row == nullptr || row->epoch < request.epoch()) {
+    // The state was restored from a backup that is older than the session.
+    context_.sender.send_failure(pending.requester, {ErrorCode::not_signed_in});
+  } else if (row->session_id != pending.session.id) {
     context_.sender.send_failure(
         pending.requester,
         {.code = ErrorCode::superseded,
-         .is_outcome_unknown = is_write(request) && !is_write_unapplied(row, request)});
+         .is_outcome_unknown = is_write(request) && !is_write_unapplied(*row, request)});
   } else if (is_write(request) && row->write_sequence != request.sequence()) {
     context_.sender.send_failure(pending.requester, {ErrorCode::outcome_unknown});
   } else if (const Outcome outcome = evaluate_request(now, pending, *row)) {

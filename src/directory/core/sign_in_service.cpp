@@ -37,10 +37,15 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   }
   const UserId user = crypto::derive_user_id(request->user_name());
   if (request->has_sign_in()) {
-    return handle_password_sign_in(now, requester, {user, device_id}, request->sign_in());
+    return handle_password_sign_in(now, requester, {user, device_id}, request->sign_in(),
+                                   request->command_age_ms());
   }
   PendingAccountRequest pending{requester, device_id, request->user_name(),
                                 request->has_create_account()};
+  if (request->command_age_ms() > 0) {
+    pending.command_time =
+        context_.state.get_log_time(now) - std::chrono::milliseconds(request->command_age_ms());
+  }
   if (request->has_get_challenge()) {
     context_.proposer.add_command(now, {}).account_requests.push_back(std::move(pending));
     return true;
@@ -64,7 +69,8 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
 // password without reading the store, however far behind it is.
 bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requester,
                                             const CredentialId& device,
-                                            const proto::PasswordSignIn& request) {
+                                            const proto::PasswordSignIn& request,
+                                            std::uint32_t command_age_ms) {
   const auto proof = wire::parse_fixed_field<PasswordProof>(request.proof());
   const auto keys = wire::parse_fixed_field<SessionPublicKeys>(request.public_keys());
   if (!proof || !keys) {
@@ -89,7 +95,8 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
                    .user = device.user,
                    .owner_id = owner_id,
                    .session_id = context_.authority.derive_session_id(owner_id, 0, *keys),
-                   .condition = generation},
+                   .condition = generation,
+                   .command_age_ms = command_age_ms},
                   *keys, device.id);
   return true;
 }
@@ -109,6 +116,11 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
     return;
   }
   const CredentialId device{crypto::derive_user_id(pending.user_name), pending.device_id};
+  if (pending.command_time &&
+      context_.state.get_recent_logins().has_login_after(device.user, *pending.command_time)) {
+    context_.sender.send_failure(pending.requester, {ErrorCode::superseded});
+    return;
+  }
   const SessionRow* row = context_.state.get_sessions().find_row(device.user);
   const std::uint32_t generation = row != nullptr ? row->generation : 0;
   const ChallengeTag tag =

@@ -32,7 +32,8 @@ class SignInService {
 
  private:
   bool handle_password_sign_in(TimePoint now, const Requester& requester,
-                               const CredentialId& device, const proto::PasswordSignIn& request);
+                               const CredentialId& device, const proto::PasswordSignIn& request,
+                               std::uint32_t command_age_ms);
 
   ServiceContext context_;
   GuessLimiter guess_limiter_;

@@ -18,6 +18,7 @@ inline constexpr std::uint8_t format_version = 1;
 enum class KeyPrefix : std::uint8_t {
   account = 'a',
   session_delta = 'd',
+  epoch_floor = 'e',
   pool_snapshot = 'p',
   session_page = 's',
 };

@@ -51,8 +51,9 @@ class ListReader : public std::enable_shared_from_this<ListReader> {
       return;
     }
     if (index == 0) {
-      add_pages(false, directory::contacts_per_page, result->contact_count());
-      add_pages(true, 0, result->blocked_count());
+      add_pages(false, directory::contacts_per_page,
+                std::min<std::size_t>(result->contact_count(), contacts_max));
+      add_pages(true, 0, std::min<std::size_t>(result->blocked_count(), blocked_users_max));
     }
     pages_[index].response = std::move(*result);
     if (++received_count_ < pages_.size()) {

@@ -12,6 +12,9 @@ namespace {
 
 namespace proto = directory::proto;
 
+/// A caller asks again several times a second, so longer retransmission would only add load.
+constexpr Duration location_hint_timeout = 1800ms;
+
 /// Returns a callback that passes on an error, or the response as `convert(now, response)` gives
 /// it.
 template <typename Value, typename Converter>
@@ -90,7 +93,9 @@ Result<overlay::ListChangeResult> convert_list_change(CommandKind kind, UserId t
 
 void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoint deadline,
                            DirectoryResponseCallback callback) {
-  if (!active_) {
+  // A password change that waited for a password sign-in names the device record before it.
+  if (!active_ || (request.has_change_password() &&
+                   request.change_password().device_id() != device_store_.get_record().device.id)) {
     timers_.schedule_failure(now, std::move(callback),
                              make_directory_error(ErrorCode::not_signed_in));
     return;
@@ -104,9 +109,9 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
                            .deadline = deadline,
                            .requires_direct_udp = request.has_report_role(),
                            .is_write = is_write};
+  request.set_epoch(to_underlying(claims.epoch));
   if (is_write) {
     request.set_sequence(++active_->write_sequence);
-    request.set_epoch(to_underlying(claims.epoch));
   } else if (request.has_get_supernodes()) {
     request.set_sequence(++active_->hint_sequence);
     options.attempt_kind = overlay::AttemptKind::reattach;
@@ -130,6 +135,8 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t s
   if (answer.failure) {
     if (is_session_active && answer.failure->code == ErrorCode::superseded) {
       handle_superseded(now);
+    } else if (is_session_active && answer.failure->code == ErrorCode::not_signed_in) {
+      restart_session(now);
     }
     return answer.get_error();
   }
@@ -172,7 +179,7 @@ void Session::fetch_location_hint(TimePoint now, UserId user,
     return overlay::Location{Epoch{response.epoch()},
                              convert_addresses<overlay::AddressList>(response.pool().supernodes())};
   };
-  send_request(now, std::move(request), now + command_timeout,
+  send_request(now, std::move(request), now + location_hint_timeout,
                adapt_callback(std::move(callback), convert));
 }
 

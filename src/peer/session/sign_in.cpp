@@ -46,8 +46,8 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
   const directory::AdmissionToken token =
       is_repetition ? progress_->token : directory::AdmissionToken{};
   cancel_sign_in(now);
-  progress_ = std::make_shared<Progress>(
-      Progress{.user_name = command.user, .key = key, .command = id, .token = token});
+  progress_ = std::make_shared<Progress>(Progress{
+      .user_name = command.user, .key = key, .command = id, .token = token, .command_time = now});
   context_.password_hasher.hash_password(
       command.password, directory::derive_password_salt(context_.suite, command.user),
       context_.config.network.password_cost,
@@ -95,6 +95,7 @@ void SignIn::start_attempt(TimePoint now) {
   if (progress_->is_resume()) {
     send_resume(now);
   } else {
+    progress_->command_age = now - progress_->command_time;
     send_password_step(now);
   }
 }
@@ -120,6 +121,8 @@ void SignIn::send_resume(TimePoint now) {
 void SignIn::send_password_step(TimePoint now) {
   proto::PasswordRequest request;
   request.set_user_name(progress_->user_name);
+  request.set_command_age_ms(
+      std::min<std::int64_t>(to_milliseconds(progress_->command_age).count(), UINT32_MAX));
   if (!progress_->challenge) {
     request.mutable_get_challenge();
     send_request(now, wire::serialize_message(request), directory::short_reply_size_max);

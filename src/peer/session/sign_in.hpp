@@ -45,6 +45,9 @@ class SignIn {
     /// Answered when the first attempt ends.
     std::optional<CommandId> command;
     directory::AdmissionToken token;
+    TimePoint command_time;
+    /// At the start of the open attempt.
+    Duration command_age{};
 
     bool is_attempt_open = false;
     /// The open attempt's deadline, or the start of the next attempt.

@@ -1,0 +1,112 @@
+#include <gmock/gmock.h>
+
+#include "harness/engine/model_suite.hpp"
+#include "support/directory_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+constexpr std::size_t user_count = 240;
+constexpr double capacity = 12;
+
+class AdmissionTest : public testing::Test, public DirectoryWorld {
+ protected:
+  AdmissionTest() : DirectoryWorld(3, harness::get_model_suite()) {
+    add_users(user_count);
+    cluster.set_sign_in_capacity(capacity);
+  }
+
+  /// Every fourth device loses its state and signs in by password.
+  void restart_devices(std::size_t first_index = 0) {
+    for (std::size_t index = first_index; index < devices.size(); ++index) {
+      SessionDevice& device = devices[index];
+      const std::string name = device.get_session().get_user_name();
+      device.attempt_count = 0;
+      if (index % 4 == 0) {
+        device.session_record.reset();
+      }
+      device.restart_process();
+      if (index % 4 == 0) {
+        device.start_command(make_sign_in(name));
+      }
+    }
+  }
+
+  double get_attempts_per_device() const {
+    double attempt_count = 0;
+    for (const SessionDevice& device : devices) {
+      attempt_count += static_cast<double>(device.attempt_count);
+    }
+    return attempt_count / user_count;
+  }
+};
+
+TEST_F(AdmissionTest, OverloadedDirectoryNeverSaysWrongPasswordAndClientsKeepRetrying) {
+  network.filter = [&](const Packet&) { return !cluster.random.draw_bernoulli(0.01); };
+  restart_devices();
+  network.run_for(30s);
+  EXPECT_EQ(count_signed_in(), user_count);
+  std::size_t refusal_count = 0;
+  for (const SessionDevice& device : devices) {
+    for (const Event& event : device.events) {
+      if (event.kind == EventKind::sign_in_refused) {
+        ++refusal_count;
+        EXPECT_EQ(event.error.code, ErrorCode::overloaded);
+        EXPECT_GT(event.error.retry_after, 0ms);
+      }
+    }
+  }
+  EXPECT_GT(refusal_count, user_count / 2);
+}
+
+TEST_F(AdmissionTest, BookedSlotsDrainAtCapacityWithOneRetryEach) {
+  restart_devices();
+  network.run_for(10s);
+  EXPECT_NEAR(count_signed_in(), 10 * capacity, capacity);
+  network.run_for(15s);
+  EXPECT_EQ(count_signed_in(), user_count);
+  EXPECT_LE(get_attempts_per_device(), 2);
+}
+
+TEST_F(AdmissionTest, LiveReplicasTakeOverTheCapacityOfDeadOne) {
+  cluster.kill_replica(0);
+  network.run_for(6s);
+  restart_devices();
+  network.run_for(10s);
+  EXPECT_NEAR(count_signed_in(), 10 * capacity, capacity);
+}
+
+TEST_F(AdmissionTest, PermitsAreNotDelayedBySignInBacklog) {
+  restart_devices(1);
+  network.run_for(1s);
+  EXPECT_TRUE(cluster.replicas[0].directory->get_status(network.now).is_shedding);
+  const TimePoint start = network.now;
+  EXPECT_TRUE(can_ring(devices[0]));
+  EXPECT_LT(network.now - start, 3 * network.one_way_delay);
+}
+
+TEST_F(AdmissionTest, NaivePolicyCollapsesAndDefaultPolicyRecoversFromIt) {
+  cluster.config.policy = naive_policy;
+  restart_devices();
+  network.run_for(90s);
+  // Only those served within the first attempt succeed, in over four times the time needed for all.
+  EXPECT_LE(count_signed_in(), capacity * to_seconds(reply_deadline));
+  EXPECT_GT(get_attempts_per_device(), 10);
+  cluster.config.policy = {};
+  network.run_for(30s);
+  EXPECT_EQ(count_signed_in(), user_count);
+}
+
+TEST_F(AdmissionTest, SocketQueueDelayShedsSignInsButNotPermits) {
+  cluster.set_sign_in_capacity(0);
+  for (auto& replica : cluster.replicas) {
+    replica.directory->set_queue_delay(1s);
+  }
+  EXPECT_EQ(get_error_code(add_device().run_command(make_sign_in("ann"))), ErrorCode::overloaded);
+  EXPECT_TRUE(can_ring(devices[0]));
+  EXPECT_EQ(get_error_code(devices[0].run_command({CommandKind::create_account, "new", password})),
+            ErrorCode::overloaded);
+}
+
+}  // namespace
+}  // namespace cedarline::test

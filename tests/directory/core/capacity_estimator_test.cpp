@@ -1,0 +1,42 @@
+#include "directory/core/capacity_estimator.hpp"
+
+#include <gtest/gtest.h>
+
+namespace cedarline::directory {
+namespace {
+
+TEST(CapacityEstimatorTest, KeepsSaturatedServerBusyWithShortQueue) {
+  constexpr Duration service_duration = 100us;
+  constexpr double offered_rate = 100'000;
+  CapacityEstimator estimator;
+  Duration queue_delay{};
+  Duration queue_delay_max{};
+  double credit = 0;
+  std::size_t admission_count = 0;
+  for (TimePoint now; now < TimePoint(30s); now += 1ms) {
+    const bool is_settled = now >= TimePoint(10s);
+    estimator.add_queue_delay(now, queue_delay);
+    for (credit += std::min(estimator.get_rate(), offered_rate) / 1000; credit >= 1; --credit) {
+      estimator.count_admission();
+      queue_delay += service_duration;
+      admission_count += is_settled ? 1 : 0;
+    }
+    queue_delay = std::max<Duration>(queue_delay - 1ms, 0ms);
+    queue_delay_max = is_settled ? std::max(queue_delay_max, queue_delay) : 0ms;
+  }
+  EXPECT_GT(admission_count, 20s / service_duration * 9 / 10);
+  EXPECT_LT(queue_delay_max, 100ms);
+}
+
+TEST(CapacityEstimatorTest, PauseUnderLightLoadDoesNotLowerTheRate) {
+  CapacityEstimator estimator;
+  const double initial_rate = estimator.get_rate();
+  for (TimePoint now; now < TimePoint(2s); now += 10ms) {
+    estimator.add_queue_delay(now, 1s);
+    estimator.count_admission();
+  }
+  EXPECT_EQ(estimator.get_rate(), initial_rate);
+}
+
+}  // namespace
+}  // namespace cedarline::directory

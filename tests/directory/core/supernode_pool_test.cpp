@@ -1,0 +1,116 @@
+#include <gmock/gmock.h>
+
+#include "harness/engine/model_suite.hpp"
+#include "support/directory_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::ElementsAreArray;
+
+class SupernodePoolTest : public testing::Test, public DirectoryWorld {
+ protected:
+  SupernodePoolTest() : DirectoryWorld(3, harness::get_model_suite()) {}
+
+  void add_supernodes(std::size_t count) {
+    add_users(count);
+    for (SessionDevice& device : devices) {
+      ASSERT_TRUE(report_role(device, Role::supernode));
+    }
+  }
+
+  std::uint32_t get_pool_size() const {
+    return cluster.replicas[2].directory->get_status(network.now).supernode_count;
+  }
+};
+
+TEST_F(SupernodePoolTest, SignInSampleSpansFailureDomainsAndIsTheLocationHint) {
+  add_supernodes(12);
+  // The reply then comes from a replica that applied the sign-in as a duplicate.
+  bool has_dropped_grant = false;
+  network.filter = [&](const Packet& packet) {
+    const bool is_grant = cluster.is_replica(packet.source) && packet.datagram.size() > 250;
+    return !is_grant || std::exchange(has_dropped_grant, true);
+  };
+  const overlay::PoolSample pool = add_signed_in_device("ann").get_session().get_session()->pool;
+  EXPECT_TRUE(has_dropped_grant);
+  EXPECT_EQ(pool.supernode_count, 12);
+  ASSERT_EQ(pool.supernodes.size(), directory::sample_size_max);
+  const std::set domains{pool.supernodes[0].ip >> 16, pool.supernodes[1].ip >> 16,
+                         pool.supernodes[2].ip >> 16};
+  EXPECT_EQ(domains.size(), attachments_max);
+  EXPECT_THAT(fetch_location(devices[0], "ann").value().supernodes,
+              ElementsAreArray(pool.supernodes.data(), attachments_max));
+}
+
+TEST_F(SupernodePoolTest, FetchingSupernodesReplacesTheHint) {
+  add_supernodes(12);
+  SessionDevice& ann = add_signed_in_device("ann");
+  const Address attachment = devices[5].host.address;
+  const auto sample = ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes,
+                                                           overlay::AddressList{attachment})
+                          .value();
+  EXPECT_THAT(fetch_location(devices[0], "ann").value().supernodes,
+              ElementsAre(attachment, sample.supernodes.at(0), sample.supernodes.at(1)));
+}
+
+TEST_F(SupernodePoolTest, LocationHintsDistinguishUnknownUsersAndAreRateLimited) {
+  SessionDevice& ann = add_signed_in_device("ann");
+  EXPECT_EQ(get_error_code(fetch_location(ann, "nobody")), ErrorCode::unknown_user);
+  EXPECT_TRUE(fetch_location(ann, "bob").value().supernodes.empty());
+  network.one_way_delay = 1ms;
+  std::size_t refusal_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    refusal_count += get_error_code(fetch_location(ann, "bob")) == ErrorCode::rate_limited ? 1 : 0;
+  }
+  EXPECT_NEAR(refusal_count, 45, 5);
+}
+
+TEST_F(SupernodePoolTest, ReportReturnsObservedAddressAndCandidatesBeforeClients) {
+  add_users(5);
+  ASSERT_TRUE(report_role(devices[0], Role::client));
+  ASSERT_TRUE(report_role(devices[1], Role::candidate));
+  ASSERT_TRUE(report_role(devices[2], Role::supernode, 0));
+  ASSERT_TRUE(report_role(devices[3], Role::supernode));
+  const overlay::PoolSample sample = report_role(devices[4], Role::client).value();
+  EXPECT_EQ(sample.observed_address, devices[4].host.address);
+  EXPECT_THAT(sample.partners, ElementsAre(devices[1].host.address, devices[0].host.address));
+  EXPECT_THAT(sample.supernodes, ElementsAre(devices[3].host.address, devices[2].host.address));
+}
+
+TEST_F(SupernodePoolTest, DrainingAndSilentSupernodesLeaveThePool) {
+  add_supernodes(2);
+  ASSERT_TRUE(report_role(devices[0], Role::draining));
+  EXPECT_EQ(get_pool_size(), 1);
+  network.run_for(18s);
+  EXPECT_EQ(get_pool_size(), 0);
+}
+
+TEST_F(SupernodePoolTest, PoolSurvivesOutageAndRestartOfEveryReplica) {
+  add_supernodes(4);
+  network.run_for(2s);
+  cluster.log_faults.loss_probability = 1;
+  network.run_for(60s);
+  cluster.log_faults = {};
+  network.run_for(2s);
+  cluster.restart_replicas();
+  network.run_for(2s);
+  EXPECT_EQ(get_pool_size(), 4);
+}
+
+TEST_F(SupernodePoolTest, ReportFromUnvalidatedAddressIsIgnored) {
+  SessionDevice& ann = add_signed_in_device("ann");
+  ASSERT_TRUE(report_role(ann, Role::client));
+  std::vector<Packet> packets;
+  record_packets(ann, packets, false);
+  ASSERT_FALSE(report_role(ann, Role::supernode));
+  for (Packet& packet : packets) {
+    ++packet.source.port;
+  }
+  replay_packets(packets);
+  EXPECT_EQ(get_pool_size(), 0);
+}
+
+}  // namespace
+}  // namespace cedarline::test

@@ -1,0 +1,109 @@
+#include <gmock/gmock.h>
+
+#include "harness/engine/model_suite.hpp"
+#include "support/directory_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+constexpr std::uint64_t seed_count = 20;
+
+/// The longest round trip that the latency targets assume.
+struct DistantWorld : DirectoryWorld {
+  explicit DistantWorld(std::uint64_t seed, std::uint32_t replica_count = 3)
+      : DirectoryWorld(replica_count, harness::get_model_suite(), seed) {
+    network.one_way_delay = 100ms;
+  }
+};
+
+bool is_tcp(const Packet& packet) { return packet.destination.protocol != Protocol::udp; }
+
+TEST(FailoverTest, ResumeAndPermitSurviveTwoDeadReplicasOfFive) {
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    DistantWorld world(seed, 5);
+    SessionDevice& device = world.add_signed_in_device("ann");
+    world.cluster.kill_replica(0);
+    world.cluster.replicas[1].is_isolated = true;
+    const TimePoint start = world.network.now;
+    EXPECT_TRUE(world.can_ring(device));
+    EXPECT_LT(world.network.now - start, 800ms);
+    world.network.run_for(permit_wait);
+    device.restart_process();
+    EXPECT_TRUE(device.wait_until_signed_in(750ms));
+  }
+}
+
+TEST(FailoverTest, ServiceResumesWithinOneSecondOfLosingTheLeader) {
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    DistantWorld world(seed);
+    SessionDevice& device = world.add_signed_in_device("ann");
+    device.restart_process();
+    world.network.run_for(99ms);
+    // Without retransmissions, only the replica's own repetition can commit the resume.
+    std::vector<Packet> packets;
+    world.record_packets(device, packets, false);
+    world.cluster.log_faults.loss_probability = 1;
+    world.network.run_for(450ms);
+    world.cluster.log_faults = {};
+    EXPECT_TRUE(device.wait_until_signed_in(450ms));
+  }
+}
+
+TEST(FailoverTest, LearnsAndStoresTcpAndReturnsToUdp) {
+  DistantWorld world(1);
+  SessionDevice& device = world.add_signed_in_device("ann");
+  world.network.filter = is_tcp;
+  device.restart_process();
+  EXPECT_TRUE(device.wait_until_signed_in(500ms));
+  device.restart_process();
+  EXPECT_TRUE(device.wait_until_signed_in(220ms));
+  world.network.run_for(10s);
+  EXPECT_EQ(device.get_context().preferred_protocol, Protocol::tcp);
+
+  world.network.filter = nullptr;
+  device.restart_process();
+  world.network.run_for(1s);
+  EXPECT_EQ(device.get_context().preferred_protocol, Protocol::udp);
+}
+
+TEST(FailoverTest, OneTcpReplyDoesNotDisplaceWorkingUdp) {
+  DistantWorld world(1);
+  SessionDevice& device = world.add_signed_in_device("ann");
+  world.network.filter = is_tcp;
+  EXPECT_TRUE(world.can_ring(device));
+  EXPECT_EQ(device.get_context().preferred_protocol, Protocol::udp);
+}
+
+TEST(FailoverTest, RequestFromNewPortTakesOneRoundTrip) {
+  DistantWorld world(1);
+  SessionDevice& device = world.add_signed_in_device("ann");
+  ++device.host.address.port;
+  const TimePoint start = world.network.now;
+  EXPECT_TRUE(world.can_ring(device));
+  EXPECT_LT(world.network.now - start, 220ms);
+}
+
+TEST(FailoverTest, SilenceGivesTimelyRefusalsAndFewDatagramsUntilRecovery) {
+  DistantWorld world(1);
+  SessionDevice& device = world.add_signed_in_device("ann");
+  std::vector<Packet> packets;
+  world.record_packets(device, packets, false);
+  device.events.clear();
+  Duration attempt_start = world.network.now.time_since_epoch();
+  device.restart_process();
+  world.network.run_for(10min);
+  ASSERT_GT(device.events.size(), 17);
+  for (const Event& event : device.events) {
+    EXPECT_EQ(event.error.code, ErrorCode::unavailable);
+    EXPECT_LT(event.time - attempt_start, reply_deadline);
+    EXPECT_GT(event.error.retry_after, 0s);
+    EXPECT_LE(event.error.retry_after, 30s);
+    attempt_start = event.time + event.error.retry_after;
+  }
+  EXPECT_LT(packets.size(), 200);
+  world.network.filter = nullptr;
+  EXPECT_TRUE(device.wait_until_signed_in(35s));
+}
+
+}  // namespace
+}  // namespace cedarline::test

@@ -1,0 +1,1 @@
+cedarline_add_test(tunnel_test cedarline_directory_core cedarline_session cedarline_tunnel)

@@ -1,0 +1,143 @@
+// Directory replicas on a TestNetwork, with in-memory stores and a log that can misbehave.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "base/ids.hpp"
+#include "directory/core/account_import.hpp"
+#include "directory/core/directory.hpp"
+#include "overlay/config.hpp"
+#include "support/memory_key_value_store.hpp"
+#include "support/test_network.hpp"
+
+namespace cedarline::test {
+
+struct LogFaults {
+  double loss_probability = 0;
+  double duplicate_probability = 0;
+  /// Entries are delayed independently, so they are reordered too.
+  Duration delay_max = 3ms;
+};
+
+class DirectoryCluster final : private Node {
+ public:
+  struct Replica final : directory::ReplicatedLog {
+    Replica(DirectoryCluster& cluster, TestNetwork::Host& host) : cluster(cluster), host(host) {}
+    void append_entry(Bytes entry) override {
+      if (!is_isolated) {
+        cluster.propose_entry(entry);
+      }
+    }
+
+    DirectoryCluster& cluster;
+    TestNetwork::Host& host;
+    MemoryKeyValueStore store;
+    std::unique_ptr<directory::Directory> directory;
+    /// Cut off from the log, but not from clients.
+    bool is_isolated = false;
+  };
+
+  explicit DirectoryCluster(TestNetwork& network, std::uint32_t replica_count = 3,
+                            const crypto::Suite& suite = crypto::get_sodium_suite(),
+                            std::uint64_t seed = 1)
+      : network(network),
+        suite(suite),
+        random(seed),
+        keys(directory::derive_directory_keys(suite, crypto::Key{1})) {
+    network.add_host({}).node = this;
+    config.network = {.directory_key = keys.exchange_keys.front().public_key,
+                      .ticket_keys = {keys.ticket_keys.public_key},
+                      .password_cost = {.pass_count = 1, .memory_kib = 8}};
+    for (std::uint32_t index = 0; index < replica_count; ++index) {
+      config.network.replicas.push_back({0x0a000001 + index, 7000});
+      replicas.emplace_back(*this, network.add_host(config.network.replicas.back()));
+    }
+    restart_replicas();
+  }
+
+  /// Also starts a replica that has been killed.
+  void restart_replica(std::uint32_t index) {
+    Replica& replica = replicas[index];
+    replica.directory = std::make_unique<directory::Directory>(
+        network.now,
+        directory::DirectoryConfig{.policy = config.policy,
+                                   .replica_index = index,
+                                   .replica_count = static_cast<std::uint32_t>(replicas.size()),
+                                   .keys = keys},
+        directory::DirectoryEnvironment{replica.host, random, suite, replica, replica.store});
+    replica.host.node = replica.directory.get();
+  }
+
+  void restart_replicas() {
+    for (std::uint32_t index = 0; index < replicas.size(); ++index) {
+      restart_replica(index);
+    }
+  }
+
+  void kill_replica(std::uint32_t index) {
+    replicas[index].host.node = nullptr;
+    replicas[index].directory.reset();
+  }
+
+  void import_account(directory::ImportedAccount account, std::string_view password) {
+    account.password_verifier = directory::derive_password_verifier(suite, account.name, password,
+                                                                    config.network.password_cost);
+    const auto [key, value] = directory::encode_imported_account(account);
+    for (Replica& replica : replicas) {
+      replica.store.put_value(key, value);
+    }
+  }
+
+  void set_sign_in_capacity(double sign_ins_per_second) {
+    for (Replica& replica : replicas) {
+      replica.directory->set_sign_in_capacity(sign_ins_per_second);
+    }
+  }
+
+  bool is_replica(const Address& address) const {
+    return std::ranges::count(config.network.replicas, address) > 0;
+  }
+
+  TestNetwork& network;
+  const crypto::Suite& suite;
+  SeededRandom random;
+  directory::DirectoryKeys keys;
+  /// Its policy is that of the replicas too.
+  overlay::PeerConfig config;
+  LogFaults log_faults;
+  std::deque<Replica> replicas;
+
+ private:
+  void propose_entry(const Bytes& entry) {
+    if (random.draw_bernoulli(log_faults.loss_probability)) {
+      return;
+    }
+    do {
+      proposed_.emplace(network.now + random.draw_duration(1ms, log_faults.delay_max), entry);
+    } while (random.draw_bernoulli(log_faults.duplicate_probability));
+  }
+
+  void handle_datagram(TimePoint /*now*/, const Endpoint& /*source*/,
+                       ByteView /*datagram*/) override {}
+  TimePoint poll_timeout() const override {
+    return proposed_.empty() ? no_deadline : proposed_.begin()->first;
+  }
+
+  void handle_timeout(TimePoint now) override {
+    committed_.push_back(std::move(proposed_.extract(proposed_.begin()).mapped()));
+    for (Replica& replica : replicas) {
+      if (!replica.directory || replica.is_isolated) {
+        continue;
+      }
+      for (auto index = to_underlying(replica.store.revision); index < committed_.size(); ++index) {
+        replica.directory->handle_log_entry(now, directory::Revision{index + 1}, committed_[index]);
+      }
+    }
+  }
+
+  std::multimap<TimePoint, Bytes> proposed_;
+  std::vector<Bytes> committed_;
+};
+
+}  // namespace cedarline::test
