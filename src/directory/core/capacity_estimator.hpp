@@ -26,7 +26,9 @@ class CapacityEstimator {
       rate_ = std::min(rate_ * increase_factor, rate_max);
     } else if (admitted_rate > rate_min && queue_growth > -drain_rate_min) {
       const double service_rate = std::min(rate_, admitted_rate) / (1 + queue_growth);
-      rate_ = std::max(service_rate * decrease_factor, rate_min);
+      const double drain_rate = std::clamp(to_seconds(queue_delay) / to_seconds(drain_duration),
+                                           1.5 * drain_rate_min, drain_rate_max);
+      rate_ = std::max(service_rate * (1 - drain_rate), rate_min);
     }
     window_start_ = now;
     initial_queue_delay_ = queue_delay;
@@ -38,9 +40,10 @@ class CapacityEstimator {
   static constexpr Duration window = 100ms;
   static constexpr Duration queue_delay_target = 20ms;
   static constexpr double increase_factor = 1.05;
-  static constexpr double decrease_factor = 0.85;
+  static constexpr Duration drain_duration = 1s;
   /// Seconds of delay per second. Lowering the rate while the queue drains faster would undershoot.
   static constexpr double drain_rate_min = 0.1;
+  static constexpr double drain_rate_max = 0.5;
   /// Below this rate, sign-ins are not what fills the queue.
   static constexpr double rate_min = 1000;
   static constexpr double rate_max = 500'000;
