@@ -5,8 +5,6 @@
 namespace cedarline::audio {
 namespace {
 
-/// Makes the encoder embed a coarse copy of each speech frame in the next one.
-constexpr int expected_loss_percent = 10;
 /// Beyond 100 ms, extrapolated speech is worse than silence.
 constexpr int concealed_frames_max = 5;
 
@@ -17,9 +15,8 @@ Encoder::Encoder()
              opus_encoder_destroy) {
   CEDARLINE_CHECK(state_ != nullptr);
   opus_encoder_ctl(state_.get(), OPUS_SET_BITRATE(encoded_bits_per_second));
+  // In-band FEC stays off: at this constant rate it distorts lossless calls (journal/voice.md).
   opus_encoder_ctl(state_.get(), OPUS_SET_VBR(0));
-  opus_encoder_ctl(state_.get(), OPUS_SET_INBAND_FEC(1));
-  opus_encoder_ctl(state_.get(), OPUS_SET_PACKET_LOSS_PERC(expected_loss_percent));
 }
 
 Bytes Encoder::encode_frame(const PcmFrame& frame) {
@@ -35,17 +32,17 @@ Decoder::Decoder() : state_(opus_decoder_create(sample_rate, 1, nullptr), opus_d
   CEDARLINE_CHECK(state_ != nullptr);
 }
 
-PcmFrame Decoder::decode_frame(const Playout& playout) {
+PcmFrame Decoder::decode_frame(ByteView encoded) {
   PcmFrame frame{};
-  const auto decode_bytes = [&](ByteView bytes, bool uses_redundancy) {
+  const auto decode_bytes = [&](ByteView bytes) {
     return opus_decode(state_.get(), bytes.data(), static_cast<int>(bytes.size()), frame.data(),
-                       frame_sample_count, uses_redundancy ? 1 : 0) == frame_sample_count;
+                       frame_sample_count, /*decode_fec=*/0) == frame_sample_count;
   };
-  if (!playout.frame.empty() && decode_bytes(playout.frame, playout.is_successor)) {
+  if (!encoded.empty() && decode_bytes(encoded)) {
     concealed_frame_count_ = 0;
     return frame;
   }
-  if (concealed_frame_count_ < concealed_frames_max && decode_bytes({}, false)) {
+  if (concealed_frame_count_ < concealed_frames_max && decode_bytes({})) {
     ++concealed_frame_count_;
     return frame;
   }

@@ -4,8 +4,8 @@
 
 #include <memory>
 
-#include "audio/jitter_buffer.hpp"
 #include "audio/pcm.hpp"
+#include "base/bytes.hpp"
 
 namespace cedarline::audio {
 
@@ -27,8 +27,8 @@ class Encoder {
 class Decoder {
  public:
   Decoder();
-  /// Conceals a frame that is missing, malformed or not audio_frame_interval long.
-  PcmFrame decode_frame(const Playout& playout);
+  /// Conceals a frame that is empty, malformed or not audio_frame_interval long.
+  PcmFrame decode_frame(ByteView encoded);
 
  private:
   std::unique_ptr<OpusDecoder, decltype(&opus_decoder_destroy)> state_;

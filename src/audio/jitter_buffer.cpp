@@ -29,7 +29,7 @@ void JitterBuffer::insert_frame(std::uint32_t sequence, Bytes frame) {
   skip_to(sequence - depth_max);
 }
 
-Playout JitterBuffer::pop_frame() {
+Bytes JitterBuffer::pop_frame() {
   reduce_delay();
   // With no frame at all the due one may only be delayed, so it keeps its turn.
   if (frames_.empty() || hold_count_ > 0) {
@@ -38,12 +38,8 @@ Playout JitterBuffer::pop_frame() {
   }
   // The frames that an outage lost were concealed while the buffer was empty.
   skip_to(std::min(frames_.begin()->first, frames_.rbegin()->first - target_depth_));
-  const std::int64_t sequence = due_sequence_++;
-  const auto oldest = frames_.begin();
-  if (oldest->first == sequence) {
-    return {std::move(frames_.extract(oldest).mapped())};
-  }
-  return oldest->first == sequence + 1 ? Playout{oldest->second, true} : Playout{};
+  const auto entry = frames_.extract(due_sequence_++);
+  return entry ? std::move(entry.mapped()) : Bytes{};
 }
 
 std::int64_t JitterBuffer::get_depth() const {

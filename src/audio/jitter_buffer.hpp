@@ -7,13 +7,6 @@
 
 namespace cedarline::audio {
 
-/// What to decode for one frame interval.
-struct Playout {
-  Bytes frame;  ///< Empty if there is nothing to decode.
-  /// The due frame is missing. `frame` is the next one, which may embed a copy of it.
-  bool is_successor = false;
-};
-
 /// Reorders frames and delays them. A late frame raises the delay, and a period without one lowers
 /// it. All quantities are in frames.
 class JitterBuffer {
@@ -24,8 +17,8 @@ class JitterBuffer {
 
   void insert_frame(std::uint32_t sequence, Bytes frame);
 
-  /// Call it once per audio_frame_interval.
-  Playout pop_frame();
+  /// Call it once per audio_frame_interval. The result is empty if no frame is ready.
+  Bytes pop_frame();
 
  private:
   /// How far the newest frame is ahead of the due one.

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "audio/codec.hpp"
+#include "audio/jitter_buffer.hpp"
 #include "cedarline/client.hpp"
 #include "runtime/loop_thread.hpp"
 

@@ -26,9 +26,8 @@ std::map<int, int> simulate_playout(int frame_count, const std::function<int(int
     for (auto [arrival, end] = arrivals.equal_range(interval); arrival != end; ++arrival) {
       buffer.insert_frame(arrival->second, to_bytes(as_byte_view(std::to_string(arrival->second))));
     }
-    if (const Playout playout = buffer.pop_frame();
-        !playout.frame.empty() && !playout.is_successor) {
-      const int sequence = std::stoi(std::string(as_string_view(playout.frame)));
+    if (const Bytes frame = buffer.pop_frame(); !frame.empty()) {
+      const int sequence = std::stoi(std::string(as_string_view(frame)));
       EXPECT_TRUE(delays.empty() || sequence > delays.rbegin()->first);
       delays[sequence] = interval - sequence;
     }
@@ -67,16 +66,6 @@ TEST(JitterBuffer, AdaptsToJitterAndBack) {
   });
   EXPECT_GE(delays.size(), 9000 - 30);
   EXPECT_EQ(delays.at(8999), JitterBuffer::target_depth_min);
-}
-
-TEST(JitterBuffer, OffersTheSuccessorOfALostFrame) {
-  JitterBuffer buffer;
-  for (const std::uint8_t sequence : {0, 2, 3}) {
-    buffer.insert_frame(sequence, {sequence});
-  }
-  EXPECT_EQ(buffer.pop_frame().frame, Bytes{0});
-  EXPECT_TRUE(buffer.pop_frame().is_successor);
-  EXPECT_EQ(buffer.pop_frame().frame, Bytes{2});
 }
 
 }  // namespace

@@ -46,12 +46,12 @@ TEST(Codec, ConcealsAShortLossAndFallsSilentInALongOne) {
   Decoder decoder;
   PcmFrame decoded{};
   for (int index = 0; index < 20; ++index) {
-    decoded = decoder.decode_frame({encoder.encode_frame(make_tone())});
+    decoded = decoder.decode_frame(encoder.encode_frame(make_tone()));
   }
   EXPECT_NEAR(measure_tone(decoded), 1, 0.1);
   EXPECT_GT(measure_tone(decoder.decode_frame({})), 0.5);
   for (int index = 0; index < 6; ++index) {
-    decoded = decoder.decode_frame({Bytes(60, 0xff)});
+    decoded = decoder.decode_frame(Bytes(60, 0xff));
   }
   EXPECT_EQ(decoded, PcmFrame{});
 }

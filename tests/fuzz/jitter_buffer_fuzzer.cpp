@@ -1,6 +1,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "audio/codec.hpp"
+#include "audio/jitter_buffer.hpp"
 
 /// The other party of a call chooses every sequence number and frame.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
