@@ -139,10 +139,10 @@ bool WalScanner::interpret_record(const WalRecord& record) {
   return record.type() == WalRecord::METADATA;
 }
 
-std::string WalScanner::encode_commit_record() const {
+std::string WalScanner::encode_commit_record(std::uint64_t commit_index) const {
   WalHardState state;
   state.set_term(std::max(current_term_, last_position_.term));
-  state.set_commit(last_position_.index);
+  state.set_commit(commit_index);
   WalRecord record;
   record.set_type(WalRecord::HARD_STATE);
   record.set_data(state.SerializeAsString());
@@ -184,7 +184,7 @@ void copy_member_as_committed(const fs::path& data_directory, const fs::path& ou
     copy_segment(segment, output_path);
   }
   std::ofstream last_segment(output_path, std::ios::binary | std::ios::app);
-  if (!(last_segment << scanner.encode_commit_record()).flush()) {
+  if (!(last_segment << scanner.encode_commit_record(scanner.get_last_position().index)).flush()) {
     runtime::throw_system_error(output_path.string());
   }
 }

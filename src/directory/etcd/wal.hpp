@@ -29,8 +29,8 @@ class WalScanner {
   /// The last entry, whether or not this member knew that it was committed.
   RaftPosition get_last_position() const { return last_position_; }
 
-  /// Returns a record that, appended to the valid prefix, marks every entry as committed.
-  std::string encode_commit_record() const;
+  /// Returns a record that, appended to the valid prefix, sets the commit index.
+  std::string encode_commit_record(std::uint64_t commit_index) const;
 
  private:
   bool accept_record(const WalRecord& record);

@@ -1,0 +1,1 @@
+cedarline_add_test(disk_test cedarline_disk)

@@ -1,0 +1,1 @@
+cedarline_add_test(etcd_test cedarline_etcd cedarline_replica)

@@ -1,0 +1,1 @@
+cedarline_add_test(recovery_test cedarline_recovery)

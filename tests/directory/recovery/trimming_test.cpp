@@ -1,0 +1,53 @@
+#include "directory/recovery/trimming.hpp"
+
+#include <gmock/gmock.h>
+
+#include "directory/recovery/test_views.hpp"
+
+namespace cedarline::directory::recovery {
+namespace {
+
+constexpr std::uint64_t retention_size = 1000;
+
+class TrimmingTest : public testing::Test {
+ protected:
+  std::uint64_t choose_at_size(std::uint64_t log_size) {
+    get_member(view, 0).set_log_size(log_size);
+    return choose_trim_revision(view, 3, retention_size);
+  }
+
+  ClusterView view = make_healthy_view(3);
+};
+
+TEST_F(TrimmingTest, WaitsForASlowReplicaUpToALimitAndAlwaysForAMajority) {
+  get_store(view, 1).mutable_position()->set_revision(80);
+  get_store(view, 2).mutable_position()->set_revision(60);
+  EXPECT_EQ(choose_at_size(catch_up_log_size_max - 1), 60);
+  EXPECT_EQ(choose_at_size(catch_up_log_size_max), 80);
+}
+
+TEST_F(TrimmingTest, IgnoresUnverifiedAndForeignCheckpoints) {
+  get_store(view, 1).set_is_verified(false);
+  get_store(view, 2).mutable_position()->set_generation_id(generation_id + 1);
+  EXPECT_EQ(choose_at_size(catch_up_log_size_max), 0);
+}
+
+TEST_F(TrimmingTest, RetainsMoreForADownloadThanForAnAbsentReplica) {
+  view.statuses[2].reset();
+  EXPECT_EQ(choose_at_size(retention_size - 1), 0);
+  EXPECT_EQ(choose_at_size(retention_size), store_revision);
+  view.statuses[2].emplace().mutable_store()->set_is_downloading(true);
+  EXPECT_EQ(choose_at_size(retention_size), 0);
+  EXPECT_EQ(choose_at_size(catch_up_log_size_max), store_revision);
+}
+
+TEST_F(TrimmingTest, StoreBehindTheLogNeedsAVerifiedCheckpoint) {
+  get_member(view, 0).set_trimmed_revision(store_revision);
+  EXPECT_THAT(list_checkpoint_sources(view), testing::IsEmpty());
+  get_store(view, 0).mutable_position()->set_revision(store_revision - 1);
+  get_store(view, 1).set_is_verified(false);
+  EXPECT_THAT(list_checkpoint_sources(view), testing::ElementsAre(2));
+}
+
+}  // namespace
+}  // namespace cedarline::directory::recovery

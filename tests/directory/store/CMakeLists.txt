@@ -1,0 +1,1 @@
+cedarline_add_test(store_test cedarline_store)

@@ -1,0 +1,1 @@
+cedarline_add_test(transfer_test cedarline_transfer)

@@ -1,0 +1,72 @@
+#include "directory/transfer/download.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/random.hpp"
+#include "directory/rpc/channel.hpp"
+#include "directory/transfer/export_table.hpp"
+#include "runtime/files.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+class DownloadTest : public testing::Test {
+ protected:
+  DownloadTest() {
+    std::ranges::generate(contents, SeededRandom(1));
+    runtime::create_private_directory(source);
+    runtime::write_file_atomically(source / "large", contents);
+    runtime::write_file_atomically(source / "empty", "");
+    manifest = exports.add_export({}, 1, source);
+  }
+
+  /// `fault` is applied to the second chunk only.
+  void download_with_fault(const std::function<void(rpc::Chunk&)>& fault) {
+    const auto read_chunk = [&](const rpc::ChunkRequest& request) {
+      rpc::Chunk chunk = exports.read_chunk({}, request);
+      if (++request_count == 2) {
+        fault(chunk);
+      }
+      return chunk;
+    };
+    download_files(manifest, read_chunk, output, {});
+  }
+
+  const test::TemporaryDirectory directory;
+  const std::filesystem::path source = directory.get_path() / "source";
+  const std::filesystem::path output = directory.get_path() / "output";
+  std::string contents = std::string(2 * chunk_size_max + 5, '\0');
+  ExportTable exports;
+  rpc::Manifest manifest;
+  int request_count = 0;
+};
+
+TEST_F(DownloadTest, ResumesAfterALostConnection) {
+  download_with_fault([](rpc::Chunk&) { throw rpc::RpcError({grpc::UNAVAILABLE, "reset"}); });
+  EXPECT_TRUE(runtime::read_file(output / "large") == contents);
+  EXPECT_EQ(runtime::read_file(output / "empty"), "");
+  EXPECT_EQ(request_count, 4);
+}
+
+TEST_F(DownloadTest, RequestsACorruptChunkAgain) {
+  download_with_fault([](rpc::Chunk& chunk) { chunk.mutable_data()->front() ^= 1; });
+  EXPECT_TRUE(runtime::read_file(output / "large") == contents);
+}
+
+TEST_F(DownloadTest, FailsWhenTheExportExpires) {
+  const auto expire_export = [&](rpc::Chunk&) {
+    exports.remove_idle_exports(TimePoint(export_idle_timeout + 1s));
+  };
+  EXPECT_THROW(download_with_fault(expire_export), rpc::RpcError);
+  EXPECT_FALSE(std::filesystem::exists(source));
+}
+
+TEST_F(DownloadTest, WritesOnlyInsideTheOutputDirectory) {
+  manifest.mutable_files(0)->set_name("../outside");
+  EXPECT_THROW(download_with_fault([](rpc::Chunk&) {}), std::runtime_error);
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "outside"));
+}
+
+}  // namespace
+}  // namespace cedarline::directory
