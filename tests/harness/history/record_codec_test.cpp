@@ -18,7 +18,9 @@ std::string format_line(const Record& record) {
 struct AnyField {
   template <typename Value>
     requires std::is_scalar_v<Value>
-  operator Value() const;
+  operator Value() const {
+    return {};
+  }
 };
 
 /// The largest number of initializers that the aggregate accepts.

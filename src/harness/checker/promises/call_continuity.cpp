@@ -148,7 +148,7 @@ std::optional<CallContinuity::Drop> CallContinuity::find_drop(const Call& call,
 void CallContinuity::add_drop(CallId id, const Call& call, const Drop& drop) {
   const Duration hit_at = find_path_hit(call);
   const bool is_hit = hit_at <= drop.time;
-  const std::string description = fmt::format(
+  std::string description = fmt::format(
       "call {} between devices {} and {}: {} at {}{}", to_underlying(id),
       call.ends[0].device->index, call.ends[1].device->index, drop.outcome,
       state_.format_time(drop.time), is_hit ? ", path hit at " + state_.format_time(hit_at) : "");
