@@ -17,3 +17,4 @@ The likely reason is that the redundant copy leaves too few of the 60 bytes for 
 
 **Choice.** FEC is off, and the decoder conceals losses. The comparison used tones, not speech; FEC
 at a higher rate was not tried.
+With FEC off, the killed relay costs a gap of 0.10, 0.14 and 0.12 s in three runs on loopback.

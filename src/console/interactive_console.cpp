@@ -49,8 +49,14 @@ Result<> check_argument(const CommandSyntax& syntax, const std::string& argument
   return {};
 }
 
-Result<Command> read_command(LineReader& input, const CommandSyntax& syntax,
+Result<Command> read_command(LineReader& input, const std::string& name,
                              const std::string& argument, CallId latest_call) {
+  const auto match = find_command_syntax(absl::StrReplaceAll(name, {{"-", "_"}}));
+  if (!match) {
+    // The line is not quoted, because it may be the password of a refused command.
+    return make_error(ErrorCode::invalid_argument, "unknown command; type help for the list");
+  }
+  const CommandSyntax& syntax = **match;
   Command command{.kind = syntax.kind};
   Result<> result = check_argument(syntax, argument);
   for (const Parameter parameter : syntax.parameters) {
@@ -93,11 +99,7 @@ void run_interactive_console(ClientOptions options, LineReader& input) {
       print_line(format_help());
     } else if (!name.empty()) {
       const Result<Command> command =
-          find_command_syntax(absl::StrReplaceAll(name, {{"-", "_"}}))
-              .and_then([&](const CommandSyntax* syntax) {
-                return read_command(input, *syntax, config::trim_text(line.substr(name.size())),
-                                    latest_call);
-              });
+          read_command(input, name, config::trim_text(line.substr(name.size())), latest_call);
       const CommandKind kind = command ? command->kind : CommandKind{};
       const Reply reply =
           command ? client.execute_command(*command) : Reply{.error = command.error()};

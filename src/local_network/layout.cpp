@@ -56,28 +56,61 @@ std::uint32_t choose_base_port(std::optional<std::uint16_t> requested_port,
   }
 }
 
+/// Each file is rewritten by itself, so repeating an interrupted move completes it.
+void move_cluster_ports(const directory::ClusterFiles& cluster, std::uint32_t base_port) {
+  overlay::NetworkConfig network = config::load_network_file(cluster.network_file);
+  for (std::size_t index = 0; index < network.replicas.size(); ++index) {
+    network.replicas[index] = make_local_address(base_port + index * directory::replica_port_count);
+  }
+  for (const std::filesystem::path& config_file : cluster.config_files) {
+    directory::ReplicaConfig replica = directory::load_replica_config(config_file);
+    const int offset = network.replicas.at(replica.index).port - replica.client_listen_address.port;
+    for (Address* address : {&replica.client_listen_address, &replica.peer_listen_address,
+                             &replica.health_listen_address}) {
+      address->port += offset;
+    }
+    for (Address& address : replica.peer_addresses) {
+      address.port += offset;
+    }
+    directory::write_replica_config(config_file, replica);
+    config::write_network_file(replica.network_file, network);
+  }
+  config::write_network_file(cluster.network_file, network);
+}
+
+std::uint32_t count_ports(std::size_t replica_count, const LayoutOptions& options) {
+  return replica_count * directory::replica_port_count + options.supernode_count;
+}
+
+directory::ClusterFiles reopen_cluster(const std::filesystem::path& root,
+                                       const LayoutOptions& options) {
+  directory::ClusterFiles cluster = directory::list_cluster_files(root);
+  const std::vector<Address> replicas = config::load_network_file(cluster.network_file).replicas;
+  if (options.replica_count && *options.replica_count != replicas.size()) {
+    throw InputError(fmt::format("the network in {} was created with --replicas {}, not {}",
+                                 root.string(), replicas.size(), *options.replica_count));
+  }
+  if (options.base_port && *options.base_port != replicas.front().port) {
+    move_cluster_ports(cluster,
+                       choose_base_port(options.base_port, count_ports(replicas.size(), options)));
+  }
+  return cluster;
+}
+
 directory::ClusterFiles open_cluster(const std::filesystem::path& root,
                                      const LayoutOptions& options) {
   if (std::filesystem::exists(root / "network.toml")) {
-    return directory::list_cluster_files(root);
+    return reopen_cluster(root, options);
   }
   const std::uint32_t replica_count = options.replica_count.value_or(default_replica_count);
-  const std::uint32_t base_port = choose_base_port(
-      options.base_port, replica_count * directory::replica_port_count + options.supernode_count);
+  const std::uint32_t base_port =
+      choose_base_port(options.base_port, count_ports(replica_count, options));
   directory::ClusterOptions cluster;
   for (std::uint32_t index = 0; index < replica_count; ++index) {
     cluster.replica_addresses.push_back(
         make_local_address(base_port + index * directory::replica_port_count));
   }
   return directory::create_cluster_files(root, cluster);
-}
-
-void check_unchanged(std::string_view option, std::optional<std::size_t> requested,
-                     std::size_t actual) {
-  if (requested.value_or(actual) != actual) {
-    throw InputError(fmt::format("the network in this directory was created with {} {}, not {}",
-                                 option, actual, *requested));
-  }
 }
 
 NodeLayout describe_replica(const std::filesystem::path& root,
@@ -117,8 +150,6 @@ Layout prepare_layout(const LayoutOptions& options) {
   for (const std::filesystem::path& config_file : cluster.config_files) {
     layout.replicas.push_back(describe_replica(root, config_file));
   }
-  check_unchanged("--replicas", options.replica_count, layout.replicas.size());
-  check_unchanged("--base-port", options.base_port, layout.replicas.at(0).address.port);
   for (std::size_t index = 0; index < options.supernode_count; ++index) {
     layout.supernodes.push_back(prepare_supernode(layout, index));
   }

@@ -15,8 +15,9 @@ inline constexpr std::uint32_t supernodes_max = 256;
 
 struct LayoutOptions {
   std::filesystem::path directory;
-  /// These two describe a new network. For an existing one they must be absent or match it.
+  /// It cannot change for an existing network.
   std::optional<std::uint32_t> replica_count;
+  /// Without it, an existing network keeps its ports and a new one takes a free range.
   std::optional<std::uint16_t> base_port;
   std::uint32_t supernode_count = 4;
 };

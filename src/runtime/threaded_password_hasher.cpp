@@ -1,6 +1,8 @@
 #include "runtime/threaded_password_hasher.hpp"
 
+#include <mutex>
 #include <utility>
+#include <vector>
 
 #include <sodium.h>
 #include <asio/post.hpp>
@@ -9,6 +11,22 @@
 namespace cedarline::runtime {
 
 struct ThreadedPasswordHasher::Worker {
+  /// The newest job runs first: behind a burst, the commands of the oldest have timed out.
+  void add_job(std::function<void()> job) {
+    const std::scoped_lock lock(mutex);
+    jobs.push_back(std::move(job));
+    asio::post(pool, [this] { take_newest_job()(); });
+  }
+
+  std::function<void()> take_newest_job() {
+    const std::scoped_lock lock(mutex);
+    std::function<void()> job = std::move(jobs.back());
+    jobs.pop_back();
+    return job;
+  }
+
+  std::mutex mutex;
+  std::vector<std::function<void()>> jobs;
   /// Its destructor abandons the queued hashes and waits for the running one.
   asio::thread_pool pool{1};
 };
@@ -26,8 +44,8 @@ void ThreadedPasswordHasher::hash_password(std::string password, const crypto::S
   if (!worker_) {
     worker_ = std::make_unique<Worker>();
   }
-  asio::post(worker_->pool, [this, password = std::move(password), salt, cost,
-                             callback = std::move(callback)]() mutable {
+  worker_->add_job([this, password = std::move(password), salt, cost,
+                    callback = std::move(callback)]() mutable {
     const crypto::Key hash = suite_.hash_password(password, salt, cost);
     sodium_memzero(password.data(), password.size());
     loop_.post([hash, callback = std::move(callback), liveness = std::weak_ptr(after_callback_)] {

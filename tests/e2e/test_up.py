@@ -61,6 +61,16 @@ def test_smallest_network_carries_a_call(tmp_path: Path) -> None:
     assert result.returncode == 2 and "--replicas 1" in result.stderr
 
 
+def test_second_run_moves_the_network_to_another_base_port(network: Network) -> None:
+    network.start_user("ann")
+    network.close()
+    # With one supernode fewer, the network stays within the ports that it has just released.
+    base_port = int(network.replicas[0]["address"].split(":")[1]) + 1
+    with Network(network.directory, "--base-port", base_port, "--supernodes", 3) as second_run:
+        assert second_run.replicas[0]["address"] == f"127.0.0.1:{base_port}"
+        second_run.start_peer("ann").wait_for_event("signed_in")
+
+
 def test_port_in_use_is_reported_before_a_network_is_created(tmp_path: Path) -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]

@@ -1,0 +1,1 @@
+cedarline_add_test(client_test cedarline_client)
