@@ -29,6 +29,11 @@ constexpr Duration closing_duration = 1500ms;
 /// Ends a call, after more than a year of audio, before a nonce could repeat.
 constexpr std::uint32_t packets_per_path_max = std::uint32_t{1} << 31;
 
+Duration get_heartbeat_interval(bool is_caller, CallPhase phase) {
+  return !is_caller && phase == call::EndState::RINGING ? ringing_heartbeat_interval
+                                                        : heartbeat_interval;
+}
+
 Duration compute_retry_interval(Duration elapsed, Duration interval_min) {
   return std::clamp(elapsed / 6, interval_min, retry_interval_max);
 }
@@ -100,7 +105,7 @@ bool CallConnection::is_lost(Schedule& schedule) {
 
 void CallConnection::update_paths(Schedule& schedule) {
   if (is_confirmed()) {
-    selector_.update(schedule);
+    selector_.update(schedule, get_heartbeat_interval(!paths_.is_caller(), remote_.phase));
     const auto selected = selector_.get_selected_path();
     if (std::exchange(local_.requested_path, selected) == PathId::direct && !selected) {
       puncher_.start_punch(schedule.now);
@@ -203,11 +208,12 @@ void CallConnection::probe_relay(Schedule& schedule, Path& path) {
 }
 
 void CallConnection::send_heartbeat(Schedule& schedule) {
-  if (!schedule.is_due(send_time_ + heartbeat_interval)) {
+  const Duration interval = get_heartbeat_interval(paths_.is_caller(), local_.phase);
+  if (!schedule.is_due(send_time_ + interval)) {
     return;
   }
   send_time_ = schedule.now;
-  schedule.add_deadline(send_time_ + heartbeat_interval);
+  schedule.add_deadline(send_time_ + interval);
   const Path* only_path = get_send_path();
   paths_.visit_paths(only_path, [&](Path& path) {
     send_frame(send_time_, path, path.remote, encode_state(send_time_, path, {}, {}).get_view());

@@ -104,6 +104,8 @@ void CallConnection::handle_packet(TimePoint now, const Origin& origin, ByteView
     path.remote = origin.source;
     path.cookie.reset();
     path.has_relay_answered = true;
+  } else if (path.id == PathId::direct) {
+    puncher_.set_source_address(now, origin.source.address);
   }
   if (const auto* state = std::get_if<StateFrame>(&*frame)) {
     const PathId path_id = path.id;

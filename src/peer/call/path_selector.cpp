@@ -5,8 +5,6 @@
 namespace cedarline::peer {
 namespace {
 
-/// Tolerates one lost heartbeat.
-constexpr Duration heartbeat_silence_timeout = 2 * heartbeat_interval + 300ms;
 /// The most by which two paths differ in one-way delay.
 constexpr Duration delay_spread = 250ms;
 /// The time for a request to reach the other end, and for its audio to come back.
@@ -53,11 +51,14 @@ void PathSelector::start_stream(TimePoint now) {
   }
 }
 
-TimePoint PathSelector::get_silence_deadline(const Path& path) const {
+TimePoint PathSelector::get_silence_deadline(const Path& path,
+                                             Duration remote_heartbeat_interval) const {
   if (!is_remote_streaming_) {
-    return path.receive_time == never
-               ? change_time_ + switch_timeout
-               : std::max(path.receive_time, change_time_) + heartbeat_silence_timeout;
+    // Tolerates one lost heartbeat, and jitter.
+    const Duration timeout = remote_heartbeat_interval * 23 / 10;
+    return std::max(
+        path.receive_time + timeout,
+        change_time_ + std::max(switch_timeout, path.receive_time == never ? Duration{} : timeout));
   }
   const TimePoint path_deadline =
       std::max(path.audio_time + audio_silence_timeout, change_time_ + switch_timeout);
@@ -65,7 +66,7 @@ TimePoint PathSelector::get_silence_deadline(const Path& path) const {
                   std::min(audio_time_ + audio_silence_timeout, path_deadline));
 }
 
-void PathSelector::update(Schedule& schedule) {
+void PathSelector::update(Schedule& schedule, Duration remote_heartbeat_interval) {
   const TimePoint now = schedule.now;
   if (is_searching_) {
     continue_search(schedule);
@@ -79,7 +80,7 @@ void PathSelector::update(Schedule& schedule) {
   if (path != nullptr && path->id != selected_) {
     select_path(now, path->id);
   }
-  if (path == nullptr || schedule.is_due(get_silence_deadline(*path))) {
+  if (path == nullptr || schedule.is_due(get_silence_deadline(*path, remote_heartbeat_interval))) {
     is_searching_ = true;
     change_time_ = now;
     search_deadline_ = no_deadline;

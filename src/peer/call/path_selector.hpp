@@ -6,6 +6,9 @@ namespace cedarline::peer {
 
 /// The interval of a muted end's packets.
 inline constexpr Duration heartbeat_interval = 1s;
+/// The interval while the callee rings. Audio is due within 1 s of the answer, so the caller must
+/// notice a dead path sooner than in a muted call.
+inline constexpr Duration ringing_heartbeat_interval = 150ms;
 /// Five frames. Random loss almost never causes a silence this long.
 inline constexpr Duration audio_silence_timeout = 100ms;
 
@@ -19,7 +22,7 @@ class PathSelector {
   void handle_audio(TimePoint now);
   /// Takes the other end's statement of whether it is sending audio.
   void handle_streaming_state(TimePoint now, bool is_streaming);
-  void update(Schedule& schedule);
+  void update(Schedule& schedule, Duration remote_heartbeat_interval);
 
   /// Returns nothing during a search.
   std::optional<PathId> get_selected_path() const {
@@ -31,7 +34,7 @@ class PathSelector {
 
  private:
   void start_stream(TimePoint now);
-  TimePoint get_silence_deadline(const Path& path) const;
+  TimePoint get_silence_deadline(const Path& path, Duration remote_heartbeat_interval) const;
   void continue_search(Schedule& schedule);
   void select_path(TimePoint now, PathId id);
 

@@ -125,6 +125,20 @@ TEST_P(NatRebindTest, CallContinuesWhenTheNatChangesPortsMidCall) {
   EXPECT_EQ(callee.path.is_direct, is_direct);
 }
 
+TEST_P(NatRebindTest, AudioStartsInTimeWhenTheNatChangesPortsAtTheAnswer) {
+  const auto [is_direct, end_mask] = GetParam();
+  can_punch = is_direct;
+  network.one_way_delay = 100ms;
+  start_ringing();
+  network.run_for(2s);
+  caller.host.address.port += end_mask & 1;
+  callee.host.address.port += end_mask & 2;
+  run_command(callee, CommandKind::answer);
+  stream_audio(1s);
+  EXPECT_FALSE(caller.audio_frames.empty());
+  EXPECT_FALSE(callee.audio_frames.empty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Ends, NatRebindTest,
                          testing::Combine(testing::Bool(), testing::Values(1, 2, 3)));
 
