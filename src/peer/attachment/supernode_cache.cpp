@@ -98,7 +98,7 @@ TimePoint SupernodeCache::get_next_retry_time(std::span<const Address> held) con
 std::vector<Address> SupernodeCache::sample_supernodes(Random& random, std::size_t count) const {
   std::vector<Entry> shuffled = entries_;
   std::shuffle(shuffled.begin(), shuffled.end(), random);
-  std::ranges::stable_sort(shuffled, {}, &Entry::is_deferred);
+  std::ranges::partition(shuffled, std::logical_not{}, &Entry::is_deferred);
   shuffled.resize(std::min(count, shuffled.size()));
   std::vector<Address> sample(shuffled.size());
   std::ranges::transform(shuffled, sample.begin(), &Entry::address);
