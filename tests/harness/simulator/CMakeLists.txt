@@ -1,0 +1,1 @@
+cedarline_add_test(simulator_test cedarline_simulator)
