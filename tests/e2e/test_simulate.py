@@ -1,0 +1,32 @@
+"""`cedarline simulate`: determinism and random fault schedules."""
+
+import json
+from pathlib import Path
+
+from driver import REPOSITORY, Argument, run_cedarline
+
+EVERY_EVENT = Path(__file__).with_name("every-event.toml")
+RANDOM_FAULTS = REPOSITORY / "scenarios/random-faults.toml"
+
+
+def simulate_history(output_directory: Path, *arguments: Argument) -> bytes:
+    result = run_cedarline("simulate", EVERY_EVENT, "--out", output_directory, *arguments)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return (output_directory / "history.jsonl.zst").read_bytes()
+
+
+def test_history_depends_on_the_seed_and_not_on_the_thread_count(tmp_path: Path) -> None:
+    history = simulate_history(tmp_path / "first", "--seed", 1, "--threads", 1)
+    assert simulate_history(tmp_path / "second", "--seed", 1, "--threads", 3) == history
+    assert simulate_history(tmp_path / "third", "--seed", 2, "--threads", 1) != history
+
+
+def test_random_fault_schedules_keep_the_safety_promises(tmp_path: Path) -> None:
+    schedule_count = 40
+    result = run_cedarline("simulate", RANDOM_FAULTS, "--out", tmp_path, "--threads", 2,
+                           "--random-faults", schedule_count)
+    assert result.returncode == 0, result.stdout + result.stderr
+    lines = (tmp_path / "schedules.jsonl").read_text().splitlines()
+    assert len(lines) == schedule_count
+    for line in lines:
+        assert min(json.loads(line)["checked"].values()) > 0, line
