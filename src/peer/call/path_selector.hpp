@@ -8,7 +8,7 @@ namespace cedarline::peer {
 inline constexpr Duration heartbeat_interval = 1s;
 /// The interval while the callee rings. Audio is due within 1 s of the answer, so the caller must
 /// notice a dead path sooner than in a muted call.
-inline constexpr Duration ringing_heartbeat_interval = 150ms;
+inline constexpr Duration ringing_heartbeat_interval = 100ms;
 /// Five frames. Random loss almost never causes a silence this long.
 inline constexpr Duration audio_silence_timeout = 100ms;
 
