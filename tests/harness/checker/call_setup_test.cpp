@@ -65,6 +65,13 @@ TEST_F(CallSetup, UnavailableEndsProbesAndUnmeasuredCallsAreExcluded) {
   expect_metric("call_failure_rate", 0, 0);
 }
 
+TEST_F(CallSetup, FinalRefusalOfAValidSessionDoesNotExcuseTheCallee) {
+  add_restart(10s, 1);
+  add_record(11s, 1, record::SignInRefused{ErrorCode::invalid_argument, 1000});
+  add_refused_call(20s, 0, {call, 1});
+  expect_metric("call_failure_rate", 1, 1);
+}
+
 TEST_F(CallSetup, RingMayPrecedeItsDialInAMergedHistory) {
   add_record(999ms, 1, record::Ringing{call});
   add_record(1s, 0, record::CallDialed{call, 1});

@@ -38,6 +38,17 @@ TEST_F(SupernodePool, LoadAndSizeComeFromTheClientsView) {
   EXPECT_EQ(check_history().metrics.at("supernode_count_min").value, 1);
 }
 
+TEST_F(SupernodePool, FrozenAndOrphanedClientsAreNotAttached) {
+  add_record(10s, 100, record::FreezeChanged{true});
+  add_record(20s, 2, record::Stopped{});
+  const Findings findings = check_history();
+  const auto series =
+      std::ranges::find(findings.timeline, "attached_to_live_primary", &Series::name);
+  EXPECT_EQ(series->values.at(5), 11);
+  EXPECT_EQ(series->values.at(15), 10);
+  EXPECT_EQ(series->values.at(25), 1);
+}
+
 TEST_F(SupernodePool, PromotionFailsIfItEndsEarlyWithClientsAndUnscripted) {
   add_promotion(20, 100, 20s, record::Stopped{StopCause::flaky});
   add_promotion(21, 101, 20s, record::RoleChanged{Role::client});

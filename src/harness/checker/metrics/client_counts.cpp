@@ -7,7 +7,7 @@ void ClientCounts::handle_time() {
   if (state_.is_observing() && second > available_counts_.size()) {
     available_counts_.resize(second, available_count_);
     online_counts_.resize(second, online_count_);
-    attached_counts_.resize(second, static_cast<double>(state_.get_attached_client_count()));
+    attached_counts_.resize(second, attached_count_);
   }
 }
 
@@ -20,6 +20,7 @@ void ClientCounts::handle_run_record(const record::PhaseStarted& started) {
 void ClientCounts::handle_status(const Device& device, DeviceStatus previous) {
   available_count_ += int{device.status.is_available} - int{previous.is_available};
   online_count_ += int{device.status.is_online} - int{previous.is_online};
+  attached_count_ += int{device.status.is_attached} - int{previous.is_attached};
 }
 
 void ClientCounts::add_findings(Findings& findings) {

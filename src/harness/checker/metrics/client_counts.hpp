@@ -20,6 +20,7 @@ class ClientCounts : public Analyzer {
  private:
   std::uint32_t available_count_ = 0;
   std::uint32_t online_count_ = 0;
+  std::uint32_t attached_count_ = 0;
   std::uint32_t initial_online_count_ = 0;
   std::vector<double> available_counts_;
   std::vector<double> online_counts_;

@@ -50,6 +50,8 @@ struct DeviceStatus {
   bool is_available = false;
   /// Reachable, signed in since it started, and still the owner of the session.
   bool is_online = false;
+  /// Online, with a primary supernode that has not died.
+  bool is_attached = false;
   /// Its process has the role of a supernode, draining or not.
   bool is_supernode = false;
 

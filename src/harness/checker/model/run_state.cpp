@@ -20,9 +20,11 @@ DeviceStatus derive_status(const Device& device) {
   const bool is_reachable =
       device.is_running() && !device.is_frozen && !device.impairment.is_cut_off;
   const bool has_session = is_reachable && !device.has_ended_session;
+  const bool is_online = has_session && device.user->owner == &device && device.has_signed_in();
   return {.is_reachable = is_reachable,
           .is_available = has_session && device.user->current == &device,
-          .is_online = has_session && device.user->owner == &device && device.has_signed_in(),
+          .is_online = is_online,
+          .is_attached = is_online && device.primary.supernode != no_device,
           .is_supernode = device.has_process &&
                           (device.role == Role::supernode || device.role == Role::draining)};
 }
@@ -33,6 +35,10 @@ bool is_retryable(ErrorCode error) {
   return error == ErrorCode::overloaded || error == ErrorCode::rate_limited ||
          error == ErrorCode::unavailable || error == ErrorCode::outcome_unknown ||
          error == ErrorCode::storage_failure;
+}
+
+bool is_credential_error(ErrorCode error) {
+  return error == ErrorCode::wrong_password || error == ErrorCode::unknown_user;
 }
 
 bool is_write(CommandKind kind) {
@@ -127,11 +133,11 @@ void RunState::apply(Device& device, const record::Stopped& stopped) {
   pending_commands_.erase(device.index);
   apply(device, record::PrimaryChanged{});
   if (const auto clients = attached_clients_.extract(device.index)) {
-    attached_client_count_ -= clients.mapped().devices.size();
-    for (Device* client : clients.mapped().devices) {
+    for (const auto& [index, client] : clients.mapped().devices) {
       client->primary = {};
       client->orphaned_at = now_;
       client->reachable_time_at_orphaning = get_reachable_time(*client);
+      update_statuses(*client->user);
     }
   }
 }
@@ -201,9 +207,11 @@ void RunState::apply(Device& device, const record::SignInRefused& refusal) {
   // `cancelled` ends the attempt that a newer command of this device replaces.
   if (!is_retryable(refusal.error) && refusal.error != ErrorCode::cancelled) {
     device.login_closed_at = std::min(device.login_closed_at, now_);
-    // A refused password leaves an established session as it is.
-    device.has_ended_session |= !device.status.is_online || refusal.error == ErrorCode::superseded;
   }
+  // Only these answers, which the promises verify, excuse a device from being callable. A refused
+  // password leaves an established session as it is.
+  device.has_ended_session |= refusal.error == ErrorCode::superseded ||
+                              (is_credential_error(refusal.error) && !device.status.is_online);
 }
 
 void RunState::apply(Device& device, const record::Superseded& /*superseded*/) {
@@ -225,16 +233,14 @@ void RunState::apply(Device& device, const record::AttemptStarted& attempt) {
 void RunState::apply(Device& device, const record::PrimaryChanged& change) {
   if (device.primary.supernode != no_device) {
     AttachedClients& clients = attached_clients_.at(device.primary.supernode);
-    clients.devices.erase(&device);
+    clients.devices.erase(device.index);
     clients.primary_count -= device.primary.is_standby ? 0 : 1;
-    --attached_client_count_;
   }
   device.primary = device.has_process ? change : record::PrimaryChanged{};
   if (device.primary.supernode != no_device) {
     AttachedClients& clients = attached_clients_[change.supernode];
-    clients.devices.insert(&device);
+    clients.devices.emplace(device.index, &device);
     clients.primary_count += change.is_standby ? 0 : 1;
-    ++attached_client_count_;
   }
 }
 

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
@@ -29,12 +30,14 @@ struct StatusChange {
 
 /// The running clients that name one supernode as their first attachment.
 struct AttachedClients {
-  absl::flat_hash_set<Device*> devices;
+  absl::btree_map<DeviceIndex, Device*> devices;
   std::uint32_t primary_count = 0;
 };
 
 /// Whether a refused sign-in attempt must be retried without a new command.
 bool is_retryable(ErrorCode error);
+
+bool is_credential_error(ErrorCode error);
 
 /// Whether the command changes an account, a contact list or a block list.
 bool is_write(CommandKind kind);
@@ -70,8 +73,6 @@ class RunState {
   const PendingCommand* find_command(const Device& device, std::uint32_t id) const;
   std::span<const PendingCommand> get_pending_commands(const Device& device) const;
   std::uint32_t get_primary_client_count(const Device& supernode) const;
-  /// Of running clients whose first attachment has not died.
-  std::size_t get_attached_client_count() const { return attached_client_count_; }
   /// Both stand still from Phase::finished, when hosts end their processes without a record.
   Duration get_active_time(const Device& device) const;
   Duration get_reachable_time(const Device& device) const;
@@ -121,7 +122,6 @@ class RunState {
   absl::node_hash_map<UserIndex, User> users_;
   absl::flat_hash_map<DeviceIndex, absl::InlinedVector<PendingCommand, 1>> pending_commands_;
   absl::flat_hash_map<DeviceIndex, AttachedClients> attached_clients_;
-  std::size_t attached_client_count_ = 0;
   std::set<std::pair<std::uint8_t, DirectoryFault>> directory_faults_;
   Duration directory_fault_changed_at_ = infinite_past;
   bool has_lost_host_ = false;

@@ -82,7 +82,7 @@ void Durability::handle_record(const Device& device, const record::SignedIn& /*s
 }
 
 void Durability::handle_record(const Device& device, const record::SignInRefused& refusal) {
-  if (refusal.error == ErrorCode::wrong_password || refusal.error == ErrorCode::unknown_user) {
+  if (is_credential_error(refusal.error)) {
     check_password(device, true);
   }
 }

@@ -66,9 +66,7 @@ void SingleSession::check_session_end(const Device& device, ErrorCode cause) {
 
 void SingleSession::handle_record(const Device& device, const record::SignInRefused& refusal) {
   const bool rejects_device_secret =
-      device.attempt_kind == overlay::AttemptKind::resume &&
-      (refusal.error == ErrorCode::wrong_password || refusal.error == ErrorCode::unknown_user ||
-       refusal.error == ErrorCode::not_signed_in);
+      device.attempt_kind == overlay::AttemptKind::resume && is_credential_error(refusal.error);
   if (refusal.error == ErrorCode::superseded || rejects_device_secret) {
     check_session_end(device, refusal.error);
   }
