@@ -11,6 +11,8 @@ namespace {
 constexpr Duration entry_gap_max = 1500ms;
 constexpr Duration replica_timeout = 4s;
 constexpr Duration maintenance_interval = 1s;
+/// A hint update is ignored if it repeats one of this many before it.
+constexpr std::uint8_t hint_replay_window = 64;
 
 /// The front end has checked the size.
 template <typename Value>
@@ -155,7 +157,7 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
       row.hint = {};
       break;
     case proto::Command::kUpdateHint:
-      if (row.hint_sequence != static_cast<std::uint8_t>(command.sequence())) {
+      if (static_cast<std::uint8_t>(row.hint_sequence - command.sequence()) >= hint_replay_window) {
         row.hint_sequence = static_cast<std::uint8_t>(command.sequence());
         row.hint = read_field<LocationHint>(command.update_hint());
       }

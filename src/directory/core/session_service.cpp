@@ -42,7 +42,7 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
 
 const KeyedRateLimiter* SessionService::apply_rate_limits(TimePoint now,
                                                           const PendingSessionRequest& pending) {
-  const std::uint64_t key = pending.session.id;
+  const std::uint64_t key = hash_integers(pending.session.id, pending.requester.source.address.ip);
   if (!request_limiter_.try_consume(now, key)) {
     return &request_limiter_;
   }

@@ -36,8 +36,8 @@ class SessionService {
   proto::Response sample_pool(AddressSample supernodes) const;
 
   ServiceContext context_;
-  /// Per session, so that a replaced session cannot exhaust the limits of the current one. The
-  /// burst holds several reads of the longest lists.
+  /// Per session and source, so that neither a replaced session nor a replay by a supernode
+  /// exhausts the user's limits. The burst holds several reads of the longest lists.
   KeyedRateLimiter request_limiter_{{.units_per_second = 1000, .burst_units = 5000}};
   KeyedRateLimiter location_limiter_{{.units_per_second = 10, .burst_units = 50}};
   /// Per user.

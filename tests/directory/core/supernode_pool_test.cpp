@@ -47,10 +47,16 @@ TEST_F(SupernodePoolTest, SignInSampleSpansFailureDomainsAndIsTheLocationHint) {
 TEST_F(SupernodePoolTest, FetchingSupernodesReplacesTheHint) {
   add_supernodes(12);
   SessionDevice& ann = add_signed_in_device("ann");
+  std::vector<Packet> earlier_fetch;
+  record_packets(ann, earlier_fetch, true);
+  ASSERT_TRUE(ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes,
+                                                   overlay::AddressList{}));
+  network.filter = nullptr;
   const Address attachment = devices[5].host.address;
   const auto sample = ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes,
                                                            overlay::AddressList{attachment})
                           .value();
+  replay_packets(earlier_fetch);
   EXPECT_THAT(fetch_location(devices[0], "ann").value().supernodes,
               ElementsAre(attachment, sample.supernodes.at(0), sample.supernodes.at(1)));
 }

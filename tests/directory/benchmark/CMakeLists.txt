@@ -1,0 +1,4 @@
+find_package(benchmark REQUIRED)
+
+add_executable(sign_in_benchmark EXCLUDE_FROM_ALL sign_in_benchmark.cpp)
+target_link_libraries(sign_in_benchmark PRIVATE cedarline_directory_core benchmark::benchmark_main)

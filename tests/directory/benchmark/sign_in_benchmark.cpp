@@ -1,0 +1,149 @@
+// The CPU time of a sign-in in the state machines of three replicas, with real cryptography and
+// without sockets, etcd or RocksDB.
+#include <benchmark/benchmark.h>
+
+#include "crypto/user_name.hpp"
+#include "directory/core/account_import.hpp"
+#include "directory/core/authority.hpp"
+#include "directory/core/directory.hpp"
+#include "directory/protocol/messages.pb.h"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr std::uint32_t replica_count = 3;
+/// The tables are then far larger than the CPU's caches.
+constexpr std::size_t user_count = 1'000'000;
+
+std::string get_user_name(std::size_t index) { return "user" + std::to_string(index); }
+
+/// Is also the replicas' transport, their log, and a store that discards writes.
+class Tier final : private Transport, private ReplicatedLog, private KeyValueStore {
+ public:
+  Tier() {
+    for (std::uint32_t index = 0; index < replica_count; ++index) {
+      replicas_.push_back(
+          std::make_unique<Directory>(now_, DirectoryConfig{policy_, index, replica_count, keys_},
+                                      DirectoryEnvironment{*this, random_, suite_, *this, *this}));
+    }
+    now_ += permit_wait;
+    for (std::size_t index = 0; index < user_count; ++index) {
+      add_password_sign_in(index);
+      if (requests_.size() == 1000) {
+        run_batch();
+      }
+    }
+  }
+
+  std::size_t draw_user_index() { return random_.draw_below(user_count); }
+
+  void add_resume(std::size_t index) {
+    const CredentialId device = get_device(index);
+    wire::Writer plaintext;
+    add_request({DatagramType::resume_request, device, authority_.derive_device_secret(device)},
+                plaintext.write(ResumeRequest{.counter = ++resume_counter_}).get_view());
+  }
+
+  void add_challenge_request() {
+    proto::PasswordRequest request;
+    request.set_user_name(get_user_name(0));
+    request.mutable_get_challenge();
+    add_request(password_key_, wire::serialize_message(request));
+  }
+
+  void add_password_sign_in(std::size_t index) {
+    const std::uint32_t generation = generations_[index]++;
+    const ChallengeTag tag = authority_.derive_challenge_tag(
+        get_device(index), generation, derive_password_verifier(suite_, PasswordProof{}));
+    proto::PasswordRequest request;
+    request.set_user_name(get_user_name(index));
+    request.mutable_sign_in()->mutable_proof()->resize(sizeof(PasswordProof));
+    request.mutable_sign_in()->mutable_public_keys()->resize(sizeof(SessionPublicKeys));
+    request.mutable_sign_in()->mutable_challenge()->set_generation(generation);
+    request.mutable_sign_in()->mutable_challenge()->set_tag(tag.data(), tag.size());
+    add_request(password_key_, wire::serialize_message(request));
+  }
+
+  /// Serves the added requests through one log entry, and returns the number of sign-ins granted.
+  std::uint64_t run_batch() {
+    const std::uint64_t initial_count = count_grants();
+    now_ += 10ms;
+    for (const Bytes& request : std::exchange(requests_, {})) {
+      replicas_[0]->handle_datagram(now_, {}, request);
+    }
+    replicas_[0]->handle_timeout(now_);
+    for (const auto& replica : replicas_) {
+      replica->handle_log_entry(now_, Revision{}, entry_);
+    }
+    return count_grants() - initial_count;
+  }
+
+ private:
+  std::uint64_t count_grants() const {
+    const DirectoryStatistics& statistics = replicas_[0]->get_statistics();
+    return statistics.resume_count + statistics.password_sign_in_count;
+  }
+
+  CredentialId get_device(std::size_t index) const {
+    return {crypto::derive_user_id(get_user_name(index)), authority_.derive_device_id(exchange_)};
+  }
+
+  void add_request(const RequestKey& key, ByteView plaintext) {
+    requests_.push_back(to_bytes(encode_request(suite_, key, {.nonce = random_()}, plaintext)
+                                     .pad_to(reply_overhead + grant_reply_size_max)
+                                     .get_view()));
+  }
+
+  void send(const Endpoint& /*destination*/, ByteView /*datagram*/) override {}
+  void append_entry(Bytes entry) override { entry_ = std::move(entry); }
+  std::optional<Bytes> get_value(ByteView key) override {
+    return std::ranges::equal(key, account_.key) ? std::optional(account_.value) : std::nullopt;
+  }
+  void put_value(ByteView /*key*/, ByteView /*value*/) override {}
+  void erase_value(ByteView /*key*/) override {}
+  void scan_prefix(ByteView /*prefix*/, const Visitor& /*visitor*/) override {}
+  void commit_revision(Revision /*revision*/) override {}
+  Revision get_revision() const override { return {}; }
+
+  const crypto::Suite& suite_ = crypto::get_sodium_suite();
+  Policy policy_;
+  SeededRandom random_{1};
+  DirectoryKeys keys_ = derive_directory_keys(suite_, {});
+  Authority authority_{suite_, keys_};
+  ExchangeId exchange_{suite_.derive_exchange_keys({1}).public_key,
+                       get_key_prefix(keys_.exchange_keys[0].public_key)};
+  RequestKey password_key_{DatagramType::password_request, exchange_,
+                           authority_.derive_request_key({.key_id = exchange_}).value()};
+  KeyValuePair account_ = encode_imported_account({.name = get_user_name(0)});
+  std::vector<std::uint32_t> generations_ = std::vector<std::uint32_t>(user_count);
+  std::uint64_t resume_counter_ = 0;
+  TimePoint now_;
+  std::vector<std::unique_ptr<Directory>> replicas_;
+  std::vector<Bytes> requests_;
+  Bytes entry_;
+};
+
+void measure_sign_ins(benchmark::State& state, bool is_resume) {
+  static Tier tier;
+  const std::int64_t batch_size = state.range(0);
+  while (state.KeepRunningBatch(batch_size)) {
+    state.PauseTiming();
+    for (std::int64_t index = 0; index < batch_size; ++index) {
+      if (is_resume) {
+        tier.add_resume(tier.draw_user_index());
+      } else {
+        tier.add_challenge_request();
+        tier.add_password_sign_in(tier.draw_user_index());
+      }
+    }
+    state.ResumeTiming();
+    CEDARLINE_CHECK(std::cmp_equal(tier.run_batch(), batch_size));
+  }
+}
+
+BENCHMARK_CAPTURE(measure_sign_ins, resume, true)->Arg(1)->Arg(16)->Arg(256);
+BENCHMARK_CAPTURE(measure_sign_ins, password, false)->Arg(1)->Arg(256);
+
+}  // namespace
+}  // namespace cedarline::directory
