@@ -35,7 +35,7 @@ Duration get_heartbeat_interval(bool is_caller, CallPhase phase) {
 }
 
 Duration compute_retry_interval(Duration elapsed, Duration interval_min) {
-  return std::clamp(elapsed / 6, interval_min, retry_interval_max);
+  return std::clamp(elapsed / 4, interval_min, retry_interval_max);
 }
 
 }  // namespace
@@ -113,8 +113,19 @@ void CallConnection::update_paths(Schedule& schedule) {
   }
   reserver_.update(schedule, {.start_time = start_time_,
                               .is_isolated = selector_.is_isolated(),
+                              .purpose = get_reservation_purpose(),
                               .receive_path = local_.requested_path,
                               .send_path = remote_.requested_path});
+}
+
+call::Reservation::Purpose CallConnection::get_reservation_purpose() {
+  const Path* send_path = get_send_path();
+  if (receive_time_ != never && !selector_.is_isolated() &&
+      (send_path == nullptr || !send_path->is_draining)) {
+    return call::Reservation::STANDBY;
+  }
+  return local_.phase == call::EndState::ANSWERED ? call::Reservation::RECOVERY
+                                                  : call::Reservation::FIRST_PATH;
 }
 
 // Until the callee rings, the caller may be blocked, and must not learn the callee's address.
@@ -172,13 +183,16 @@ void CallConnection::route_state(Schedule& schedule) {
   }
   const TimePoint now = schedule.now;
   const TimePoint start_time = routing_start_time_.emplace(routing_start_time_.value_or(now));
+  const bool is_reachable = is_acknowledged() && !context_.attachments.get_attachments().empty();
+  const Duration interval = is_reachable
+                                ? retry_interval_max
+                                : compute_retry_interval(now - start_time, routing_interval_min);
+  const TimePoint reply_time = paths_.find_path(PathId::router)->receive_time;
   if (!is_closing() &&
-      schedule.is_due(std::max(start_time, paths_.find_path(PathId::router)->receive_time) +
-                      relocation_delay)) {
+      schedule.is_due(std::max(start_time, reply_time + interval) + relocation_delay)) {
     signals_.locate_user(schedule, start_time + relocation_delay);
   }
-  signals_.send_signal(schedule, compute_retry_interval(now - start_time, routing_interval_min),
-                       [&] { return encode_routed_state(now, Probe{}); });
+  signals_.send_signal(schedule, interval, [&] { return encode_routed_state(now, Probe{}); });
 }
 
 // Only the owner probes a working relay. The replies keep the other end's NAT mapping.
@@ -246,7 +260,7 @@ Path* CallConnection::get_send_path() {
 std::optional<overlay::MediaPathChanged> CallConnection::describe_path() {
   const Path* send_path = get_send_path();
   if (send_path == nullptr) {
-    return std::nullopt;
+    return selector_.is_isolated() ? std::optional(overlay::MediaPathChanged{}) : std::nullopt;
   }
   overlay::MediaPathChanged description{.is_direct = !send_path->is_relay()};
   auto& relays = description.relays;

@@ -45,7 +45,7 @@ class CallConnection {
            (published_.end_cause != call::EndState::NONE && is_acknowledged());
   }
   bool is_closed() const { return is_closed_; }
-  /// Returns nothing while either end is searching for a path.
+  /// Returns nothing while either end is searching for a path, and no relays if none delivers.
   std::optional<overlay::MediaPathChanged> describe_path();
   CallPhase get_remote_phase() const { return remote_.phase; }
   EndCause get_remote_end_cause() const { return remote_.end_cause; }
@@ -80,6 +80,7 @@ class CallConnection {
   bool is_closing() const { return local_.end_cause != call::EndState::NONE; }
   bool is_streaming(TimePoint now) const;
   bool allows_direct_path() const;
+  call::Reservation::Purpose get_reservation_purpose();
   /// Returns the path that the other end asks for, or null if packets go on all.
   Path* get_send_path();
   Probe create_probe(TimePoint now, const Path& path, const Address& destination) const;

@@ -77,9 +77,10 @@ void CallConnection::handle_relay_notice(TimePoint now, Path& path, const Endpoi
       set_observed_address(now, notice.observed_address);
     }
     send_probe(now, path, path.remote);
-  } else if (notice.type == call::MediaType::draining ||
-             (notice.type == call::MediaType::unknown_reservation && path.is_confirmed())) {
+  } else if (notice.type == call::MediaType::draining) {
     path.is_draining = true;
+  } else if (notice.type == call::MediaType::unknown_reservation && path.is_confirmed()) {
+    path.is_revoked = true;
   }
 }
 
@@ -103,6 +104,7 @@ void CallConnection::handle_packet(TimePoint now, const Origin& origin, ByteView
   if (path.is_relay()) {
     path.remote = origin.source;
     path.cookie.reset();
+    path.is_revoked = false;
     path.has_relay_answered = true;
   } else if (path.id == PathId::direct) {
     puncher_.set_source_address(now, origin.source.address);

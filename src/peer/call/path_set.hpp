@@ -36,6 +36,8 @@ struct Path {
   std::optional<call::Cookie> cookie;
   bool has_relay_answered = false;
   bool is_draining = false;
+  /// The relay has said that it no longer holds the reservation.
+  bool is_revoked = false;
 
   TimePoint creation_time;
   TimePoint receive_time = never;
@@ -53,7 +55,9 @@ struct Path {
   bool is_relay() const { return id >= PathId::first_relay; }
   bool is_confirmed() const { return confirm_time != never; }
   /// The other end names the direct address, so audio goes there only after a probe's echo.
-  bool is_usable() const { return is_relay() || (id == PathId::direct && is_confirmed()); }
+  bool is_usable() const {
+    return is_relay() ? !is_revoked : id == PathId::direct && is_confirmed();
+  }
 };
 
 class PathSet {

@@ -2,7 +2,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include "protocol/call/messages.pb.h"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::peer {
@@ -15,14 +14,24 @@ constexpr Duration join_timeout_step = 300ms;
 constexpr Duration join_timeout_max = 4s;
 /// Beyond two retransmission timeouts, so that at least three probes are lost.
 constexpr Duration probe_loss_margin = 150ms;
-/// Further attempts are paced, so that a pool that is short of uplink is not flooded with requests.
-constexpr int unpaced_attempt_count = 8;
-constexpr Duration retry_interval = 1s;
+/// How long a replaced relay is kept after its last audio.
+constexpr Duration release_delay = 1s;
+/// The pause after every known supernode has been tried.
+constexpr Duration exhaustion_pause = 1s;
 constexpr std::size_t sample_size = 8;
 constexpr std::size_t tried_supernodes_max = 16;
 
-Bytes encode_reservation(const Path& path) {
+/// Pacing keeps a pool that is short of uplink from being flooded with requests.
+Duration compute_attempt_interval(call::Reservation::Purpose purpose, int attempt_count) {
+  if (purpose == call::Reservation::STANDBY) {
+    return std::clamp<Duration>((attempt_count - 2) * 2s, 0s, 20s);
+  }
+  return std::clamp<Duration>((attempt_count - 7) * 50ms, 0s, 1s);
+}
+
+Bytes encode_reservation(const Path& path, call::Reservation::Purpose purpose = {}) {
   call::Reservation reservation;
+  reservation.set_purpose(purpose);
   reservation.set_secret(path.secret.data(), path.secret.size());
   return wire::serialize_message(reservation);
 }
@@ -53,14 +62,13 @@ void RelayReserver::reserve_relay(TimePoint now, const Address& supernode) {
     tried_supernodes_.erase(tried_supernodes_.begin());
   }
   tried_supernodes_.push_back(supernode);
-  if (++attempt_count_ >= unpaced_attempt_count) {
-    retry_time_ = now + retry_interval;
-  }
+  ++attempt_count_;
+  attempt_time_ = now;
   const link::LinkId link = context_.port.connect(now, supernode);
   // Allows for one retransmission, or for the handshake of a new link.
   const Duration timeout = 3 * context_.port.get_rtt(link) + probe_loss_margin;
   context_.port.send_request(
-      now, link, link::Channel::relay_server, encode_reservation(path), timeout,
+      now, link, link::Channel::relay_server, encode_reservation(path, purpose_), timeout,
       callbacks_.wrap_callback(std::bind_front(&RelayReserver::handle_result, this, id)));
 }
 
@@ -109,8 +117,9 @@ bool RelayReserver::is_working_remote_relay(const CallState& state, const Addres
 
 bool RelayReserver::is_healthy(Schedule& schedule, const CallState& state, const Path& path) {
   // If both ends have chosen one supernode, the caller moves.
-  if (path.is_draining || (paths_.is_caller() && path.is_confirmed() &&
-                           is_working_remote_relay(state, path.remote.address))) {
+  if (path.is_draining || path.is_revoked ||
+      (paths_.is_caller() && path.is_confirmed() &&
+       is_working_remote_relay(state, path.remote.address))) {
     return false;
   }
   if (!path.is_confirmed()) {
@@ -126,6 +135,9 @@ bool RelayReserver::is_healthy(Schedule& schedule, const CallState& state, const
 }
 
 void RelayReserver::update(Schedule& schedule, const CallState& state) {
+  if (std::exchange(purpose_, state.purpose) < state.purpose) {
+    attempt_count_ = 0;
+  }
   const PathList own_paths = get_own_paths();
   const Path* working_path = nullptr;
   bool has_healthy_path = false;
@@ -149,7 +161,7 @@ void RelayReserver::update(Schedule& schedule, const CallState& state) {
   for (const Path* path : own_paths) {
     if (path != working_path && state.receive_path.value_or(path->id) != path->id &&
         state.send_path.value_or(path->id) != path->id &&
-        schedule.is_due(path->audio_time + retry_interval)) {
+        schedule.is_due(path->audio_time + release_delay)) {
       release_relay(schedule.now, *path);
     }
   }
@@ -157,14 +169,16 @@ void RelayReserver::update(Schedule& schedule, const CallState& state) {
 
 void RelayReserver::replace_relay(Schedule& schedule, const CallState& state) {
   if ((!context_.peer.config.policy.dual_relays && (paths_.is_caller() || has_had_relay_)) ||
-      !schedule.is_due(retry_time_)) {
+      !schedule.is_due(
+          std::max(exhaustion_time_ + exhaustion_pause,
+                   attempt_time_ + compute_attempt_interval(purpose_, attempt_count_)))) {
     return;
   }
   const auto supernode = choose_supernode(state);
   if (!supernode) {
     tried_supernodes_.clear();
-    retry_time_ = schedule.now + retry_interval;
-    schedule.add_deadline(retry_time_);
+    exhaustion_time_ = schedule.now;
+    schedule.add_deadline(exhaustion_time_ + exhaustion_pause);
     return;
   }
   const PathList own_paths = get_own_paths();
@@ -185,7 +199,7 @@ std::optional<Address> RelayReserver::choose_supernode(const CallState& state) {
            std::ranges::none_of(paths_, [&](const Path& path) {
              // A silent relay may have restarted, so it is a candidate once all others have failed.
              return path.is_relay() && path.remote.address == address &&
-                    !(state.is_isolated && retry_time_ != never);
+                    !(state.is_isolated && exhaustion_time_ != never);
            });
   };
   // An attachment already has a link, which saves a round trip and public-key work.

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "peer/call/path_set.hpp"
+#include "protocol/call/messages.pb.h"
 
 namespace cedarline::peer {
 
@@ -14,6 +15,7 @@ class RelayReserver {
     /// When the other end first had the keys; no_deadline before.
     TimePoint start_time;
     bool is_isolated = false;
+    call::Reservation::Purpose purpose{};
     /// The paths that this end and the other ask to receive on; nothing for all.
     std::optional<PathId> receive_path;
     std::optional<PathId> send_path;
@@ -44,10 +46,13 @@ class RelayReserver {
   CallbackScope callbacks_;
   AddressCallback address_callback_;
   std::uint32_t reservation_count_ = 0;
-  /// Since a relay last worked.
+  /// Since a relay last worked, or the call lost its last path.
   int attempt_count_ = 0;
   bool has_had_relay_ = false;
-  TimePoint retry_time_ = never;
+  call::Reservation::Purpose purpose_ = call::Reservation::FIRST_PATH;
+  TimePoint attempt_time_ = never;
+  /// When there was last no supernode left to try.
+  TimePoint exhaustion_time_ = never;
   std::vector<Address> tried_supernodes_;
 };
 

@@ -1,8 +1,8 @@
 #include "supernode/relay/relay.hpp"
 
 #include <algorithm>
+#include <cmath>
 
-#include "protocol/call/messages.pb.h"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::supernode {
@@ -14,19 +14,30 @@ constexpr Duration accounting_period = 1s;
 /// Outlasts two lost heartbeats of a muted call.
 constexpr Duration active_lifetime = 3s;
 constexpr std::size_t ip_udp_header_size = 28;
-/// 50 frames of the largest size, with room for probes and for a burst after a stall.
+
+/// The least charge of a call in progress: 40 kbit/s each way, and headers.
+constexpr double active_charge_kbps = 135;
+/// A call has two reservations and most calls are direct, so at most a fifth ever carry audio.
+constexpr double standby_charge_kbps = active_charge_kbps / 5;
+
+/// What one end may send per period. An active end is guaranteed 60 frames of 100 bytes, and a
+/// standby end has priority for its probes. The rest competes for the uplink that no call holds.
+constexpr std::size_t active_allowance_bytes = 10'000;
+constexpr std::size_t standby_allowance_bytes = 1500;
 constexpr std::size_t end_bytes_per_period_max =
     80 * (ip_udp_header_size + call::prefix_size + call::packet_size_max);
 
-/// The least charge of a call in progress: 40 kbit/s each way, and headers.
-constexpr double active_charge_kbps = 130;
-/// A call has two reservations and most calls are direct, so about a fifth carry audio.
-constexpr double standby_charge_kbps = active_charge_kbps / 5;
-/// Reservations are admitted up to this share of the uplink; the rest is for control traffic and
-/// for standbys that become active.
-constexpr double admission_uplink_share = 0.65;
-/// Above this share, calls are asked to move.
-constexpr double shedding_uplink_share = 0.8;
+/// Shares of the uplink. New calls and standbys stop at the first, which leaves room for the calls
+/// of failed relays. Forwarding never exceeds the sum of the other two: a full uplink queue would
+/// delay every call, and their failovers would double the load.
+constexpr double admission_uplink_share = 0.5;
+constexpr double audio_uplink_share = 0.65;
+constexpr double standby_uplink_share = 0.08;
+
+Rate to_byte_rate(double kbps) {
+  const double bytes_per_second = std::max(kbps, 1.0) * 1000 / 8;
+  return {bytes_per_second, std::max<double>(bytes_per_second / 5, datagram_size_max)};
+}
 
 }  // namespace
 
@@ -63,18 +74,53 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
   }
   const Side other_side = side == Side::owner ? Side::guest : Side::owner;
   const End& receiver = reservation->ends[to_underlying(other_side)];
-  if (!receiver.endpoint || sender.byte_count >= end_bytes_per_period_max ||
-      context_.drops_forwarded_traffic) {
+  if (parsed->type == call::RelayType::data && !try_activate(now, *reservation)) {
+    // Standbys are overbooked. Both ends learn from their next packet that this one is void.
+    erase_reservation(reservation->token);
+    validator_.send_notice(now, source, call::MediaType::unknown_reservation, parsed->token);
     return;
   }
-  sender.byte_count += ip_udp_header_size + call::prefix_size + parsed->payload.size();
-  if (parsed->type == call::RelayType::data) {
-    reservation->active_expiry = now + active_lifetime;
+  const std::size_t size = ip_udp_header_size + call::prefix_size + parsed->payload.size();
+  if (!receiver.endpoint || context_.drops_forwarded_traffic ||
+      !admit_packet(now, *reservation, sender, size)) {
+    return;
   }
   const call::MediaDatagram forwarded{.type = call::MediaType::packet,
                                       .token = call::replace_side(parsed->token, other_side),
                                       .payload = parsed->payload};
   context_.transport.send(*receiver.endpoint, call::encode_datagram(forwarded).get_view());
+}
+
+bool Relay::try_activate(TimePoint now, Reservation& reservation) {
+  if (!reservation.active_expiry) {
+    if (!has_uplink_for(call::Reservation::RECOVERY)) {
+      return false;
+    }
+    add_to_totals(reservation, -1);
+    reservation.active_expiry = now;
+    reservation.charge_kbps = active_charge_kbps;
+    add_to_totals(reservation, 1);
+  }
+  reservation.active_expiry = now + active_lifetime;
+  return true;
+}
+
+bool Relay::admit_packet(TimePoint now, const Reservation& reservation, End& sender,
+                         std::size_t size) {
+  const auto try_consume = [&](RateLimiter& limiter, double kbps) {
+    return limiter.try_consume(now, to_byte_rate(kbps), static_cast<double>(size));
+  };
+  const bool is_within_allowance =
+      reservation.active_expiry
+          ? sender.byte_count < active_allowance_bytes
+          : sender.byte_count < standby_allowance_bytes &&
+                try_consume(standby_limiter_, get_uplink_kbps(standby_uplink_share));
+  const bool is_admitted =
+      is_within_allowance || (sender.byte_count < end_bytes_per_period_max &&
+                              try_consume(spare_limiter_, get_uplink_kbps(audio_uplink_share) -
+                                                              active_count_ * active_charge_kbps));
+  sender.byte_count += is_admitted ? size : 0;
+  return is_admitted;
 }
 
 bool Relay::try_bind(TimePoint now, const Endpoint& source, const call::RelayDatagram& datagram,
@@ -104,8 +150,14 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
   const Reservation* existing = find_reservation(call::derive_token(*secret, Side::owner));
   const bool is_owner = existing != nullptr && existing->owner == message.session->user;
   if (message.request) {
+    const bool is_admitted = existing == nullptr && !host_.is_draining() &&
+                             reservations_.size() < reservations_max &&
+                             has_uplink_for(request->purpose());
+    if (is_admitted) {
+      add_reservation(now, message, *secret);
+    }
     call::ReservationResult result;
-    result.set_is_granted(existing != nullptr ? is_owner : add_reservation(now, message, *secret));
+    result.set_is_granted(is_admitted || is_owner);
     if (message.source.protocol == Protocol::udp) {
       result.set_observed_address(message.source.address.to_integer());
     }
@@ -116,12 +168,23 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
   report_utilization();
 }
 
-bool Relay::add_reservation(TimePoint now, const link::Message& request,
-                            const crypto::ShortKey& secret) {
-  if (host_.is_draining() || reservations_.size() >= reservations_max ||
-      load_kbps_ + active_charge_kbps > get_budget_kbps()) {
-    return false;
+bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
+  const double load_kbps = purpose == call::Reservation::STANDBY ? load_kbps_ : active_load_kbps_;
+  return load_kbps + active_charge_kbps <= get_uplink_kbps(purpose == call::Reservation::RECOVERY
+                                                               ? audio_uplink_share
+                                                               : admission_uplink_share);
+}
+
+void Relay::add_to_totals(const Reservation& reservation, int sign) {
+  load_kbps_ += sign * reservation.charge_kbps;
+  if (reservation.active_expiry) {
+    active_load_kbps_ += sign * reservation.charge_kbps;
+    active_count_ += sign;
   }
+}
+
+void Relay::add_reservation(TimePoint now, const link::Message& request,
+                            const crypto::ShortKey& secret) {
   const UserId owner = request.session->user;
   if (const auto& tokens = tokens_by_owner_[owner]; tokens.size() >= reservations_per_user_max) {
     erase_reservation(std::ranges::min(tokens, {}, [this](call::Token token) {
@@ -140,14 +203,13 @@ bool Relay::add_reservation(TimePoint now, const link::Message& request,
                            .secret = secret,
                            .owner = owner,
                            .charge_kbps = standby_charge_kbps});
-  load_kbps_ += standby_charge_kbps;
-  return true;
+  add_to_totals(reservations_.back(), 1);
 }
 
 void Relay::erase_reservation(call::Token token) {
   const std::size_t index = index_by_token_.at(token);
   Reservation& reservation = reservations_[index];
-  load_kbps_ = std::max(load_kbps_ - reservation.charge_kbps, 0.0);
+  add_to_totals(reservation, -1);
   auto& tokens = tokens_by_owner_.at(reservation.owner);
   tokens.erase(std::ranges::find(tokens, token));
   if (tokens.empty()) {
@@ -171,35 +233,23 @@ void Relay::handle_timeout(TimePoint now) {
   }
   const double seconds = to_seconds(std::max(now - period_start_, accounting_period));
   period_start_ = now;
-  load_kbps_ = 0;
   for (Reservation& reservation : reservations_) {
     const std::size_t byte_count = std::exchange(reservation.ends[0].byte_count, 0) +
                                    std::exchange(reservation.ends[1].byte_count, 0);
+    add_to_totals(reservation, -1);
+    if (reservation.active_expiry <= now) {
+      reservation.active_expiry.reset();
+    }
+    // Whole numbers keep the totals free of rounding errors.
     reservation.charge_kbps =
-        std::max(static_cast<double>(byte_count) * 8 / 1000 / seconds,
-                 now < reservation.active_expiry ? active_charge_kbps : standby_charge_kbps);
-    load_kbps_ += reservation.charge_kbps;
+        std::max(std::ceil(static_cast<double>(byte_count) * 8 / 1000 / seconds),
+                 reservation.active_expiry ? active_charge_kbps : standby_charge_kbps);
+    add_to_totals(reservation, 1);
   }
   if (host_.is_draining()) {
     handle_drain_started(now);  // Notices are unreliable, so each period repeats them.
-  } else {
-    shed_excess_load(now);
   }
   report_utilization();
-}
-
-// Standbys are overbooked. A call that is asked to move is still forwarded until it has.
-void Relay::shed_excess_load(TimePoint now) {
-  double free_kbps = context_.config.supernode.uplink_kbps * shedding_uplink_share;
-  for (const Reservation& reservation : reservations_) {
-    if (reservation.charge_kbps <= standby_charge_kbps) {
-      continue;
-    }
-    free_kbps -= reservation.charge_kbps;
-    if (free_kbps < 0) {
-      send_draining_notices(now, reservation);
-    }
-  }
 }
 
 void Relay::handle_drain_started(TimePoint now) {
@@ -217,13 +267,14 @@ void Relay::send_draining_notices(TimePoint now, const Reservation& reservation)
   }
 }
 
-double Relay::get_budget_kbps() const {
-  return std::max(context_.config.supernode.uplink_kbps * admission_uplink_share, 1.0);
+double Relay::get_uplink_kbps(double share) const {
+  return context_.config.supernode.uplink_kbps * share;
 }
 
 // Admission stops one call short of the budget, and the pool must see that point as full.
 void Relay::report_utilization() {
-  const double usable_kbps = std::max(get_budget_kbps() - active_charge_kbps, standby_charge_kbps);
+  const double usable_kbps =
+      std::max(get_uplink_kbps(admission_uplink_share) - active_charge_kbps, standby_charge_kbps);
   host_.set_relay_utilization(std::min(load_kbps_ / usable_kbps, 1.0));
 }
 

@@ -6,7 +6,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/rate_limiter.hpp"
 #include "overlay/supernode_services.hpp"
+#include "protocol/call/messages.pb.h"
 #include "supernode/relay/address_validator.hpp"
 
 namespace cedarline::supernode {
@@ -39,8 +41,8 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   struct Reservation {
     std::array<End, 2> ends;  ///< Indexed by call::Side.
     TimePoint owner_receive_time;
-    /// Until then the reservation is charged as a call in progress, even if that is muted.
-    TimePoint active_expiry = TimePoint::min();
+    /// Set while the reservation holds uplink for a call in progress, even a muted one.
+    std::optional<TimePoint> active_expiry;
     call::Token token{};  ///< The owner's.
     crypto::ShortKey secret{};
     UserId owner{};
@@ -48,14 +50,18 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   };
 
   void handle_message(TimePoint now, const link::Message& message) override;
-  bool add_reservation(TimePoint now, const link::Message& request, const crypto::ShortKey& secret);
+  bool has_uplink_for(call::Reservation::Purpose purpose) const;
+  void add_reservation(TimePoint now, const link::Message& request, const crypto::ShortKey& secret);
   void erase_reservation(call::Token token);
   Reservation* find_reservation(call::Token token);
   bool try_bind(TimePoint now, const Endpoint& source, const call::RelayDatagram& datagram,
                 Reservation& reservation);
   void send_draining_notices(TimePoint now, const Reservation& reservation);
-  void shed_excess_load(TimePoint now);
-  double get_budget_kbps() const;
+  bool try_activate(TimePoint now, Reservation& reservation);
+  bool admit_packet(TimePoint now, const Reservation& reservation, End& sender, std::size_t size);
+  /// Adds the reservation to the totals, or removes it if `sign` is -1.
+  void add_to_totals(const Reservation& reservation, int sign);
+  double get_uplink_kbps(double share) const;
   void report_utilization();
 
   overlay::Context& context_;
@@ -67,6 +73,10 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   absl::flat_hash_map<UserId, absl::InlinedVector<call::Token, 2>> tokens_by_owner_;
   TimePoint period_start_;
   double load_kbps_ = 0;
+  double active_load_kbps_ = 0;
+  int active_count_ = 0;
+  RateLimiter standby_limiter_;
+  RateLimiter spare_limiter_;
 };
 
 }  // namespace cedarline::supernode

@@ -29,8 +29,10 @@ struct RelayTest : testing::Test {
     };
   }
 
-  bool reserve_relay(CallClient& client, const crypto::ShortKey& key) {
+  bool reserve_relay(CallClient& client, const crypto::ShortKey& key,
+                     call::Reservation::Purpose purpose = call::Reservation::STANDBY) {
     call::Reservation request;
+    request.set_purpose(purpose);
     request.set_secret(key.data(), key.size());
     std::optional<bool> is_granted;
     client.port.send_request(
@@ -130,20 +132,42 @@ TEST_F(RelayTest, LimitsTheRateOfOneEnd) {
   EXPECT_LT(count_received(guest_address, MediaType::packet), 250);
 }
 
-TEST_F(RelayTest, AdmitsByUplinkAndAsksOverbookedCallsToMove) {
-  world.config.supernode.uplink_kbps = 400;
-  std::uint8_t granted_count = 0;
-  while (reserve_relay(owner, {granted_count})) {
-    ASSERT_LT(++granted_count, supernode::reservations_per_user_max);
-  }
-  EXPECT_EQ(granted_count, 6);
-  EXPECT_EQ(supernode.utilization, 1);
-  for (std::uint8_t index = 0; index < granted_count; ++index) {
+TEST_F(RelayTest, ShortUplinkGoesToCallsInProgressThenToNewCallsThenToStandbys) {
+  world.config.supernode.uplink_kbps = 440;
+  const auto start_call = [&](std::uint8_t index) {
     send_bind(guest_address, fetch_cookie(guest_address), {index});
-    send_data(guest_address, Side::guest, {index});
+    send_data(owner.host.address, Side::owner, {index});
+  };
+  for (std::uint8_t index = 0; index < 5; ++index) {
+    EXPECT_EQ(reserve_relay(owner, {index}), index < 4);
   }
-  network.run_for(1s);
-  EXPECT_EQ(count_received(guest_address, MediaType::draining), granted_count - 2);
+  EXPECT_EQ(supernode.utilization, 1);
+  EXPECT_TRUE(reserve_relay(owner, {5}, call::Reservation::FIRST_PATH));
+  start_call(5);
+  EXPECT_FALSE(reserve_relay(owner, {6}, call::Reservation::FIRST_PATH));
+  EXPECT_TRUE(reserve_relay(owner, {6}, call::Reservation::RECOVERY));
+  start_call(6);
+  start_call(0);
+  EXPECT_EQ(count_received(guest_address, MediaType::packet), 1);
+  EXPECT_EQ(count_received(owner.host.address, MediaType::unknown_reservation), 1);
+}
+
+TEST_F(RelayTest, StandbyFloodNeitherFillsTheUplinkNorHarmsACall) {
+  world.config.supernode.uplink_kbps = 440;
+  ASSERT_TRUE(reserve_relay(owner, secret));
+  ASSERT_TRUE(reserve_relay(owner, {2}));
+  send_bind(guest_address, fetch_cookie(guest_address));
+  send_bind(third_party_address, fetch_cookie(third_party_address), {2});
+  for (int frame = 0; frame < 500; ++frame) {
+    for (int copy = 0; copy < 10; ++copy) {
+      send_datagram(owner.host.address,
+                    {RelayType::standby_data, call::derive_token({2}, Side::owner)});
+    }
+    send_data(owner.host.address, Side::owner);
+    network.run_for(audio_frame_interval);
+  }
+  EXPECT_EQ(count_received(guest_address, MediaType::packet), 500);
+  EXPECT_LT(count_received(third_party_address, MediaType::packet), 1500);
 }
 
 TEST_F(RelayTest, BoundsAndExpiresTheReservationsOfOneUser) {
