@@ -39,6 +39,7 @@ class ContactBook {
   std::uint32_t postpone_access_read(UserId user, TimePoint read_time);
   void apply_access(TimePoint now, const overlay::ContactAccess& access);
 
+  UserId get_owner() const { return owner_; }
   bool has_list() const { return has_list_; }
   std::uint32_t get_list_version() const { return list_version_; }
   const ChangeTags& get_change_tags() const { return change_tags_; }

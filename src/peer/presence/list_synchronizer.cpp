@@ -18,8 +18,12 @@ constexpr Rate access_read_rate{.units_per_second = 1, .burst_units = access_rea
 }  // namespace
 
 void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& session) {
-  end_session(now);
   const UserId user = session.ticket.claims.user;
+  // A command that was given during the sign-in runs in this session, so its result stays valid.
+  if (book_.get_owner() != UserId{} && book_.get_owner() != user) {
+    end_session(now);
+  }
+  flush_cache();
   book_.reset(now, user);
   book_.load_cache(now);
   if (book_.get_list_version() > session.list_version) {
@@ -31,9 +35,7 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
 }
 
 void ListSynchronizer::end_session(TimePoint now) {
-  if (std::exchange(store_time_, no_deadline) != no_deadline) {
-    book_.store_cache();
-  }
+  flush_cache();
   book_.reset(now, {});
   ++generation_;
   read_failure_count_ = 0;
@@ -128,8 +130,7 @@ void ListSynchronizer::handle_timeout(TimePoint now) {
     }
   }
   if (now >= store_time_) {
-    store_time_ = no_deadline;
-    book_.store_cache();
+    flush_cache();
   }
 }
 
@@ -184,6 +185,12 @@ void ListSynchronizer::read_access(TimePoint now, const std::vector<UserId>& use
                                         schedule_store(time);
                                       }
                                     });
+  }
+}
+
+void ListSynchronizer::flush_cache() {
+  if (std::exchange(store_time_, no_deadline) != no_deadline) {
+    book_.store_cache();
   }
 }
 

@@ -33,6 +33,7 @@ class ListSynchronizer {
                             const Result<overlay::ListChangeResult>& result);
   void schedule_list_read(TimePoint time) { list_read_time_ = std::min(list_read_time_, time); }
   void schedule_store(TimePoint now);
+  void flush_cache();
 
   overlay::Context& context_;
   overlay::DirectoryService& directory_;

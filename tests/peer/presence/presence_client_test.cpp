@@ -138,6 +138,18 @@ TEST_F(PresenceClientTest, ChangeWithUnknownOutcomeIsReadBack) {
   EXPECT_TRUE(ann.wait_until_shown("eve", online, 2s));
 }
 
+TEST_F(PresenceClientTest, ChangeGivenDuringSignInIsApplied) {
+  link_accounts("bob", "eve");
+  PresenceDevice& bob = add_device("bob");
+  network.run_for(2s);
+  bob.client.handle_command(network.now, {}, {.kind = CommandKind::remove_contact, .user = "eve"});
+  bob.client.handle_change(network.now, overlay::Change::signed_in);
+  network.run_for(2s);
+  PresenceDevice& resumed = add_device("bob", {}, bob.state);
+  EXPECT_TRUE(add_device("ann").wait_until_shown("bob", online, 2s));
+  EXPECT_EQ(resumed.directory.list_read_count, 0);
+}
+
 TEST_F(PresenceClientTest, OverlappingChangesAreAllApplied) {
   accounts["eve"].contacts.insert("ann");
   PresenceDevice& ann = add_device("ann");
