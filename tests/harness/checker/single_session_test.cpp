@@ -26,6 +26,15 @@ TEST_F(SingleSession, LowerEpochFailsUnlessTheLoginsOverlap) {
   expect_violation("single_session", "newer login was given the lower epoch 4");
 }
 
+TEST_F(SingleSession, RetryOfAnOlderLoginMustNotWin) {
+  add_login(1s, 11, 1, record::SignInRefused{ErrorCode::unavailable, 20'000});
+  add_takeover();
+  add_record(22s, 11, record::SignInRefused{ErrorCode::superseded, 1000});
+  expect_pass();
+  records.back().body = record::SignedIn{Epoch{3}};
+  expect_violation("single_session", "retry of its older login");
+}
+
 TEST_F(SingleSession, EpochThatGoesBackFails) {
   add_record(1s, 0, record::SignedIn{Epoch{3}});
   add_record(2s, 0, record::SignedIn{Epoch{2}});

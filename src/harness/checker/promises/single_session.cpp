@@ -5,6 +5,12 @@
 #include "base/ids.hpp"
 
 namespace cedarline::harness::checker {
+namespace {
+
+/// Logins sent further apart than a command can take are ordered, even if the first is retried.
+constexpr Duration login_overlap = 5s;
+
+}  // namespace
 
 void SingleSession::handle_record(const Device& device, const record::SignedIn& signed_in) {
   ++result_.checked_count;
@@ -33,6 +39,11 @@ void SingleSession::check_epoch_order(const Device& device, Epoch epoch, const D
   } else if (epoch > other.epoch) {
     if (other.epoch > device.epoch && !device.has_open_login()) {
       add_violation("without a login of its own, it took the session back with");
+    } else if (device.has_open_login() && other.signed_in_at >= other.login_sent_at &&
+               other.login_sent_at >
+                   device.login_sent_at + login_overlap + state_.get_clock_error(device, other)) {
+      add_violation(fmt::format("a retry of its older login, sent at {}, was given",
+                                state_.format_time(device.login_sent_at)));
     }
   } else if (device.has_open_login() && device.login_sent_at > other.signed_in_at) {
     if (device.login_sent_at > other.signed_in_at + state_.get_clock_error(device, other)) {
