@@ -18,6 +18,8 @@ constexpr double urgent_deficit = 0.1;
 constexpr double directory_partner_share = 0.25;
 /// The directory may list dead supernodes, so this long without an answer also means an empty pool.
 constexpr Duration pool_silence_timeout = 7s;
+/// The same, for a peer that has neither an attachment nor news of any supernode.
+constexpr Duration first_answer_timeout = 1500ms;
 constexpr std::uint32_t pool_silence_unanswered_count = 3;
 /// About 10 s of unanswered gossip. While the directory answers, a mass failure is the likelier
 /// cause, and the count is that of 20 s, after which its sample lists only survivors.
@@ -38,9 +40,10 @@ Supernode::Supernode(overlay::Context& context, overlay::DirectoryService& direc
       attachment_port_(context.links, link::Channel::attachment_server, *this),
       election_(context.config, context.random, context.state_store),
       reachability_(context),
-      gossip_(context, [this](TimePoint now, const PoolObservation& observation) {
-        handle_observation(now, observation);
-      }),
+      gossip_(context,
+              [this](TimePoint now, const PoolObservation& observation) {
+                handle_observation(now, observation);
+              }),
       reporter_(directory, context.random, [this](TimePoint now) { handle_sample(now); }) {}
 
 Supernode::~Supernode() = default;
@@ -69,6 +72,7 @@ void Supernode::handle_message(TimePoint now, const link::Message& message) {
   } else if (service_) {
     service_->get_host().handle_request(now, message, *body);
   } else {
+    waiting_meter_.add_request(*message.request, body->attach());
     attachment_port_.send_response(
         now, *message.request,
         wire::serialize_message(build_refusal(context_.random, gossip_.get_view())));
@@ -82,6 +86,7 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
   }
   if (change == started) {
     election_.get_uptime_tracker().start_run(now);
+    previous_tick_time_ = now;
   } else if (change == shutdown_requested) {
     is_shutting_down_ = true;
     election_.get_uptime_tracker().finish_run(now);
@@ -112,13 +117,19 @@ TimePoint Supernode::poll_timeout() const {
 }
 
 void Supernode::handle_tick(TimePoint now) {
+  const Duration elapsed = now - std::exchange(previous_tick_time_, now);
+  waiting_meter_.update_average(elapsed);
   election_.get_uptime_tracker().store_if_due(now);
   reachability_.handle_tick(now);
+  if (reachability_.is_reachable() || reachability_.is_unreachable()) {
+    election_.get_uptime_tracker().set_reachable_address(
+        now, reachability_.is_reachable() ? gossip_.get_own_address() : Address{});
+  }
   gossip_.erase_expired_entries(now);
   if (service_) {
     update_service(now);
   } else {
-    update_candidacy(now);
+    update_candidacy(now, elapsed);
   }
   update_role(now);
   report_role(now);
@@ -128,15 +139,15 @@ void Supernode::handle_tick(TimePoint now) {
     tick_time_ = now + (is_handing_over ? handover_tick_interval : tick_interval);
     return;
   }
-  const bool is_urgent = may_serve() && !reachability_.is_unreachable() &&
-                         (!reachability_.is_reachable() || gossip_.get_unanswered_count() > 0 ||
-                          election_.get_deficit() > urgent_deficit ||
-                          gossip_.get_view().count_live_entries() == 0);
+  const bool is_urgent =
+      may_serve() && !reachability_.is_unreachable() &&
+      (!reachability_.is_reachable() || gossip_.get_unanswered_count() > 0 ||
+       election_.get_deficit() > urgent_deficit || gossip_.get_view().count_live_entries() == 0);
   const Duration interval = is_urgent ? tick_interval : idle_tick_interval;
   tick_time_ = now + context_.random.draw_duration(interval * 3 / 4, interval * 5 / 4);
 }
 
-void Supernode::update_candidacy(TimePoint now) {
+void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
   if (is_operator_run()) {
     if (may_serve() && reporter_.is_directory_reachable()) {
       start_serving(now);
@@ -151,7 +162,9 @@ void Supernode::update_candidacy(TimePoint now) {
     return;
   }
   exchange_gossip(now);
-  if (is_pool_empty(now) && election_.evaluate_empty_pool(now)) {
+  const double waiting_load = waiting_meter_.get_load(context_.config.supernode.capacity);
+  if ((is_pool_empty(now) && election_.evaluate_empty_pool(now)) ||
+      election_.evaluate_own_demand(now, waiting_load, elapsed)) {
     start_serving(now);
   }
 }
@@ -166,7 +179,7 @@ void Supernode::update_service(TimePoint now) {
     drain_deadline_ = now;
   } else if (host.get_public_address() != reporter_.get_sample().observed_address ||
              (is_isolated() && !is_operator_run() && service_->is_ready_to_exit())) {
-    reachability_.reset_verdict(now);
+    reachability_.reset_verdict(now, false);
     drain_deadline_ = now;
   } else if (is_shutting_down_ || !(may_serve() || directory_.is_signing_in())) {
     start_draining(now, handover_timeout);
@@ -213,18 +226,22 @@ void Supernode::report_role(TimePoint now) {
   if (service_ && !is_isolated()) {
     report.free_slot_count = service_->get_host().get_free_slot_count();
   }
-  const bool is_searching = !service_ && !reachability_.is_unreachable() &&
-                            gossip_.get_view().count_live_entries() == 0 &&
-                            (reachability_.is_reachable() || reporter_.get_sample().supernodes.empty());
-  reporter_.report_if_due(
-      now, report, is_searching || (!is_operator_run() && reachability_.is_round_due(now)));
+  const bool is_searching =
+      !service_ && !reachability_.is_unreachable() &&
+      gossip_.get_view().count_live_entries() == 0 &&
+      (reachability_.is_reachable() || reporter_.get_sample().supernodes.empty());
+  reporter_.report_if_due(now, report,
+                          is_searching || (!is_operator_run() && reachability_.is_round_due(now)));
 }
 
 void Supernode::handle_sample(TimePoint now) {
   const overlay::PoolSample& sample = reporter_.get_sample();
   if (gossip_.get_own_address() != sample.observed_address) {
     gossip_.set_own_address(sample.observed_address);
-    reachability_.reset_verdict(now);
+    // After a mass restart most dial-back partners are still down, so the last verdict stands.
+    reachability_.reset_verdict(
+        now,
+        election_.get_uptime_tracker().get_history().reachable_address == sample.observed_address);
     tick_time_ = now;
   }
   if (sample.supernodes.empty()) {
@@ -334,12 +351,14 @@ bool Supernode::is_isolated() const {
 }
 
 bool Supernode::is_pool_empty(TimePoint now) const {
-  const bool is_unlisted =
-      reporter_.get_sample().supernodes.empty() && gossip_.get_view().count_live_entries() == 0;
+  const bool is_none_known =
+      gossip_.get_view().count_live_entries() == 0 &&
+      (reporter_.get_sample().supernodes.empty() ||
+       (attachments_.get_attachments().empty() && now - observation_time_ >= first_answer_timeout));
   const bool is_silent = now - observation_time_ >= pool_silence_timeout &&
                          gossip_.get_unanswered_count() >= pool_silence_unanswered_count;
   // Without a recent answer from the directory, this peer may be the one that is cut off.
-  return reporter_.has_recent_sample(now) && (is_unlisted || is_silent);
+  return reporter_.has_recent_sample(now) && (is_none_known || is_silent);
 }
 
 std::size_t Supernode::get_pool_size() const {

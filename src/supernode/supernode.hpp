@@ -6,6 +6,7 @@
 #include "supernode/election/election.hpp"
 #include "supernode/election/reachability.hpp"
 #include "supernode/election/role_reporter.hpp"
+#include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/pool_gossip.hpp"
 
 namespace cedarline::supernode {
@@ -39,7 +40,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   void handle_observation(TimePoint now, const PoolObservation& observation);
 
   void handle_tick(TimePoint now);
-  void update_candidacy(TimePoint now);
+  void update_candidacy(TimePoint now, Duration elapsed);
   void update_service(TimePoint now);
   void exchange_gossip(TimePoint now);
   void report_role(TimePoint now);
@@ -65,7 +66,10 @@ class Supernode final : public overlay::Component, private link::Handler {
   Reachability reachability_;
   PoolGossip gossip_;
   RoleReporter reporter_;
+  /// Of the clients that ask while this peer does not serve.
+  WaitingMeter waiting_meter_;
   std::unique_ptr<Service> service_;
+  TimePoint previous_tick_time_;
   TimePoint tick_time_ = no_deadline;
   TimePoint gossip_time_ = TimePoint::min();
   /// When a supernode last answered, or the search for one began.

@@ -94,6 +94,7 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     return;
   }
   add_referrals(now, *response);
+  directory_fallback_.handle_overlay_response(now);
   if (response->attachment_id() == 0) {
     handle_loss(now, *entry,
                 std::clamp<Duration>(response->retry_after_ms() * 1ms, retry_after_min,
@@ -169,10 +170,7 @@ void Attachments::add_referrals(TimePoint now, const attachment::AttachResponse&
        ++index) {
     referrals.push_back(wire::to_address(response.referrals(index)));
   }
-  if (!referrals.empty()) {
-    cache_.add_supernodes(now, referrals);
-    directory_fallback_.handle_referrals(now);
-  }
+  cache_.add_supernodes(now, referrals);
 }
 
 TimePoint Attachments::get_next_keepalive_time(TimePoint now, const Attachment& entry) const {

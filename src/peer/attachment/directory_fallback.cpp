@@ -51,7 +51,7 @@ Duration DirectoryFallback::draw_fetch_delay() const {
   return context_.random.draw_duration(delay, 2 * delay);
 }
 
-void DirectoryFallback::handle_referrals(TimePoint now) {
+void DirectoryFallback::handle_overlay_response(TimePoint now) {
   if (fetch_time_ != no_deadline) {
     fetch_time_ = std::clamp(now + 2 * first_fetch_delay, fetch_time_, fetch_time_limit_);
   }

@@ -20,8 +20,8 @@ class DirectoryFallback {
 
   void start_session(const overlay::PoolSample& pool);
 
-  /// A peer has recommended supernodes, so the search can go on without the directory.
-  void handle_referrals(TimePoint now);
+  /// A peer of the overlay has answered. It knows of any supernode that the directory knows of.
+  void handle_overlay_response(TimePoint now);
 
   /// Call after every change of the attachments, and at poll_timeout().
   void update_requests(TimePoint now);
@@ -37,7 +37,7 @@ class DirectoryFallback {
   AttachmentSet& attachments_;
   ResultHandler handle_result_;
   TimePoint fetch_time_ = no_deadline;
-  /// Referrals postpone fetch_time_ no further than this.
+  /// Responses postpone fetch_time_ no further than this.
   TimePoint fetch_time_limit_ = no_deadline;
   TimePoint hint_update_time_ = no_deadline;
   TimePoint earliest_request_time_ = TimePoint::min();

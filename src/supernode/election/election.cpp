@@ -14,6 +14,8 @@ constexpr double uplink_utilization_target = 0.7;
 constexpr Duration promotion_time_constant = 8s;
 /// Bounds the effect of one supernode's false report.
 constexpr double promotion_probability_max = 0.5;
+/// Less comes from stale caches even when the pool has free slots.
+constexpr double own_demand_min = 0.1;
 /// With no supernode to measure the demand, candidates promote at this rate per second. It doubles
 /// until someone is found, so the first wave is a few percent of any number of candidates.
 constexpr double empty_pool_promotion_rate = 0.015;
@@ -96,8 +98,15 @@ bool Election::evaluate_observation(TimePoint now, const PoolObservation& observ
       std::max(size_demand, compute_pool_demand(observation.mean_load, observation.waiting_load));
   update_shortage(advance_time(now), demand - 1);
   empty_pool_duration_ = {};
-  const double probability =
-      deficit_ * to_seconds(observation.candidate_interval) / to_seconds(promotion_time_constant);
+  return draw_promotion(now, deficit_, observation.candidate_interval);
+}
+
+bool Election::evaluate_own_demand(TimePoint now, double waiting_load, Duration elapsed) {
+  return waiting_load >= own_demand_min && draw_promotion(now, waiting_load, elapsed);
+}
+
+bool Election::draw_promotion(TimePoint now, double deficit, Duration interval) {
+  const double probability = deficit * to_seconds(interval) / to_seconds(promotion_time_constant);
   return is_qualified(now) &&
          random_.draw_bernoulli(std::min(probability, promotion_probability_max));
 }
@@ -108,9 +117,8 @@ bool Election::evaluate_empty_pool(TimePoint now) {
   if (!is_qualified(now)) {
     return false;
   }
-  const double rate =
-      empty_pool_promotion_rate *
-      std::exp2(to_seconds(empty_pool_duration_) / to_seconds(empty_pool_doubling_time));
+  const double rate = empty_pool_promotion_rate * std::exp2(to_seconds(empty_pool_duration_) /
+                                                            to_seconds(empty_pool_doubling_time));
   empty_pool_duration_ += elapsed;
   return random_.draw_bernoulli(rate * to_seconds(elapsed));
 }

@@ -33,6 +33,8 @@ class Election {
   bool evaluate_observation(TimePoint now, const PoolObservation& observation,
                             std::size_t pool_size);
   bool evaluate_empty_pool(TimePoint now);
+  /// `waiting_load` is that of the clients that remember this peer as a supernode and ask it.
+  bool evaluate_own_demand(TimePoint now, double waiting_load, Duration elapsed);
 
   /// Returns whether to start draining. Call about once a second while serving.
   bool evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size);
@@ -45,6 +47,7 @@ class Election {
   Duration advance_time(TimePoint now);
   void update_shortage(Duration elapsed, double deficit);
   double get_threshold() const;
+  bool draw_promotion(TimePoint now, double deficit, Duration interval);
 
   const overlay::PeerConfig& config_;
   Random& random_;

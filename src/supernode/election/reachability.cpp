@@ -39,9 +39,10 @@ void Reachability::record_contact(TimePoint now, const Address& peer) {
   contact_times_[peer] = now;
 }
 
-void Reachability::reset_verdict(TimePoint now) {
+void Reachability::reset_verdict(TimePoint now, bool is_reachable) {
   dial_backs_.clear();
-  is_reachable_ = lacks_partners_ = false;
+  is_reachable_ = is_reachable;
+  lacks_partners_ = false;
   retry_count_ = silent_round_count_ = 0;
   next_round_time_ = now;
 }

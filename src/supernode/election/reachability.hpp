@@ -23,14 +23,16 @@ class Reachability final : private link::Handler {
   bool lacks_partners() const { return lacks_partners_; }
   bool is_round_due(TimePoint now) const { return dial_backs_.empty() && now >= next_round_time_; }
 
-  /// `contacted` are peers that this one may have sent to lately. They serve as intermediaries only.
-  void start_round(TimePoint now, std::vector<Address> partners, std::span<const Address> contacted);
+  /// `contacted` are peers that this one may have sent to lately. They serve as intermediaries
+  /// only.
+  void start_round(TimePoint now, std::vector<Address> partners,
+                   std::span<const Address> contacted);
 
   /// Excludes `peer` from the dialers for as long as a NAT may remember it.
   void record_contact(TimePoint now, const Address& peer);
 
-  /// Forgets the verdict, as after a change of the public address.
-  void reset_verdict(TimePoint now);
+  /// Sets the verdict that holds until new rounds decide, as after a change of the public address.
+  void reset_verdict(TimePoint now, bool is_reachable);
 
   /// Takes the datagrams of wire::Family::reachability.
   void handle_datagram(const Endpoint& source, ByteView datagram);

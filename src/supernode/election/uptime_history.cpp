@@ -37,7 +37,7 @@ Bytes encode_uptime_history(const UptimeHistory& history) {
   const auto runs = std::span(history.runs).last(std::min(history.runs.size(), past_runs_max));
   wire::Writer writer;
   writer.write(format_version, to_stored_seconds(history.initial_uptime), history.flap_count,
-               static_cast<std::uint8_t>(runs.size()));
+               history.reachable_address, static_cast<std::uint8_t>(runs.size()));
   for (const PastRun& run : runs) {
     writer.write(to_stored_seconds(run.duration), static_cast<std::uint8_t>(run.has_crashed));
   }
@@ -48,7 +48,8 @@ std::optional<UptimeHistory> decode_uptime_history(ByteView record) {
   wire::Reader reader(record);
   const auto version = reader.read<std::uint8_t>();
   UptimeHistory history{.initial_uptime = std::chrono::seconds(reader.read<std::uint32_t>()),
-                        .flap_count = reader.read<std::uint8_t>()};
+                        .flap_count = reader.read<std::uint8_t>(),
+                        .reachable_address = reader.read_address()};
   history.runs.resize(reader.read<std::uint8_t>());
   for (PastRun& run : history.runs) {
     run = {std::chrono::seconds(reader.read<std::uint32_t>()), reader.read<std::uint8_t>() != 0};

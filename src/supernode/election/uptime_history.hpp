@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/address.hpp"
 #include "base/bytes.hpp"
 #include "base/time.hpp"
 
@@ -25,6 +26,8 @@ struct UptimeHistory {
   std::chrono::seconds initial_uptime{};
   /// Consecutive short terms as a supernode. Each doubles the wait before the next promotion.
   std::uint8_t flap_count = 0;
+  /// The public address at which dial-backs last reached the peer, or zero.
+  Address reachable_address;
   bool operator==(const UptimeHistory&) const = default;
 };
 

@@ -36,6 +36,12 @@ void UptimeTracker::set_flap_count(TimePoint now, std::uint8_t flap_count) {
   store_history(now);
 }
 
+void UptimeTracker::set_reachable_address(TimePoint now, const Address& address) {
+  if (std::exchange(history_.reachable_address, address) != address) {
+    store_history(now);
+  }
+}
+
 void UptimeTracker::store_history(TimePoint now) {
   UptimeHistory stored = history_;
   stored.runs.push_back({std::chrono::floor<std::chrono::seconds>(get_uptime(now)), !is_finished_});

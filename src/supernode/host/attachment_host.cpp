@@ -9,7 +9,6 @@ constexpr Duration refusal_retry_delay_min = 3s;
 constexpr Duration refusal_retry_delay_max = 9s;
 /// A longer gap between ticks means that the process was suspended.
 constexpr Duration tick_gap_max = 3s;
-constexpr Duration waiting_smoothing_time = 2s;
 /// Reports of one suspect within this time are acted on once.
 constexpr Duration suspect_interval = 10s;
 constexpr std::size_t suspects_max = 256;
@@ -18,7 +17,9 @@ constexpr Rate probe_rate{.units_per_second = 200, .burst_units = 1000};
 /// A supernode hands over clients while its load exceeds the pool's mean by this share of the
 /// target. Each move costs a presence record and a subscription, so moves are slow.
 constexpr double rebalance_margin = 0.12;
-constexpr Rate rebalance_rate{.units_per_second = 4, .burst_units = 4};
+constexpr Rate rebalance_rate{.units_per_second = 2, .burst_units = 2};
+/// Above this, free slots are left to the clients that have no primary at all.
+constexpr double rebalance_waiting_load_max = 0.1;
 
 void add_referrals(Random& random, const PoolView& view, attachment::AttachResponse& response) {
   for (const PoolView::Entry& entry : view.select_referrals(random, attachment::referrals_max)) {
@@ -77,14 +78,14 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
     return;
   }
   const bool was_primary = previous != nullptr && previous->client.is_primary;
-  if (!was_primary && !has_primary_slot() && message.request->attempt <= 1) {
-    reported_waiting_time_ +=
-        std::min<Duration>(request.waiting_ms() * 1ms, attachment::waiting_time_max);
+  if (!was_primary && !has_primary_slot()) {
+    waiting_meter_.add_request(*message.request, request);
   }
   const auto entry = admit_client(now, message, request);
   if (!entry) {
-    port_.send_response(now, *message.request,
-                        wire::serialize_message(build_refusal(context_.random, gossip_.get_view())));
+    port_.send_response(
+        now, *message.request,
+        wire::serialize_message(build_refusal(context_.random, gossip_.get_view())));
     return;
   }
   if (request.suspect() != 0) {
@@ -141,9 +142,9 @@ void AttachmentHost::handle_detach(TimePoint now, const link::Message& message,
   const ClientTable::Entry* entry = clients_.find_entry(message.session->user);
   if (entry != nullptr && entry->client.session == message.session &&
       entry->request_id < message.request->request_id) {
-    clients_.detach_client(now, message.session->user,
-                           detach.is_signing_out() ? overlay::DetachReason::signed_out
-                                                   : overlay::DetachReason::moved);
+    clients_.detach_client(
+        now, message.session->user,
+        detach.is_signing_out() ? overlay::DetachReason::signed_out : overlay::DetachReason::moved);
   }
 }
 
@@ -180,7 +181,8 @@ void AttachmentHost::handle_suspect(TimePoint now, const Address& suspect) {
   listener_.handle_supernode_suspected(now, suspect);
   send_keepalive_requests(now, clients_.select_clients([&](const ClientTable::Entry& entry) {
     return std::ranges::count(entry.other_attachments, suspect) > 0;
-  }), suspect);
+  }),
+                          suspect);
 }
 
 void AttachmentHost::request_keepalives(TimePoint now) {
@@ -202,13 +204,14 @@ void AttachmentHost::send_keepalive_requests(TimePoint now,
 
 std::optional<Address> AttachmentHost::select_rebalance_target(TimePoint now) {
   if (get_slot_load() <= mean_slot_load_ + rebalance_margin ||
+      waiting_meter_.get_load(context_.config.supernode.capacity) > rebalance_waiting_load_max ||
       !rebalance_limiter_.try_consume(now, rebalance_rate)) {
     return std::nullopt;
   }
   // The difference of two clients keeps very small supernodes from passing one back and forth.
-  const double load_limit = std::min(
-      mean_slot_load_,
-      get_slot_load() - 2 / compute_target_count(context_.config.supernode.capacity));
+  const double load_limit =
+      std::min(mean_slot_load_,
+               get_slot_load() - 2 / compute_target_count(context_.config.supernode.capacity));
   const auto referrals = gossip_.get_view().select_referrals(context_.random, 2);
   if (referrals.empty() || !referrals.front().load->has_primary_slot ||
       referrals.front().load->slot_load > load_limit) {
@@ -225,10 +228,7 @@ void AttachmentHost::handle_tick(TimePoint now) {
   clients_.detach_expired_clients(now);
   absl::erase_if(suspects_,
                  [&](const auto& suspect) { return now - suspect.second >= suspect_interval; });
-  // An exponential moving average of waiting seconds per second, which is a number of clients.
-  waiting_client_count_ = (waiting_client_count_ * to_seconds(waiting_smoothing_time) +
-                           to_seconds(std::exchange(reported_waiting_time_, {}))) /
-                          to_seconds(waiting_smoothing_time + elapsed);
+  waiting_meter_.update_average(elapsed);
   update_quota(now);
   mean_slot_load_ = gossip_.compute_mean_load().slot_load;
 }
@@ -255,9 +255,8 @@ void AttachmentHost::update_quota(TimePoint now) {
 
 void AttachmentHost::publish_load() {
   const PoolLoad load{get_slot_load(), relay_utilization_, has_primary_slot()};
-  gossip_.set_own_load(
-      is_draining_ ? std::nullopt : std::optional(load),
-      waiting_client_count_ / compute_target_count(context_.config.supernode.capacity));
+  gossip_.set_own_load(is_draining_ ? std::nullopt : std::optional(load),
+                       waiting_meter_.get_load(context_.config.supernode.capacity));
 }
 
 std::uint32_t AttachmentHost::get_free_slot_count() const {

@@ -5,6 +5,7 @@
 #include "base/rate_limiter.hpp"
 #include "protocol/attachment/protocol.hpp"
 #include "supernode/host/client_table.hpp"
+#include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/pool_gossip.hpp"
 
 namespace cedarline::supernode {
@@ -81,9 +82,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   ClientTable clients_;
   std::uint32_t primary_quota_ = 0;
   TimePoint tick_time_;
-  /// The waiting time that refused clients have reported since tick_time_.
-  Duration reported_waiting_time_{};
-  double waiting_client_count_ = 0;
+  WaitingMeter waiting_meter_;
   double relay_utilization_ = 0;
   double mean_slot_load_ = 0;
   /// When each recent suspect was acted on.
