@@ -11,7 +11,7 @@ constexpr double uplink_utilization_target = 0.7;
 
 /// The pool closes its deficit exponentially with this time constant. It must exceed the age of
 /// gossiped loads, or the pool overshoots (journal/promotion-rate.md).
-constexpr Duration promotion_time_constant = 8s;
+constexpr Duration promotion_time_constant = 3s;
 /// Bounds the effect of one supernode's false report.
 constexpr double promotion_probability_max = 0.5;
 /// Less comes from stale caches even when the pool has free slots.
