@@ -162,7 +162,7 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
     return;
   }
   exchange_gossip(now);
-  const double waiting_load = waiting_meter_.get_load(context_.config.supernode.capacity);
+  const double waiting_load = waiting_meter_.get_load(context_.config.supernode);
   if ((is_pool_empty(now) && election_.evaluate_empty_pool(now)) ||
       election_.evaluate_own_demand(now, waiting_load, elapsed)) {
     start_serving(now);

@@ -11,7 +11,7 @@ constexpr Duration attach_overdue_delay = 600ms;
 constexpr int keepalive_overdue_round_trips = 4;
 constexpr Duration keepalive_overdue_delay_min = 500ms;
 /// Applies when a second source has found the supernode unresponsive.
-constexpr Duration suspect_timeout_min = 1500ms;
+constexpr Duration suspect_timeout_min = 2s;
 constexpr Duration unanswered_retry_delay = 5s;
 constexpr Duration retry_after_min = 1s;
 /// Keeps the cache younger than the first minutes of a storm.

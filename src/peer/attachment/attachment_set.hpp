@@ -23,7 +23,7 @@ struct Attachment {
   bool has_primary_slot = false;
   /// The open request has been unanswered for several round trips.
   bool is_overdue = false;
-  /// Another node or component has found the supernode unresponsive.
+  /// Another supernode has found this one unresponsive.
   bool is_suspected = false;
   bool is_asked_to_leave = false;
   bool is_dropping_traffic = false;

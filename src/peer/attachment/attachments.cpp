@@ -87,7 +87,6 @@ void Attachments::report_unresponsive(TimePoint now, const Address& supernode) {
   if (entry == nullptr) {
     cache_.defer_supernode(supernode, now + attachment::request_timeout);
   } else if (entry->request_number == 0) {
-    entry->is_suspected = true;
     deadline_ = entry->keepalive_time = now;
   }
 }
@@ -104,9 +103,10 @@ void Attachments::handle_message(TimePoint now, const link::Message& message) {
   }
   if (body->has_probe_nonce()) {
     forwarding_check_.handle_probe(now, body->probe_nonce());
-  } else if (const Address target = wire::to_address(body->keepalive_target());
-             entries_.find_entry(target) != nullptr) {
-    report_unresponsive(now, target);
+  } else if (Attachment* target = entries_.find_entry(wire::to_address(body->keepalive_target()));
+             target != nullptr && target->request_number == 0) {
+    target->is_suspected = true;
+    target->keepalive_time = now;
   }
   update_attachments(now);
 }

@@ -7,6 +7,11 @@ namespace {
 
 constexpr Duration refusal_retry_delay_min = 3s;
 constexpr Duration refusal_retry_delay_max = 9s;
+/// The uplink that is set aside for each admission: the handshake, the presence record and the
+/// subscription take about a third of it. 5 Mbit/s admit 125 clients a second.
+constexpr double admission_kbits = 40;
+/// Covers a round trip through an uplink queue of one second.
+constexpr Duration suspect_ping_timeout = 1500ms;
 /// A longer gap between ticks means that the process was suspended.
 constexpr Duration tick_gap_max = 3s;
 /// Reports of one suspect within this time are acted on once.
@@ -18,7 +23,9 @@ constexpr Rate probe_rate{.units_per_second = 200, .burst_units = 1000};
 /// target. Each move costs a presence record and a subscription, so moves are slow.
 constexpr double rebalance_margin = 0.12;
 constexpr Rate rebalance_rate{.units_per_second = 2, .burst_units = 2};
-/// Above this, free slots are left to the clients that have no primary at all.
+/// Rebalancing pauses for this long after clients have waited for a slot or an admission, so that
+/// the free slots and the uplink go to those that have no primary at all.
+constexpr Duration rebalance_pause = 15s;
 constexpr double rebalance_waiting_load_max = 0.1;
 
 void add_referrals(Random& random, const PoolView& view, attachment::AttachResponse& response) {
@@ -56,6 +63,8 @@ void AttachmentHost::handle_request(TimePoint now, const link::Message& message,
   } else if (body.has_detach()) {
     port_.send_response(now, *message.request, {});
     handle_detach(now, message, body.detach());
+  } else if (body.has_ping()) {
+    port_.send_response(now, *message.request, {});
   } else if (!body.has_probe()) {
     ++context_.drops.malformed;
   } else if (probe_limiter_.try_consume(now, probe_rate)) {
@@ -78,10 +87,10 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
     return;
   }
   const bool was_primary = previous != nullptr && previous->client.is_primary;
+  const auto entry = admit_client(now, message, request);
   if (!was_primary && !has_primary_slot()) {
     waiting_meter_.add_request(*message.request, request);
   }
-  const auto entry = admit_client(now, message, request);
   if (!entry) {
     port_.send_response(
         now, *message.request,
@@ -121,6 +130,10 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
   if (previous == nullptr && !(request.is_primary() ? is_primary : has_standby_slot)) {
     return std::nullopt;
   }
+  if (previous == nullptr && !try_pace_admission(now, request.other_attachments().empty())) {
+    rebalance_start_time_ = now + rebalance_pause;
+    return std::nullopt;
+  }
   ClientTable::Entry entry{
       .client = {*message.session, message.link, is_primary},
       .attachment_id = previous != nullptr
@@ -135,6 +148,14 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
                  request.other_attachments().begin() + other_count, entry.other_attachments.begin(),
                  wire::to_address);
   return entry;
+}
+
+// Half of the burst is kept for clients that cannot be called until they are admitted.
+bool AttachmentHost::try_pace_admission(TimePoint now, bool is_detached) {
+  const double rate = std::max(context_.config.supernode.uplink_kbps / admission_kbits, 1.0);
+  return !context_.config.policy.refuse_when_full ||
+         admission_limiter_.try_consume(
+             now, {.units_per_second = rate, .burst_units = (is_detached ? 2 : 1) * rate});
 }
 
 void AttachmentHost::handle_detach(TimePoint now, const link::Message& message,
@@ -170,13 +191,27 @@ void AttachmentHost::forward_probe(TimePoint now, UserId sender,
                      attachment::notice_timeout, {});
 }
 
-// One client's report makes the others that share the suspect probe it, ahead of their keepalives.
-// A false report therefore costs one keepalive for each of them and detaches nobody.
+// A congested supernode is reported too, and probes from all of its clients would make it worse. So
+// the report is verified first.
 void AttachmentHost::handle_suspect(TimePoint now, const Address& suspect) {
   if (suspect == get_public_address() || suspects_.size() >= suspects_max ||
       !suspects_.try_emplace(suspect, now).second) {
     return;
   }
+  attachment::ServerMessage ping;
+  ping.mutable_ping();
+  port_.send_request(
+      now, port_.connect(now, suspect), link::Channel::attachment_server,
+      wire::serialize_message(ping), suspect_ping_timeout,
+      [host = std::weak_ptr(self_), suspect](TimePoint now, std::optional<ByteView> response) {
+        if (const auto self = host.lock(); self && !response) {
+          (*self)->announce_suspect(now, suspect);
+        }
+      });
+}
+
+// The clients that share the suspect probe it ahead of their keepalives, and decide for themselves.
+void AttachmentHost::announce_suspect(TimePoint now, const Address& suspect) {
   gossip_.suspect_supernode(now, suspect);
   listener_.handle_supernode_suspected(now, suspect);
   send_keepalive_requests(now, clients_.select_clients([&](const ClientTable::Entry& entry) {
@@ -203,15 +238,13 @@ void AttachmentHost::send_keepalive_requests(TimePoint now,
 }
 
 std::optional<Address> AttachmentHost::select_rebalance_target(TimePoint now) {
-  if (get_slot_load() <= mean_slot_load_ + rebalance_margin ||
-      waiting_meter_.get_load(context_.config.supernode.capacity) > rebalance_waiting_load_max ||
+  if (get_slot_load() <= mean_slot_load_ + rebalance_margin || now < rebalance_start_time_ ||
       !rebalance_limiter_.try_consume(now, rebalance_rate)) {
     return std::nullopt;
   }
   // The difference of two clients keeps very small supernodes from passing one back and forth.
-  const double load_limit =
-      std::min(mean_slot_load_,
-               get_slot_load() - 2 / compute_target_count(context_.config.supernode.capacity));
+  const double load_limit = std::min(
+      mean_slot_load_, get_slot_load() - 2 / compute_target_count(context_.config.supernode));
   const auto referrals = gossip_.get_view().select_referrals(context_.random, 2);
   if (referrals.empty() || !referrals.front().load->has_primary_slot ||
       referrals.front().load->slot_load > load_limit) {
@@ -229,6 +262,9 @@ void AttachmentHost::handle_tick(TimePoint now) {
   absl::erase_if(suspects_,
                  [&](const auto& suspect) { return now - suspect.second >= suspect_interval; });
   waiting_meter_.update_average(elapsed);
+  if (waiting_meter_.get_load(context_.config.supernode) > rebalance_waiting_load_max) {
+    rebalance_start_time_ = now + rebalance_pause;
+  }
   update_quota(now);
   mean_slot_load_ = gossip_.compute_mean_load().slot_load;
 }
@@ -245,10 +281,10 @@ void AttachmentHost::update_quota(TimePoint now) {
   } else if (!config.policy.refuse_when_full) {
     primary_quota_ = UINT32_MAX;
   } else if (config.policy.quota_ramp && parameters_.reliability < 1) {
-    primary_quota_ = compute_primary_quota(config.supernode.capacity, parameters_.reliability,
-                                           now - parameters_.start_time);
+    primary_quota_ = compute_primary_quota(compute_capacity(config.supernode),
+                                           parameters_.reliability, now - parameters_.start_time);
   } else {
-    primary_quota_ = config.supernode.capacity;
+    primary_quota_ = compute_capacity(config.supernode);
   }
   publish_load();
 }
@@ -256,11 +292,12 @@ void AttachmentHost::update_quota(TimePoint now) {
 void AttachmentHost::publish_load() {
   const PoolLoad load{get_slot_load(), relay_utilization_, has_primary_slot()};
   gossip_.set_own_load(is_draining_ ? std::nullopt : std::optional(load),
-                       waiting_meter_.get_load(context_.config.supernode.capacity));
+                       waiting_meter_.get_load(context_.config.supernode));
 }
 
 std::uint32_t AttachmentHost::get_free_slot_count() const {
-  const std::uint32_t slot_count = std::min(primary_quota_, context_.config.supernode.capacity);
+  const std::uint32_t slot_count =
+      std::min(primary_quota_, compute_capacity(context_.config.supernode));
   return slot_count - std::min(slot_count, clients_.get_primary_count());
 }
 
@@ -269,7 +306,7 @@ bool AttachmentHost::has_primary_slot() const {
 }
 
 double AttachmentHost::get_slot_load() const {
-  return clients_.get_primary_count() / compute_target_count(context_.config.supernode.capacity);
+  return clients_.get_primary_count() / compute_target_count(context_.config.supernode);
 }
 
 const overlay::AttachedClient* AttachmentHost::find_client(UserId user) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include <absl/container/btree_map.h>
 
 #include "base/rate_limiter.hpp"
@@ -63,9 +65,11 @@ class AttachmentHost final : public overlay::SupernodeHost {
   /// Returns the entry that the request results in, or nothing for a refusal.
   std::optional<ClientTable::Entry> admit_client(TimePoint now, const link::Message& message,
                                                  const attachment::AttachRequest& request);
+  bool try_pace_admission(TimePoint now, bool is_detached);
   void handle_detach(TimePoint now, const link::Message& message, const attachment::Detach& detach);
   void forward_probe(TimePoint now, UserId sender, const attachment::ForwardingProbe& probe);
   void handle_suspect(TimePoint now, const Address& suspect);
+  void announce_suspect(TimePoint now, const Address& suspect);
   void send_keepalive_requests(TimePoint now, const std::vector<overlay::AttachedClient>& clients,
                                const Address& target);
   std::optional<Address> select_rebalance_target(TimePoint now);
@@ -87,6 +91,10 @@ class AttachmentHost final : public overlay::SupernodeHost {
   double mean_slot_load_ = 0;
   /// When each recent suspect was acted on.
   absl::btree_map<Address, TimePoint> suspects_;
+  /// The port outlives this object, so callbacks hold it weakly.
+  std::shared_ptr<AttachmentHost*> self_ = std::make_shared<AttachmentHost*>(this);
+  TimePoint rebalance_start_time_ = TimePoint::min();
+  RateLimiter admission_limiter_;
   RateLimiter probe_limiter_;
   RateLimiter rebalance_limiter_;
   bool is_draining_ = false;

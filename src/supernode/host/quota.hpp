@@ -5,12 +5,23 @@
 #include <cmath>
 
 #include "base/time.hpp"
+#include "cedarline/types.hpp"
 
 namespace cedarline::supernode {
 
-/// Returns the primary client count above which the pool grows: 200, or 80% of a smaller capacity.
-constexpr double compute_target_count(std::uint32_t capacity) {
-  return std::clamp(0.8 * capacity, 0.8, 200.0);
+/// Returns the most primary clients that the host and its uplink can hold. Each needs about
+/// 0.5 kbit/s when idle, its standbys' share included.
+constexpr std::uint32_t compute_capacity(const SupernodeConfig& config) {
+  constexpr std::uint32_t client_kbps_min = 2;
+  return std::min(config.capacity, std::max(config.uplink_kbps / client_kbps_min, 1U));
+}
+
+/// Returns the primary client count above which the pool grows: 200, 80% of a smaller capacity, or
+/// what the uplink carries through a storm.
+constexpr double compute_target_count(const SupernodeConfig& config) {
+  constexpr double storm_client_kbps = 7;
+  return std::clamp(std::min(0.8 * config.capacity, config.uplink_kbps / storm_client_kbps), 0.8,
+                    200.0);
 }
 
 /// Returns how many primary clients a supernode admits after serving for `service_time`. A failure

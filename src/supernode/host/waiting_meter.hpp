@@ -25,9 +25,9 @@ class WaitingMeter {
                     to_seconds(smoothing_time + elapsed);
   }
 
-  /// Returns the estimate over the target of a supernode with `capacity`.
-  double get_load(std::uint32_t capacity) const {
-    return client_count_ / compute_target_count(capacity);
+  /// Returns the estimate over the target of a supernode with `config`.
+  double get_load(const SupernodeConfig& config) const {
+    return client_count_ / compute_target_count(config);
   }
 
  private:

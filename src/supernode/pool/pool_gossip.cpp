@@ -64,7 +64,7 @@ void PoolGossip::start_exchange(TimePoint now, const Address& partner, bool is_c
   }
   pool::Exchange request = own_load_ ? build_exchange(now) : pool::Exchange{};
   request.set_is_candidate(is_candidate);
-  constexpr Duration exchange_timeout = 2s;
+  constexpr Duration exchange_timeout = 3s;
   port_.send_request(now, port_.connect(now, partner), link::Channel::pool_gossip,
                      wire::serialize_message(request), exchange_timeout,
                      [this, partner](TimePoint now, std::optional<ByteView> payload) {
@@ -99,6 +99,10 @@ void PoolGossip::handle_message(TimePoint now, const link::Message& message) {
   // Over TCP, the source is not the address on which the sender listens.
   const bool is_udp = message.source.protocol == Protocol::udp;
   merge_exchange(now, is_udp ? std::optional(message.source.address) : std::nullopt, *request);
+  if (request->has_load()) {
+    unanswered_count_ =
+        0;  // Congestion delays the answers, but the overlay still reaches this peer.
+  }
   if (!response_limiter_.try_consume(now, response_rate)) {
     return;
   }

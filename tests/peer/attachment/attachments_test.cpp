@@ -99,7 +99,7 @@ TEST_F(AttachmentsTest, StandbysReportADeadSupernodeAheadOfTheKeepalive) {
   network.run_for(30s);
   ASSERT_GT(get_clients_of(victim).size(), 20U);
   victim.peer.reset();
-  network.run_for(5s);
+  network.run_for(6s);
   EXPECT_THAT(get_clients_of(victim), IsEmpty());
 }
 
