@@ -60,6 +60,7 @@ def test_empty_disks_wait_for_a_backup(cluster: Cluster, tmp_path: Path) -> None
     check_refusal("exists already", "backup", "--config", first.config_file, "--out", backup)
     saved_contacts = set(cluster.acknowledged_contacts)
     cluster.write_contacts(first)
+    lost_epoch = cluster.start_peer(first).sign_in("user1")["epoch"]
     first.copy_disk()
     kill_replicas(cluster.replicas)
     check_refusal("holds data", "restore", "--config", first.config_file, "--from", backup)
@@ -72,6 +73,7 @@ def test_empty_disks_wait_for_a_backup(cluster: Cluster, tmp_path: Path) -> None
         run_successfully("restore", "--config", replica.config_file, "--from", backup)
     start_replicas(cluster.replicas)
     assert cluster.read_contacts(first) == saved_contacts
+    assert cluster.start_peer(first).sign_in("user1")["epoch"] > lost_epoch
 
     # A disk from before the restore must not bring back the abandoned history.
     cluster.acknowledged_contacts = saved_contacts
@@ -98,6 +100,23 @@ def test_operator_proceeds_without_replicas(cluster: Cluster, survivor_count: in
     assert "may be lost" in check_refusal("--accept-data-loss", *command)
     run_successfully(*command, "--accept-data-loss")
     cluster.write_contacts(survivors[0])
+    start_replicas(missing)
+    cluster.check_durability()
+
+
+def test_excluded_replicas_discard_the_history_that_was_lost(cluster: Cluster) -> None:
+    survivor, *missing = cluster.replicas
+    cluster.write_contacts(survivor)
+    cluster.isolate_replicas([survivor])
+    cluster.start_writer(missing[0]).run_command("add_contact", user="user1999")
+    lost_epoch = cluster.start_peer(missing[0]).sign_in("user1")["epoch"]
+    kill_replicas(missing)
+    survivor.wait_for_state("no quorum")
+    run_successfully("recover", "--config", survivor.config_file, "--without", 1, 2,
+                     "--accept-data-loss")
+    cluster.write_contacts(survivor, 30)
+    assert cluster.start_peer(survivor).sign_in("user1")["epoch"] > lost_epoch
+    cluster.isolate_replicas([])
     start_replicas(missing)
     cluster.check_durability()
 

@@ -3,25 +3,25 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/check.hpp"
-#include "directory/etcd/wal_writer.hpp"
+#include "directory/etcd/wal.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace cedarline::directory::etcd;
   // Records with valid checksums, then arbitrary bytes.
   FuzzedDataProvider input(data, size);
-  WalWriter writer;
-  writer.add_record(WalRecord::CRC);
+  std::stringstream segment;
+  WalWriter writer(segment);
   while (input.ConsumeBool()) {
     const int type = input.ConsumeIntegralInRange<int>(WalRecord::Type_MIN, WalRecord::Type_MAX);
-    writer.add_record(static_cast<WalRecord::Type>(type), input.ConsumeRandomLengthString());
+    writer.write_record(static_cast<WalRecord::Type>(type), input.ConsumeRandomLengthString());
   }
-  const std::string bytes = writer.bytes + input.ConsumeRemainingBytesAsString();
-  std::istringstream segment(bytes);
-  WalScanner scanner;
-  std::string repaired_bytes = bytes.substr(0, scanner.scan_segment(segment));
+  segment << input.ConsumeRemainingBytesAsString();
 
-  repaired_bytes += scanner.encode_commit_record(scanner.get_last_position().index);
-  std::istringstream repaired_segment(repaired_bytes);
-  CEDARLINE_CHECK(WalScanner().scan_segment(repaired_segment) == repaired_bytes.size());
+  WalScanner scanner;
+  const std::uint64_t valid_size = scanner.scan_segment(segment);
+  std::istringstream prefix(segment.str().substr(0, valid_size));
+  WalScanner prefix_scanner;
+  CEDARLINE_CHECK(prefix_scanner.scan_segment(prefix) == valid_size);
+  CEDARLINE_CHECK(prefix_scanner.get_last_position() == scanner.get_last_position());
   return 0;
 }

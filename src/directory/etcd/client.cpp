@@ -39,6 +39,14 @@ struct PendingAppend {
   api::Ignored response;
 };
 
+api::PutRequest make_put_request(ByteView entry) {
+  api::PutRequest request;
+  request.set_key(entry_key);
+  request.mutable_value()->assign(as_string_view(entry));
+  append_checksum(*request.mutable_value());
+  return request;
+}
+
 void add_to_batch(EntryBatch& batch, api::KeyValue& record) {
   batch.last_revision = record.mod_revision();
   if (record.key() == removal_claim_key) {
@@ -114,15 +122,17 @@ void Client::append_entry(ByteView entry) {
   const auto append = state_->pending_appends.emplace(state_->pending_appends.end());
   lock.unlock();
   rpc::set_timeout(append->context, request_timeout);
-  append->request.set_key(entry_key);
-  append->request.set_value(entry.data(), entry.size());
-  append_checksum(*append->request.mutable_value());
+  append->request = make_put_request(entry);
   state_->key_values.async()->Put(&append->context, &append->request, &append->response,
                                   [state = state_.get(), append](const grpc::Status&) {
                                     const std::scoped_lock callback_lock(state->mutex);
                                     state->pending_appends.erase(append);
                                     state->append_finished.notify_all();
                                   });
+}
+
+void Client::append_loss_marker() {
+  rpc::call_method(state_->key_values, &api::KV::Stub::Put, make_put_request({}), request_timeout);
 }
 
 std::uint64_t Client::read_last_revision() {

@@ -25,6 +25,8 @@ struct Status {
 struct Entry {
   std::uint64_t revision = 0;
   std::string data;
+
+  bool is_loss_marker() const { return data.empty(); }
 };
 
 /// The entries up to `last_revision`. A revision that holds a removal claim has no entry.
@@ -53,6 +55,8 @@ class Client {
   std::optional<Status> query_status(Duration timeout);
 
   void append_entry(ByteView entry);
+  /// Appends an entry without data, which means that entries before it may have been lost.
+  void append_loss_marker();
   /// Linearizable.
   std::uint64_t read_last_revision();
   /// Returns the lowest revision, from `lower_bound` on, whose successors can all be read.

@@ -99,14 +99,12 @@ std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
 
 std::unique_ptr<MemberProcess> MemberProcess::start_isolated(const Host& host,
                                                              const fs::path& data_directory) {
+  const recovery::MemberAddress address{host.get_replica_index(), 0};
+  std::vector<std::string> flags = make_identity_flags(address, {&address, 1});
   // A lone member waits out one election timeout before it leads, so the timeout is short.
-  const std::vector<std::string> flags{"--force-new-cluster=true",
-                                       "--name=isolated",
-                                       "--listen-peer-urls=unixs://isolated:0",
-                                       "--initial-advertise-peer-urls=unixs://isolated:0",
-                                       "--initial-cluster=isolated=unixs://isolated:0",
-                                       "--heartbeat-interval=2",
-                                       "--election-timeout=10"};
+  flags.insert(flags.end(),
+               {"--force-new-cluster=true", "--listen-peer-urls=" + format_peer_url(address),
+                "--heartbeat-interval=2", "--election-timeout=10"});
   return std::make_unique<MemberProcess>(host, data_directory, flags);
 }
 

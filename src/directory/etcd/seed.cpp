@@ -4,7 +4,6 @@
 
 #include <fmt/format.h>
 
-#include "directory/disk/data_directory.hpp"
 #include "directory/etcd/wal.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/files.hpp"
@@ -42,11 +41,14 @@ std::uint64_t verify_entries(Client& client) {
 }  // namespace
 
 std::uint64_t build_seed(const Host& host, const fs::path& work_directory,
-                         const fs::path& seed_file, const std::stop_token& stop_token) {
+                         const fs::path& seed_file, const SeedOptions& options) {
   const auto member = MemberProcess::start_isolated(host, work_directory);
   try {
-    wait_until_ready(*member, stop_token);
+    wait_until_ready(*member, options.stop_token);
     const std::uint64_t last_revision = verify_entries(*member->get_client());
+    if (options.has_loss_marker) {
+      member->get_client()->append_loss_marker();
+    }
     std::ofstream output(seed_file, std::ios::binary);
     member->get_client()->write_snapshot(output, step_timeout);
     if (!output.flush()) {
@@ -54,9 +56,6 @@ std::uint64_t build_seed(const Host& host, const fs::path& work_directory,
     }
     return last_revision;
   } catch (const std::runtime_error&) {
-    if (DataDirectory(seed_file.parent_path()).is_full()) {
-      throw std::runtime_error("the disk is too full to build a seed");
-    }
     if (const auto status = member->wait_for_exit(100ms);
         status == fatal_error_status || status == panic_status) {
       throw DamagedLogError(fmt::format("etcd exited with status {} on the log's copy", *status));

@@ -1,8 +1,5 @@
 #include "directory/etcd/wal.hpp"
 
-#include <fcntl.h>
-#include <sys/sendfile.h>
-
 #include <algorithm>
 #include <fstream>
 
@@ -43,12 +40,8 @@ std::uint64_t read_frame(std::istream& segment, WalRecord& record) {
   return sizeof(header) + frame.size();
 }
 
-struct Segment {
-  fs::path path;
-  std::uint64_t valid_size = 0;
-};
-
-std::vector<Segment> scan_segments(const fs::path& data_directory, WalScanner& scanner) {
+/// In log order. Throws DamagedLogError if there is none.
+std::vector<fs::path> list_segments(const fs::path& data_directory) {
   const fs::path wal_directory = data_directory / "member/wal";
   std::vector<fs::path> paths;
   for (const auto& entry : fs::directory_iterator(wal_directory)) {
@@ -57,40 +50,33 @@ std::vector<Segment> scan_segments(const fs::path& data_directory, WalScanner& s
     }
   }
   std::ranges::sort(paths);
-  std::vector<Segment> segments;
+  if (paths.empty()) {
+    throw DamagedLogError(wal_directory.string() + " has no segment");
+  }
+  return paths;
+}
+
+WalScanner scan_segments(const std::vector<fs::path>& paths,
+                         const WalScanner::Visitor& visit_record) {
+  WalScanner scanner;
   for (const fs::path& path : paths) {
     std::ifstream file(path, std::ios::binary);
     if (!file) {
       runtime::throw_system_error(path.string());
     }
-    const std::uint64_t valid_size = scanner.scan_segment(file);
-    if (valid_size == 0) {
+    if (scanner.scan_segment(file, visit_record) == 0) {
+      if (path == paths.front()) {
+        throw DamagedLogError(path.string() + " has no valid record");
+      }
       break;
     }
-    segments.push_back({path, valid_size});
   }
-  if (segments.empty()) {
-    throw DamagedLogError(wal_directory.string() + " has no valid record");
-  }
-  return segments;
-}
-
-/// Copies only the valid prefix: the rest is mostly preallocated space.
-void copy_segment(const Segment& segment, const fs::path& output_path) {
-  const runtime::Descriptor input(open(segment.path.c_str(), O_RDONLY | O_CLOEXEC));
-  const runtime::Descriptor output(open(output_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  for (std::uint64_t remaining_size = segment.valid_size; remaining_size > 0;) {
-    const ssize_t copied_size = sendfile(output.get(), input.get(), nullptr, remaining_size);
-    if (copied_size <= 0) {
-      runtime::throw_system_error("cannot copy " + segment.path.string());
-    }
-    remaining_size -= copied_size;
-  }
+  return scanner;
 }
 
 }  // namespace
 
-std::uint64_t WalScanner::scan_segment(std::istream& segment) {
+std::uint64_t WalScanner::scan_segment(std::istream& segment, const Visitor& visit_record) {
   std::uint64_t valid_size = 0;
   WalRecord record;
   while (const std::uint64_t frame_size = read_frame(segment, record)) {
@@ -98,6 +84,9 @@ std::uint64_t WalScanner::scan_segment(std::istream& segment) {
       break;
     }
     valid_size += frame_size;
+    if (visit_record) {
+      visit_record(record);
+    }
   }
   return valid_size;
 }
@@ -139,52 +128,64 @@ bool WalScanner::interpret_record(const WalRecord& record) {
   return record.type() == WalRecord::METADATA;
 }
 
-std::string WalScanner::encode_commit_record(std::uint64_t commit_index) const {
-  WalHardState state;
-  state.set_term(std::max(current_term_, last_position_.term));
-  state.set_commit(commit_index);
-  WalRecord record;
-  record.set_type(WalRecord::HARD_STATE);
-  record.set_data(state.SerializeAsString());
-  record.set_crc(compute_crc32c(record.data(), crc_.value_or(0)));
-  return encode_wal_frame(record);
+WalWriter::WalWriter(std::ostream& output, std::uint32_t crc) : output_(output), crc_(crc) {
+  write_record(WalRecord::CRC, {});
 }
 
-std::string encode_wal_frame(const WalRecord& record) {
+void WalWriter::write_hard_state(std::uint64_t term, std::uint64_t commit_index) {
+  WalHardState state;
+  state.set_term(term);
+  state.set_commit(commit_index);
+  write_record(WalRecord::HARD_STATE, state.SerializeAsString());
+}
+
+void WalWriter::write_record(WalRecord::Type type, const std::string& data) {
+  crc_ = compute_crc32c(data, crc_);
+  WalRecord record;
+  record.set_type(type);
+  record.set_crc(crc_);
+  record.set_data(data);
   const std::string bytes = record.SerializeAsString();
   const std::uint64_t padding_size = get_padding_size(bytes.size());
   const std::uint64_t header =
       bytes.size() | (padding_size == 0 ? 0 : (padding_flag | padding_size) << padding_shift);
-  return std::string(as_string_view(wire::Writer().write(header).get_view())) + bytes +
-         std::string(padding_size, '\0');
+  output_ << as_string_view(wire::Writer().write(header).get_view()) << bytes
+          << std::string(padding_size, '\0');
 }
 
 std::optional<RaftPosition> read_last_position(const fs::path& data_directory) {
   if (!fs::exists(data_directory / "member/wal")) {
     return std::nullopt;
   }
-  WalScanner scanner;
-  scan_segments(data_directory, scanner);
-  return scanner.get_last_position();
+  return scan_segments(list_segments(data_directory), {}).get_last_position();
 }
 
-void copy_member_as_committed(const fs::path& data_directory, const fs::path& output_directory) {
+void copy_member_files(const fs::path& data_directory, const fs::path& output_directory,
+                       const CopyOptions& options) {
   if (!fs::exists(data_directory / "member/snap/db")) {
     throw DamagedLogError(data_directory.string() + " has no etcd database");
   }
-  runtime::create_private_directory(output_directory);
-  const fs::path wal_directory = output_directory / "member/wal";
-  fs::create_directories(wal_directory);
+  for (const char* name : {"", "member", "member/wal"}) {
+    runtime::create_private_directory(output_directory / name);
+  }
   fs::copy(data_directory / "member/snap", output_directory / "member/snap");
 
-  WalScanner scanner;
-  fs::path output_path;
-  for (const Segment& segment : scan_segments(data_directory, scanner)) {
-    output_path = wal_directory / segment.path.filename();
-    copy_segment(segment, output_path);
-  }
-  std::ofstream last_segment(output_path, std::ios::binary | std::ios::app);
-  if (!(last_segment << scanner.encode_commit_record(scanner.get_last_position().index)).flush()) {
+  WalMetadata metadata;
+  metadata.set_member_id(options.member_id);
+  metadata.set_cluster_id(options.member_id);
+  const std::vector<fs::path> segments = list_segments(data_directory);
+  const fs::path output_path = output_directory / "member/wal" / segments.front().filename();
+  std::ofstream output(output_path, std::ios::binary);
+  WalWriter writer(output);
+  writer.write_record(WalRecord::METADATA, metadata.SerializeAsString());
+  const WalScanner scanner = scan_segments(segments, [&](const WalRecord& record) {
+    if (record.type() != WalRecord::CRC && record.type() != WalRecord::METADATA) {
+      writer.write_record(record.type(), record.data());
+    }
+  });
+  writer.write_hard_state(scanner.get_current_term(),
+                          options.commit_index.value_or(scanner.get_last_position().index));
+  if (!output.flush()) {
     runtime::throw_system_error(output_path.string());
   }
 }

@@ -5,6 +5,7 @@
 #include "base/result.hpp"
 #include "crypto/secure_random.hpp"
 #include "directory/core/directory.hpp"
+#include "directory/core/epoch_floor.hpp"
 #include "directory/supervisor/log_follower.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/files.hpp"
@@ -131,6 +132,13 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     ++queued_batch_count_;
     loop_.post([this, entries = std::move(entries)] {
       for (const etcd::Entry& entry : entries) {
+        if (entry.is_loss_marker()) {
+          // The lost entries may have issued epochs. Only a new Directory reads the floor.
+          raise_epoch_floor(store_);
+          store_.commit_revision(Revision{entry.revision});
+          loop_.stop();
+          return;
+        }
         directory_.handle_log_entry(runtime::read_boot_clock(), Revision{entry.revision},
                                     as_byte_view(entry.data));
       }

@@ -4,7 +4,9 @@
 
 #include <fmt/format.h>
 
+#include "base/random.hpp"
 #include "base/result.hpp"
+#include "directory/core/epoch_floor.hpp"
 #include "directory/recovery/formation.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_config.hpp"
@@ -148,11 +150,14 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
   std::optional<RocksStore> store(store_path);
   store->verify_checksums();
   const std::uint64_t revision = store->get_position().revision();
-  store.reset();
   if (revision != generation->revision_base()) {
     throw InputError(fmt::format("{} is damaged: it holds revision {}, expected {}",
                                  backup_directory.string(), revision, generation->revision_base()));
   }
+  // The result is no prefix of the backup's generation, but it is the same on every replica.
+  raise_epoch_floor(*store);
+  store->set_generation(hash_integers(store->get_position().generation_id(), revision));
+  store.reset();
   install_origin(data_directory, store_path,
                  generation->number() + recovery::forced_generation_step);
   return revision;

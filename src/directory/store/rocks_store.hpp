@@ -40,7 +40,7 @@ class RocksStore final : public KeyValueStore {
   void commit_revision(Revision revision) override;
   Revision get_revision() const override;
 
-  /// Records that the committed state is a prefix of this generation's log.
+  /// Commits, and records that the state is a prefix of this generation's log.
   void set_generation(std::uint64_t generation_id);
 
   // Any thread may call these.

@@ -16,25 +16,49 @@ namespace fs = std::filesystem;
 
 constexpr const char* seed_file_name = "seed.db";
 
+/// Throws unless etcd works on an empty log: only then does a failure show damage to the log.
+void check_etcd_works(const ReplicaState& state, const fs::path& work_directory) {
+  if (state.data_directory.is_full()) {
+    throw std::runtime_error("the disk is too full to build a seed");
+  }
+  try {
+    etcd::build_seed(state.host, work_directory / "empty", work_directory / "empty.db");
+  } catch (const etcd::DamagedLogError&) {
+    throw std::runtime_error("etcd fails even on an empty log");
+  }
+}
+
+/// Returns the last etcd revision of the own log.
+std::uint64_t build_own_seed(const ReplicaState& state, const recovery::Offer& offer,
+                             const fs::path& work_directory,
+                             const std::stop_token& stop_token) try {
+  const fs::path member_copy = work_directory / "copy";
+  if (offer.has_log()) {
+    etcd::copy_member_files(state.data_directory.get_log_path(), member_copy);
+  }
+  const std::uint64_t last_revision = etcd::build_seed(
+      state.host, member_copy, work_directory / seed_file_name,
+      {.has_loss_marker = offer.has_operator_override(), .stop_token = stop_token});
+  fs::remove_all(member_copy);
+  return last_revision;
+} catch (const etcd::DamagedLogError&) {
+  check_etcd_works(state, work_directory);
+  throw;
+}
+
 recovery::Generation export_seed(ReplicaState& state, const recovery::FormationPlan& plan,
                                  const fs::path& work_directory,
                                  const std::stop_token& stop_token) {
-  const fs::path member_copy = work_directory / "copy";
-  if (plan.source_offer.has_log()) {
-    etcd::copy_member_as_committed(state.data_directory.get_log_path(), member_copy);
-  }
-  const fs::path seed_file = work_directory / seed_file_name;
   const auto generation = recovery::derive_generation(
-      plan, etcd::build_seed(state.host, member_copy, seed_file, stop_token));
+      plan, build_own_seed(state, plan.source_offer, work_directory, stop_token));
   if (!generation) {
     throw OutdatedLogError("a store is ahead of this replica's log");
   }
-  fs::remove_all(member_copy);
 
   const fs::path export_path =
       state.data_directory.reset_scratch_path(fmt::format("seed-{:x}", plan.id));
   fs::create_directory(export_path);
-  fs::create_hard_link(seed_file, export_path / seed_file_name);
+  fs::create_hard_link(work_directory / seed_file_name, export_path / seed_file_name);
   rpc::Manifest manifest =
       state.exports.add_export(runtime::read_boot_clock(), plan.id, export_path);
   *manifest.mutable_generation() = *generation;

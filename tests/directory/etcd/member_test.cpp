@@ -40,17 +40,9 @@ class EtcdMemberTest : public testing::Test {
     return runtime::read_file(database_file).value();
   }
 
-  std::uint64_t build_seed_as_committed() {
-    copy_member_as_committed(data_directory, root / "copy");
-    return build_seed(host, root / "copy", root / "seed", {});
-  }
-
-  void lower_commit_index(RaftPosition position) {
-    const fs::path path = data_directory / "member/wal/0000000000000000-0000000000000000.wal";
-    std::fstream segment(path, std::ios::in | std::ios::out | std::ios::binary);
-    WalScanner scanner;
-    segment.seekp(static_cast<std::streamoff>(scanner.scan_segment(segment)));
-    segment << scanner.encode_commit_record(position.index);
+  std::uint64_t build_seed_from(const fs::path& directory) {
+    copy_member_files(directory, root / "copy");
+    return build_seed(host, root / "copy", root / "seed");
   }
 
   const test::TemporaryDirectory temporary_directory;
@@ -91,10 +83,42 @@ TEST_F(EtcdMemberTest, SeedKeepsTheEntriesAboveTheCommitIndex) {
   append_through(25);
   member.reset();
   runtime::write_file_atomically(database_file, old_database);
-  lower_commit_index(known_commit);
+  copy_member_files(data_directory, root / "follower", {.commit_index = known_commit.index});
 
-  EXPECT_EQ(build_seed_as_committed(), 25);
-  EXPECT_EQ(build_seed(host, data_directory, root / "seed", {}), 5) << "--force-new-cluster alone";
+  EXPECT_EQ(build_seed_from(root / "follower"), 25);
+  EXPECT_EQ(build_seed(host, root / "follower", root / "seed"), 5) << "--force-new-cluster alone";
+}
+
+TEST_F(EtcdMemberTest, SeedIsBuiltFromALearner) {
+  append_through(5);
+  const auto members = member->get_client()->add_learner({1, 0});
+  member.reset();
+  const auto learner = std::ranges::find_if(members, &recovery::Member::is_learner);
+  copy_member_files(data_directory, root / "learner", {.member_id = learner->id});
+
+  EXPECT_EQ(build_seed_from(root / "learner"), 5);
+  EXPECT_FALSE(
+      MemberProcess::start_isolated(host, root / "learner")->get_client()->query_status(2s))
+      << "--force-new-cluster alone";
+}
+
+TEST_F(EtcdMemberTest, SeedSpansSegmentsAndSnapshots) {
+  Client& client = *member->get_client();
+  const Bytes entry(16'000);
+  while (client.read_last_revision() < 5500) {
+    const std::uint64_t expected_revision = client.read_last_revision() + 100;
+    for (int index = 0; index < 100; ++index) {
+      client.append_entry(entry);
+    }
+    for (int attempt = 0; attempt < 100 && client.read_last_revision() < expected_revision;
+         ++attempt) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+  const std::uint64_t last_revision = client.read_last_revision();
+  client.trim_log(last_revision - 50);
+  member.reset();
+  EXPECT_GE(build_seed_from(data_directory), last_revision);
 }
 
 TEST_F(EtcdMemberTest, CorruptEntryIsNotSeeded) {
@@ -105,7 +129,7 @@ TEST_F(EtcdMemberTest, CorruptEntryIsNotSeeded) {
     database[offset] = 'E';
   }
   runtime::write_file_atomically(database_file, database);
-  EXPECT_THROW(build_seed_as_committed(), DamagedLogError);
+  EXPECT_THROW(build_seed_from(data_directory), DamagedLogError);
 }
 
 }  // namespace

@@ -1,11 +1,30 @@
+#include "directory/etcd/wal.hpp"
+
 #include <sstream>
 
 #include <gtest/gtest.h>
 
-#include "directory/etcd/wal_writer.hpp"
-
 namespace cedarline::directory::etcd {
 namespace {
+
+struct Segment {
+  Segment(std::uint32_t crc, std::initializer_list<RaftPosition> entries) : writer(output, crc) {
+    for (const RaftPosition& entry : entries) {
+      write_position<WalEntry>(WalRecord::ENTRY, entry);
+    }
+  }
+
+  template <typename Message>
+  void write_position(WalRecord::Type type, RaftPosition position) {
+    Message message;
+    message.set_term(position.term);
+    message.set_index(position.index);
+    writer.write_record(type, message.SerializeAsString());
+  }
+
+  std::ostringstream output;
+  WalWriter writer;
+};
 
 RaftPosition scan_segments(std::initializer_list<std::string> segments) {
   WalScanner scanner;
@@ -16,40 +35,29 @@ RaftPosition scan_segments(std::initializer_list<std::string> segments) {
   return scanner.get_last_position();
 }
 
-WalWriter start_segment(std::uint32_t crc, RaftPosition first_entry) {
-  WalWriter writer{crc};
-  writer.add_record(WalRecord::CRC);
-  writer.add_entry(first_entry);
-  return writer;
-}
-
 TEST(WalScannerTest, EntryReplacesLaterOnes) {
-  WalWriter writer = start_segment(0, {2, 7});
-  writer.add_entry({4, 8});
-  writer.add_entry({4, 9});
-  writer.add_entry({3, 8});
-  EXPECT_EQ(scan_segments({writer.bytes + std::string(64, '\0')}), (RaftPosition{3, 8}));
+  const Segment segment(0, {{2, 7}, {4, 8}, {4, 9}, {3, 8}});
+  EXPECT_EQ(scan_segments({segment.output.str() + std::string(64, '\0')}), (RaftPosition{3, 8}));
 }
 
 TEST(WalScannerTest, SnapshotCountsOnceItIsCommitted) {
-  WalWriter writer = start_segment(0, {2, 7});
-  writer.add_position<WalSnapshot>(WalRecord::SNAPSHOT, {3, 90});
-  EXPECT_EQ(scan_segments({writer.bytes}), (RaftPosition{2, 7}));
-  writer.add_commit({3, 90});
-  EXPECT_EQ(scan_segments({writer.bytes}), (RaftPosition{3, 90}));
+  Segment segment(0, {{2, 7}});
+  segment.write_position<WalSnapshot>(WalRecord::SNAPSHOT, {3, 90});
+  EXPECT_EQ(scan_segments({segment.output.str()}), (RaftPosition{2, 7}));
+  segment.writer.write_hard_state(3, 90);
+  EXPECT_EQ(scan_segments({segment.output.str()}), (RaftPosition{3, 90}));
 }
 
 TEST(WalScannerTest, DamageHidesEveryLaterSegment) {
-  WalWriter first = start_segment(123, {2, 7});
-  const std::size_t intact_size = first.bytes.size();
-  first.add_entry({2, 8});
-  const WalWriter second = start_segment(first.crc, {2, 9});
-  EXPECT_EQ(scan_segments({first.bytes, second.bytes}).index, 9);
-  for (std::size_t size = intact_size; size < first.bytes.size(); ++size) {
-    EXPECT_EQ(scan_segments({first.bytes.substr(0, size), second.bytes}).index, 7);
+  const Segment first_segment(123, {{2, 7}, {2, 8}});
+  std::string first = first_segment.output.str();
+  const std::string second = Segment(first_segment.writer.get_crc(), {{2, 9}}).output.str();
+  EXPECT_EQ(scan_segments({first, second}).index, 9);
+  for (auto size = Segment(123, {{2, 7}}).output.str().size(); size < first.size(); ++size) {
+    EXPECT_EQ(scan_segments({first.substr(0, size), second}).index, 7);
   }
-  first.bytes[first.bytes.find_last_not_of('\0')] ^= 0x40;
-  EXPECT_EQ(scan_segments({first.bytes, second.bytes}).index, 7);
+  first[first.find_last_not_of('\0')] ^= 0x40;
+  EXPECT_EQ(scan_segments({first, second}).index, 7);
 }
 
 }  // namespace
