@@ -40,7 +40,7 @@ Address get_member_address(const Address& peer_address, std::uint32_t slot);
 std::vector<std::string> make_identity_flags(const recovery::MemberAddress& own_address,
                                              std::span<const recovery::MemberAddress> members);
 
-/// A running etcd. Destroying it kills the process: a member never runs twice, so it has nothing
+/// A running etcd. Destroying it kills the process: a voter never runs again, so it has nothing
 /// to save.
 class MemberProcess {
  public:

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "directory/etcd/wal.hpp"
 #include "directory/recovery/member_watchdog.hpp"
 #include "directory/recovery/trimming.hpp"
 #include "directory/supervisor/event_log.hpp"
@@ -14,6 +15,27 @@ namespace {
 constexpr Duration status_interval = 100ms;
 constexpr Duration status_timeout = 250ms;
 constexpr Duration trim_interval = 2s;
+/// How long etcd waits for its start-up proposal before it repeats it.
+constexpr Duration proposal_retry_interval = 5600ms;
+
+/// A member answers only once it has applied its own start-up proposal. If that arrives inside the
+/// learner's first snapshot, the learner waits out proposal_retry_interval.
+bool has_missed_own_proposal(etcd::MemberProcess& learner, const std::filesystem::path& log_path) {
+  const TimePoint deadline = runtime::read_boot_clock() + proposal_retry_interval / 2;
+  while (runtime::read_boot_clock() < deadline && !learner.wait_for_exit(state_poll_interval)) {
+    if (etcd::read_last_position(log_path).value_or(etcd::RaftPosition()).index > 0) {
+      return !learner.get_client()->query_status(status_timeout);
+    }
+  }
+  return false;
+}
+
+std::unique_ptr<etcd::MemberProcess> start_process(const ReplicaState& state,
+                                                   const MemberStart& start) {
+  return etcd::MemberProcess::start_clustered(state.host, state.data_directory.get_log_path(),
+                                              state.options.peer_listen_address, start.slot,
+                                              start.members);
+}
 
 }  // namespace
 
@@ -35,9 +57,13 @@ void MemberSupervisor::run_member(const std::stop_token& stop_token) {
   });
   log_event("member_started", {{"generation", start->generation.number()},
                                {"is_learner", start->learner_id.has_value()}});
-  const auto process = etcd::MemberProcess::start_clustered(
-      state_.host, state_.data_directory.get_log_path(), state_.options.peer_listen_address,
-      start->slot, start->members);
+  auto process = start_process(state_, *start);
+  if (start->learner_id &&
+      has_missed_own_proposal(*process, state_.data_directory.get_log_path())) {
+    // Its promotion has not been requested, so no vote or commit depends on its disk.
+    process.reset();
+    process = start_process(state_, *start);
+  }
   log_event("member_stopped", {{"reason", watch_member(*process, *start, stop_token)}});
 }
 

@@ -15,8 +15,8 @@ struct MemberStart {
   bool is_forced = false;
 };
 
-/// The only way to a running member. A disk may have been rolled back, so no member ever starts
-/// twice: each start is that of a new learner, or of a founder of a new generation.
+/// The only way to a running member. A disk may have been rolled back, so no voter ever starts
+/// again: each start is that of a new learner, or of a founder of a new generation.
 class StartGuard {
  public:
   explicit StartGuard(ReplicaState& state) : state_(state) {}
