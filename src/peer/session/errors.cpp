@@ -41,12 +41,15 @@ std::string_view describe_error(ErrorCode code) {
 }  // namespace
 
 tl::unexpected<Error> make_directory_error(ErrorCode code, Duration retry_after) {
+  if (code == ErrorCode::unavailable && retry_after == Duration{}) {
+    retry_after = default_retry_after;
+  }
   return make_error(code, std::string(describe_error(code)), retry_after);
 }
 
-tl::unexpected<Error> make_hashing_timeout_error(Duration retry_after) {
+tl::unexpected<Error> make_hashing_timeout_error() {
   return make_error(ErrorCode::unavailable, "password hashing did not finish before the deadline",
-                    retry_after);
+                    default_retry_after);
 }
 
 Result<> check_size_limit(std::string_view parameter, std::string_view value, std::size_t limit) {

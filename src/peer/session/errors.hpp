@@ -6,10 +6,13 @@
 
 namespace cedarline::peer {
 
+/// The advice to the user when the directory has named no time.
+inline constexpr Duration default_retry_after = 1s;
+
 /// Returns the error with the standard message for a directory request that failed with `code`.
 tl::unexpected<Error> make_directory_error(ErrorCode code, Duration retry_after = {});
 
-tl::unexpected<Error> make_hashing_timeout_error(Duration retry_after = {});
+tl::unexpected<Error> make_hashing_timeout_error();
 
 /// `parameter` names `value` in the error message.
 Result<> check_size_limit(std::string_view parameter, std::string_view value, std::size_t limit);

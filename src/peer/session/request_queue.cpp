@@ -55,8 +55,13 @@ void RequestQueue::handle_timeout(TimePoint now) {
       earliest_deadline_ = std::min(earliest_deadline_, entry++->deadline);
     }
   }
+  const char* cause = channel_.is_session_pending() ? "the sign-in" : "earlier commands";
   for (const Entry& entry : expired) {
-    entry.callback(now, make_directory_error(ErrorCode::unavailable));
+    entry.callback(
+        now, make_error(ErrorCode::unavailable,
+                        fmt::format("the command was not sent: it waited for {} until its deadline",
+                                    cause),
+                        default_retry_after));
   }
   send_next_request(now);
 }

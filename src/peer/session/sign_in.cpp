@@ -14,8 +14,6 @@ namespace proto = directory::proto;
 constexpr auto backoff_bounds = std::to_array<Duration>({6s, 24s, 30s});
 /// The delay without Policy::jittered_backoff.
 constexpr Duration fixed_backoff = 1s;
-/// The advice to the user after a refusal that is not retried automatically.
-constexpr Duration final_retry_after = 1s;
 
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
@@ -66,7 +64,7 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
 void SignIn::cancel_sign_in(TimePoint now) {
   if (progress_ && progress_->is_attempt_open) {
     client_.cancel_request(progress_->request);
-    report_refusal(now, make_directory_error(ErrorCode::cancelled, final_retry_after).value());
+    report_refusal(now, make_directory_error(ErrorCode::cancelled, default_retry_after).value());
   }
   progress_.reset();
 }
@@ -81,8 +79,8 @@ void SignIn::handle_timeout(TimePoint now) {
     return;
   }
   if (progress_->is_attempt_open) {
-    progress_->timer = now + fixed_backoff;
-    report_refusal(now, make_hashing_timeout_error(fixed_backoff).value());
+    progress_->timer = now + default_retry_after;
+    report_refusal(now, make_hashing_timeout_error().value());
   } else {
     start_attempt(now);
   }
@@ -212,7 +210,7 @@ std::optional<ErrorCode> SignIn::resume_with_next_token(TimePoint now) {
 
 void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
   if (is_final(failure.code)) {
-    report_refusal(now, make_directory_error(failure.code, final_retry_after).value());
+    report_refusal(now, make_directory_error(failure.code, default_retry_after).value());
     const bool was_resume = progress_->is_resume();
     progress_.reset();
     owner_.handle_final_refusal(now, was_resume);

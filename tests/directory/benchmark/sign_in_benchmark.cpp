@@ -36,7 +36,8 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
     }
   }
 
-  std::size_t draw_user_index() { return random_.draw_below(user_count); }
+  /// A prime stride scatters the accesses, and repeats no user within a batch.
+  std::size_t draw_user_index() { return user_index_ = (user_index_ + 104'729) % user_count; }
 
   void add_resume(std::size_t index) {
     const CredentialId device = get_device(index);
@@ -117,6 +118,7 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
                            authority_.derive_request_key({.key_id = exchange_}).value()};
   KeyValuePair account_ = encode_imported_account({.name = get_user_name(0)});
   std::vector<std::uint32_t> generations_ = std::vector<std::uint32_t>(user_count);
+  std::size_t user_index_ = 0;
   std::uint64_t resume_counter_ = 0;
   TimePoint now_;
   std::vector<std::unique_ptr<Directory>> replicas_;

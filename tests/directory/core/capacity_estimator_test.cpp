@@ -16,7 +16,9 @@ TEST(CapacityEstimatorTest, KeepsSaturatedServerBusyWithShortQueue) {
   for (TimePoint now; now < TimePoint(30s); now += 1ms) {
     const bool is_settled = now >= TimePoint(10s);
     estimator.add_queue_delay(now, queue_delay);
-    for (credit += std::min(estimator.get_rate(), offered_rate) / 1000; credit >= 1; --credit) {
+    credit += std::min(estimator.get_rate(), offered_rate) / 1000;
+    for (auto count = static_cast<int>(credit); count > 0; --count) {
+      --credit;
       estimator.count_admission();
       queue_delay += service_duration;
       admission_count += is_settled ? 1 : 0;
