@@ -88,7 +88,7 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   }
   const bool was_primary = previous != nullptr && previous->client.is_primary;
   const auto entry = admit_client(now, message, request);
-  if (!was_primary && !has_primary_slot()) {
+  if (!entry || (!was_primary && !has_primary_slot())) {
     waiting_meter_.add_request(*message.request, request);
   }
   if (!entry) {
