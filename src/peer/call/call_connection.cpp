@@ -105,7 +105,8 @@ bool CallConnection::is_lost(Schedule& schedule) {
 
 void CallConnection::update_paths(Schedule& schedule) {
   if (is_confirmed()) {
-    selector_.update(schedule, get_heartbeat_interval(!paths_.is_caller(), remote_.phase));
+    selector_.update(schedule,
+                     {get_heartbeat_interval(!paths_.is_caller(), remote_.phase), is_redundant()});
     const auto selected = selector_.get_selected_path();
     if (std::exchange(local_.requested_path, selected) == PathId::direct && !selected) {
       puncher_.start_punch(schedule.now);
@@ -240,7 +241,7 @@ void CallConnection::send_audio(TimePoint now, ByteView payload) {
   }
   send_time_ = audio_send_time_ = now;
   const wire::Writer frame = encode_frame(AudioFrame{sent_frame_count_++, payload});
-  const Path* only_path = now < redundancy_expiry_ ? nullptr : get_send_path();
+  const Path* only_path = is_redundant() || now < redundancy_expiry_ ? nullptr : get_send_path();
   paths_.visit_paths(only_path,
                      [&](Path& path) { send_frame(now, path, path.remote, frame.get_view()); });
 }
@@ -288,7 +289,8 @@ wire::Writer CallConnection::encode_state(TimePoint now, const Path& path,
                                  .attachments = context_.attachments.get_attachments(),
                                  .is_streaming = is_streaming(now),
                                  .probe = probe,
-                                 .echo = echo},
+                                 .echo = echo,
+                                 .uses_tcp = uses_tcp()},
                       probe && !path.is_relay());
 }
 

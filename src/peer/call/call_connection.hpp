@@ -79,6 +79,9 @@ class CallConnection {
   bool is_acknowledged() const { return acknowledged_version_ == version_; }
   bool is_closing() const { return local_.end_cause != call::EndState::NONE; }
   bool is_streaming(TimePoint now) const;
+  bool uses_tcp() const { return context_.peer.preferred_protocol != Protocol::udp; }
+  /// One lost segment stalls a TCP connection for about 300 ms; two rarely stall together.
+  bool is_redundant() const { return uses_tcp() || remote_uses_tcp_; }
   bool allows_direct_path() const;
   call::Reservation::Purpose get_reservation_purpose();
   /// Returns the path that the other end asks for, or null if packets go on all.
@@ -119,6 +122,7 @@ class CallConnection {
 
   VersionedState remote_;
   std::uint32_t remote_version_ = 0;
+  bool remote_uses_tcp_ = false;
   PathId highest_remote_relay_ = PathId::direct;
   /// The supernodes that delivered the reply to the invite.
   overlay::AddressList remote_supernodes_;

@@ -138,6 +138,7 @@ void CallConnection::handle_state(TimePoint now, const StateFrame& frame) {
   }
   if (frame.version == remote_version_) {
     signals_.set_reported_supernodes(now, frame.attachments);
+    remote_uses_tcp_ = frame.uses_tcp;
     selector_.handle_streaming_state(now, frame.is_streaming);
   }
   if (frame.acknowledged_version > acknowledged_version_) {

@@ -32,7 +32,8 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
                              .requested_path = std::nullopt,
                              .direct_address = wire::to_address(message->direct_address())},
                    .acknowledged_version = message->acknowledged_version(),
-                   .is_streaming = message->is_streaming()};
+                   .is_streaming = message->is_streaming(),
+                   .uses_tcp = message->uses_tcp()};
   if (message->requested_path_id() != 0) {
     frame.state.requested_path = PathId{message->requested_path_id()};
   }
@@ -76,6 +77,7 @@ wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
     message.add_attachments(attachment.to_integer());
   }
   message.set_is_streaming(frame.is_streaming);
+  message.set_uses_tcp(frame.uses_tcp);
   if (frame.probe) {
     write_probe(*frame.probe, *message.mutable_probe());
   }

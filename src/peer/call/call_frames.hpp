@@ -41,6 +41,7 @@ struct StateFrame {
   bool is_streaming = false;
   std::optional<Probe> probe;
   std::optional<Probe> echo;
+  bool uses_tcp = false;
 };
 
 struct AudioFrame {

@@ -7,6 +7,8 @@ namespace {
 
 /// The most by which two paths differ in one-way delay.
 constexpr Duration delay_spread = 250ms;
+/// A live standby usually delivers within this time. A false alarm costs one reservation.
+constexpr Duration isolation_delay = 180ms;
 /// The time for a request to reach the other end, and for its audio to come back.
 constexpr Duration switch_timeout = 700ms;
 /// Doubles with each failure of the path.
@@ -51,22 +53,22 @@ void PathSelector::start_stream(TimePoint now) {
   }
 }
 
-TimePoint PathSelector::get_silence_deadline(const Path& path,
-                                             Duration remote_heartbeat_interval) const {
+TimePoint PathSelector::get_silence_deadline(const Path& path, const RemoteSender& sender) const {
   if (!is_remote_streaming_) {
     // Tolerates one lost heartbeat, and jitter.
-    const Duration timeout = remote_heartbeat_interval * 23 / 10;
+    const Duration timeout = sender.heartbeat_interval * 23 / 10;
     return std::max(
         path.receive_time + timeout,
         change_time_ + std::max(switch_timeout, path.receive_time == never ? Duration{} : timeout));
   }
+  const Duration path_timeout = sender.is_redundant ? switch_timeout : audio_silence_timeout;
   const TimePoint path_deadline =
-      std::max(path.audio_time + audio_silence_timeout, change_time_ + switch_timeout);
+      std::max(path.audio_time + path_timeout, change_time_ + switch_timeout);
   return std::max(stream_start_time_ + delay_spread,
                   std::min(audio_time_ + audio_silence_timeout, path_deadline));
 }
 
-void PathSelector::update(Schedule& schedule, Duration remote_heartbeat_interval) {
+void PathSelector::update(Schedule& schedule, const RemoteSender& sender) {
   const TimePoint now = schedule.now;
   if (is_searching_) {
     continue_search(schedule);
@@ -80,7 +82,7 @@ void PathSelector::update(Schedule& schedule, Duration remote_heartbeat_interval
   if (path != nullptr && path->id != selected_) {
     select_path(now, path->id);
   }
-  if (path == nullptr || schedule.is_due(get_silence_deadline(*path, remote_heartbeat_interval))) {
+  if (path == nullptr || schedule.is_due(get_silence_deadline(*path, sender))) {
     is_searching_ = true;
     change_time_ = now;
     search_deadline_ = no_deadline;
@@ -94,7 +96,7 @@ void PathSelector::continue_search(Schedule& schedule) {
   const Path* best = find_best_path(now, paths_, [this](const Path& path) {
     return (is_remote_streaming_ ? path.audio_time : path.receive_time) > change_time_;
   });
-  is_isolated_ = best == nullptr && schedule.is_due(change_time_ + delay_spread);
+  is_isolated_ = best == nullptr && schedule.is_due(change_time_ + isolation_delay);
   if (best == nullptr) {
     return;
   }

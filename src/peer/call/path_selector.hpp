@@ -17,12 +17,18 @@ inline constexpr Duration audio_silence_timeout = 100ms;
 /// asks for all paths, then selects the best of those that deliver.
 class PathSelector {
  public:
+  struct RemoteSender {
+    Duration heartbeat_interval;
+    /// Whether it sends audio on all paths, whichever is requested.
+    bool is_redundant = false;
+  };
+
   PathSelector(PathSet& paths, TimePoint now) : paths_(paths), change_time_(now) {}
 
   void handle_audio(TimePoint now);
   /// Takes the other end's statement of whether it is sending audio.
   void handle_streaming_state(TimePoint now, bool is_streaming);
-  void update(Schedule& schedule, Duration remote_heartbeat_interval);
+  void update(Schedule& schedule, const RemoteSender& sender);
 
   /// Returns nothing during a search.
   std::optional<PathId> get_selected_path() const {
@@ -34,7 +40,7 @@ class PathSelector {
 
  private:
   void start_stream(TimePoint now);
-  TimePoint get_silence_deadline(const Path& path, Duration remote_heartbeat_interval) const;
+  TimePoint get_silence_deadline(const Path& path, const RemoteSender& sender) const;
   void continue_search(Schedule& schedule);
   void select_path(TimePoint now, PathId id);
 

@@ -148,7 +148,7 @@ TEST_F(MediaTest, UsesTcpWhereUdpIsBlocked) {
   connect_call();
   supernodes.erase(caller.path.relays.front());
   stream_audio(2s);
-  expect_gaps_below(200ms);
+  expect_gaps_below(30ms);
 }
 
 TEST_F(MediaTest, FallsBackToTcpWhenThePreferredProtocolIsWrong) {
@@ -254,7 +254,7 @@ TEST(CallFrameTest, LargestStateHasThePaddedSize) {
                                    {{id, address}, {id, address}},
                                    address};
   const wire::Writer encoded = peer::encode_frame(
-      {UINT32_MAX, state, UINT32_MAX, {address, address, address}, true, probe, probe}, true);
+      {UINT32_MAX, state, UINT32_MAX, {address, address, address}, true, probe, probe, true}, true);
   EXPECT_EQ(encoded.size(), peer::encode_frame({}, true).size());
   EXPECT_EQ(std::get<peer::StateFrame>(*peer::parse_call_frame(encoded.get_view())).state, state);
 }
