@@ -14,8 +14,8 @@ constexpr Rate endpoint_rate{.units_per_second = 10, .burst_units = 10};
 constexpr Rate ip_rate{.units_per_second = 50, .burst_units = 50};
 constexpr Rate user_rate{.units_per_second = 120, .burst_units = 80};
 /// The shares of the uplink for all signals without and with a cookie.
-constexpr double unvalidated_uplink_share = 0.1;
-constexpr double validated_uplink_share = 0.15;
+constexpr double unvalidated_uplink_share = 0.06;
+constexpr double validated_uplink_share = 0.09;
 
 constexpr Duration return_route_lifetime = 3s;
 constexpr std::size_t return_routes_max = 8192;

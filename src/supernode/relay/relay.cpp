@@ -30,9 +30,9 @@ constexpr std::size_t end_bytes_per_period_max =
 /// Shares of the uplink. New calls and standbys stop at the first, which leaves room for the calls
 /// of failed relays. Forwarding never exceeds the sum of the other two: a full uplink queue would
 /// delay every call, and their failovers would double the load.
-constexpr double admission_uplink_share = 0.5;
-constexpr double audio_uplink_share = 0.65;
-constexpr double standby_uplink_share = 0.08;
+constexpr double admission_uplink_share = 0.42;
+constexpr double audio_uplink_share = 0.55;
+constexpr double standby_uplink_share = 0.05;
 
 Rate to_byte_rate(double kbps) {
   const double bytes_per_second = std::max(kbps, 1.0) * 1000 / 8;

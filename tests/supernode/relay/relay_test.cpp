@@ -133,7 +133,7 @@ TEST_F(RelayTest, LimitsTheRateOfOneEnd) {
 }
 
 TEST_F(RelayTest, ShortUplinkGoesToCallsInProgressThenToNewCallsThenToStandbys) {
-  world.config.supernode.uplink_kbps = 440;
+  world.config.supernode.uplink_kbps = 520;
   const auto start_call = [&](std::uint8_t index) {
     send_bind(guest_address, fetch_cookie(guest_address), {index});
     send_data(owner.host.address, Side::owner, {index});
@@ -153,7 +153,7 @@ TEST_F(RelayTest, ShortUplinkGoesToCallsInProgressThenToNewCallsThenToStandbys) 
 }
 
 TEST_F(RelayTest, StandbyFloodNeitherFillsTheUplinkNorHarmsACall) {
-  world.config.supernode.uplink_kbps = 440;
+  world.config.supernode.uplink_kbps = 520;
   ASSERT_TRUE(reserve_relay(owner, secret));
   ASSERT_TRUE(reserve_relay(owner, {2}));
   send_bind(guest_address, fetch_cookie(guest_address));
