@@ -55,6 +55,8 @@ void LinkTable::transmit(TimePoint now, std::uint32_t request_id) {
   }
   if (transmission.attempt == 0) {
     transmission.first_send_time = now;
+  } else if (Handler* handler = handlers_[to_underlying(transmission.source)]) {
+    handler->handle_retransmission(now, transmission.payload.size());
   }
   transmission.last_send_time = now;
   increment_saturating(transmission.attempt);

@@ -71,6 +71,8 @@ class Handler {
  public:
   virtual ~Handler() = default;
   virtual void handle_message(TimePoint now, const Message& message) = 0;
+  /// A request of this port has been sent again. It must not call the port.
+  virtual void handle_retransmission(TimePoint /*now*/, std::size_t /*payload_size*/) {}
 };
 
 /// Receives the response, or nothing at the timeout. Never called from within send_request.

@@ -24,10 +24,8 @@ struct UserVersion {
 class VersionListWriter {
  public:
   explicit VersionListWriter(pb::VersionList& list) : list_(list) {}
-  /// Returns whether one more version fits, followed by `other_user_count` users without one.
-  bool has_room(std::size_t other_user_count = 0) const {
-    return size_ + entry_size_max + other_user_count * sizeof(UserId) <= batch_size_max;
-  }
+
+  bool has_room() const { return size_ + entry_size_max <= batch_size_max; }
   void append_version(UserId user, const Version& version);
   /// Accounts for a user in another field of the same message.
   void reserve_user() { size_ += sizeof(UserId); }

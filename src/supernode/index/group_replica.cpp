@@ -7,7 +7,7 @@ namespace {
 constexpr std::size_t records_max = 65'536;
 constexpr std::size_t stream_users_max = 100'000;
 constexpr std::size_t requested_records_max = 10'000;
-constexpr Duration requested_record_timeout = 1500ms;
+constexpr Duration requested_record_timeout = request_timeout;
 /// At two signatures a record, about a quarter of a core.
 constexpr Rate verification_rate{.units_per_second = 2000, .burst_units = 1000};
 /// Long enough for every member and subscriber to have seen the record's final state.
@@ -36,25 +36,25 @@ pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
   if (requested_records_.size() > requested_records_max) {
     requested_records_.clear();
   }
-  std::vector<UserVersion> newer_versions = read_versions(offer);
-  std::erase_if(newer_versions, [this](const UserVersion& offered) {
-    return offered.version <= get_version(find_record(offered.user));
-  });
+  // The response is smaller than the offer, because a held epoch is at most the offered one.
   pb::Response response;
-  VersionListWriter requested(*response.mutable_requested());
-  std::size_t remaining_count = newer_versions.size();
-  for (const auto& [user, version] : newer_versions) {
+  const std::vector<UserVersion> offered = read_versions(offer);
+  for (std::uint32_t index = 0; index < offered.size(); ++index) {
+    const auto& [user, version] = offered[index];
+    const Version held = get_version(find_record(user));
+    if (version <= held) {
+      continue;
+    }
     RequestedRecord& request = requested_records_[user];
     // The same sender asks again if the response was lost.
-    const bool is_expected =
-        request.version >= version && request.expiry > now && request.sender != sender;
-    if (!requested.has_room(--remaining_count) || is_expected) {
-      response.add_deferred(to_underlying(user));
-      requested.reserve_user();
-    } else {
-      request = {version, sender, now + requested_record_timeout};
-      requested.append_version(user, get_version(find_record(user)));
+    if (request.version >= version && request.expiry > now && request.sender != sender) {
+      response.add_deferred(index);
+      continue;
     }
+    request = {version, sender, now + requested_record_timeout};
+    response.add_requested(index);
+    response.add_held_epochs(to_underlying(held.epoch));
+    response.add_held_revisions(held.revision);
   }
   return response;
 }

@@ -64,6 +64,9 @@ class Messenger {
     void handle_message(TimePoint now, const link::Message& message) override {
       messenger.handle_message(now, channel, message);
     }
+    void handle_retransmission(TimePoint now, std::size_t payload_size) override {
+      messenger.charge_budget(now, payload_size);
+    }
 
     Messenger& messenger;
     link::Channel channel;

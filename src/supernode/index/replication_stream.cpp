@@ -18,7 +18,8 @@ TimePoint ReplicationStream::get_ready_time() const {
   if (unoffered_users_.empty() || !offered_users_.empty() || !updates_.is_empty()) {
     return no_deadline;
   }
-  return unoffered_users_.size() >= full_offer_size ? TimePoint::min() : offer_time_;
+  return unoffered_users_.size() >= full_offer_size && !is_mostly_deferred_ ? TimePoint::min()
+                                                                            : offer_time_;
 }
 
 std::optional<pb::Request> ReplicationStream::take_request(TimePoint now,
@@ -47,17 +48,21 @@ void ReplicationStream::handle_response(bool is_offer, const pb::Response& respo
     updates_.acknowledge_batch();
     return;
   }
-  for (const auto& [user, version] : read_versions(response.requested())) {
-    if (std::erase(offered_users_, user) > 0) {
-      updates_.erase_user(user);
-      updates_.mark_changed(user, version);
+  const int request_count = std::min(
+      {response.requested_size(), response.held_epochs_size(), response.held_revisions_size()});
+  for (int entry = 0; entry < request_count; ++entry) {
+    if (const std::uint32_t index = response.requested(entry); index < offered_users_.size()) {
+      updates_.erase_user(offered_users_[index]);
+      updates_.mark_changed(offered_users_[index],
+                            {Epoch{response.held_epochs(entry)}, response.held_revisions(entry)});
     }
   }
-  for (const std::uint64_t user : response.deferred()) {
-    if (std::erase(offered_users_, UserId{user}) > 0) {
-      queue_offer(UserId{user});
+  for (std::uint32_t index = 0; index < offered_users_.size(); ++index) {
+    if (std::ranges::count(response.deferred(), index) > 0) {
+      queue_offer(offered_users_[index]);
     }
   }
+  is_mostly_deferred_ = std::cmp_greater(2 * response.deferred_size(), offered_users_.size());
   offered_users_.clear();
 }
 

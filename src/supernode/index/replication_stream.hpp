@@ -30,6 +30,8 @@ class ReplicationStream {
   /// The users of the offer in flight.
   std::vector<UserId> offered_users_;
   TimePoint offer_time_ = TimePoint::min();
+  /// If so, the next offer would repeat the last, so it waits even when it is full.
+  bool is_mostly_deferred_ = false;
   UpdateStream updates_;
 };
 
