@@ -104,8 +104,10 @@ bool ContactBook::handle_update(TimePoint now, const Update& update) {
   if (record.version < observation.version) {
     return true;
   }
-  if (update.kind == UpdateKind::absent) {
-    observation.absence_deadline = std::min(observation.absence_deadline, now + absence_timeout);
+  if (update.is_absence()) {
+    const Duration timeout =
+        update.kind == UpdateKind::lapsed ? lapsed_record_timeout : missing_record_timeout;
+    observation.absence_deadline = std::min(observation.absence_deadline, now + timeout);
   } else if (!is_applicable(update, observation.version)) {
     return false;
   } else if (!verify_update(context_, update, observation.signing_key)) {

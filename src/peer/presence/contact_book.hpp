@@ -30,7 +30,7 @@ class ContactBook {
   /// Returns false if the subscription of `update.user` must be sent again.
   bool handle_update(TimePoint now, const Update& update);
 
-  /// Shows as offline the contacts whose records have been absent for absence_timeout, and returns
+  /// Shows as offline the contacts whose records have been absent for too long, and returns
   /// those whose access must be read from the directory now, the longest waiting first.
   std::vector<UserId> handle_timeout(TimePoint now);
   TimePoint poll_timeout() const { return timeout_; }

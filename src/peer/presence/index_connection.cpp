@@ -10,7 +10,7 @@ constexpr Duration attachment_wait = 700ms;
 /// A record that has not come back through the subscription by then is published again.
 constexpr Duration confirmation_timeout = gossip_delay_max + poll_cycle_max + request_timeout;
 /// Leaves the index time to repair an absent record, and a new one time to reach the contacts.
-constexpr Duration repair_delay = absence_timeout / 3;
+constexpr Duration repair_delay = lapsed_record_timeout / 3;
 constexpr Duration failover_delay_min = 100ms;
 constexpr Duration failover_delay_max = 1s;
 
@@ -57,7 +57,7 @@ void IndexConnection::handle_own_update(TimePoint now, const Update& update) {
   if (!version.has_same_body(state_.version)) {
     return;
   }
-  if (update.kind == UpdateKind::absent) {
+  if (update.is_absence()) {
     state_.confirmation_deadline = std::min(state_.confirmation_deadline, now + repair_delay);
   } else if (version.is_detached()) {
     mark_record_changed(now);

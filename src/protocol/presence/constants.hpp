@@ -18,9 +18,11 @@ inline constexpr Duration poll_cycle_max = 10s;
 inline constexpr Duration lease_check_interval = 2s;
 /// A detachment is reported twice, in case the first report is lost with a member.
 inline constexpr Duration detachment_repeat_interval = 10s;
-/// How long a client still shows a contact whose record is absent. It covers the re-attachment of
-/// a contact that has lost every supernode, and the loading of a new subscription.
-inline constexpr Duration absence_timeout = 10s;
+/// How long a client still shows a contact whose record has lapsed, so that a contact that has lost
+/// every supernode can attach again.
+inline constexpr Duration lapsed_record_timeout = 10s;
+/// The same for a missing record, so that a busy supernode or a new member can load it.
+inline constexpr Duration missing_record_timeout = 25s;
 
 // A client crashes, and one of its supernodes survives.
 static_assert(client_detection_max + detachment_repeat_interval + gossip_delay_max +
@@ -28,7 +30,7 @@ static_assert(client_detection_max + detachment_repeat_interval + gossip_delay_m
               presence_lag_max);
 // Its last supernode crashes just before it would have reported the client.
 static_assert(client_detection_max + ping_interval + 2 * request_timeout + poll_cycle_max +
-                  lease_check_interval + absence_timeout <
+                  lease_check_interval + lapsed_record_timeout <
               presence_lag_max);
 
 /// A client coalesces faster changes of its record.

@@ -26,7 +26,7 @@ bool read_update(wire::Reader& reader, Update& update) {
   update.user = reader.read<UserId>();
   record.version = {reader.read<Epoch>(), reader.read<std::uint32_t>()};
   if (update.kind > UpdateKind::complete ||
-      (update.kind != UpdateKind::absent && record.version.epoch == Epoch{})) {
+      (!update.is_absence() && record.version.epoch == Epoch{})) {
     return false;
   }
   if (update.kind >= UpdateKind::body) {
@@ -59,9 +59,9 @@ bool append_update(Bytes& batch, const Record& record, const Version& base) {
   return append_bytes(batch, writer.get_view());
 }
 
-bool append_absence(Bytes& batch, UserId user, const Version& base) {
+bool append_absence(Bytes& batch, UpdateKind kind, UserId user, const Version& base) {
   wire::Writer writer;
-  writer.write(UpdateKind::absent, user, base.epoch, base.revision);
+  writer.write(kind, user, base.epoch, base.revision);
   return append_bytes(batch, writer.get_view());
 }
 

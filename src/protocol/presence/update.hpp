@@ -8,7 +8,8 @@
 namespace cedarline::presence {
 
 enum class UpdateKind : std::uint8_t {
-  absent,    ///< The sender has no live record as new as `version`, which the receiver holds.
+  missing,   ///< The sender has no record as new as `version`, which the receiver holds.
+  lapsed,    ///< Every lease of the sender's record has ended; `version` is the receiver's.
   status,    ///< The version alone: the receiver holds this body.
   body,      ///< Version, body and signature: the receiver holds this epoch's ticket.
   complete,  ///< The whole record.
@@ -18,12 +19,14 @@ struct Update {
   UpdateKind kind{};
   UserId user{};
   Record record;  ///< Only the parts that `kind` names are set.
+
+  bool is_absence() const { return kind < UpdateKind::status; }
 };
 
 /// Appends `record` for a receiver that holds `base`. Returns false, and appends nothing, if
 /// `batch` would exceed batch_size_max.
 bool append_update(Bytes& batch, const Record& record, const Version& base);
-bool append_absence(Bytes& batch, UserId user, const Version& base);
+bool append_absence(Bytes& batch, UpdateKind kind, UserId user, const Version& base);
 
 /// Returns nothing if any update is malformed.
 std::optional<std::vector<Update>> parse_updates(ByteView batch);

@@ -10,6 +10,9 @@ constexpr Rate publication_rate{.units_per_second = 1 / to_seconds(publication_i
 constexpr Rate subscription_rate{.units_per_second = 20, .burst_units = 120};
 constexpr Rate lookup_rate{.units_per_second = 5, .burst_units = 20};
 
+constexpr Duration expected_record_timeout = 20s;
+static_assert(expected_record_timeout <= client_detection_max);
+
 /// For all senders together. Each ticket costs one signature verification.
 constexpr Rate ticket_rate{.units_per_second = 200, .burst_units = 200};
 
@@ -58,7 +61,7 @@ void ClientService::handle_client_detached(TimePoint now, const link::SessionId&
   // matters only if the user crashes before publishing it.
   const bool is_record_expected =
       reason == overlay::DetachReason::moved || reason == overlay::DetachReason::superseded;
-  const TimePoint report_time = is_record_expected ? now + detachment_repeat_interval : now;
+  const TimePoint report_time = is_record_expected ? now + expected_record_timeout : now;
   scheduled_detachments_.emplace(report_time, session);
   scheduled_detachments_.emplace(report_time + detachment_repeat_interval, session);
 }

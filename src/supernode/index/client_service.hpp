@@ -41,6 +41,9 @@ class ClientService final : private Feed::Owner {
   };
 
   const Record* find_record(UserId user) const override { return watches_.find_record(user); }
+  bool is_lapsed(UserId user, const Version& version) const override {
+    return watches_.is_lapsed(user, version);
+  }
   void handle_user_subscribed(TimePoint now, UserId user) override;
   void handle_stream_failed(TimePoint now, StreamId stream) override;
 

@@ -8,6 +8,7 @@
 #include "base/address.hpp"
 #include "base/ids.hpp"
 #include "base/random.hpp"
+#include "protocol/presence/constants.hpp"
 
 namespace cedarline::presence {
 
@@ -45,6 +46,11 @@ inline std::uint32_t compute_depth_min(std::size_t supernode_count) {
   const auto group_count =
       static_cast<std::uint32_t>(std::ceil(std::min(count / 16, 1.5 * std::sqrt(count))));
   return std::min<std::uint32_t>(std::bit_width(group_count - 1), depth_max);
+}
+
+/// The cycle grows with the group count, so a small network shows changes sooner.
+constexpr Duration get_poll_cycle(std::uint32_t depth) {
+  return std::clamp<Duration>(125ms * (1 << depth), 500ms, poll_cycle_max);
 }
 
 }  // namespace cedarline::presence

@@ -3,9 +3,6 @@
 namespace cedarline::presence {
 namespace {
 
-/// The cycle grows with the group count, so a small network shows changes sooner.
-constexpr Duration poll_cycle_per_group = 125ms;
-constexpr Duration poll_cycle_min = 500ms;
 /// Batches the subscriptions of clients that arrive together.
 constexpr int subscription_polls_per_cycle = 4;
 /// Gives the pings that a failure triggers time to update the view.
@@ -14,11 +11,6 @@ constexpr std::size_t session_detachments_max = 10'000;
 /// Changing members evens out their load, and bounds how long one can withhold records.
 constexpr Duration session_lifetime_min = 3min;
 constexpr Duration session_lifetime_max = 10min;
-
-Duration get_poll_cycle(std::size_t group_count) {
-  return std::clamp(poll_cycle_per_group * static_cast<Duration::rep>(group_count), poll_cycle_min,
-                    poll_cycle_max);
-}
 
 }  // namespace
 
@@ -68,8 +60,8 @@ void GroupSessions::mark_watch_changed(TimePoint now, UserId user) {
   Session& session = get_session(user);
   if (session.member != Lease{}) {
     session.subscription.mark_changed(user);
-    session.poll_time = std::min(
-        session.poll_time, now + get_poll_cycle(sessions_.size()) / subscription_polls_per_cycle);
+    session.poll_time = std::min(session.poll_time, now + get_poll_cycle(session.group.depth) /
+                                                              subscription_polls_per_cycle);
     schedule_session(now, session);
   }
 }
@@ -162,7 +154,7 @@ bool GroupSessions::send_next(TimePoint now) {
 
 void GroupSessions::send_poll(TimePoint now, Session& session) {
   // The jitter spreads the polls of sessions that were opened together.
-  const Duration cycle = get_poll_cycle(sessions_.size());
+  const Duration cycle = get_poll_cycle(session.group.depth);
   session.poll_time = now + context_.random.draw_duration(cycle * 4 / 5, cycle);
   pb::Request request = session.subscription.take_request(
       [this](UserId user) { return watches_.get_held_version(user); });

@@ -38,7 +38,7 @@ Bytes UpdateStream::take_batch(const RecordSource& source) {
       has_wrapped = !batch.empty();
     }
     const auto [user, base] = *entry;
-    if (!append_change(batch, user, source.find_record(user), base)) {
+    if (!append_change(batch, user, source, base)) {
       break;
     }
     last_sent_user_ = user;
@@ -57,12 +57,15 @@ void UpdateStream::acknowledge_batch() {
   is_wrapped_batch_in_flight_ = false;
 }
 
-bool UpdateStream::append_change(Bytes& batch, UserId user, const Record* record,
+bool UpdateStream::append_change(Bytes& batch, UserId user, const RecordSource& source,
                                  const Version& base) {
+  const Record* record = source.find_record(user);
   const bool was_absent = absent_.contains(user);
   if (get_version(record) < base) {
+    const UpdateKind kind = source.is_lapsed(user, base) ? UpdateKind::lapsed : UpdateKind::missing;
+    const bool is_known = was_absent && kind == UpdateKind::missing;
     // The receiver already shows a detached session as offline.
-    if (!was_absent && !base.is_detached() && !append_absence(batch, user, base)) {
+    if (!is_known && !base.is_detached() && !append_absence(batch, kind, user, base)) {
       return false;
     }
     absent_[user] = base;

@@ -12,6 +12,8 @@ class RecordSource {
   virtual ~RecordSource() = default;
   /// Returns null if the record is absent.
   virtual const Record* find_record(UserId user) const = 0;
+  /// Returns whether the absent record of `user` has lapsed at `version` or a higher one.
+  virtual bool is_lapsed(UserId /*user*/, const Version& /*version*/) const { return false; }
 };
 
 /// The updates that are due to one receiver. It queues users, not records, so any number of changes
@@ -31,7 +33,7 @@ class UpdateStream {
 
  private:
   /// Returns false if `batch` has no room for the update.
-  bool append_change(Bytes& batch, UserId user, const Record* record, const Version& base);
+  bool append_change(Bytes& batch, UserId user, const RecordSource& source, const Version& base);
 
   /// The version that the receiver holds of each queued user.
   absl::btree_map<UserId, Version> pending_;

@@ -15,6 +15,7 @@ class WatchTable final : public RecordSource {
       : membership_(membership), client_feed_(client_feed) {}
 
   const Record* find_record(UserId user) const override;
+  bool is_lapsed(UserId user, const Version& version) const override;
 
   /// Returns whether `user` is new.
   bool add_user(UserId user) { return watches_.try_emplace(user).second; }
@@ -31,7 +32,8 @@ class WatchTable final : public RecordSource {
 
  private:
   struct Mirror {
-    /// Set if the session is not detached, and every lease that it names has ended.
+    /// Since when a session that is not detached has had no live lease.
+    std::optional<TimePoint> lease_end_time;
     bool is_lapsed = false;
     /// Since when the group has lacked the record.
     std::optional<TimePoint> absence_time;
@@ -39,6 +41,7 @@ class WatchTable final : public RecordSource {
   };
 
   static const Record* get_visible_record(const Mirror* mirror);
+  bool has_ended_leases(const Record& record) const;
 
   const Membership& membership_;
   Feed& client_feed_;

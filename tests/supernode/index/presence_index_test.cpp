@@ -155,7 +155,7 @@ TEST_F(PresenceIndexTest, RestartedSupernodeDoesNotKeepItsFormerClientOnline) {
   bob.host.node = nullptr;
   supernodes[1].crash_process();
   supernodes.emplace_back(*this, supernodes[1].host.address);
-  EXPECT_TRUE(ann.wait_until_shown("bob", offline, 20s));
+  EXPECT_TRUE(ann.wait_until_shown("bob", offline, 30s));
   network.run_for(3min);
   EXPECT_EQ(ann.event_counts["bob"], 2);
   EXPECT_EQ(supernodes[0].index.get_statistics().record_count, 1);
