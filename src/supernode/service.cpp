@@ -30,7 +30,7 @@ Service::Service(overlay::Context& context, link::Port& attachment_port, PoolGos
 Service::~Service() = default;
 
 void Service::start_draining(TimePoint now) {
-  host_.start_draining(now);
+  host_.start_draining();
   for (auto* component : components_->by_priority) {
     component->handle_drain_started(now);
   }

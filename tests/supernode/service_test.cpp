@@ -93,6 +93,42 @@ TEST_F(ServiceTest, ShutdownWithoutDrainingExitsAtOnce) {
   EXPECT_THAT(leaving.peer->roles, testing::ElementsAre(Role::supernode, Role::client));
 }
 
+TEST_F(ServiceTest, OneClientsFalseSuspicionSendsNoOtherClientToTheSuspect) {
+  add_supernodes(3);
+  Machine& reporter = *add_clients(30).front();
+  network.run_for(3min);
+  const Address suspect = reporter.get_attachments()[0];
+  int packet_count = 0;
+  bool is_path_broken = false;
+  network.filter = [&](test::Packet& packet) {
+    const bool is_to_suspect = packet.destination.address == suspect;
+    packet_count += is_to_suspect && packet.source != reporter.host.address ? 1 : 0;
+    return !(is_path_broken && is_to_suspect && packet.source == reporter.host.address);
+  };
+  network.run_for(16s);
+  const int baseline_count = std::exchange(packet_count, 0);
+  is_path_broken = true;
+  network.run_for(16s);
+  EXPECT_FALSE(reporter.is_attached_to(get_machine(suspect)));
+  EXPECT_LE(packet_count, baseline_count + 8);
+}
+
+TEST_F(ServiceTest, AdmissionsArePacedByTheUplink) {
+  config.supernode.uplink_kbps = 400;
+  Machine& supernode = *add_supernodes(1).front();
+  add_clients(60);
+  network.run_for(1s);
+  EXPECT_EQ(get_clients_of(supernode).size(), 20U);
+  network.run_for(30s);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+}
+
+TEST(QuotaTest, TargetFollowsTheScarcerOfSlotsAndUplink) {
+  EXPECT_EQ(compute_target_count({.capacity = 400, .uplink_kbps = 5000}), 200);
+  EXPECT_EQ(compute_target_count({.capacity = 100, .uplink_kbps = 5000}), 80);
+  EXPECT_EQ(compute_target_count({.capacity = 400, .uplink_kbps = 700}), 100);
+}
+
 TEST(QuotaTest, RampsFasterWithABetterRecord) {
   EXPECT_GE(compute_primary_quota(400, 0.93, 0s), 200U);
   EXPECT_EQ(compute_primary_quota(400, 0.93, 20s), 400U);

@@ -80,6 +80,19 @@ TEST_F(ElectionTest, RefillsThePoolWhileTheDirectoryIsDown) {
   EXPECT_EQ(count_peers_without_primary(), 0U);
 }
 
+TEST_F(ElectionTest, RestartedCandidateNeedsNoDialBackAtTheSameAddress) {
+  Machine& candidate = add_reserve_candidate();
+  drop_dial_backs(candidate, [](const Address&) { return true; });
+  candidate.start_peer();
+  network.run_for(1s);
+  EXPECT_EQ(candidate.get_role(), Role::candidate);
+
+  ++candidate.host.address.port;
+  candidate.start_peer();
+  network.run_for(10s);
+  EXPECT_THAT(candidate.peer->roles, testing::IsEmpty());
+}
+
 TEST_F(ElectionTest, PromotesNoFlakyPeerWhileStableOnesRemain) {
   add_supernodes(4);
   const Machines flaky = add_flaky_peers(12);

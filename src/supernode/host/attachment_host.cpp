@@ -26,7 +26,9 @@ constexpr Rate rebalance_rate{.units_per_second = 2, .burst_units = 2};
 /// Rebalancing pauses for this long after clients have waited for a slot or an admission, so that
 /// the free slots and the uplink go to those that have no primary at all.
 constexpr Duration rebalance_pause = 15s;
-constexpr double rebalance_waiting_load_max = 0.1;
+constexpr double shortage_waiting_load = 0.1;
+/// An unproven supernode is better than none, so its quota grows faster while clients wait.
+constexpr int shortage_ramp_factor = 8;
 
 void add_referrals(Random& random, const PoolView& view, attachment::AttachResponse& response) {
   for (const PoolView::Entry& entry : view.select_referrals(random, attachment::referrals_max)) {
@@ -53,7 +55,7 @@ AttachmentHost::AttachmentHost(overlay::Context& context, link::Port& port, Pool
       parameters_(parameters),
       clients_(listener),
       tick_time_(parameters.start_time) {
-  update_quota(parameters.start_time);
+  update_quota();
 }
 
 void AttachmentHost::handle_request(TimePoint now, const link::Message& message,
@@ -262,19 +264,22 @@ void AttachmentHost::handle_tick(TimePoint now) {
   absl::erase_if(suspects_,
                  [&](const auto& suspect) { return now - suspect.second >= suspect_interval; });
   waiting_meter_.update_average(elapsed);
-  if (waiting_meter_.get_load(context_.config.supernode) > rebalance_waiting_load_max) {
+  const bool has_shortage =
+      waiting_meter_.get_load(context_.config.supernode) > shortage_waiting_load;
+  ramp_time_ += std::min(elapsed, tick_gap_max) * (has_shortage ? shortage_ramp_factor : 1);
+  if (has_shortage) {
     rebalance_start_time_ = now + rebalance_pause;
   }
-  update_quota(now);
+  update_quota();
   mean_slot_load_ = gossip_.compute_mean_load().slot_load;
 }
 
-void AttachmentHost::start_draining(TimePoint now) {
+void AttachmentHost::start_draining() {
   is_draining_ = true;
-  update_quota(now);
+  update_quota();
 }
 
-void AttachmentHost::update_quota(TimePoint now) {
+void AttachmentHost::update_quota() {
   const overlay::PeerConfig& config = context_.config;
   if (is_draining_) {
     primary_quota_ = 0;
@@ -282,7 +287,7 @@ void AttachmentHost::update_quota(TimePoint now) {
     primary_quota_ = UINT32_MAX;
   } else if (config.policy.quota_ramp && parameters_.reliability < 1) {
     primary_quota_ = compute_primary_quota(compute_capacity(config.supernode),
-                                           parameters_.reliability, now - parameters_.start_time);
+                                           parameters_.reliability, ramp_time_);
   } else {
     primary_quota_ = compute_capacity(config.supernode);
   }

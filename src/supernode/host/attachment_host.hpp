@@ -43,7 +43,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   void handle_tick(TimePoint now);
 
   /// Refuses newcomers and asks clients to leave at their next keepalive.
-  void start_draining(TimePoint now);
+  void start_draining();
   /// Asks every client for a keepalive now.
   void request_keepalives(TimePoint now);
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
@@ -73,7 +73,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   void send_keepalive_requests(TimePoint now, const std::vector<overlay::AttachedClient>& clients,
                                const Address& target);
   std::optional<Address> select_rebalance_target(TimePoint now);
-  void update_quota(TimePoint now);
+  void update_quota();
   void publish_load();
   bool has_primary_slot() const;
   double get_slot_load() const;
@@ -86,6 +86,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   ClientTable clients_;
   std::uint32_t primary_quota_ = 0;
   TimePoint tick_time_;
+  Duration ramp_time_{};
   WaitingMeter waiting_meter_;
   double relay_utilization_ = 0;
   double mean_slot_load_ = 0;
