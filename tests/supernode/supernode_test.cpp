@@ -47,7 +47,7 @@ struct ElectionTest : testing::Test, test::AttachmentNetwork {
   }
 };
 
-TEST_F(ElectionTest, ColdStartGrowsThePoolToTheDemandAndASurplusShrinksItSlowly) {
+TEST_F(ElectionTest, ColdStartGrowsThePoolToTheDemandAndASurplusShrinksIt) {
   add_stable_peers(40);
   const Machines clients = add_clients(80);
   network.run_for(60s);
@@ -58,8 +58,6 @@ TEST_F(ElectionTest, ColdStartGrowsThePoolToTheDemandAndASurplusShrinksItSlowly)
   for (Machine* client : clients) {
     client->peer.reset();
   }
-  network.run_for(30s);
-  EXPECT_GE(get_supernodes().size(), peak_size - 2);
   network.run_for(8min);
   EXPECT_THAT(get_supernodes().size(), testing::AllOf(testing::Ge(5U), testing::Le(7U)));
   for (const Machine* machine : select_machines([](Machine&) { return true; })) {
@@ -211,6 +209,19 @@ TEST_F(ElectionRulesTest, FreeSlotsAreNoSurplusWhileUplinkIsShort) {
     ASSERT_FALSE(
         election.evaluate_surplus(now += 1s, {.slot_load = 0.1, .uplink_utilization = 0.7}, 40));
   }
+}
+
+TEST_F(ElectionRulesTest, DemotesOnlyAfterAMinuteOfSurplusAndThenSlowly) {
+  int demotion_count = 0;
+  for (int trial = 0; trial < 1000; ++trial) {
+    election.start_term(now);
+    for (int second = 1; second < 70; ++second) {
+      const bool should_demote = election.evaluate_surplus(now += 1s, {.slot_load = 0.1}, 40);
+      ASSERT_FALSE(should_demote && second < 60);
+      demotion_count += should_demote ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(demotion_count, 100, 30);
 }
 
 TEST_F(ElectionRulesTest, EachFlapDoublesTheWaitAndALongTermResetsIt) {
