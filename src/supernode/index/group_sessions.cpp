@@ -61,7 +61,6 @@ void GroupSessions::mark_watch_changed(TimePoint now, UserId user) {
   if (session.member != Lease{}) {
     session.subscription.mark_changed(user);
     session.poll_time = std::min(session.poll_time, now + get_poll_cycle(session.group.depth) /
-                                                              (pushes_pairwise ? 10 : 1) /
                                                               subscription_polls_per_cycle);
     schedule_session(now, session);
   }
