@@ -71,7 +71,8 @@ function formatMetric(report, name) {
 function renderExamples(title, examples) {
   if (examples.length === 0) return title;
   const items = examples.map(({ time, device, user, description }) =>
-    createElement("li", {}, `${time.toFixed(3)} s, device ${device}, user ${user}: ${description}`));
+    createElement("li", {},
+                  `${time.toFixed(3)} s, device ${device}, user ${user}: ${description}`));
   return createElement("details", {}, createElement("summary", {}, title),
                        createElement("ul", {}, items));
 }
@@ -143,19 +144,22 @@ function renderDetails(report) {
   const rows = Object.entries(report.counters).map(([name, count]) => [name, formatNumber(count)]);
   return [["Counters", createTable(["Counter", "Value"], rows)],
           ["Scenario", createElement("pre", {}, report.scenario.toml)]]
-    .map(([title, body]) => createElement("details", {}, createElement("summary", {}, title), body));
+    .map(([title, body]) =>
+      createElement("details", {}, createElement("summary", {}, title), body));
 }
 
 /** Returns round values from 0 to at least `maximum`, in at most `count` steps. */
 function computeTicks(maximum, count) {
   const magnitude = 10 ** Math.floor(Math.log10(maximum / count));
-  const step = magnitude * ([1, 2, 5].find((factor) => factor * magnitude * count >= maximum) ?? 10);
+  const step =
+    magnitude * ([1, 2, 5].find((factor) => factor * magnitude * count >= maximum) ?? 10);
   return Array.from({ length: Math.ceil(maximum / step) + 1 }, (_, index) => index * step);
 }
 
 /** All runs share the axes of a chart, so that they can be compared by eye. */
 function computeAxes(chartName) {
-  const values = reports.flatMap((report) => Object.values(report.timeline.charts[chartName]).flat());
+  const values =
+    reports.flatMap((report) => Object.values(report.timeline.charts[chartName]).flat());
   const duration = Math.max(...reports.map((report) => report.scenario.duration));
   const valueTicks = computeTicks(Math.max(0, ...values) || 1, 5);
   const { width, height, left, right, top, bottom } = CHART;
@@ -181,7 +185,8 @@ function renderChartBackground(events, { duration, valueTicks, timeTicks, getX, 
       createShape("line", { class: "grid", x1: getX(0), x2: getX(duration), y1: getY(value),
                             y2: getY(value) }),
       createText(getX(0) - 6, getY(value) + 4, "end", formatNumber(value))]),
-    timeTicks.map((time) => createText(getX(time), getY(0) + 16, "middle", `${formatNumber(time)} s`)),
+    timeTicks.map((time) =>
+      createText(getX(time), getY(0) + 16, "middle", `${formatNumber(time)} s`)),
     events.map((event, index) => [
       createShape("rect", { class: "event-span", x: getX(event.at), y: CHART.top,
                             width: getX(event.at + event.duration) - getX(event.at),
@@ -201,7 +206,8 @@ function renderChart(report, chartName) {
     .map(([name, values]) => ({ name: name.replaceAll("_", " "), values,
                                 color: COLORS[names.indexOf(name) % COLORS.length] }));
   const lines = series.map(({ values, color }) => {
-    const points = values.map((value, index) => [axes.getX((index + 0.5) * step), axes.getY(value)]);
+    const points =
+      values.map((value, index) => [axes.getX((index + 0.5) * step), axes.getY(value)]);
     return createShape("polyline", { class: "series", stroke: color, points: points.join(" ") });
   });
   const cursor = createShape("g", {});
@@ -234,7 +240,8 @@ function renderPage() {
   const renderRuns = (render) => createElement(
     "div", { class: "runs" }, reports.map((report) => createElement("div", {}, render(report))));
   const renderSection = (tag, title, render) => [createElement(tag, {}, title), renderRuns(render)];
-  document.title = reports.map((report) => `${report.scenario.name}: ${report.verdict}`).join(" | ");
+  document.title =
+    reports.map((report) => `${report.scenario.name}: ${report.verdict}`).join(" | ");
   fillElement(document.querySelector("main"), { style: `--run-count: ${reports.length}` }, [
     renderRuns(renderHeading),
     renderSection("h2", "Promises", renderPromises),
