@@ -34,9 +34,13 @@ A resume is 47 log bytes, or 9.4 MB/s at 200,000 a second. The location hint is 
 ## What the first version got wrong
 
 - A sign-in that was cut off before its first challenge had no condition, so its retry minutes later
-  displaced a login made in between. Retries now state the age of the command. Storing login times
-  was rejected: the log clock stops while all replicas are down, so a login from before an outage
-  could look newer than a command given during it, and refuse that command for good.
+  displaced a login made in between. Retries now state the age of the command. Login times were
+  first kept in memory only, because the log clock stopped while all replicas were down: a login from
+  before an outage could look newer than a command given during it, and refuse that command for
+  good. A random fault schedule then showed a retry displacing a newer login just after a restart.
+  Storing the times, but admitting the retry across a stop of the clock, still failed 1 of 40
+  schedules. Now each replica also stores the clock's origin on its own `CLOCK_BOOTTIME`, so the clock
+  runs through a restart. After a reboot of every host it errs toward refusing the retry.
 - `superseded` does not mean that a write was not applied: the reply to an earlier transmission may
   have been lost. The row keeps one byte of the previous session's write sequence, and the client
   reports `outcome_unknown` unless that byte rules the write out.

@@ -6,7 +6,7 @@ namespace cedarline::directory {
 
 struct Directory::Components {
   Components(TimePoint now, const DirectoryConfig& config, const DirectoryEnvironment& environment)
-      : state(now, environment.store, config.replica_count),
+      : state(now, environment.store, config.replica_index, config.replica_count),
         front_end(now, config, environment, state) {}
 
   ReplicatedState state;
@@ -29,9 +29,7 @@ TimePoint Directory::poll_timeout() const { return components_->front_end.poll_t
 
 void Directory::handle_log_entry(TimePoint now, Revision revision, ByteView entry) {
   const EntryHeader header = components_->state.apply_entry(now, revision, entry);
-  if (components_->front_end.handle_entry_applied(now, header)) {
-    components_->state.mark_caught_up();
-  }
+  components_->front_end.handle_entry_applied(now, header);
 }
 
 void Directory::set_queue_delay(Duration queue_delay) {

@@ -200,11 +200,11 @@ void FrontEnd::serve_arrival_queue(TimePoint now) {
   }
 }
 
-bool FrontEnd::handle_entry_applied(TimePoint now, const EntryHeader& header) {
+void FrontEnd::handle_entry_applied(TimePoint now, const EntryHeader& header) {
   ++statistics_.applied_entry_count;
   auto requests = proposer_.complete_entry(now, header);
   if (!requests) {
-    return false;
+    return;
   }
   // Permits are among the session requests, and outrank sign-ins.
   for (const PendingSessionRequest& pending : requests->session_requests) {
@@ -214,7 +214,6 @@ bool FrontEnd::handle_entry_applied(TimePoint now, const EntryHeader& header) {
   for (const PendingAccountRequest& pending : requests->account_requests) {
     sign_in_service_.answer_account_request(now, pending);
   }
-  return true;
 }
 
 void FrontEnd::handle_timeout(TimePoint now) {

@@ -20,9 +20,8 @@ class FrontEnd final : public Node {
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
 
-  /// The state may be at the entry's revision or any later one. Returns whether this front end was
-  /// waiting for the entry.
-  bool handle_entry_applied(TimePoint now, const EntryHeader& header);
+  /// The state may be at the entry's revision or any later one.
+  void handle_entry_applied(TimePoint now, const EntryHeader& header);
 
   void set_queue_delay(Duration queue_delay) { socket_queue_delay_ = queue_delay; }
   void set_sign_in_capacity(double rate) { admission_.set_tier_capacity(rate); }

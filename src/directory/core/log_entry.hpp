@@ -9,6 +9,9 @@
 
 namespace cedarline::directory {
 
+/// An idle replica proposes an empty entry this often.
+inline constexpr Duration heartbeat_interval = 1s;
+
 struct EntryHeader {
   /// Random for each front end and each start of it.
   std::uint64_t proposer_id = 0;

@@ -5,7 +5,6 @@
 namespace cedarline::directory {
 namespace {
 
-constexpr Duration heartbeat_interval = 1s;
 constexpr Duration recent_commit_age_max = 2500ms;
 
 /// A slow log gets larger entries, not more of them.

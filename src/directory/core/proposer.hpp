@@ -68,6 +68,7 @@ class Proposer {
   /// commits nothing is not overloaded but without a leader, so that gives 0.
   Duration get_queue_delay(TimePoint now) const;
 
+  bool has_committed() const { return last_commit_time_ != TimePoint::min(); }
   bool has_recent_commit(TimePoint now) const;
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const;

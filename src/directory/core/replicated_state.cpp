@@ -7,8 +7,8 @@
 namespace cedarline::directory {
 namespace {
 
-/// Each replica proposes an entry every second, so a longer gap between entries is an outage.
-constexpr Duration entry_gap_max = 1500ms;
+/// A longer gap between entries is an outage.
+constexpr Duration entry_gap_max = heartbeat_interval * 3 / 2;
 constexpr Duration replica_timeout = 4s;
 constexpr Duration maintenance_interval = 1s;
 /// A hint update is ignored if it repeats one of this many before it.
@@ -31,12 +31,16 @@ bool is_condition_met(const SessionRow& row, const SignInCommand& command) {
 
 }  // namespace
 
-ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_count)
+ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_index,
+                                 std::uint32_t replica_count)
     : store_(store),
       accounts_(store),
       sessions_(store),
       permits_(now),
+      login_times_(store),
       epoch_floor_(load_epoch_floor(store)),
+      replica_index_(replica_index),
+      log_clock_origin_(now),
       replica_entry_times_(replica_count),
       live_replica_count_(replica_count) {
   if (const auto value = store_.get_value(encode_store_key(KeyPrefix::pool_snapshot, 0))) {
@@ -45,8 +49,14 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
     CEDARLINE_CHECK(snapshot.has_value());
     pool_.restore_snapshot(*snapshot);
     last_entry_time_ = Duration(snapshot->log_time_ns());
+    log_clock_origin_ = now - last_entry_time_;
+    // Within one boot, this counts the downtime exactly. After a reboot, it counts no more than
+    // that.
+    if (snapshot->replica_index() == replica_index) {
+      log_clock_origin_ =
+          std::min(log_clock_origin_, TimePoint(Duration(snapshot->log_clock_origin_ns())));
+    }
   }
-  log_clock_origin_ = now - last_entry_time_;
 }
 
 EntryHeader ReplicatedState::apply_entry(TimePoint now, Revision revision, ByteView entry) {
@@ -62,7 +72,7 @@ EntryHeader ReplicatedState::apply_entry(TimePoint now, Revision revision, ByteV
       CEDARLINE_CHECK(command && command->operation_case() != proto::Command::OPERATION_NOT_SET);
       apply_command(now, *command);
     } else {
-      apply_sign_in(read_sign_in_command(reader, type));
+      apply_sign_in(header, read_sign_in_command(reader, type));
     }
   }
   CEDARLINE_CHECK(reader.is_valid());
@@ -91,13 +101,15 @@ void ReplicatedState::advance_clocks(TimePoint now, const EntryHeader& header) {
     pool_.expire_reports();
     proto::PoolSnapshot snapshot = pool_.create_snapshot();
     snapshot.set_log_time_ns(entry_time.count());
+    snapshot.set_replica_index(replica_index_);
+    snapshot.set_log_clock_origin_ns(log_clock_origin_.time_since_epoch().count());
     Bytes value{format_version};
     append_elements(value, wire::serialize_message(snapshot));
     store_.put_value(encode_store_key(KeyPrefix::pool_snapshot, 0), value);
   }
 }
 
-void ReplicatedState::apply_sign_in(const SignInCommand& command) {
+void ReplicatedState::apply_sign_in(const EntryHeader& header, const SignInCommand& command) {
   const SessionRow* stored = sessions_.find_row(command.user);
   SessionRow row = stored != nullptr
                        ? *stored
@@ -119,11 +131,8 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command) {
     ++row.generation;
     row.owner_id = command.owner_id;
     row.resume_counter = 0;
-    if (has_caught_up_) {
-      recent_logins_.record_login(
-          last_entry_time_, row.user,
-          last_entry_time_ - std::chrono::milliseconds(command.command_age_ms));
-    }
+    const Duration command_age = std::chrono::milliseconds(command.command_age_ms);
+    login_times_.record_login(row.user, Duration(header.log_time_ns) - command_age);
   }
   row.epoch = std::max(row.epoch, epoch_floor_) + 1;
   row.session_id = command.session_id;

@@ -4,8 +4,8 @@
 
 #include "directory/core/account.hpp"
 #include "directory/core/log_entry.hpp"
+#include "directory/core/login_times.hpp"
 #include "directory/core/permit_table.hpp"
-#include "directory/core/recent_logins.hpp"
 #include "directory/core/session_table.hpp"
 #include "directory/core/supernode_pool.hpp"
 
@@ -15,23 +15,21 @@ namespace cedarline::directory {
 /// end reads the outcome of its requests from the state afterwards, through const functions only.
 class ReplicatedState {
  public:
-  ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_count);
+  ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_index,
+                  std::uint32_t replica_count);
 
   EntryHeader apply_entry(TimePoint now, Revision revision, ByteView entry);
-
-  /// Logins are recorded only from here on: the log clock stops while every replica is down, so an
-  /// earlier one may look more recent than it is.
-  void mark_caught_up() { has_caught_up_ = true; }
 
   const AccountStore& get_accounts() const { return accounts_; }
   const SessionTable& get_sessions() const { return sessions_; }
   const PermitTable& get_permits() const { return permits_; }
   const SupernodePool& get_pool() const { return pool_; }
-  const RecentLogins& get_recent_logins() const { return recent_logins_; }
+  const LoginTimes& get_login_times() const { return login_times_; }
   Revision get_revision() const { return store_.get_revision(); }
 
   /// A monotonic clock that replicas share to within the log's latency: the highest time in any
-  /// entry, plus the local time since. Cookies and retry slots use it; no safety decision does.
+  /// entry, plus the local time since. It loses time only if every replica's host reboots at once.
+  /// It dates cookies, retry slots and sign-in commands; epochs and permits do not depend on it.
   Duration get_log_time(TimePoint now) const { return now - log_clock_origin_; }
 
   /// Counts the replicas that have lately committed an entry; at least 1.
@@ -39,7 +37,7 @@ class ReplicatedState {
 
  private:
   void advance_clocks(TimePoint now, const EntryHeader& header);
-  void apply_sign_in(const SignInCommand& command);
+  void apply_sign_in(const EntryHeader& header, const SignInCommand& command);
   void apply_command(TimePoint now, const proto::Command& command);
   void apply_account_creation(UserId user, const proto::AccountCreation& creation);
   void apply_write(SessionRow& row, const proto::Command& command);
@@ -50,10 +48,10 @@ class ReplicatedState {
   SessionTable sessions_;
   PermitTable permits_;
   SupernodePool pool_;
-  RecentLogins recent_logins_;
+  LoginTimes login_times_;
   std::uint32_t epoch_floor_;
-  bool has_caught_up_ = false;
 
+  std::uint32_t replica_index_;
   TimePoint log_clock_origin_;
   Duration last_entry_time_{};
   /// Log time without the outages.

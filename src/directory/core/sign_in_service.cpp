@@ -35,6 +35,10 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   if (!request || crypto::normalize_user_name(request->user_name()) != request->user_name()) {
     return false;
   }
+  // Until then the log clock may lag, and would misdate the command. The client retransmits.
+  if (!context_.proposer.has_committed()) {
+    return true;
+  }
   const UserId user = crypto::derive_user_id(request->user_name());
   if (request->has_sign_in()) {
     return handle_password_sign_in(now, requester, {user, device_id}, request->sign_in(),
@@ -117,7 +121,7 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
   }
   const CredentialId device{crypto::derive_user_id(pending.user_name), pending.device_id};
   if (pending.command_time &&
-      context_.state.get_recent_logins().has_login_after(device.user, *pending.command_time)) {
+      context_.state.get_login_times().find_command_time(device.user) > pending.command_time) {
     context_.sender.send_failure(pending.requester, {ErrorCode::superseded});
     return;
   }

@@ -19,6 +19,7 @@ enum class KeyPrefix : std::uint8_t {
   account = 'a',
   session_delta = 'd',
   epoch_floor = 'e',
+  login_time = 'l',
   pool_snapshot = 'p',
   session_page = 's',
 };

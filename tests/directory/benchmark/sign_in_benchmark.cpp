@@ -28,6 +28,7 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
                                       DirectoryEnvironment{*this, random_, suite_, *this, *this}));
     }
     now_ += permit_wait;
+    run_batch();
     for (std::size_t index = 0; index < user_count; ++index) {
       add_password_sign_in(index);
       if (requests_.size() == 1000) {

@@ -137,11 +137,28 @@ TEST_F(TakeoverTest, RetryBeforeChallengeDisplacesOnlyOlderLogins) {
   bob.run_command(make_sign_in("bob"));
   ann.run_command(make_sign_in("ann"));
   SessionDevice& newer_ann = add_signed_in_device("ann");
+  for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
+    cluster.kill_replica(index);
+  }
+  network.run_for(10s);
+  cluster.restart_replicas();
   network.filter = nullptr;
   network.run_for(60s);
   EXPECT_EQ(ann.events.back().error.code, ErrorCode::superseded);
   EXPECT_TRUE(can_ring(newer_ann));
   EXPECT_TRUE(can_ring(bob));
+}
+
+TEST_F(TakeoverTest, SignInDuringTotalOutageDisplacesLoginJustBeforeIt) {
+  add_signed_in_device("ann");
+  for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
+    cluster.kill_replica(index);
+  }
+  SessionDevice& newer = add_device();
+  EXPECT_EQ(get_error_code(newer.run_command(make_sign_in("ann"))), ErrorCode::unavailable);
+  network.run_for(20s);
+  cluster.restart_replicas();
+  EXPECT_TRUE(newer.wait_until_signed_in(40s));
 }
 
 TEST_F(TakeoverTest, ClonedStateDirectoryLeavesOneLiveSession) {
