@@ -3,8 +3,8 @@
 namespace cedarline::peer {
 namespace {
 
-/// Packets to relays that the other end has named and that have not echoed a probe. It bounds what
-/// that end can aim at a third party.
+/// Packets to addresses that are not yet known to be relays. It bounds what the other end or a
+/// supernode can aim at a third party by naming it as one.
 constexpr Rate unconfirmed_relay_rate{.units_per_second = 8, .burst_units = 200};
 
 /// A packet decrypts only on the path that it was sent on.
@@ -82,7 +82,8 @@ bool PathSet::decrypt_packet(Path& path, ByteView packet, wire::Writer& frame) c
 
 void PathSet::send_frame(TimePoint now, Path& path, const Endpoint& destination, ByteView frame,
                          bool is_active) {
-  if (path.is_relay() && !path.is_own && !path.is_confirmed() &&
+  const bool is_verified = path.is_confirmed() || (path.is_own && path.has_relay_answered);
+  if (path.is_relay() && !is_verified &&
       !unconfirmed_relay_limiter_.try_consume(now, unconfirmed_relay_rate)) {
     return;
   }

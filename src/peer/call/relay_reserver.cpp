@@ -18,8 +18,8 @@ constexpr Duration probe_loss_margin = 150ms;
 constexpr Duration release_delay = 1s;
 /// The pause after every known supernode has been tried.
 constexpr Duration exhaustion_pause = 1s;
-constexpr std::size_t sample_size = 8;
-constexpr std::size_t tried_supernodes_max = 16;
+constexpr std::size_t sample_size = 32;
+constexpr std::size_t tried_supernodes_max = 24;
 
 /// Pacing keeps a pool that is short of uplink from being flooded with requests.
 Duration compute_attempt_interval(call::Reservation::Purpose purpose, int attempt_count) {
@@ -88,6 +88,7 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
     path->remote.protocol = result->observed_address() != 0 ? Protocol::udp : Protocol::tcp;
   } else if (path->receive_time == never) {
     paths_.erase_path(id);
+    alternative_ = result ? wire::to_address(result->alternative()) : Address{};
     if (!response) {
       context_.attachments.report_unresponsive(now, supernode);
     }
@@ -206,6 +207,9 @@ std::optional<Address> RelayReserver::choose_supernode(const CallState& state) {
   const overlay::AddressList& attachments = context_.attachments.get_attachments();
   if (const auto match = absl::c_find_if(attachments, is_candidate); match != attachments.end()) {
     return *match;
+  }
+  if (alternative_ != Address{} && is_candidate(alternative_)) {
+    return std::exchange(alternative_, {});
   }
   const std::vector<Address> sample = context_.attachments.sample_supernodes(sample_size);
   const auto match = absl::c_find_if(sample, is_candidate);

@@ -54,6 +54,8 @@ class RelayReserver {
   /// When there was last no supernode left to try.
   TimePoint exhaustion_time_ = never;
   std::vector<Address> tried_supernodes_;
+  /// Named by the last refusal.
+  Address alternative_;
 };
 
 }  // namespace cedarline::peer

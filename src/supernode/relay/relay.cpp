@@ -158,6 +158,10 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
     }
     call::ReservationResult result;
     result.set_is_granted(is_admitted || is_owner);
+    if (!result.is_granted()) {
+      const std::vector<Address> sample = host_.sample_supernodes(1);
+      result.set_alternative(sample.empty() ? 0 : sample.front().to_integer());
+    }
     if (message.source.protocol == Protocol::udp) {
       result.set_observed_address(message.source.address.to_integer());
     }
