@@ -22,8 +22,8 @@ struct CallWorld final : Node {
   }
 
   template <typename Value>
-  void complete_later(overlay::Callback<Value> callback,
-                      std::type_identity_t<Result<Value>> result) {
+  void complete_later(const overlay::Callback<Value>& callback,
+                      const std::type_identity_t<Result<Value>>& result) {
     tasks.emplace(network.now + 2 * network.one_way_delay,
                   [this, callback, result] { callback(network.now, result); });
   }
