@@ -8,9 +8,10 @@ namespace {
 /// How long an incomplete set of attachments waits for the rest, so that one record names them all.
 constexpr Duration attachment_wait = 700ms;
 /// A record that has not come back through the subscription by then is published again.
-constexpr Duration confirmation_timeout = gossip_delay_max + poll_cycle_max + request_timeout;
-/// Leaves the index time to repair an absent record, and a new one time to reach the contacts.
-constexpr Duration repair_delay = lapsed_record_timeout / 3;
+constexpr Duration confirmation_timeout = 30s;
+static_assert(confirmation_timeout > gossip_delay_max + poll_cycle_max + request_timeout);
+/// The timeout doubles each time, or an index with a backlog would never clear it.
+constexpr std::uint8_t confirmation_backoff_exponent_max = 4;
 constexpr Duration failover_delay_min = 100ms;
 constexpr Duration failover_delay_max = 1s;
 
@@ -58,11 +59,17 @@ void IndexConnection::handle_own_update(TimePoint now, const Update& update) {
     return;
   }
   if (update.is_absence()) {
-    state_.confirmation_deadline = std::min(state_.confirmation_deadline, now + repair_delay);
+    // The index gets a third of the time to repair the record, and a new one the rest to arrive.
+    state_.confirmation_deadline =
+        std::min(state_.confirmation_deadline,
+                 now + (update.kind == UpdateKind::missing ? missing_record_timeout
+                                                           : lapsed_record_timeout) /
+                           3);
   } else if (version.is_detached()) {
     mark_record_changed(now);
   } else {
     state_.confirmation_deadline = no_deadline;
+    state_.unconfirmed_count = 0;
   }
 }
 
@@ -110,6 +117,8 @@ void IndexConnection::schedule_send(TimePoint time) {
 void IndexConnection::handle_timeout(TimePoint now) {
   state_.send_time = no_deadline;
   if (now >= state_.confirmation_deadline) {
+    state_.unconfirmed_count +=
+        state_.unconfirmed_count < confirmation_backoff_exponent_max ? 1 : 0;
     state_.confirmation_deadline = no_deadline;
     state_.is_record_changed = true;
   }
@@ -155,7 +164,7 @@ void IndexConnection::publish_record(TimePoint now, const crypto::Ticket& ticket
   state_.published_leases = leases;
   state_.is_record_changed = false;
   state_.publication_time = now;
-  state_.confirmation_deadline = now + confirmation_timeout;
+  state_.confirmation_deadline = now + confirmation_timeout * (1 << state_.unconfirmed_count);
   Record record{.version = state_.version, .body = {.leases = leases}, .ticket = ticket};
   owner_.fill_record_body(record.version, record.body);
   record.signature = sign_body(context_.suite, context_.keys.signing, record.get_user(),

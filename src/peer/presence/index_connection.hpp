@@ -65,6 +65,7 @@ class IndexConnection {
     Lease failed_server{};
     Subscription subscription;
     bool is_record_changed = false;
+    std::uint8_t unconfirmed_count = 0;
     TimePoint publication_time = TimePoint::min();
     TimePoint confirmation_deadline = no_deadline;
     TimePoint send_time = no_deadline;

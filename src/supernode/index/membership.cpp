@@ -26,6 +26,12 @@ constexpr Duration join_duration = 5s;
 /// Outlasts a short partition, which would otherwise merge groups only to split them again.
 constexpr Duration merge_delay = 30s;
 
+constexpr Duration churn_period = 20s;
+/// Four times the churn of a pool that replaces a third of its supernodes in 20 minutes.
+constexpr double high_churn_fraction = 0.045;
+/// In a small pool, one replaced supernode is not a storm.
+constexpr double high_churn_count_min = 3;
+
 template <typename Map>
 auto get_range(Map& members, Group group) {
   return std::ranges::subrange(members.lower_bound(group.get_first()),
@@ -56,6 +62,7 @@ void Membership::run_maintenance(TimePoint now) {
     discovery_time_ = now + discovery_interval;
     discover_members(now);
     update_depth(now);
+    churn_count_ *= 1 - to_seconds(discovery_interval) / to_seconds(churn_period);
   }
 }
 
@@ -111,7 +118,7 @@ void Membership::send_ping(TimePoint now, const Address& address, Group group) {
         if (response != nullptr) {
           handle_ping_response(time, address, group, *response);
         } else if (time - now < 2 * request_timeout) {  // Or this process was suspended.
-          members_.erase(get_position(address));
+          churn_count_ += static_cast<double>(members_.erase(get_position(address)));
         }
       });
 }
@@ -163,6 +170,7 @@ void Membership::handle_ping_response(TimePoint now, const Address& address, Gro
 void Membership::add_member(TimePoint now, Lease lease) {
   if (!is_live(lease) && members_.size() < members_max) {
     members_[get_position(get_address(lease))] = {lease, now};
+    churn_count_ += now - start_time_ < join_duration ? 0 : 1;
   }
 }
 
@@ -173,6 +181,7 @@ void Membership::replace_roster(TimePoint now, Group group, const std::vector<Le
   for (auto entry = members_.lower_bound(group.get_first());
        entry != members_.end() && entry->first <= last;) {
     const bool is_listed = std::ranges::find(roster, entry->second.lease) != roster.end();
+    churn_count_ += is_listed ? 0 : 1;
     entry = is_listed ? std::next(entry) : members_.erase(entry);
   }
   for (const Lease lease : roster) {
@@ -222,6 +231,11 @@ void Membership::verify_member(TimePoint now, const Address& address) {
   if (members_.contains(get_position(address))) {
     ping_candidate(now, address);
   }
+}
+
+bool Membership::has_high_churn() const {
+  return churn_count_ >
+         std::max(high_churn_count_min, high_churn_fraction * static_cast<double>(members_.size()));
 }
 
 bool Membership::is_live(Lease lease) const {

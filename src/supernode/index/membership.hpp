@@ -37,6 +37,8 @@ class Membership {
   std::size_t get_member_count() const { return members_.size(); }
   Group get_group(Position position) const { return Group::from_position(position, depth_); }
   Group get_own_group() const { return get_group(own_position_); }
+  /// Returns whether a large part of the pool has lately joined or left.
+  bool has_high_churn() const;
   bool is_live(Lease lease) const;
   bool is_in_own_group(const Address& address) const;
   /// Returns whether any lease that `record` names is live.
@@ -82,6 +84,8 @@ class Membership {
   absl::flat_hash_set<std::pair<Address, Position>> open_pings_;
   RateLimiter candidate_limiter_;
   RateLimiter failure_limiter_;
+  /// The joins and departures of about the last churn_period.
+  double churn_count_ = 0;
   TimePoint last_ping_time_;
   TimePoint discovery_time_;
   /// When the view was last large enough for the depth.

@@ -1,21 +1,15 @@
 #include "supernode/index/messenger.hpp"
 
 namespace cedarline::presence {
-namespace {
 
-/// The IP, UDP and link headers of one datagram.
-constexpr std::size_t datagram_overhead = 70;
-/// Bounds how long a flood of requests, whose responses do not wait, suspends bulk traffic.
-constexpr Duration budget_debt_max = 1s;
-
-}  // namespace
-
-Messenger::Messenger(overlay::Context& context, const Address& own_address, Owner& owner)
+Messenger::Messenger(overlay::Context& context, const Address& own_address, Owner& owner,
+                     UplinkBudget& budget)
     : context_(context),
       own_address_(own_address),
       owner_(owner),
       supernode_receiver_(*this, link::Channel::index_records),
-      client_receiver_(*this, link::Channel::presence_server) {}
+      client_receiver_(*this, link::Channel::presence_server),
+      budget_(budget) {}
 
 void Messenger::send_to_supernode(TimePoint now, const Address& address, pb::Request request,
                                   Callback callback, Duration timeout) {
@@ -33,7 +27,7 @@ void Messenger::send_request(TimePoint now, link::LinkId link, link::Channel cha
   }
   wire::Writer payload;
   wire::write_message(payload, request);
-  charge_budget(now, payload.size());
+  budget_.charge_datagram(now, payload.size());
   supernode_receiver_.port.send_request(
       now, link, channel, payload.get_view(), timeout,
       [this, callback = std::move(callback)](TimePoint time, std::optional<ByteView> bytes) {
@@ -49,7 +43,7 @@ void Messenger::send_response(TimePoint now, const link::RequestHandle& handle,
                               const pb::Response& response) {
   wire::Writer payload;
   wire::write_message(payload, response);
-  charge_budget(now, payload.size());
+  budget_.charge_datagram(now, payload.size());
   supernode_receiver_.port.send_response(now, handle, payload.get_view());
 }
 
@@ -83,14 +77,6 @@ void Messenger::handle_message(TimePoint now, link::Channel channel, const link:
     send_response(now, *message.request, *response);
   }
   owner_.send_pending(now);
-}
-
-void Messenger::charge_budget(TimePoint now, std::size_t payload_size) {
-  const double bits_per_second =
-      uplink_share * 1000 * std::max(context_.config.supernode.uplink_kbps, 1U);
-  const auto bit_count = static_cast<double>(8 * (payload_size + datagram_overhead));
-  budget_time_ = std::min(std::max(budget_time_, now) + from_seconds(bit_count / bits_per_second),
-                          now + budget_debt_max);
 }
 
 }  // namespace cedarline::presence

@@ -5,11 +5,9 @@
 
 #include "overlay/component.hpp"
 #include "protocol/presence/messages.hpp"
+#include "supernode/index/uplink_budget.hpp"
 
 namespace cedarline::presence {
-
-/// The share of the uplink that the index may use.
-inline constexpr double uplink_share = 0.25;
 
 /// The link of requests that a supernode sends to itself.
 inline constexpr link::LinkId loopback_link{};
@@ -35,7 +33,8 @@ class Messenger {
     virtual void send_pending(TimePoint now) = 0;
   };
 
-  Messenger(overlay::Context& context, const Address& own_address, Owner& owner);
+  Messenger(overlay::Context& context, const Address& own_address, Owner& owner,
+            UplinkBudget& budget);
 
   void send_to_supernode(TimePoint now, const Address& address, pb::Request request,
                          Callback callback, Duration timeout = request_timeout);
@@ -45,19 +44,10 @@ class Messenger {
   void send_response(TimePoint now, const link::RequestHandle& handle,
                      const pb::Response& response);
 
-  /// Returns whether bulk traffic may be sent. Pings, lookups and responses do not wait.
-  bool has_budget(TimePoint now) const { return budget_time_ <= now + burst_duration; }
-  /// Returns when half of the burst is available again.
-  TimePoint get_refill_time() const { return budget_time_ - burst_duration / 2; }
-
   /// Handles one request that this supernode has sent to itself. Returns false if there is none.
   bool deliver_loopback_request(TimePoint now);
 
  private:
-  /// A full burst occupies the uplink for uplink_share of this, 10 ms, which bounds the delay that
-  /// the index adds to media.
-  static constexpr Duration burst_duration = 40ms;
-
   struct Receiver final : link::Handler {
     Receiver(Messenger& messenger, link::Channel channel)
         : messenger(messenger), channel(channel), port(messenger.context_.links, channel, *this) {}
@@ -65,7 +55,7 @@ class Messenger {
       messenger.handle_message(now, channel, message);
     }
     void handle_retransmission(TimePoint now, std::size_t payload_size) override {
-      messenger.charge_budget(now, payload_size);
+      messenger.budget_.charge_datagram(now, payload_size);
     }
 
     Messenger& messenger;
@@ -74,15 +64,13 @@ class Messenger {
   };
 
   void handle_message(TimePoint now, link::Channel channel, const link::Message& message);
-  void charge_budget(TimePoint now, std::size_t payload_size);
 
   overlay::Context& context_;
   Address own_address_;
   Owner& owner_;
   Receiver supernode_receiver_;
   Receiver client_receiver_;
-  /// When everything sent so far has been paid for.
-  TimePoint budget_time_;
+  UplinkBudget& budget_;
   std::deque<std::pair<pb::Request, Callback>> loopback_requests_;
 };
 

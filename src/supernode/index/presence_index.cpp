@@ -21,7 +21,9 @@ std::optional<Response> acknowledge_if(bool is_accepted) {
 struct PresenceIndex::Components final : presence::Messenger::Owner {
   Components(TimePoint now, overlay::Context& context, overlay::SupernodeHost& host)
       : context(context),
-        messenger(context, host.get_public_address(), *this),
+        host(host),
+        budget(context.config.supernode.uplink_kbps),
+        messenger(context, host.get_public_address(), *this, budget),
         membership(now, context, host, messenger),
         replica(context, messenger, membership),
         clients(context, host, messenger, membership),
@@ -81,11 +83,12 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
     while (idle_count < source_count) {
       if (messenger.deliver_loopback_request(now)) {
         idle_count = 0;
-      } else if (messenger.has_budget(now)) {
+      } else if (budget.is_available(now)) {
         source_index = (source_index + 1) % source_count;
         idle_count = send_from_source(now) ? 0 : idle_count + 1;
       } else {
-        send_time = messenger.get_refill_time();
+        budget.record_backlog(now);
+        send_time = budget.get_refill_time();
         return;
       }
     }
@@ -110,6 +113,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
     if (now >= maintenance_time) {
       maintenance_time = now + maintenance_interval;
       membership.run_maintenance(now);
+      budget.update_rate(now, host.get_relay_utilization(), membership.has_high_churn());
       clients.get_sessions().update_groups(now);
       clients.run_maintenance(now);
       replica.get_gossip().update_neighbors(now);
@@ -123,6 +127,8 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
   }
 
   overlay::Context& context;
+  overlay::SupernodeHost& host;
+  presence::UplinkBudget budget;
   presence::Messenger messenger;
   presence::Membership membership;
   presence::GroupReplica replica;

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "supernode/index/group.hpp"
-#include "supernode/index/messenger.hpp"
+#include "supernode/index/uplink_budget.hpp"
 #include "support/presence_network.hpp"
 
 namespace cedarline::test {

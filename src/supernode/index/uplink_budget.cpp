@@ -1,0 +1,57 @@
+#include "supernode/index/uplink_budget.hpp"
+
+#include <algorithm>
+
+namespace cedarline::presence {
+namespace {
+
+/// With keepalives and call signals, a supernode's control traffic then stays under 500 kbit/s.
+constexpr double normal_rate_kbps = 380;
+/// Clears the backlog of the loss of half the pool within the presence bound.
+constexpr double storm_rate_kbps = 1250;
+/// What an idle relay and call signals leave of the uplink.
+constexpr double idle_uplink_share = 0.6;
+/// The most that a burst adds to the delay of media in the uplink queue.
+constexpr Duration queue_delay_max = 10ms;
+constexpr Duration lasting_backlog_duration = 12s;
+/// A backlog has ended once nothing has had to wait for this long.
+constexpr Duration backlog_gap_max = 500ms;
+/// The IP, UDP and link headers of one datagram.
+constexpr std::size_t datagram_overhead = 70;
+/// Bounds how long a flood of requests, whose responses do not wait, suspends bulk traffic.
+constexpr Duration debt_max = 1s;
+
+}  // namespace
+
+UplinkBudget::UplinkBudget(std::uint32_t uplink_kbps)
+    : uplink_kbps_(std::max(uplink_kbps, 1U)),
+      rate_kbps_(std::min(uplink_share * uplink_kbps_, normal_rate_kbps)) {}
+
+void UplinkBudget::update_rate(TimePoint now, double relay_utilization, bool has_high_churn) {
+  const bool has_lasting_backlog =
+      now < backlog_end_time_ && now >= backlog_start_time_ + lasting_backlog_duration;
+  const double share = idle_uplink_share -
+                       (idle_uplink_share - uplink_share) * std::clamp(relay_utilization, 0.0, 1.0);
+  const double ceiling_kbps = std::max(storm_rate_kbps, uplink_share * uplink_kbps_);
+  rate_kbps_ = std::min(share * uplink_kbps_,
+                        has_high_churn || has_lasting_backlog ? ceiling_kbps : normal_rate_kbps);
+}
+
+void UplinkBudget::charge_datagram(TimePoint now, std::size_t payload_size) {
+  const auto bit_count = static_cast<double>(8 * (payload_size + datagram_overhead));
+  paid_time_ = std::min(std::max(paid_time_, now) + from_seconds(bit_count / (1000 * rate_kbps_)),
+                        now + debt_max);
+}
+
+void UplinkBudget::record_backlog(TimePoint now) {
+  if (now > backlog_end_time_) {
+    backlog_start_time_ = now;
+  }
+  backlog_end_time_ = std::max(paid_time_, now) + backlog_gap_max;
+}
+
+Duration UplinkBudget::get_burst_duration() const {
+  return from_seconds(to_seconds(queue_delay_max) * uplink_kbps_ / rate_kbps_);
+}
+
+}  // namespace cedarline::presence

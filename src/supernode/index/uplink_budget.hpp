@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.hpp"
+
+namespace cedarline::presence {
+
+/// The share of the uplink that the relay always leaves to the index.
+inline constexpr double uplink_share = 0.25;
+
+/// Paces the index. It runs at a low normal rate, which spreads out the work of replacing one
+/// supernode, and at its ceiling in a storm or after a lasting backlog.
+class UplinkBudget {
+ public:
+  explicit UplinkBudget(std::uint32_t uplink_kbps);
+
+  /// `relay_utilization` is 1 when the relay admits no more calls.
+  void update_rate(TimePoint now, double relay_utilization, bool has_high_churn);
+  double get_rate_kbps() const { return rate_kbps_; }
+
+  void charge_datagram(TimePoint now, std::size_t payload_size);
+  /// Returns whether bulk traffic may be sent. Pings, lookups and responses do not wait.
+  bool is_available(TimePoint now) const { return paid_time_ <= now + get_burst_duration(); }
+  /// Records that bulk traffic has to wait.
+  void record_backlog(TimePoint now);
+  /// Returns when half of the burst is available again.
+  TimePoint get_refill_time() const { return paid_time_ - get_burst_duration() / 2; }
+
+ private:
+  Duration get_burst_duration() const;
+
+  double uplink_kbps_;
+  double rate_kbps_;
+  /// When everything sent so far has been paid for.
+  TimePoint paid_time_ = TimePoint::min();
+  TimePoint backlog_start_time_ = TimePoint::min();
+  TimePoint backlog_end_time_ = TimePoint::min();
+};
+
+}  // namespace cedarline::presence
