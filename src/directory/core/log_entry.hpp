@@ -31,15 +31,15 @@ struct SignInCommand {
   /// The counter of a resume, or the generation that a password sign-in expects.
   std::uint32_t condition = 0;
   LocationHint hint{};
-  /// Only of a password sign-in: the time since the user gave the command.
-  std::uint32_t command_age_ms = 0;
+  /// Only of a password sign-in: when the user gave the command, in log time.
+  Duration command_time{};
 };
 
 inline void write_command(wire::Writer& writer, const SignInCommand& command) {
   writer.write(command.type, command.user, command.owner_id, command.session_id, command.condition,
                command.hint);
   if (command.type == CommandType::password_sign_in) {
-    writer.write(command.command_age_ms);
+    writer.write(command.command_time.count());
   }
 }
 
@@ -50,7 +50,7 @@ inline SignInCommand read_sign_in_command(wire::Reader& reader, CommandType type
           .session_id = reader.read<std::uint64_t>(),
           .condition = reader.read<std::uint32_t>(),
           .hint = reader.read<LocationHint>(),
-          .command_age_ms = type == CommandType::resume ? 0 : reader.read<std::uint32_t>()};
+          .command_time = Duration(type == CommandType::resume ? 0 : reader.read<Duration::rep>())};
 }
 
 inline void write_command(wire::Writer& writer, const proto::Command& command) {

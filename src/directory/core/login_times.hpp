@@ -8,9 +8,9 @@
 
 namespace cedarline::directory {
 
-/// When, in log time, each user gave the command for their latest password sign-in. A sign-in that
-/// was cut off before its first challenge has no generation to be conditional on, so this is what
-/// keeps its retries from displacing a newer login.
+/// When, in log time, each user gave the command for their latest password sign-in. It decides
+/// whether a sign-in gets a challenge for the current generation when its first attempt got none,
+/// or when another login has advanced the generation since.
 class LoginTimes {
  public:
   explicit LoginTimes(KeyValueStore& store) : store_(store) {}

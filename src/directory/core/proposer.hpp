@@ -26,8 +26,8 @@ struct PendingAccountRequest {
   std::uint64_t device_id = 0;
   std::string user_name;
   bool is_creation = false;
-  /// Set for the retry of a sign-in: when the user gave the command, in log time.
-  std::optional<Duration> command_time;
+  proto::ChallengeRequest challenge_request;
+  TimePoint arrival_time;
 };
 
 struct PendingSessionRequest {
@@ -68,7 +68,6 @@ class Proposer {
   /// commits nothing is not overloaded but without a leader, so that gives 0.
   Duration get_queue_delay(TimePoint now) const;
 
-  bool has_committed() const { return last_commit_time_ != TimePoint::min(); }
   bool has_recent_commit(TimePoint now) const;
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const;

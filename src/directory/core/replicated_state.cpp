@@ -72,7 +72,7 @@ EntryHeader ReplicatedState::apply_entry(TimePoint now, Revision revision, ByteV
       CEDARLINE_CHECK(command && command->operation_case() != proto::Command::OPERATION_NOT_SET);
       apply_command(now, *command);
     } else {
-      apply_sign_in(header, read_sign_in_command(reader, type));
+      apply_sign_in(read_sign_in_command(reader, type));
     }
   }
   CEDARLINE_CHECK(reader.is_valid());
@@ -109,12 +109,17 @@ void ReplicatedState::advance_clocks(TimePoint now, const EntryHeader& header) {
   }
 }
 
-void ReplicatedState::apply_sign_in(const EntryHeader& header, const SignInCommand& command) {
+void ReplicatedState::apply_sign_in(const SignInCommand& command) {
   const SessionRow* stored = sessions_.find_row(command.user);
   SessionRow row = stored != nullptr
                        ? *stored
                        : SessionRow{.user = command.user, .list_version = initial_list_version};
   if (row.session_id == command.session_id) {
+    // A user who repeats the command gets the same session, but has given a newer command.
+    if (command.type == CommandType::password_sign_in &&
+        login_times_.find_command_time(row.user) < command.command_time) {
+      login_times_.record_login(row.user, command.command_time);
+    }
     // A duplicate keeps the hint, which the client may already have been given.
     if (row.hint == LocationHint{}) {
       row.hint = command.hint;
@@ -131,8 +136,7 @@ void ReplicatedState::apply_sign_in(const EntryHeader& header, const SignInComma
     ++row.generation;
     row.owner_id = command.owner_id;
     row.resume_counter = 0;
-    const Duration command_age = std::chrono::milliseconds(command.command_age_ms);
-    login_times_.record_login(row.user, Duration(header.log_time_ns) - command_age);
+    login_times_.record_login(row.user, command.command_time);
   }
   row.epoch = std::max(row.epoch, epoch_floor_) + 1;
   row.session_id = command.session_id;

@@ -37,7 +37,7 @@ class ReplicatedState {
 
  private:
   void advance_clocks(TimePoint now, const EntryHeader& header);
-  void apply_sign_in(const EntryHeader& header, const SignInCommand& command);
+  void apply_sign_in(const SignInCommand& command);
   void apply_command(TimePoint now, const proto::Command& command);
   void apply_account_creation(UserId user, const proto::AccountCreation& creation);
   void apply_write(SessionRow& row, const proto::Command& command);

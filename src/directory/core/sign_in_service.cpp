@@ -3,6 +3,14 @@
 #include "crypto/user_name.hpp"
 
 namespace cedarline::directory {
+namespace {
+
+/// Bounds the difference between the log clocks of two replicas that have caught up.
+constexpr Duration log_clock_skew_max = 2 * heartbeat_interval;
+/// About 35 years, which cannot overflow a Duration.
+constexpr std::uint64_t command_age_ms_max = std::uint64_t{1} << 40;
+
+}  // namespace
 
 SignInCommand SignInService::prepare_resume(const CredentialId& device,
                                             const ResumeRequest& request) const {
@@ -35,21 +43,16 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   if (!request || crypto::normalize_user_name(request->user_name()) != request->user_name()) {
     return false;
   }
-  // Until then the log clock may lag, and would misdate the command. The client retransmits.
-  if (!context_.proposer.has_committed()) {
-    return true;
-  }
   const UserId user = crypto::derive_user_id(request->user_name());
   if (request->has_sign_in()) {
-    return handle_password_sign_in(now, requester, {user, device_id}, request->sign_in(),
-                                   request->command_age_ms());
+    return handle_password_sign_in(now, requester, {user, device_id}, request->sign_in());
   }
-  PendingAccountRequest pending{requester, device_id, request->user_name(),
-                                request->has_create_account()};
-  if (request->command_age_ms() > 0) {
-    pending.command_time =
-        context_.state.get_log_time(now) - std::chrono::milliseconds(request->command_age_ms());
-  }
+  PendingAccountRequest pending{requester,
+                                device_id,
+                                request->user_name(),
+                                request->has_create_account(),
+                                request->get_challenge(),
+                                now};
   if (request->has_get_challenge()) {
     context_.proposer.add_command(now, {}).account_requests.push_back(std::move(pending));
     return true;
@@ -73,8 +76,7 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
 // password without reading the store, however far behind it is.
 bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requester,
                                             const CredentialId& device,
-                                            const proto::PasswordSignIn& request,
-                                            std::uint32_t command_age_ms) {
+                                            const proto::PasswordSignIn& request) {
   const auto proof = wire::parse_fixed_field<PasswordProof>(request.proof());
   const auto keys = wire::parse_fixed_field<SessionPublicKeys>(request.public_keys());
   if (!proof || !keys) {
@@ -100,9 +102,32 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
                    .owner_id = owner_id,
                    .session_id = context_.authority.derive_session_id(owner_id, 0, *keys),
                    .condition = generation,
-                   .command_age_ms = command_age_ms},
+                   .command_time = Duration(request.challenge().command_time_ns())},
                   *keys, device.id);
   return true;
+}
+
+// The log clock is read only now that the replica has caught up. The result is late by the
+// request's transit time, which the client's deadline bounds; no later message of the sign-in
+// changes it.
+std::optional<Duration> SignInService::resolve_command_time(
+    UserId user, const PendingAccountRequest& pending) const {
+  const proto::ChallengeRequest& request = pending.challenge_request;
+  const Duration arrival_time = context_.state.get_log_time(pending.arrival_time);
+  Duration command_time = arrival_time - std::chrono::milliseconds(std::min(
+                                             request.command_age_ms(), command_age_ms_max));
+  Duration margin{};
+  if (request.has_command_time_ns()) {
+    // The margin protects every login that was given after the earlier challenge.
+    command_time = std::min(command_time, Duration(request.command_time_ns()));
+    margin = log_clock_skew_max;
+  } else if (!request.is_retry()) {
+    return command_time;
+  }
+  const auto stored_time = context_.state.get_login_times().find_command_time(user);
+  const bool is_superseded =
+      stored_time && std::min(*stored_time, arrival_time) + margin > command_time;
+  return is_superseded ? std::nullopt : std::optional(command_time);
 }
 
 void SignInService::answer_account_request(TimePoint now, const PendingAccountRequest& pending) {
@@ -120,8 +145,8 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
     return;
   }
   const CredentialId device{crypto::derive_user_id(pending.user_name), pending.device_id};
-  if (pending.command_time &&
-      context_.state.get_login_times().find_command_time(device.user) > pending.command_time) {
+  const auto command_time = resolve_command_time(device.user, pending);
+  if (!command_time) {
     context_.sender.send_failure(pending.requester, {ErrorCode::superseded});
     return;
   }
@@ -134,6 +159,7 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
   response.mutable_challenge()->set_generation(generation);
   response.mutable_challenge()->set_tag(tag.data(), tag.size());
   response.mutable_challenge()->set_admission_token(&token, sizeof(token));
+  response.mutable_challenge()->set_command_time_ns(command_time->count());
   context_.sender.send_response(pending.requester, response);
 }
 

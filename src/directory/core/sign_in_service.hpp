@@ -32,8 +32,11 @@ class SignInService {
 
  private:
   bool handle_password_sign_in(TimePoint now, const Requester& requester,
-                               const CredentialId& device, const proto::PasswordSignIn& request,
-                               std::uint32_t command_age_ms);
+                               const CredentialId& device, const proto::PasswordSignIn& request);
+  /// Returns when the user gave the command, in log time, or nothing if a newer login supersedes
+  /// it.
+  std::optional<Duration> resolve_command_time(UserId user,
+                                               const PendingAccountRequest& pending) const;
 
   ServiceContext context_;
   GuessLimiter guess_limiter_;

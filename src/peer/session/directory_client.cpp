@@ -100,7 +100,10 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
 
 void DirectoryClient::transmit_request(TimePoint now, Exchange& exchange, const Path& path,
                                        std::uint64_t cookie) {
-  const DirectoryRequest& request = exchange.request;
+  DirectoryRequest& request = exchange.request;
+  if (request.encode_plaintext) {
+    request.plaintext = request.encode_plaintext(now);
+  }
   const std::uint64_t nonce = context_.random();
   exchange.transmissions.push_back({nonce, now, path});
   wire::Writer datagram = directory::encode_request(

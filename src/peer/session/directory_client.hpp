@@ -15,6 +15,8 @@ namespace cedarline::peer {
 struct DirectoryRequest {
   directory::RequestKey key;
   Bytes plaintext;
+  /// If set, gives each transmission its own plaintext.
+  std::function<Bytes(TimePoint now)> encode_plaintext;
   /// Of the reply's plaintext. The request is padded, because no reply is larger than its request.
   std::size_t reply_size_max = directory::short_reply_size_max;
   TimePoint deadline;

@@ -93,7 +93,7 @@ void SignIn::start_attempt(TimePoint now) {
   if (progress_->is_resume()) {
     send_resume(now);
   } else {
-    progress_->command_age = now - progress_->command_time;
+    progress_->challenge_request.set_is_retry(!progress_->command);
     send_password_step(now);
   }
 }
@@ -113,34 +113,46 @@ void SignIn::send_resume(TimePoint now) {
       record.resume_token,
       record.resume_counter,
       {context_.keys.exchange.public_key, context_.keys.signing.public_key}});
-  send_request(now, plaintext.get_view(), directory::grant_reply_size_max);
+  send_request(now, {.plaintext = to_bytes(plaintext.get_view()),
+                     .reply_size_max = directory::grant_reply_size_max});
 }
 
 void SignIn::send_password_step(TimePoint now) {
   proto::PasswordRequest request;
   request.set_user_name(progress_->user_name);
-  request.set_command_age_ms(
-      std::min<std::int64_t>(to_milliseconds(progress_->command_age).count(), UINT32_MAX));
   if (!progress_->challenge) {
-    request.mutable_get_challenge();
-    send_request(now, wire::serialize_message(request), directory::short_reply_size_max);
+    *request.mutable_get_challenge() = progress_->challenge_request;
+    auto encode_plaintext = [request,
+                             command_time = progress_->command_time](TimePoint now) mutable {
+      request.mutable_get_challenge()->set_command_age_ms(
+          to_milliseconds(now - command_time).count());
+      return wire::serialize_message(request);
+    };
+    send_request(now, {.encode_plaintext = std::move(encode_plaintext)});
   } else if (progress_->proof) {
     const directory::SessionPublicKeys keys{context_.keys.exchange.public_key,
                                             context_.keys.signing.public_key};
     request.mutable_sign_in()->set_proof(progress_->proof->data(), progress_->proof->size());
     request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));
     *request.mutable_sign_in()->mutable_challenge() = *progress_->challenge;
-    send_request(now, wire::serialize_message(request), directory::grant_reply_size_max);
+    send_request(now, {.plaintext = wire::serialize_message(request),
+                       .reply_size_max = directory::grant_reply_size_max});
   }
 }
 
-void SignIn::send_request(TimePoint now, ByteView plaintext, std::size_t reply_size_max) {
-  DirectoryRequest request{.key = progress_->key,
-                           .plaintext = to_bytes(plaintext),
-                           .reply_size_max = reply_size_max,
-                           .deadline = progress_->timer,
-                           .attempt_kind = progress_->get_kind(),
-                           .token = progress_->token};
+// The login that advanced the generation may be the retry of an older command. The directory gives
+// another challenge only in that case.
+void SignIn::renew_challenge(TimePoint now) {
+  progress_->challenge_request.set_command_time_ns(progress_->challenge->command_time_ns());
+  progress_->challenge.reset();
+  send_password_step(now);
+}
+
+void SignIn::send_request(TimePoint now, DirectoryRequest request) {
+  request.key = progress_->key;
+  request.deadline = progress_->timer;
+  request.attempt_kind = progress_->get_kind();
+  request.token = progress_->token;
   if (progress_->unanswered_attempt_count > 0) {
     request.schedule = silence_schedule;
   }
@@ -158,6 +170,8 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
   } else if (answer.failure->code == ErrorCode::superseded && progress_->is_resume() &&
              device_store_.get_record().next_resume_token != 0) {
     error = resume_with_next_token(now);
+  } else if (answer.failure->code == ErrorCode::superseded && progress_->challenge) {
+    renew_challenge(now);
   } else {
     fail_attempt(now, *answer.failure);
   }
@@ -168,7 +182,8 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
 
 std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, ByteView body) {
   const auto response = wire::parse_message<proto::Response>(body);
-  if (!response || !response->has_challenge()) {
+  // Past the deadline, as after a suspend, the error of the challenge's command time has no bound.
+  if (!response || !response->has_challenge() || now > progress_->timer) {
     return ErrorCode::unavailable;
   }
   progress_->challenge = response->challenge();

@@ -13,7 +13,7 @@ namespace cedarline::peer {
 
 /// Runs one password sign-in or resume at a time, as a series of attempts. Each attempt is granted,
 /// or ends in a `sign_in_refused` event, within command_timeout. All attempts carry the same
-/// condition, so a retry never displaces a newer login.
+/// condition or the time of the command, so a retry never displaces a newer login.
 class SignIn {
  public:
   class Owner {
@@ -46,8 +46,7 @@ class SignIn {
     std::optional<CommandId> command;
     directory::AdmissionToken token;
     TimePoint command_time;
-    /// At the start of the open attempt.
-    Duration command_age{};
+    directory::proto::ChallengeRequest challenge_request;
 
     bool is_attempt_open = false;
     /// The open attempt's deadline, or the start of the next attempt.
@@ -69,7 +68,9 @@ class SignIn {
   void send_resume(TimePoint now);
   /// Sends the next request of a password sign-in, unless it waits for the proof.
   void send_password_step(TimePoint now);
-  void send_request(TimePoint now, ByteView plaintext, std::size_t reply_size_max);
+  /// Sets the fields that all requests of the open attempt share.
+  void send_request(TimePoint now, DirectoryRequest request);
+  void renew_challenge(TimePoint now);
 
   void handle_answer(TimePoint now, const DirectoryAnswer& answer);
   /// Each returns the cause of its failure, if any.

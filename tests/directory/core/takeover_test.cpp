@@ -161,6 +161,75 @@ TEST_F(TakeoverTest, SignInDuringTotalOutageDisplacesLoginJustBeforeIt) {
   EXPECT_TRUE(newer.wait_until_signed_in(40s));
 }
 
+TEST_F(TakeoverTest, LateRetransmissionOfRetryDoesNotDisplaceNewerLogin) {
+  SessionDevice& older = add_device();
+  std::vector<Packet> lost;
+  record_packets(older, lost, false);
+  older.start_command(make_sign_in("ann"));
+  network.run_for(1s);
+  SessionDevice& newer = add_signed_in_device("ann");
+  ASSERT_TRUE(network.run_until([&] { return older.attempt_count == 2; }, 60s));
+  network.run_for(1200ms);
+  network.filter = nullptr;
+  EXPECT_FALSE(older.wait_until_signed_in(60s));
+  EXPECT_TRUE(can_ring(newer));
+}
+
+TEST_F(TakeoverTest, NewerLoginWinsWhenOlderOneCommitsAfterItsChallenge) {
+  SessionDevice& older = add_device();
+  older.start_command(make_sign_in("ann"));
+  std::vector<Packet> delayed;
+  record_packets(older, delayed, false);
+  network.run_for(reply_deadline);
+  older.restart_process();
+
+  SessionDevice& newer = add_device();
+  newer.hashing_duration = 2s;
+  const CommandId sign_in = newer.start_command(make_sign_in("ann"));
+  network.run_for(1s);
+  replay_packets(delayed);
+  EXPECT_EQ(newer.replies.at(sign_in).epoch, Epoch{2});
+  EXPECT_TRUE(can_ring(newer));
+}
+
+TEST_F(TakeoverTest, DelayedCommitDoesNotMakeOlderLoginLookNewer) {
+  SessionDevice& older = add_device();
+  older.start_command(make_sign_in("ann"));
+  std::vector<Packet> delayed;
+  record_packets(older, delayed, false);
+  network.run_for(reply_deadline);
+  older.restart_process();
+
+  SessionDevice& newer = add_device();
+  std::vector<Packet> lost;
+  record_packets(newer, lost, false);
+  ASSERT_TRUE(newer.run_command(make_sign_in("ann")).error);
+  replay_packets(delayed);
+  ASSERT_TRUE(newer.wait_until_signed_in(60s));
+  EXPECT_EQ(newer.get_session_id().epoch, Epoch{2});
+}
+
+TEST_F(TakeoverTest, RepeatedCommandCountsAsNewerThanTheLoginThatItDuplicates) {
+  SessionDevice& repeater = add_device();
+  SessionDevice& other = add_device();
+  repeater.hashing_duration = 1s;
+  repeater.start_command(make_sign_in("ann"));
+  network.run_for(900ms);
+  network.filter = [&](const Packet& packet) {
+    return packet.destination.address != repeater.host.address &&
+           packet.source != other.host.address;
+  };
+  network.run_for(reply_deadline);
+  ASSERT_TRUE(other.run_command(make_sign_in("ann")).error);
+
+  std::vector<Packet> lost;
+  record_packets(other, lost, false);
+  ASSERT_EQ(repeater.run_command(make_sign_in("ann")).epoch, Epoch{1});
+  network.filter = nullptr;
+  EXPECT_FALSE(other.wait_until_signed_in(60s));
+  EXPECT_TRUE(can_ring(repeater));
+}
+
 TEST_F(TakeoverTest, ClonedStateDirectoryLeavesOneLiveSession) {
   SessionDevice& original = add_signed_in_device("ann");
   SessionDevice& clone = add_device();

@@ -60,8 +60,13 @@ void SingleSession::check_session_end(const Device& device, ErrorCode cause) {
   }
   ++result_.checked_count;
   const auto may_be_newer = [&](const Device* other) {
-    return other != &device && other->login_sent_at != infinite_past &&
-           other->login_closed_at + state_.get_clock_error(device, *other) >= device.login_sent_at;
+    if (other == &device || other->login_sent_at == infinite_past) {
+      return false;
+    }
+    // Each of the two logins may take login_overlap to reach the directory.
+    const Duration latest_time =
+        std::min(other->login_closed_at, other->login_sent_at + 2 * login_overlap);
+    return latest_time + state_.get_clock_error(device, *other) >= device.login_sent_at;
   };
   if (std::ranges::any_of(device.user->devices, may_be_newer)) {
     return;
