@@ -22,7 +22,7 @@ struct UpArguments {
 
 Json describe_nodes(const std::deque<local_network::RunningNode>& nodes) {
   Json descriptions = Json::array();
-  for (const auto& [layout, process] : nodes) {
+  for (const auto& [layout, log_offset, process] : nodes) {
     descriptions.push_back({{"pid", process.get_pid()},
                             {"data_dir", layout.data_directory},
                             {"command", layout.command},
@@ -46,7 +46,7 @@ std::string format_ready_json(const LocalNetwork& network) {
 std::string format_ready_text(const LocalNetwork& network) {
   std::string text;
   for (const auto* nodes : {&network.get_replicas(), &network.get_supernodes()}) {
-    for (const auto& [layout, process] : *nodes) {
+    for (const auto& [layout, log_offset, process] : *nodes) {
       text += fmt::format("{:<14} {:<16} pid {:<8} {}\n", layout.name, to_string(layout.address),
                           process.get_pid(), layout.log_file.string());
     }

@@ -25,13 +25,17 @@ constexpr Duration replica_stop_timeout = 4s;
 
 class StartCancelled : public std::exception {};
 
-std::string read_last_line(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  std::string last_line;
+/// Returns the last line of this run's log that contains `text`, or an empty string.
+std::string find_log_line(const RunningNode& node, std::string_view text = {}) {
+  std::ifstream file(node.layout.log_file);
+  file.seekg(static_cast<std::streamoff>(node.log_offset));
+  std::string match;
   for (std::string line; std::getline(file, line);) {
-    last_line = line;
+    if (line.find(text) != std::string::npos) {
+      match = line;
+    }
   }
-  return last_line;
+  return match;
 }
 
 std::string describe_exit(const RunningNode& node, int status) {
@@ -58,6 +62,7 @@ void stop_nodes(std::deque<RunningNode>& nodes, Duration timeout) {
 
 RunningNode::RunningNode(const NodeLayout& node_layout)
     : layout(node_layout),
+      log_offset(exists(layout.log_file) ? file_size(layout.log_file) : 0),
       process(
           {.command = layout.command, .log_file = layout.log_file, .has_own_process_group = true}) {
 }
@@ -102,9 +107,15 @@ void LocalNetwork::wait_for_replicas() {
 }
 
 void LocalNetwork::wait_for_supernodes() {
+  // The directory's count alone is not enough: it may include the previous run's supernodes.
+  for (const RunningNode& node : supernodes_) {
+    while (find_log_line(node, R"("role":"supernode")").empty()) {
+      pause_start(start_poll_interval, node.layout.name + " to serve");
+    }
+  }
   const overlay::NetworkConfig network = config::load_network_file(layout_.network_file);
   while (status::query_network_status(network).totals.supernode_count < supernodes_.size()) {
-    pause_start(start_poll_interval, "the supernodes to serve");
+    pause_start(start_poll_interval, "the directory to list every supernode");
   }
 }
 
@@ -140,8 +151,8 @@ void LocalNetwork::pause_start(Duration delay, std::string_view objective) {
   for (std::deque<RunningNode>* nodes : {&replicas_, &supernodes_}) {
     for (RunningNode& node : *nodes) {
       if (const std::optional<int> status = node.process.poll_exit()) {
-        throw std::runtime_error(fmt::format("{}, which ends:\n{}", describe_exit(node, *status),
-                                             read_last_line(node.layout.log_file)));
+        throw std::runtime_error(
+            fmt::format("{}, which ends:\n{}", describe_exit(node, *status), find_log_line(node)));
       }
     }
   }

@@ -12,6 +12,8 @@ struct RunningNode {
   explicit RunningNode(const NodeLayout& node_layout);
 
   NodeLayout layout;
+  /// Where this run's output starts in the log file.
+  std::uintmax_t log_offset;
   runtime::ChildProcess process;
 };
 
