@@ -1,1 +1,5 @@
 cedarline_add_test(client_test cedarline_client)
+
+# Compiled here too, so that the project's warnings and linters cover it.
+add_library(echo_service OBJECT ${PROJECT_SOURCE_DIR}/examples/echo_service.cpp)
+target_include_directories(echo_service PRIVATE ${PROJECT_SOURCE_DIR}/include)
