@@ -7,7 +7,7 @@ namespace cedarline {
 using namespace std::chrono_literals;
 
 /// CLOCK_BOOTTIME, or its simulated equivalent. It has no now(): state machines are given the time.
-/// Its origin differs between machines and between boots, so a TimePoint is never sent or stored.
+/// Its origin differs between machines and between boots, so a TimePoint has meaning only locally.
 struct BootClock {
   using duration = std::chrono::nanoseconds;
 };
