@@ -32,7 +32,10 @@ constexpr int shortage_ramp_factor = 8;
 
 void add_referrals(Random& random, const PoolView& view, attachment::AttachResponse& response) {
   for (const PoolView::Entry& entry : view.select_referrals(random, attachment::referrals_max)) {
-    response.add_referrals(entry.address.to_integer());
+    // Refused clients would only add to the load of a supernode that must refuse them too.
+    if (entry.load->has_primary_slot || response.attachment_id() != 0) {
+      response.add_referrals(entry.address.to_integer());
+    }
   }
 }
 
@@ -295,7 +298,8 @@ void AttachmentHost::update_quota() {
 }
 
 void AttachmentHost::publish_load() {
-  const PoolLoad load{get_slot_load(), relay_utilization_, has_primary_slot()};
+  const PoolLoad load{get_slot_load(), relay_utilization_,
+                      has_primary_slot() && waiting_meter_.get_load(context_.config.supernode) < 1};
   gossip_.set_own_load(is_draining_ ? std::nullopt : std::optional(load),
                        waiting_meter_.get_load(context_.config.supernode));
 }
