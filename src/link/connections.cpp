@@ -167,6 +167,13 @@ std::uint64_t Connections::compute_cookie(TimePoint time, const Endpoint& source
   return crypto::compute_short_tag(cookie_key_, input.get_view());
 }
 
+bool Connections::try_accept_hello(TimePoint now, Protocol protocol) {
+  const bool is_udp = protocol == Protocol::udp;
+  return (is_udp ? udp_hello_limiter_ : tcp_hello_limiter_)
+      .try_consume(now, {.units_per_second = is_udp ? hello_rate_ : hello_rate_ / 4,
+                         .burst_units = hello_rate_});
+}
+
 bool Connections::derive_keys(Link& link, const crypto::PublicKey& remote_key) const {
   const crypto::Suite& suite = dependencies_.suite;
   const auto secret = suite.compute_shared_secret(dependencies_.exchange_keys, remote_key);
@@ -221,7 +228,7 @@ void Connections::handle_responder_datagram(TimePoint now, const Endpoint& sourc
     }
   } else if (prefix_size + reader.get_remaining_size() < cookie_datagram_size) {
     ++dependencies_.drops.malformed;
-  } else {
+  } else if (try_accept_hello(now, source.protocol)) {
     wire::Writer cookie;
     write_prefix(cookie, DatagramType::cookie, connection_id);
     cookie.write(compute_cookie(now, source, connection_id),

@@ -77,6 +77,9 @@ class Connections {
   /// `ticket` may be null. Initiated links repeat their handshake to present it.
   void set_ticket(const crypto::Ticket* ticket);
 
+  /// Limits the hellos that are answered over UDP; TCP gets a quarter as many again.
+  void set_hello_rate(float hellos_per_second) { hello_rate_ = hellos_per_second; }
+
   /// References to links stay valid until the next handle_datagram or erase_idle_links.
   Link& connect(TimePoint now, const Address& address);
   Link* find_link(LinkId id);
@@ -99,6 +102,7 @@ class Connections {
   void send_packet(Link& link, const Endpoint& destination, wire::Writer& datagram, ByteView frame);
   std::uint64_t compute_cookie(TimePoint time, const Endpoint& source,
                                ConnectionId connection_id) const;
+  bool try_accept_hello(TimePoint now, Protocol protocol);
   bool derive_keys(Link& link, const crypto::PublicKey& remote_key) const;
 
   void handle_responder_datagram(TimePoint now, const Endpoint& source, DatagramType type,
@@ -123,6 +127,10 @@ class Connections {
   std::uint32_t created_link_count_ = 0;
   std::uint32_t anonymous_link_count_ = 0;
   RateLimiter open_limiter_;
+  /// Separate, so that forged UDP sources cannot keep a peer from connecting over TCP.
+  RateLimiter udp_hello_limiter_;
+  RateLimiter tcp_hello_limiter_;
+  float hello_rate_ = 10'000;
   TimePoint next_sweep_time_;
 };
 

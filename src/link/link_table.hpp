@@ -20,6 +20,8 @@ class LinkTable final : public Node, private Connections::Owner {
   /// Sets the ticket that initiated links present, or null. It stays valid until the next call.
   void set_ticket(const crypto::Ticket* ticket) { connections_.set_ticket(ticket); }
 
+  void set_hello_rate(float hellos_per_second) { connections_.set_hello_rate(hellos_per_second); }
+
   /// Returns whether this peer has initiated a link to `address` that has not yet expired.
   bool has_link_to(const Address& address) const { return connections_.has_link_to(address); }
 

@@ -1,5 +1,6 @@
 #include "supernode/supernode.hpp"
 
+#include "link/link_table.hpp"
 #include "supernode/service.hpp"
 #include "wire/datagram.hpp"
 
@@ -25,6 +26,10 @@ constexpr std::uint32_t pool_silence_unanswered_count = 3;
 /// cause, and the count is that of 20 s, after which its sample lists only survivors.
 constexpr std::uint32_t isolation_unanswered_count = 16;
 constexpr std::uint32_t partial_isolation_unanswered_count = 40;
+/// The uplink that is set aside for each handshake, five times what its cookie and a refusal take.
+/// Without this limit, the answers to newcomers crowd out the keepalives of attached clients.
+constexpr float handshake_kbits = 8;
+constexpr float hello_rate_min = 10;
 constexpr Duration surplus_drain_timeout = 5min;
 constexpr Duration unreachable_drain_timeout = 30s;
 /// The owner is waiting for the process to exit.
@@ -44,7 +49,10 @@ Supernode::Supernode(overlay::Context& context, overlay::DirectoryService& direc
               [this](TimePoint now, const PoolObservation& observation) {
                 handle_observation(now, observation);
               }),
-      reporter_(directory, context.random, [this](TimePoint now) { handle_sample(now); }) {}
+      reporter_(directory, context.random, [this](TimePoint now) { handle_sample(now); }) {
+  context.links.set_hello_rate(std::max(
+      static_cast<float>(context.config.supernode.uplink_kbps) / handshake_kbits, hello_rate_min));
+}
 
 Supernode::~Supernode() = default;
 

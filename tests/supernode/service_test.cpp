@@ -123,6 +123,23 @@ TEST_F(ServiceTest, AdmissionsArePacedByTheUplink) {
   EXPECT_EQ(count_peers_without_primary(), 0U);
 }
 
+TEST_F(ServiceTest, AnswersToAFloodOfNewcomersFitTheUplink) {
+  config.supernode.uplink_kbps = 160;
+  Machine& supernode = *add_supernodes(1).front();
+  constexpr std::size_t ip_and_udp_header_size = 28;
+  std::size_t byte_count = 0;
+  network.filter = [&](test::Packet& packet) {
+    if (packet.source == supernode.host.address) {
+      byte_count += packet.datagram.size() + ip_and_udp_header_size;
+    }
+    return true;
+  };
+  add_clients(400);
+  network.run_for(3s);
+  EXPECT_LT(byte_count * 8 / 3, 160'000U / 2);
+  EXPECT_GT(supernode.get_primary_client_count(), 10U);
+}
+
 TEST(QuotaTest, TargetFollowsTheScarcerOfSlotsAndUplink) {
   EXPECT_EQ(compute_target_count({.capacity = 400, .uplink_kbps = 5000}), 200);
   EXPECT_EQ(compute_target_count({.capacity = 100, .uplink_kbps = 5000}), 80);
