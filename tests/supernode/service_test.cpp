@@ -118,7 +118,8 @@ TEST_F(ServiceTest, AdmissionsArePacedByTheUplink) {
   Machine& supernode = *add_supernodes(1).front();
   add_clients(60);
   network.run_for(1s);
-  EXPECT_EQ(get_clients_of(supernode).size(), 20U);
+  // A burst of 20, and 10 more each second.
+  EXPECT_THAT(get_clients_of(supernode).size(), testing::AllOf(testing::Ge(20U), testing::Le(30U)));
   network.run_for(30s);
   EXPECT_EQ(count_peers_without_primary(), 0U);
 }

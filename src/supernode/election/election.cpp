@@ -11,7 +11,7 @@ constexpr double uplink_utilization_target = 0.7;
 
 /// The pool closes its deficit exponentially with this time constant. It must exceed the age of
 /// gossiped loads, or the pool overshoots (journal/promotion-rate.md).
-constexpr Duration promotion_time_constant = 3s;
+constexpr Duration promotion_time_constant = 4s;
 /// Bounds the effect of one supernode's false report.
 constexpr double promotion_probability_max = 0.5;
 /// Less comes from stale caches even when the pool has free slots.
@@ -36,8 +36,8 @@ constexpr Duration neutral_uptime = 1min;
 
 // Demotion
 
-/// 160 primary clients per supernode. The gap to the target keeps the pool from oscillating.
-constexpr double surplus_demand = 0.8;
+/// 170 primary clients per supernode. The gap to the target keeps the pool from oscillating.
+constexpr double surplus_demand = 0.85;
 constexpr double demand_after_demotion_max = 0.95;
 /// Longer than the dip between a storm's shutdowns and its first restarts.
 constexpr Duration surplus_duration_min = 60s;
