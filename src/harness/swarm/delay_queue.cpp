@@ -12,7 +12,8 @@ DelayQueue::DelayQueue(runtime::EventLoop& loop, ProcessRecorder& recorder)
 
 void DelayQueue::send_packet(TimePoint time, Socket socket, const Endpoint& destination,
                              ByteView datagram) {
-  time = round_up_to_tick(time);
+  // Rounding down offsets the wait for the receiving shard's next tick.
+  time = round_up_to_tick(time - Tick(1));
   packets_.emplace(time, Packet{std::move(socket), destination, to_bytes(datagram)});
   timer_.set_deadline(std::min(timer_.get_deadline(), time));
 }

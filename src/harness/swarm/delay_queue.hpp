@@ -5,14 +5,10 @@
 #include <absl/container/btree_map.h>
 
 #include "harness/swarm/process_recorder.hpp"
+#include "harness/swarm/tick.hpp"
 #include "runtime/socket_transport.hpp"
 
 namespace cedarline::harness {
-
-/// Timers of one millisecond share a wake-up of the process.
-constexpr TimePoint round_up_to_tick(TimePoint time) {
-  return time == no_deadline ? time : TimePoint(to_milliseconds(time.time_since_epoch()));
-}
 
 /// Holds the packets of a process for their emulated delay. The emulated uplinks bound its size.
 class DelayQueue {

@@ -8,8 +8,8 @@
 
 namespace cedarline::harness {
 
-/// A process may open 20,000 files, and a host has two sockets on average.
-inline constexpr std::uint32_t hosts_per_shard_max = 5000;
+/// A process may open 20,000 files, and a host that finds no supernode dials several over TCP.
+inline constexpr std::uint32_t hosts_per_shard_max = 2000;
 inline constexpr std::uint32_t shards_max = 256;
 /// The ports from `base_port` that a single-machine run uses, on each of its addresses.
 inline constexpr std::uint16_t loopback_port_count = 8;

@@ -43,7 +43,7 @@ SocketHost::SocketHost(const WorkerContext& context, DeviceIndex index)
   open_state_store();
   // The socket stays open while the peer is stopped, so the kernel sends no RST or ICMP error.
   if (context.workload.population.get_profile(index).nat == NatClass::public_address) {
-    sockets_[listening_mapping] = open_socket(listening_mapping);
+    mappings_[listening_mapping].socket = open_socket(listening_mapping);
   }
   update_timer();
 }
@@ -57,24 +57,47 @@ DelayQueue::Socket SocketHost::open_socket(MappingId mapping) {
   auto socket = std::make_shared<runtime::SocketTransport>(context_.loop, options);
   socket->set_receiver([this, mapping](TimePoint now, const runtime::ReceivedDatagram& datagram) {
     now_ = now;
-    host_.handle_packet(now, mapping, datagram.source, datagram.bytes);
-    update_timer();
+    handle_datagram(mapping, datagram);
   });
   return socket;
 }
 
+SocketHost::Mapping SocketHost::open_mapping(MappingId mapping, const Endpoint& destination) {
+  if (destination.protocol != Protocol::tcp) {
+    return {open_socket(mapping)};
+  }
+  const auto sibling = std::ranges::find_if(
+      mappings_, [](const auto& entry) { return entry.second.dialled_address.has_value(); });
+  return {sibling != mappings_.end() ? sibling->second.socket : open_socket(mapping),
+          destination.address};
+}
+
+void SocketHost::handle_datagram(MappingId mapping, const runtime::ReceivedDatagram& datagram) {
+  if (datagram.source.protocol == Protocol::tcp) {
+    const auto dialled = std::ranges::find_if(mappings_, [&](const auto& entry) {
+      return entry.second.dialled_address == datagram.source.address;
+    });
+    if (dialled == mappings_.end()) {
+      return;
+    }
+    mapping = dialled->first;
+  }
+  host_.handle_packet(now_, mapping, datagram.source, datagram.bytes);
+  update_timer();
+}
+
 void SocketHost::send_packet(MappingId mapping, const Endpoint& destination, Duration delay,
                              ByteView datagram) {
-  DelayQueue::Socket& socket = sockets_[mapping];
-  if (!socket) {
-    socket = open_socket(mapping);
+  Mapping& entry = mappings_[mapping];
+  if (!entry.socket) {
+    entry = open_mapping(mapping, destination);
   }
-  context_.delay_queue.send_packet(now_ + delay, socket, destination, datagram);
+  context_.delay_queue.send_packet(now_ + delay, entry.socket, destination, datagram);
 }
 
 void SocketHost::close_mapping(MappingId mapping) {
-  if (auto entry = sockets_.extract(mapping)) {
-    context_.delay_queue.release_socket(std::move(entry.mapped()));
+  if (auto entry = mappings_.extract(mapping)) {
+    context_.delay_queue.release_socket(std::move(entry.mapped().socket));
   }
 }
 

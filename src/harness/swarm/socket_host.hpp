@@ -18,7 +18,15 @@ class SocketHost final : private HostPlatform {
   void begin_phase(TimePoint now, Phase phase);
 
  private:
+  struct Mapping {
+    DelayQueue::Socket socket;
+    /// Of a dialled TCP connection. These share one transport, which halves their descriptors.
+    std::optional<Address> dialled_address;
+  };
+
   DelayQueue::Socket open_socket(MappingId mapping);
+  Mapping open_mapping(MappingId mapping, const Endpoint& destination);
+  void handle_datagram(MappingId mapping, const runtime::ReceivedDatagram& datagram);
   void open_state_store();
   std::filesystem::path get_state_directory() const;
   void handle_timeout(TimePoint now);
@@ -46,7 +54,7 @@ class SocketHost final : private HostPlatform {
   /// Of the current input.
   TimePoint now_ = runtime::read_boot_clock();
   TimePoint due_time_;
-  std::map<MappingId, DelayQueue::Socket> sockets_;
+  std::map<MappingId, Mapping> mappings_;
   std::unique_ptr<overlay::StateStore> state_store_;
   Host host_;
   runtime::Timer timer_;

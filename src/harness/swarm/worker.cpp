@@ -3,6 +3,7 @@
 #include <thread>
 
 #include <fmt/format.h>
+#include <asio/io_context.hpp>
 
 #include "base/check.hpp"
 #include "config/network_file.hpp"
@@ -101,6 +102,16 @@ class Worker {
   runtime::Timer status_timer_;
 };
 
+/// The process sleeps outside epoll_wait, so an arriving packet does not wake it.
+void run_on_ticks(runtime::EventLoop& loop) {
+  asio::io_context& io_context = loop.get_io_context();
+  while (!io_context.stopped()) {
+    io_context.poll();
+    const TimePoint now = runtime::read_boot_clock();
+    std::this_thread::sleep_for(round_up_to_tick(now) - now);
+  }
+}
+
 TimePoint wait_for_start_time(const RunControl& control) {
   while (control.warm_up_start.load() == no_deadline) {
     std::this_thread::sleep_for(start_poll_interval);
@@ -142,7 +153,11 @@ void run_worker(const WorkerArguments& arguments) {
   const WorkerContext context{plan,     workload,    layout,         status, loop,
                               recorder, delay_queue, message_socket, random};
   Worker worker(context, table.get_control(), hosts);
-  loop.run();
+  if (standalone_host) {
+    loop.run();
+  } else {
+    run_on_ticks(loop);
+  }
   recorder.close_file();
 }
 

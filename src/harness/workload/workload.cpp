@@ -8,7 +8,7 @@
 namespace cedarline::harness {
 namespace {
 
-constexpr double warm_up_seconds_min = 15;
+constexpr double warm_up_seconds_min = 25;
 /// With the start of the processes, a warm-up stays under 3 minutes.
 constexpr double warm_up_seconds_max = 160;
 /// Each costs 100 packets a second, and twice that through a relay.
