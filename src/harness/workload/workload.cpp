@@ -18,6 +18,19 @@ constexpr double probed_hosts_min = 500;
 constexpr double probed_hosts_max = 30'000;
 constexpr double presence_watchers_max = 5000;
 
+/// Lets clients drop their surplus standbys before the measured period.
+constexpr Duration policy_lead_max = 10s;
+
+// A network without its defences collapses in the warm-up's own cold start, and the scenario would
+// then measure nothing.
+Scenario defer_policy(Scenario scenario, Duration warm_up) {
+  if (scenario.policy != Policy{}) {
+    scenario.events.push_back({.at = -std::min(policy_lead_max, warm_up / 5),
+                               .action = PolicyChangeEvent{std::exchange(scenario.policy, {})}});
+  }
+  return scenario;
+}
+
 overlay::PeerConfig make_peer_config(const Scenario& scenario,
                                      const overlay::NetworkConfig& network,
                                      overlay::SupernodeMode mode) {
@@ -47,7 +60,7 @@ WorkloadOptions get_default_options(const Scenario& scenario) {
 
 Workload::Workload(Scenario run_scenario, const WorkloadOptions& run_options,
                    const overlay::NetworkConfig& network, TimePoint warm_up_start)
-    : scenario(std::move(run_scenario)),
+    : scenario(defer_policy(std::move(run_scenario), run_options.warm_up)),
       options(run_options),
       population(scenario),
       measurement_start(warm_up_start + options.warm_up),

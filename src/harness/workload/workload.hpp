@@ -36,6 +36,7 @@ struct Workload {
   Workload(Scenario run_scenario, const WorkloadOptions& run_options,
            const overlay::NetworkConfig& network, TimePoint warm_up_start);
 
+  /// It starts with the default policy, and a last event sets its own late in the warm-up.
   Scenario scenario;
   WorkloadOptions options;
   Population population;

@@ -106,6 +106,16 @@ TEST(ScheduleTest, OverlappingImpairmentsCombine) {
   EXPECT_EQ(later.extra_loss, 0.25);
 }
 
+TEST(ScheduleTest, WarmUpRunsUnderTheDefaultPolicy) {
+  const Workload workload = make_test_workload("", {"policy.preset=naive"});
+  EXPECT_EQ(workload.eligible_config.policy, Policy{});
+  const Action change = build_schedule(workload, 0).back();
+  ASSERT_EQ(change.kind, ActionKind::change_policy);
+  EXPECT_LT(change.time, workload.measurement_start);
+  EXPECT_EQ(std::get<PolicyChangeEvent>(workload.scenario.events[change.event_index].action).policy,
+            naive_policy);
+}
+
 TEST(DirectoryFaultsTest, TargetsFollowTheRoles) {
   using enum ReplicaRole;
   const auto select_targets = [](DirectoryTarget target, const std::vector<ReplicaRole>& roles) {
