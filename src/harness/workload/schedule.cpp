@@ -9,6 +9,8 @@ namespace {
 
 /// When every account is online, churn has no reserve, and a user returns after this time.
 constexpr double absence_seconds_min = 10;
+/// From the last start of the warm-up to its end: a few cycles of election and presence.
+constexpr Duration settling_duration_max = 45s;
 constexpr DurationRange flaky_downtime{10s, 40s};
 constexpr DurationRange repeat_uptime{1s, 30s};
 /// How long before an event a supernode asks whether it is a victim.
@@ -110,7 +112,9 @@ class ScheduleBuilder {
     }
     if (host_ < workload_.scenario.population.online) {
       const Duration warm_up = workload_.options.warm_up;
-      add_start(origin - random.draw_duration(warm_up / 2, warm_up), StartCause::initial);
+      add_start(
+          origin - random.draw_duration(std::min(warm_up / 2, settling_duration_max), warm_up),
+          StartCause::initial);
     }
     visit_churn(workload_, host_, workload_.measurement_end, [&](TimePoint time, bool is_arrival) {
       if (is_arrival) {

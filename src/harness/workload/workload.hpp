@@ -13,7 +13,7 @@ inline constexpr Duration read_back_duration_max = 60s;
 
 /// How a scenario is run and measured. All hosts of a run use the same values.
 struct WorkloadOptions {
-  /// Hosts start in its first half, and calls in its last quarter.
+  /// Hosts start in its first half or until 45 s before its end, and calls in its last quarter.
   Duration warm_up{};
   /// The share of calls that carry audio throughout.
   double media_sample_fraction = 1;
