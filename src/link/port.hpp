@@ -34,11 +34,9 @@ enum class Channel : std::uint8_t {
   relay_server,
   reachability,
   pool_gossip,
-  index_membership,
-  index_records,
-  index_queries,
+  presence_index,
 };
-inline constexpr std::size_t channel_count = to_underlying(Channel::index_queries) + 1;
+inline constexpr std::size_t channel_count = to_underlying(Channel::presence_index) + 1;
 
 inline constexpr std::size_t payload_size_max = 1150;
 

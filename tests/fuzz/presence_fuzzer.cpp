@@ -17,7 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   FuzzedDataProvider input(data, size);
   for (int count = 0; count < 16 && input.remaining_bytes() > 0; ++count) {
     const Channel channel = input.PickValueInArray(
-        {Channel::presence_client, Channel::presence_server, Channel::index_records});
+        {Channel::presence_client, Channel::presence_server, Channel::presence_index});
     const std::string payload = input.ConsumeRandomLengthString(cedarline::link::payload_size_max);
     const TimePoint now = world.network.now;
     if (channel == Channel::presence_client) {

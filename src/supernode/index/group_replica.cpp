@@ -26,7 +26,7 @@ GroupReplica::GroupReplica(overlay::Context& context, Messenger& messenger, Memb
       membership_(membership),
       gossip_(context.random, messenger, membership, records_),
       feed_(messenger, *this,
-            {.destination = link::Channel::index_records,
+            {.destination = link::Channel::presence_index,
              .is_polled = true,
              .stream_users_max = stream_users_max}) {}
 

@@ -7,7 +7,7 @@ Messenger::Messenger(overlay::Context& context, const Address& own_address, Owne
     : context_(context),
       own_address_(own_address),
       owner_(owner),
-      supernode_receiver_(*this, link::Channel::index_records),
+      supernode_receiver_(*this, link::Channel::presence_index),
       client_receiver_(*this, link::Channel::presence_server),
       budget_(budget) {}
 
@@ -16,7 +16,7 @@ void Messenger::send_to_supernode(TimePoint now, const Address& address, pb::Req
   request.set_sender_port(own_address_.port);
   const link::LinkId link =
       address == own_address_ ? loopback_link : supernode_receiver_.port.connect(now, address);
-  send_request(now, link, link::Channel::index_records, request, std::move(callback), timeout);
+  send_request(now, link, link::Channel::presence_index, request, std::move(callback), timeout);
 }
 
 void Messenger::send_request(TimePoint now, link::LinkId link, link::Channel channel,

@@ -60,9 +60,9 @@ bool WatchTable::handle_update(TimePoint now, const Update& update) {
 }
 
 std::vector<UserId> WatchTable::check_records(TimePoint now) {
-  // A short poll cycle leaves part of the presence bound unused. Most of that part goes to clients
-  // that have lost every supernode, and are attaching again.
-  const Duration lapse_delay = (poll_cycle_max - get_poll_cycle(membership_.get_depth())) * 2 / 3;
+  // A short poll cycle leaves part of the presence bound unused. A third of that part goes to
+  // clients that have lost every supernode, and are attaching again.
+  const Duration lapse_delay = (poll_cycle_max - get_poll_cycle(membership_.get_depth())) / 3;
   std::vector<UserId> reset_users;
   for (auto& [user, mirror] : watches_) {
     if (!mirror) {

@@ -37,7 +37,8 @@ struct PresenceForgeryTest : testing::Test, PresenceNetwork {
   }
 
   void send_as_stranger(const Request& request) {
-    stranger->send_request(pool[0], link::Channel::index_records, wire::serialize_message(request));
+    stranger->send_request(pool[0], link::Channel::presence_index,
+                           wire::serialize_message(request));
     network.run_for(presence_lag_max);
   }
 
