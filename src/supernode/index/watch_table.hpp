@@ -7,7 +7,7 @@
 namespace cedarline::presence {
 
 /// A mirror of the records that this supernode's clients watch, one copy however many watch it.
-/// The clients verify the records. A record whose leases have all ended is absent; that verdict is
+/// The clients verify the records. A record whose leases have all ended is hidden; that verdict is
 /// local and reversible, so a supernode with a wrong view misleads only its own clients.
 class WatchTable final : public RecordSource {
  public:
