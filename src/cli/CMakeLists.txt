@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
+find_package(mimalloc REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(cedarline ${sources})
@@ -6,6 +7,7 @@ target_compile_definitions(cedarline PRIVATE CEDARLINE_VERSION="${PROJECT_VERSIO
 target_link_libraries(
   cedarline
   PRIVATE CLI11::CLI11
+          mimalloc
           cedarline_console
           cedarline_local_network
           cedarline_simulator

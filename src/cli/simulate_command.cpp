@@ -2,6 +2,7 @@
 #include <thread>
 
 #include <fmt/core.h>
+#include <mimalloc.h>
 
 #include "cli/commands.hpp"
 #include "cli/scenario_arguments.hpp"
@@ -23,6 +24,8 @@ struct SimulateArguments {
 };
 
 int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments& arguments) {
+  // Each event touches a different host, so with 4 KiB pages most cache misses also miss the TLB.
+  mi_option_enable(mi_option_large_os_pages);
   harness::SimulationOptions options = harness::get_default_simulation_options(
       scenario, arguments.scenario.get_workload_options(scenario));
   options.thread_count = arguments.thread_count.value_or(options.thread_count);
