@@ -12,6 +12,7 @@ target_link_libraries(
           cedarline_local_network
           cedarline_simulator
           cedarline_base
+          cedarline_load
           cedarline_report
           cedarline_swarm
           cedarline_replica

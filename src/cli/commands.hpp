@@ -21,5 +21,6 @@ void add_prepare_swarm_command(CLI::App& app);
 void add_swarm_command(CLI::App& app);
 void add_swarm_worker_command(CLI::App& app);
 void add_check_command(CLI::App& app);
+void add_load_commands(CLI::App& app);
 
 }  // namespace cedarline::cli

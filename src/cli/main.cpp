@@ -28,6 +28,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_swarm_command(app);
   add_swarm_worker_command(app);
   add_check_command(app);
+  add_load_commands(app);
 
   try {
     app.parse(argument_count, arguments);

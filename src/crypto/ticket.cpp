@@ -74,8 +74,7 @@ std::vector<Ticket> issue_tickets(const Suite& suite, const SigningKeyPair& dire
   return tickets;
 }
 
-bool verify_ticket(const Suite& suite, std::span<const PublicKey> trusted_keys,
-                   const Ticket& ticket) {
+MerkleNode compute_ticket_root(const Suite& suite, const Ticket& ticket) {
   std::size_t index = ticket.leaf_index;
   MerkleNode node = hash_node(suite, ticket.salt, 0, index, ticket.claims);
   for (std::size_t level = 0; level < ticket.depth; ++level) {
@@ -85,7 +84,12 @@ bool verify_ticket(const Suite& suite, std::span<const PublicKey> trusted_keys,
     node = hash_node(suite, ticket.salt, level + 1, index, is_left ? node : sibling,
                      is_left ? sibling : node);
   }
-  const wire::Writer message = encode_signed_root(ticket.salt, node);
+  return node;
+}
+
+bool verify_ticket(const Suite& suite, std::span<const PublicKey> trusted_keys,
+                   const Ticket& ticket) {
+  const wire::Writer message = encode_signed_root(ticket.salt, compute_ticket_root(suite, ticket));
   return std::ranges::any_of(trusted_keys, [&](const PublicKey& key) {
     return suite.verify_signature(key, message.get_view(), ticket.signature);
   });

@@ -52,6 +52,9 @@ inline constexpr std::size_t ticket_size_max = sizeof(TicketClaims) + sizeof(Sal
 std::vector<Ticket> issue_tickets(const Suite& suite, const SigningKeyPair& directory_keys,
                                   Random& random, std::span<const TicketClaims> claims);
 
+/// Returns the root that the claims and the path lead to.
+MerkleNode compute_ticket_root(const Suite& suite, const Ticket& ticket);
+
 /// Returns whether one of `trusted_keys` signed the ticket.
 bool verify_ticket(const Suite& suite, std::span<const PublicKey> trusted_keys,
                    const Ticket& ticket);

@@ -1,0 +1,109 @@
+// The commands that put a directory under synthetic load.
+#include <atomic>
+#include <iostream>
+#include <memory>
+
+#include <fmt/core.h>
+
+#include "cli/commands.hpp"
+#include "config/network_file.hpp"
+#include "directory/replica/bulk_import.hpp"
+#include "harness/load/load_run.hpp"
+#include "harness/workload/imported_account.hpp"
+
+namespace cedarline::cli {
+namespace {
+
+constexpr double rate_max = 1e7;
+
+void add_account_count_option(CLI::App& command, std::uint32_t& account_count) {
+  command.add_option("--accounts", account_count, "The number of synthetic accounts")
+      ->check(CLI::Range(std::uint64_t{100}, directory::imported_accounts_max))
+      ->required();
+}
+
+void add_seconds_option(CLI::App& command, const char* name, Duration& duration,
+                        const char* description) {
+  command
+      .add_option_function<double>(
+          name, [&duration](double seconds) { duration = from_seconds(seconds); }, description)
+      ->check(CLI::Range(0.1, 86'400.0))
+      ->default_str(fmt::format("{}", to_seconds(duration)));
+}
+
+void add_load_import_command(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("load-import", "Import the synthetic accounts that `load` uses");
+  const auto scenario = std::make_shared<harness::Scenario>();
+  harness::PopulationSettings& settings = scenario->population;
+  settings = {.online = 1, .contacts_mean = 50, .contacts_max = 2000, .popularity_zipf = 0.7};
+  const auto configs = std::make_shared<std::vector<std::string>>();
+  command.add_option("--config", *configs, "The replica.toml of a replica to load; repeatable")
+      ->type_name("PATH")
+      ->required();
+  add_account_count_option(command, settings.accounts);
+  command.add_option("--contacts-mean", settings.contacts_mean, "The mean size of a contact list")
+      ->check(CLI::Range(1.0, 500.0))
+      ->capture_default_str();
+  command.callback([=] {
+    const harness::Population population(*scenario);
+    std::atomic<std::uint64_t> contact_count = 0;
+    directory::import_accounts(std::vector<std::filesystem::path>(configs->begin(), configs->end()),
+                               scenario->population.accounts, [&](std::uint64_t index) {
+                                 auto account = harness::make_imported_account(
+                                     population, crypto::get_sodium_suite(), index);
+                                 contact_count += account.contacts.size();
+                                 return account;
+                               });
+    fmt::print("Imported {} accounts with {} contacts.\n", scenario->population.accounts,
+               contact_count.load());
+  });
+}
+
+void add_load_command(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("load", "Offer an open-loop load to a directory and check its answers");
+  command.option_defaults()->always_capture_default();
+  const auto options = std::make_shared<harness::LoadOptions>();
+  const auto network_file = std::make_shared<std::string>();
+  command.add_option("--network", *network_file, "The directory's network.toml")
+      ->type_name("PATH")
+      ->required();
+  add_account_count_option(command, options->account_count);
+  command.add_option("--users", options->user_count, "How many accounts sign in")->required();
+  const auto add_rate_option = [&](const char* name, double& rate, const char* description) {
+    command.add_option(name, rate, description)->check(CLI::Range(0.0, rate_max));
+  };
+  add_rate_option("--sign-ins", options->sign_ins_per_second, "Sign-ins per second");
+  add_rate_option("--writes", options->writes_per_second, "Contact changes per second");
+  add_rate_option("--permits", options->permits_per_second, "Ring permits per second");
+  add_rate_option("--list-reads", options->list_reads_per_second, "Whole lists read per second");
+  command.add_option("--password-share", options->password_share, "The other sign-ins are resumes")
+      ->check(CLI::Range(0.0, 1.0));
+  command.add_option("--zipf", options->zipf_exponent, "The skew of writes and permits")
+      ->check(CLI::Range(0.0, 2.0));
+  add_seconds_option(command, "--seconds", options->duration, "The duration of the measurement");
+  add_seconds_option(command, "--interval-seconds", options->interval, "The reporting interval");
+  command.add_option("--threads", options->thread_count, "Threads that generate the load")
+      ->check(CLI::Range(1, 64));
+  command.add_option("--instances", options->instance_count, "Generators that share the directory")
+      ->check(CLI::Range(1, 10'000));
+  command.add_option("--instance", options->instance_index, "This generator's index among them");
+  command.add_flag("--wait-for-start", options->waits_for_start,
+                   "After the enrolment, wait for a line on standard input");
+  command.callback([=] {
+    options->network = config::load_network_file(*network_file);
+    if (!harness::run_directory_load(*options, std::cout)) {
+      throw CLI::RuntimeError(1);
+    }
+  });
+}
+
+}  // namespace
+
+void add_load_commands(CLI::App& app) {
+  add_load_import_command(app);
+  add_load_command(app);
+}
+
+}  // namespace cedarline::cli

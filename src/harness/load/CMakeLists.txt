@@ -1,0 +1,2 @@
+cedarline_add_library(cedarline_load cedarline_workload cedarline_runtime
+                      nlohmann_json::nlohmann_json)

@@ -1,0 +1,75 @@
+"""`cedarline load` against real replicas."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, kill_replicas, run_successfully, start_replicas
+from driver import CEDARLINE, Message, run_cedarline
+
+ACCOUNTS_OPTION = "--accounts=4000"
+KINDS = ["resume", "password_sign_in", "contact_write", "permit", "list_read"]
+
+
+@pytest.fixture(name="cluster")
+def create_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with Cluster(tmp_path) as cluster:
+        run_successfully("load-import", ACCOUNTS_OPTION, "--contacts-mean=10",
+                         *(f"--config={replica.config_file}" for replica in cluster.replicas))
+        yield cluster
+
+
+class Generator:
+    def __init__(self, cluster: Cluster, *arguments: str) -> None:
+        self.process = cluster.enter_context(subprocess.Popen(
+            [CEDARLINE, "load", f"--network={cluster.directory / 'network.toml'}", ACCOUNTS_OPTION,
+             "--users=2000", "--sign-ins=400", "--password-share=0.2", "--writes=100",
+             "--permits=20", "--list-reads=20", "--seconds=2", "--wait-for-start", *arguments],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        cluster.callback(self.process.kill)
+        assert self.process.stdout
+        assert json.loads(self.process.stdout.readline())["password_sign_in"]["succeeded"] == 2000
+
+    def start_load(self) -> None:
+        print(file=self.process.stdin, flush=True)
+
+    def read_events(self) -> dict[str, Message]:
+        lines = self.process.communicate(timeout=60)[0].splitlines()
+        return {message["event"]: message for message in map(json.loads, lines)}
+
+
+def test_two_instances_get_correct_answers_while_the_leader_is_killed(cluster: Cluster) -> None:
+    start_replicas(cluster.replicas)
+    generators = [Generator(cluster, "--instances=2", f"--instance={index}", "--threads=2")
+                  for index in range(2)]
+    for generator in generators:
+        generator.start_load()
+    cluster.list_leader_first()[0].stop_process()
+    for generator in generators:
+        events = generator.read_events()
+        assert generator.process.returncode == 0
+        assert all(events["measured"][kind]["answered_within_5s"] == 1 for kind in KINDS)
+        assert events["read_back"]["list_read"]["succeeded"] > 0
+        assert events["interval"]["start_s"] == 1
+
+
+def test_lost_sign_ins_are_wrong_answers(cluster: Cluster) -> None:
+    start_replicas(cluster.replicas)
+    for replica in cluster.replicas:
+        replica.copy_disk()
+    generator = Generator(cluster)
+    kill_replicas(cluster.replicas)
+    for replica in cluster.replicas:
+        replica.roll_back_disk()
+    start_replicas(cluster.replicas)
+    assert generator.read_events()["measured"]["resume"]["wrong"] > 0
+    assert generator.process.returncode == 1
+
+
+def test_more_users_than_accounts_is_refused(cluster: Cluster) -> None:
+    result = run_cedarline("load", "--network", cluster.directory / "network.toml",
+                           ACCOUNTS_OPTION, "--users=4001", "--sign-ins=1")
+    assert result.returncode == 2 and "--users is 4001" in result.stderr
