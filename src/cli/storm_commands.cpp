@@ -81,19 +81,17 @@ void add_swarm_command(CLI::App& app) {
   command.add_option("--dir", share->directory, "A copy of prepare-swarm's directory")->required();
   command.add_option("--host-index", share->machine_index, "This host, from 0")->required();
   command.add_option("--host-count", share->machine_count, "The number of hosts")->required();
-  const auto set_start_time = [share](double seconds) {
-    share->start_time = std::chrono::system_clock::time_point(from_seconds(seconds));
-  };
+  const auto start_seconds = std::make_shared<double>();
   command
-      .add_option_function<double>("--start-at", set_start_time,
-                                   "When the warm-up begins, in seconds of Unix time")
+      .add_option("--start-at", *start_seconds, "When the warm-up begins, in seconds of Unix time")
       ->check(CLI::Range(0.0, unix_time_max))
       ->required();
   add_duration_option(
       command, "--clock-error", {0s, 10s},
       [share](Duration bound) { share->clock_error_bound = bound; },
       "The bound on the error of this host's wall clock; by default 50ms");
-  command.callback([arguments, share] {
+  command.callback([arguments, share, start_seconds] {
+    share->start_time = std::chrono::system_clock::time_point(from_seconds(*start_seconds));
     const harness::Scenario scenario = arguments->scenario.load_scenario();
     harness::run_swarm(scenario, arguments->get_options(scenario), *share);
   });

@@ -25,6 +25,12 @@ bool is_within_storm_scope(const ScenarioEvent& event) {
   return fault != nullptr && fault->target != DirectoryTarget::all;
 }
 
+/// Both promises include a reply deadline, which a peer misses if its timer runs this late.
+bool may_be_due_to_lag(const PromiseResult& promise, Duration lag) {
+  return promise.violation_count > 0 && lag >= reply_deadline - command_timeout &&
+         (promise.id == "sign_in_deadline" || promise.id == "no_stale_ring");
+}
+
 }  // namespace
 
 VerdictRules::VerdictRules(const RunState& state, const HistoryHeader& header,
@@ -66,6 +72,7 @@ void VerdictRules::handle_record(const Device& device, const record::Stopped& st
 }
 
 void VerdictRules::handle_run_record(const record::ProcessSampled& sample) {
+  whole_run_lag_max_ms_ = std::max(whole_run_lag_max_ms_, sample.lag_max_ms);
   // A sample covers the time before its record, so the first one may be all warm-up.
   if (state_.is_observing() &&
       state_.get_time() - state_.get_phase_start(Phase::measurement) > late_action_threshold) {
@@ -147,6 +154,11 @@ void VerdictRules::add_findings(Findings& findings) {
   for (PromiseResult& promise : findings.promises) {
     promise.is_judged = is_in_scope(promise.id);
     has_failed |= promise.is_judged && promise.violation_count > 0;
+    if (may_be_due_to_lag(promise, std::chrono::milliseconds(whole_run_lag_max_ms_))) {
+      findings.invalid_reasons.push_back(fmt::format(
+          "the load generator fell behind by {} ms, which may have caused the violations of {}",
+          whole_run_lag_max_ms_, promise.id));
+    }
   }
   for (const Expectation& expectation : state_.get_scenario().expectations) {
     const Metric& metric = findings.metrics.at(expectation.metric);

@@ -34,12 +34,13 @@ void ProcessRecorder::add_action(TimePoint now, TimePoint deadline) {
   totals_.lag_max_ms = std::max(totals_.lag_max_ms, static_cast<std::uint32_t>(lag / 1ms));
 }
 
-// The totals of the warm-up are discarded.
+// Of the warm-up, only the worst lag matters: promises apply there, but metrics do not.
 void ProcessRecorder::record_totals(TimePoint now) {
-  const record::ProcessSampled totals = std::exchange(totals_, {});
-  if (std::exchange(is_measuring_, true)) {
-    add_record({.time = now - measurement_start_, .body = totals});
+  record::ProcessSampled totals = std::exchange(totals_, {});
+  if (!std::exchange(is_measuring_, true)) {
+    totals = {.lag_max_ms = totals.lag_max_ms};
   }
+  add_record({.time = now - measurement_start_, .body = totals});
 }
 
 void ProcessRecorder::close_file() {

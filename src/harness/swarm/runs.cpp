@@ -37,7 +37,7 @@ runtime::Descriptor claim_storm_ports(Random& random) {
     runtime::Descriptor socket = runtime::open_socket(SOCK_DGRAM);
     const auto port = static_cast<std::uint16_t>(
         first_storm_port + random.draw_below(concurrent_storms_max) * loopback_port_count);
-    if (runtime::bind_socket(socket, {loopback_service_network, port})) {
+    if (socket.is_open() && runtime::bind_socket(socket, {loopback_service_network, port})) {
       return socket;
     }
   }

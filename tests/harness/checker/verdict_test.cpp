@@ -33,6 +33,15 @@ TEST_F(VerdictRules, LateGeneratorIsInvalid) {
   expect_invalid("fell behind");
 }
 
+TEST_F(VerdictRules, MissedDeadlineIsInvalidOnlyIfLagCanExplainIt) {
+  add_restart(10s, 0);
+  add_record(15100ms, 0, record::SignedIn{Epoch{2}});
+  add_record(20s, no_device, record::ProcessSampled{1000, 1, 499});
+  EXPECT_EQ(check_history().verdict, Verdict::fail);
+  records.back().body = record::ProcessSampled{1000, 1, 600};
+  expect_invalid("may have caused the violations of sign_in_deadline");
+}
+
 TEST_F(VerdictRules, IncompleteRunIsInvalid) {
   header.host_count = 2;
   expect_invalid("covers 1 of 2 hosts");
