@@ -11,6 +11,10 @@
 #include "crypto/suite.hpp"
 #include "overlay/trace.hpp"
 
+namespace cedarline::presence {
+class RecordPool;
+}  // namespace cedarline::presence
+
 namespace cedarline::overlay {
 
 /// Each record starts with its own format version. Only `session` cannot be recomputed.
@@ -62,6 +66,8 @@ struct Environment {
   /// Fault injection: as a supernode, the peer answers attaches and keepalives but forwards no
   /// signal, media, record, query or tunnelled datagram. Set by `silent_drop_fraction` only.
   bool drops_forwarded_traffic = false;
+  /// Set by the simulator, whose supernodes share the memory of equal presence records.
+  presence::RecordPool* record_pool = nullptr;
 };
 
 }  // namespace cedarline::overlay

@@ -26,6 +26,7 @@ class HostActor final : public Actor, private HostPlatform {
   record::ProcessSampled& get_process_totals() override { return output_.totals; }
   const crypto::Suite& get_suite() override;
   Random& get_random() override { return random_; }
+  presence::RecordPool* get_record_pool() override { return &world_.record_pool; }
   overlay::StateStore& get_state_store() override { return state_store_; }
   void erase_state() override { state_store_ = {}; }
   void send_message(DeviceIndex receiver, const HostMessage& message) override;

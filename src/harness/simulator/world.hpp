@@ -5,6 +5,7 @@
 #include "harness/engine/engine.hpp"
 #include "harness/simulator/addressing.hpp"
 #include "harness/workload/workload.hpp"
+#include "protocol/presence/record_pool.hpp"
 
 namespace cedarline::harness {
 
@@ -40,6 +41,7 @@ struct World {
   const Workload& workload;
   Engine& engine;
   std::vector<ShardOutput> outputs = std::vector<ShardOutput>(engine.get_shard_count());
+  presence::RecordPool record_pool;
   /// Changed only between windows, after which every actor gets a timeout.
   Phase phase = Phase::warm_up;
 };

@@ -77,7 +77,8 @@ void Device::start_peer(overlay::Observer& observer) {
                                      .state_store = platform_.get_state_store(),
                                      .password_hasher = *this,
                                      .observer = observer,
-                                     .drops_forwarded_traffic = profile_.is_silent_dropper});
+                                     .drops_forwarded_traffic = profile_.is_silent_dropper,
+                                     .record_pool = platform_.get_record_pool()});
   peer_->start(get_peer_time());
 }
 

@@ -79,6 +79,7 @@ class HostPlatform : public Fabric {
   virtual const crypto::Suite& get_suite() = 0;
   /// The peer's random source.
   virtual Random& get_random() = 0;
+  virtual presence::RecordPool* get_record_pool() { return nullptr; }
   /// It keeps its records across the peer's restarts, until erase_state.
   virtual overlay::StateStore& get_state_store() = 0;
   virtual void erase_state() = 0;

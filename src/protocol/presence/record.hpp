@@ -49,6 +49,8 @@ struct RecordBody {
   ChangeTags change_tags{};
   std::uint32_t key_version = 0;
   ByteArray<presence_plaintext_size + crypto::aead_tag_size> encrypted_presence{};
+
+  bool operator==(const RecordBody&) const = default;
 };
 
 struct Record {
@@ -57,6 +59,7 @@ struct Record {
   crypto::Signature signature{};
   crypto::Ticket ticket;
 
+  bool operator==(const Record&) const = default;
   UserId get_user() const { return ticket.claims.user; }
 };
 

@@ -27,7 +27,7 @@ ClientService::ClientService(overlay::Context& context, overlay::SupernodeHost& 
       feed_(messenger, *this,
             {.destination = link::Channel::presence_client,
              .stream_users_max = client_subscriptions_max}),
-      watches_(membership, feed_),
+      watches_(membership, feed_, context.record_pool),
       sessions_(context, messenger, membership, watches_),
       lookups_(messenger, membership, sessions_) {}
 
@@ -191,7 +191,7 @@ void ClientService::run_maintenance(TimePoint now) {
   }
   if (now >= lease_check_time_) {
     lease_check_time_ = now + lease_check_interval;
-    mark_watches_changed(now, watches_.check_records(now));
+    mark_watches_changed(now, watches_.check_records(now, membership_.take_ended_leases()));
   }
 }
 

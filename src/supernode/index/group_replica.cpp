@@ -24,6 +24,7 @@ GroupReplica::GroupReplica(overlay::Context& context, Messenger& messenger, Memb
     : context_(context),
       messenger_(messenger),
       membership_(membership),
+      records_(context.record_pool),
       gossip_(context.random, messenger, membership, records_),
       feed_(messenger, *this,
             {.destination = link::Channel::presence_index,
@@ -153,7 +154,7 @@ void GroupReplica::collect_garbage(TimePoint now) {
   for (auto entry = records_.entries.begin(); entry != records_.entries.end();) {
     auto& [record, use_time] = entry->second;
     if (!record->version.is_detached() && membership_.is_hosted(now, entry->first) &&
-        membership_.has_live_lease(*record)) {
+        membership_.find_live_lease(*record)) {
       use_time = now;
     }
     if (now - use_time < unused_record_timeout) {

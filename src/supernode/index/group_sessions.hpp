@@ -67,7 +67,7 @@ class GroupSessions {
   Messenger& messenger_;
   Membership& membership_;
   WatchTable& watches_;
-  RecordTable published_;
+  RecordTable published_{context_.record_pool};
   /// Indexed by group.
   std::vector<Session> sessions_;
   absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;

@@ -118,7 +118,7 @@ void Membership::send_ping(TimePoint now, const Address& address, Group group) {
         if (response != nullptr) {
           handle_ping_response(time, address, group, *response);
         } else if (time - now < 2 * request_timeout) {  // Or this process was suspended.
-          churn_count_ += static_cast<double>(members_.erase(get_position(address)));
+          erase_member(address);
         }
       });
 }
@@ -169,8 +169,18 @@ void Membership::handle_ping_response(TimePoint now, const Address& address, Gro
 
 void Membership::add_member(TimePoint now, Lease lease) {
   if (!is_live(lease) && members_.size() < members_max) {
-    members_[get_position(get_address(lease))] = {lease, now};
+    const Member replaced = std::exchange(members_[get_position(get_address(lease))], {lease, now});
+    if (replaced.lease != Lease{}) {
+      ended_leases_.insert(replaced.lease);
+    }
     churn_count_ += now - start_time_ < join_duration ? 0 : 1;
+  }
+}
+
+void Membership::erase_member(const Address& address) {
+  if (const auto entry = members_.extract(get_position(address))) {
+    ended_leases_.insert(entry.mapped().lease);
+    ++churn_count_;
   }
 }
 
@@ -180,9 +190,13 @@ void Membership::replace_roster(TimePoint now, Group group, const std::vector<Le
       roster.size() < roster_size_max ? group.get_last() : get_position(get_address(roster.back()));
   for (auto entry = members_.lower_bound(group.get_first());
        entry != members_.end() && entry->first <= last;) {
-    const bool is_listed = std::ranges::find(roster, entry->second.lease) != roster.end();
-    churn_count_ += is_listed ? 0 : 1;
-    entry = is_listed ? std::next(entry) : members_.erase(entry);
+    if (std::ranges::find(roster, entry->second.lease) != roster.end()) {
+      ++entry;
+      continue;
+    }
+    ended_leases_.insert(entry->second.lease);
+    ++churn_count_;
+    entry = members_.erase(entry);
   }
   for (const Lease lease : roster) {
     add_member(now, lease);
@@ -248,8 +262,13 @@ bool Membership::is_in_own_group(const Address& address) const {
   return get_own_group().contains(position) && members_.contains(position);
 }
 
-bool Membership::has_live_lease(const Record& record) const {
-  return std::ranges::any_of(record.body.leases, [this](Lease lease) { return is_live(lease); });
+std::optional<Lease> Membership::find_live_lease(const Record& record) const {
+  for (const Lease lease : record.body.leases) {
+    if (is_live(lease)) {
+      return lease;
+    }
+  }
+  return std::nullopt;
 }
 
 Group Membership::find_host_group(TimePoint now, Group group) const {

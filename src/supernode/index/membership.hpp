@@ -12,6 +12,8 @@
 
 namespace cedarline::presence {
 
+using LeaseSet = absl::flat_hash_set<Lease>;
+
 /// This supernode's view of the live leases, and the depth that follows from it. It pings the
 /// members of its own group, and copies the roster of each other group from a member of that group.
 class Membership {
@@ -41,8 +43,10 @@ class Membership {
   bool has_high_churn() const;
   bool is_live(Lease lease) const;
   bool is_in_own_group(const Address& address) const;
-  /// Returns whether any lease that `record` names is live.
-  bool has_live_lease(const Record& record) const;
+  /// Returns the first live lease that `record` names.
+  std::optional<Lease> find_live_lease(const Record& record) const;
+  /// Returns the leases that have left the view since the last call. Some may be live again.
+  LeaseSet take_ended_leases() { return std::exchange(ended_leases_, {}); }
 
   /// Returns `group` if it has a selectable member, or else the next group that has one.
   Group find_host_group(TimePoint now, Group group) const;
@@ -67,6 +71,7 @@ class Membership {
   void ping_own_group(TimePoint now);
   void discover_members(TimePoint now);
   void add_member(TimePoint now, Lease lease);
+  void erase_member(const Address& address);
   void replace_roster(TimePoint now, Group group, const std::vector<Lease>& roster);
   std::uint32_t compute_digest(Group group) const;
   void add_depth_vote(std::uint32_t depth);
@@ -80,6 +85,7 @@ class Membership {
   TimePoint start_time_;
   std::uint32_t depth_;
   absl::btree_map<Position, Member> members_;
+  LeaseSet ended_leases_;
   /// The destination and the first position of the group of each open ping.
   absl::flat_hash_set<std::pair<Address, Position>> open_pings_;
   RateLimiter candidate_limiter_;

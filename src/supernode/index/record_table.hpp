@@ -1,9 +1,8 @@
 #pragma once
 
-#include <memory>
-
 #include <absl/container/btree_map.h>
 
+#include "protocol/presence/record_pool.hpp"
 #include "supernode/index/group.hpp"
 #include "supernode/index/update_stream.hpp"
 
@@ -23,10 +22,12 @@ std::vector<UserId> list_users(const Map& users, Group group) {
 /// Records in ring order.
 struct RecordTable final : RecordSource {
   struct Entry {
-    std::unique_ptr<Record> record;
+    SharedRecord record;
     /// When the record last changed, or was last found to be live and hosted here.
     TimePoint use_time;
   };
+
+  explicit RecordTable(RecordPool* record_pool) : pool(record_pool) {}
 
   const Record* find_record(UserId user) const override {
     const auto entry = entries.find(user);
@@ -34,11 +35,10 @@ struct RecordTable final : RecordSource {
   }
 
   void store_record(TimePoint now, const Record& record) {
-    Entry& entry = entries[record.get_user()];
-    entry.record = std::make_unique<Record>(record);
-    entry.use_time = now;
+    entries[record.get_user()] = {share_record(pool, record), now};
   }
 
+  RecordPool* pool;
   absl::btree_map<UserId, Entry> entries;
 };
 

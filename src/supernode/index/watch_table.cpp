@@ -2,24 +2,22 @@
 
 namespace cedarline::presence {
 
-const Record* WatchTable::get_visible_record(const Mirror* mirror) {
-  return mirror != nullptr && !mirror->lease_end_time && !mirror->absence_time ? &mirror->record
-                                                                               : nullptr;
-}
-
 const Record* WatchTable::find_record(UserId user) const {
   const auto entry = watches_.find(user);
-  return entry == watches_.end() ? nullptr : get_visible_record(entry->second.get());
+  return entry == watches_.end() || absences_.contains(user) ? nullptr : entry->second.record.get();
 }
 
 bool WatchTable::is_lapsed(UserId user, const Version& version) const {
-  const auto entry = watches_.find(user);
-  return entry != watches_.end() && entry->second && entry->second->is_lapsed &&
-         entry->second->record.version >= version;
+  const auto absence = absences_.find(user);
+  return absence != absences_.end() && absence->second.is_lapsed &&
+         watches_.at(user).record->version >= version;
 }
 
-bool WatchTable::has_ended_leases(const Record& record) const {
-  return !record.version.is_detached() && !membership_.has_live_lease(record);
+bool WatchTable::update_live_lease(Watch& watch) const {
+  const bool is_detached = watch.record->version.is_detached();
+  const auto lease = is_detached ? std::nullopt : membership_.find_live_lease(*watch.record);
+  watch.live_lease = lease.value_or(Lease{});
+  return is_detached || lease;
 }
 
 std::optional<Version> WatchTable::get_held_version(UserId user) const {
@@ -27,30 +25,29 @@ std::optional<Version> WatchTable::get_held_version(UserId user) const {
   if (entry == watches_.end()) {
     return std::nullopt;
   }
-  const Mirror* mirror = entry->second.get();
-  return mirror != nullptr && !mirror->absence_time ? mirror->record.version : Version{};
+  const auto absence = absences_.find(user);
+  const bool is_missing = absence != absences_.end() && absence->second.missing_time;
+  return is_missing ? Version{} : get_version(entry->second.record.get());
 }
 
 bool WatchTable::handle_update(TimePoint now, const Update& update) {
   const auto entry = watches_.find(update.user);
-  if (entry == watches_.end()) {
+  if (entry == watches_.end() || update.record.version < get_held_version(update.user)) {
     return true;
   }
-  std::unique_ptr<Mirror>& mirror = entry->second;
-  const Record* held = mirror ? &mirror->record : nullptr;
-  const Version visible_version = get_version(get_visible_record(mirror.get()));
-  if (update.record.version < get_held_version(update.user)) {
-    return true;
-  }
+  Watch& watch = entry->second;
+  const Version visible_version = get_version(find_record(update.user));
   if (update.is_absence()) {
-    if (mirror && !mirror->absence_time) {
-      mirror->absence_time = now;
+    if (watch.record) {
+      Absence& absence = absences_[update.user];
+      absence.missing_time = absence.missing_time.value_or(now);
     }
-  } else if (is_applicable(update, get_version(held))) {
-    const Record record = apply_update(update, held);
-    mirror = std::make_unique<Mirror>(Mirror{.record = record});
-    if (has_ended_leases(record)) {
-      mirror->lease_end_time = now;
+  } else if (is_applicable(update, get_version(watch.record.get()))) {
+    watch.record = share_record(record_pool_, apply_update(update, watch.record.get()));
+    if (update_live_lease(watch)) {
+      absences_.erase(update.user);
+    } else {
+      absences_[update.user] = {.lease_end_time = now};
     }
   } else {
     return false;
@@ -59,29 +56,48 @@ bool WatchTable::handle_update(TimePoint now, const Update& update) {
   return true;
 }
 
-std::vector<UserId> WatchTable::check_records(TimePoint now) {
+bool WatchTable::check_record(TimePoint now, UserId user) {
+  Watch& watch = watches_.at(user);
+  const Version visible_version = get_version(find_record(user));
+  const auto previous = absences_.extract(user);
+  Absence absence = previous ? previous.mapped() : Absence{};
+  if (absence.missing_time && now - *absence.missing_time > missing_record_timeout) {
+    // This also discards a forged version, which would hide the user's true records.
+    watch = {};
+    return true;
+  }
   // A short poll cycle leaves part of the presence bound unused. A third of that part goes to
   // clients that have lost every supernode, and are attaching again.
   const Duration lapse_delay = (poll_cycle_max - get_poll_cycle(membership_.get_depth())) / 3;
+  absence.lease_end_time =
+      update_live_lease(watch) ? std::nullopt : std::optional(absence.lease_end_time.value_or(now));
+  const bool was_lapsed = std::exchange(
+      absence.is_lapsed, absence.lease_end_time && now - *absence.lease_end_time >= lapse_delay);
+  if (absence.lease_end_time || absence.missing_time) {
+    absences_[user] = absence;
+  }
+  if (was_lapsed != absence.is_lapsed || visible_version != get_version(find_record(user))) {
+    client_feed_.mark_changed(user, visible_version);
+  }
+  return false;
+}
+
+std::vector<UserId> WatchTable::check_records(TimePoint now, const LeaseSet& ended_leases) {
+  absl::btree_set<UserId> users;
+  for (const auto& [user, absence] : absences_) {
+    users.insert(user);
+  }
+  if (!ended_leases.empty()) {
+    for (const auto& [user, watch] : watches_) {
+      if (watch.record && ended_leases.contains(watch.live_lease)) {
+        users.insert(user);
+      }
+    }
+  }
   std::vector<UserId> reset_users;
-  for (auto& [user, mirror] : watches_) {
-    if (!mirror) {
-      continue;
-    }
-    if (mirror->absence_time && now - *mirror->absence_time > missing_record_timeout) {
-      // This also discards a forged version, which would hide the user's true records.
-      mirror.reset();
+  for (const UserId user : users) {
+    if (check_record(now, user)) {
       reset_users.push_back(user);
-      continue;
-    }
-    const Version visible_version = get_version(get_visible_record(mirror.get()));
-    mirror->lease_end_time = has_ended_leases(mirror->record)
-                                 ? std::optional(mirror->lease_end_time.value_or(now))
-                                 : std::nullopt;
-    const bool is_lapsed = mirror->lease_end_time && now - *mirror->lease_end_time >= lapse_delay;
-    if (std::exchange(mirror->is_lapsed, is_lapsed) != is_lapsed ||
-        visible_version != get_version(get_visible_record(mirror.get()))) {
-      client_feed_.mark_changed(user, visible_version);
     }
   }
   return reset_users;
@@ -94,6 +110,7 @@ std::vector<UserId> WatchTable::erase_unwatched() {
       return false;
     }
     erased_users.push_back(entry.first);
+    absences_.erase(entry.first);
     return true;
   });
   return erased_users;

@@ -11,8 +11,8 @@ namespace cedarline::presence {
 /// local and reversible, so a supernode with a wrong view misleads only its own clients.
 class WatchTable final : public RecordSource {
  public:
-  WatchTable(const Membership& membership, Feed& client_feed)
-      : membership_(membership), client_feed_(client_feed) {}
+  WatchTable(const Membership& membership, Feed& client_feed, RecordPool* record_pool)
+      : membership_(membership), client_feed_(client_feed), record_pool_(record_pool) {}
 
   const Record* find_record(UserId user) const override;
   bool is_lapsed(UserId user, const Version& version) const override;
@@ -27,26 +27,37 @@ class WatchTable final : public RecordSource {
   bool handle_update(TimePoint now, const Update& update);
 
   /// Each returns the users whose subscriptions must be sent again.
-  std::vector<UserId> check_records(TimePoint now);
+  std::vector<UserId> check_records(TimePoint now, const LeaseSet& ended_leases);
   std::vector<UserId> erase_unwatched();
 
  private:
-  struct Mirror {
+  struct Watch {
+    /// Null until a record arrives, which it never does for most offline users.
+    SharedRecord record;
+    /// The lease that keeps the record visible. The record is not read again until it ends.
+    Lease live_lease{};
+  };
+
+  /// Why a held record is reported as absent.
+  struct Absence {
     /// Since when a session that is not detached has had no live lease.
     std::optional<TimePoint> lease_end_time;
     bool is_lapsed = false;
     /// Since when the group has lacked the record.
-    std::optional<TimePoint> absence_time;
-    Record record;
+    std::optional<TimePoint> missing_time;
   };
 
-  static const Record* get_visible_record(const Mirror* mirror);
-  bool has_ended_leases(const Record& record) const;
+  /// Returns false if the session of `watch.record` is not detached and has no live lease.
+  bool update_live_lease(Watch& watch) const;
+  /// Returns whether the record of `user` has been discarded.
+  bool check_record(TimePoint now, UserId user);
 
   const Membership& membership_;
   Feed& client_feed_;
-  /// The mirror is null until a record arrives, which it never does for most offline users.
-  absl::btree_map<UserId, std::unique_ptr<Mirror>> watches_;
+  RecordPool* record_pool_;
+  absl::btree_map<UserId, Watch> watches_;
+  /// Only of watches that have a record.
+  absl::flat_hash_map<UserId, Absence> absences_;
 };
 
 }  // namespace cedarline::presence
