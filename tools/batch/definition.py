@@ -1,0 +1,94 @@
+"""The runs of a batch, and the batch file format."""
+
+import dataclasses
+import itertools
+import re
+import tomllib
+from pathlib import Path
+from typing import Any
+
+DEFAULT_COLUMNS = ["call_failure_rate", "time_to_callable_p99", "dropped_calls", "presence_lag_max",
+                   "directory_amplification", "overload_exits", "recovery_time"]
+
+
+class BatchError(Exception):
+    """Bad input, with a message for the user."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Run:
+    variant: str
+    directory: Path
+    arguments: list[str]
+
+
+@dataclasses.dataclass
+class Group:
+    """One table: variants of one scenario, each run on every seed. Each field is a file key."""
+
+    name: str
+    scenario: str
+    # Empty: the scenario's own seed.
+    seeds: list[int] = dataclasses.field(default_factory=list)
+    # KEY=VALUE, as for `--set`.
+    overrides: list[str] = dataclasses.field(default_factory=list)
+    # Further arguments of the runner.
+    options: list[str] = dataclasses.field(default_factory=list)
+    # The further overrides of each named variant.
+    variants: dict[str, list[str]] = dataclasses.field(default_factory=dict)
+    # The values of each scenario key. Every combination is a variant.
+    sweep: dict[str, list[Any]] = dataclasses.field(default_factory=dict)
+    # Metrics or counters of report.json.
+    columns: list[str] = dataclasses.field(default_factory=DEFAULT_COLUMNS.copy)
+    # Panels of plots.TIMELINE_PANELS to draw for each variant's first seed.
+    timelines: list[str] = dataclasses.field(default_factory=list)
+    # Metrics to draw over a sweep of two keys.
+    heat_maps: list[str] = dataclasses.field(default_factory=list)
+
+    def list_variants(self) -> dict[str, list[str]]:
+        variants = dict(self.variants)
+        if self.sweep:
+            for values in itertools.product(*self.sweep.values()):
+                variants[", ".join(map(str, values))] = [
+                    f"{key}={value}" for key, value in zip(self.sweep, values)]
+        return variants or {self.name: []}
+
+    def list_runs(self, output_directory: Path) -> list[Run]:
+        seed_arguments = {f"seed-{seed}": ["--seed", str(seed)] for seed in self.seeds}
+        runs = []
+        for variant, overrides in self.list_variants().items():
+            directory = output_directory / make_file_name(self.name) / make_file_name(variant)
+            arguments = [self.scenario, *self.options]
+            for override in self.overrides + overrides:
+                arguments += ["--set", override]
+            runs += [Run(variant, directory / name, arguments + seed)
+                     for name, seed in (seed_arguments or {"seed-default": []}).items()]
+        return runs
+
+
+def make_file_name(name: str) -> str:
+    return re.sub(r"[^\w.+-]+", "-", name).strip(".") or "unnamed"
+
+
+def parse_group(table: dict[str, Any], path: Path) -> Group:
+    defaults = vars(Group("", ""))
+    for key, value in table.items():
+        if key not in defaults:
+            raise BatchError(f"{path}: unknown key {key}; the keys are {', '.join(defaults)}")
+        if not isinstance(value, type(defaults[key])):
+            raise BatchError(f"{path}: {key} must be a {type(defaults[key]).__name__}: {value!r}")
+    if not {"name", "scenario"} <= table.keys():
+        raise BatchError(f"{path}: each [[group]] needs name and scenario")
+    return dataclasses.replace(Group(**table), scenario=str(path.parent / table["scenario"]))
+
+
+def load_batch_file(path: Path) -> list[Group]:
+    """Return each [[group]]. Top-level keys are the defaults of every group."""
+    try:
+        defaults = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except (OSError, ValueError) as error:
+        raise BatchError(f"{path}: {error}") from error
+    tables = defaults.pop("group", None)
+    if not isinstance(tables, list):
+        raise BatchError(f"{path}: a batch file needs at least one [[group]]")
+    return [parse_group(defaults | table, path) for table in tables]
