@@ -100,9 +100,10 @@ class JsonProcess:
 
 
 class Peer(JsonProcess):
-    def __init__(self, network_file: Path, state_directory: Path, *options: Argument) -> None:
-        super().__init__([CEDARLINE, "peer", "--network", network_file, "--state-dir",
-                          state_directory, "--json", *options])
+    def __init__(self, network_file: Path, state_directory: Path, *options: Argument,
+                 command_prefix: Sequence[Argument] = ()) -> None:
+        super().__init__([*command_prefix, CEDARLINE, "peer", "--network", network_file,
+                          "--state-dir", state_directory, "--json", *options])
         self._request_ids = itertools.count(1)
 
     def send_request(self, command: str, **arguments: Any) -> int:
