@@ -19,6 +19,7 @@ unit-test: test-programs
 
 # An end-to-end test runs a whole network, so each gets four cores where the machine has them.
 end-to-end-test: test-programs
+	cmake --build build/release --target mutants
 	$(PYTHON) -m pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
 
 sanitize: test-packages

@@ -35,6 +35,13 @@ TEST_F(SingleSession, RetryOfAnOlderLoginMustNotWin) {
   expect_violation("single_session", "retry of its older login");
 }
 
+TEST_F(SingleSession, NewerLoginMustNotLoseToAnOlderOneThatIsStillRetried) {
+  add_login(1s, 10, 1, record::SignInRefused{ErrorCode::unavailable, 20'000});
+  add_record(21'500ms, 10, record::SignedIn{Epoch{2}});
+  add_login(21s, 11, 1, record::SignInRefused{ErrorCode::superseded, 1000});
+  expect_violation("single_session", "no other device has a newer login");
+}
+
 TEST_F(SingleSession, EpochThatGoesBackFails) {
   add_record(1s, 0, record::SignedIn{Epoch{3}});
   add_record(2s, 0, record::SignedIn{Epoch{2}});

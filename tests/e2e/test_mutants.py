@@ -1,0 +1,33 @@
+"""`simulate` catches each deliberately broken build of tests/mutants, and passes the product."""
+
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from driver import CEDARLINE, REPOSITORY, START_TIMEOUT
+
+MUTANT_DIRECTORY = REPOSITORY / "tests/mutants"
+PATCHES = sorted(MUTANT_DIRECTORY.glob("*/*.patch"))
+
+
+def simulate_promises(program: Path, output_directory: Path, expected_status: int) -> Any:
+    result = subprocess.run(
+        [program, "simulate", MUTANT_DIRECTORY / "scenario.toml", "--out", output_directory,
+         "--no-history"], text=True, capture_output=True, timeout=START_TIMEOUT, check=False)
+    assert result.returncode == expected_status, result.stdout + result.stderr
+    return json.loads((output_directory / "report.json").read_text())["promises"]
+
+
+def test_unchanged_program_keeps_each_promise_that_has_a_mutant(tmp_path: Path) -> None:
+    promises = simulate_promises(CEDARLINE, tmp_path, 0)
+    assert {patch.parent.name: promises[patch.parent.name]["violations"] for patch in PATCHES} == {
+        "durability": 0, "sign_in_deadline": 0, "single_session": 0, "no_stale_ring": 0}
+
+
+@pytest.mark.parametrize("patch", PATCHES, ids=[patch.stem for patch in PATCHES])
+def test_mutant_violates_its_promise(tmp_path: Path, patch: Path) -> None:
+    promises = simulate_promises(CEDARLINE.parents[1] / "mutant-bin" / patch.stem, tmp_path, 1)
+    assert promises[patch.parent.name]["violations"] > 0
