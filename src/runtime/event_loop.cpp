@@ -1,5 +1,6 @@
 #include "runtime/event_loop.hpp"
 
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 
 #include <list>
@@ -42,8 +43,9 @@ struct EventLoop::State {
     armed_deadline = timers.begin()->first.first;
     const Duration expiry = armed_deadline.time_since_epoch();
     const itimerspec setting{.it_value = {.tv_sec = expiry / 1s, .tv_nsec = (expiry % 1s).count()}};
-    CEDARLINE_CHECK(timerfd_settime(timer_descriptor.get(), TFD_TIMER_ABSTIME, &setting, nullptr) ==
-                    0);
+    // libfaketime replaces the libc function, and shifts even a deadline on CLOCK_BOOTTIME.
+    CEDARLINE_CHECK(syscall(SYS_timerfd_settime, timer_descriptor.get(), TFD_TIMER_ABSTIME,
+                            &setting, nullptr) == 0);
   }
 
   void wait_for_timers() {

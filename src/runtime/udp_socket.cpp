@@ -11,6 +11,8 @@ namespace {
 constexpr unsigned batch_size_max = 64;
 /// Per generation; about 1.7 MB.
 constexpr std::size_t local_ip_entries_max = 100'000;
+/// Covers preemption between a system call and the reads of the two clocks.
+constexpr Duration timestamp_tolerance = 100ms;
 
 /// The memory that one msghdr points to.
 struct MessageBuffers {
@@ -62,14 +64,15 @@ std::optional<Value> find_control_message(msghdr& header, int level, int type) {
 }
 
 /// The kernel stamps datagrams with the wall clock. A step of that clock distorts the delay of the
-/// datagrams that are queued at that instant, so it may guide load shedding but nothing else.
-Duration measure_queue_delay(msghdr& header) {
+/// datagrams that are queued at that instant, so it may guide load shedding but nothing else. A
+/// delay above `backlog_age`, the time since the socket was last empty, is such a step and gives 0.
+Duration measure_queue_delay(msghdr& header, Duration backlog_age) {
   const auto stamp = find_control_message<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
   if (!stamp) {
     return {};
   }
-  return std::max(std::chrono::system_clock::now().time_since_epoch() - to_duration(*stamp),
-                  Duration{});
+  const Duration delay = std::chrono::system_clock::now().time_since_epoch() - to_duration(*stamp);
+  return delay < 0s || delay > backlog_age + timestamp_tolerance ? Duration{} : delay;
 }
 
 Descriptor bind_udp_socket(const TransportOptions& options) {
@@ -131,6 +134,7 @@ void UdpSocket::receive_batch() {
       std::max(recvmmsg(socket_.get(), batch->headers.data(), batch_size_max, 0, nullptr), 0);
   watcher_.wait_until_readable([this] { receive_batch(); });
   is_flush_pending_ = true;
+  TimePoint first_delivery_time = no_deadline;
   for (unsigned index = 0; index < batch->size; ++index) {
     auto& [header, size] = batch->headers[index];
     if ((header.msg_flags & MSG_TRUNC) != 0) {
@@ -146,7 +150,11 @@ void UdpSocket::receive_batch() {
     const TimePoint now = read_boot_clock();
     transport_.deliver_datagram(now, {{source, Protocol::udp},
                                       {buffers.payload.data(), size},
-                                      now - measure_queue_delay(header)});
+                                      now - measure_queue_delay(header, now - last_empty_time_)});
+    first_delivery_time = std::min(first_delivery_time, now);
+  }
+  if (batch->size < batch_size_max && first_delivery_time != no_deadline) {
+    last_empty_time_ = first_delivery_time;
   }
   flush_sends();
 }

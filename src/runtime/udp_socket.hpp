@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "runtime/clock.hpp"
 #include "runtime/descriptor_watcher.hpp"
 #include "runtime/socket_transport.hpp"
 #include "runtime/sockets.hpp"
@@ -33,6 +34,7 @@ class UdpSocket {
   DescriptorWatcher watcher_;
   std::shared_ptr<Batch> send_batch_;
   bool is_flush_pending_ = false;
+  TimePoint last_empty_time_ = read_boot_clock();
   /// On a wildcard socket, the local IP that each remote address last sent to: its NAT accepts
   /// replies only from there. Two generations bound the size, the newer first.
   std::array<LocalIpMap, 2> local_ips_;
