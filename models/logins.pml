@@ -14,7 +14,8 @@
  *   NO_GENERATION_CHECK   a sign-in commits whatever the generation of its challenge
  *   NO_MARGIN             a second challenge ignores the skew of the log clock
  *   UNDATED_RETRY         a retry always gets its first challenge
- *   DUPLICATE_KEEPS_DATE  a repeated command does not advance the stored date
+ *   REPEAT_KEEPS_DATE     a repeated command does not advance the stored date
+ *   REPEAT_VOIDS_NOTHING  a repeated command does not advance the generation
  *   DATE_AT_COMMIT        a login is dated by the arrival of its sign-in message
  *   NO_RENEWAL            a sign-in that has lost its generation is final
  */
@@ -92,6 +93,11 @@ end:
 #else
 #define IS_CONDITION_MET (OWN.challenge_generation == generation)
 #endif
+#ifdef REPEAT_KEEPS_DATE
+#define IS_DATE_LATER false
+#else
+#define IS_DATE_LATER (OWN.date > stored_date)
+#endif
 #ifdef DATE_AT_COMMIT
 #define COMMITTED_DATE time
 #else
@@ -140,9 +146,10 @@ end:
      }
   :: d_step { /* ReplicatedState::apply_sign_in, for a duplicate */
        OWN.has_challenge && HAS_SESSION ->
-#ifndef DUPLICATE_KEEPS_DATE
-       stored_date = (OWN.date > stored_date -> OWN.date : stored_date);
+#ifndef REPEAT_VOIDS_NOTHING
+       generation = generation + (OWN.challenge_generation == generation || IS_DATE_LATER);
 #endif
+       stored_date = (IS_DATE_LATER -> OWN.date : stored_date);
        holder = (SELF > holder -> SELF : holder)
      }
   :: d_step { /* ReplicatedState::apply_sign_in */

@@ -28,7 +28,7 @@
 
 mtype = { PASSWORD, RESUME, PERMIT };
 
-/* A session, and an owner, is the index of the sign-in that created it. Request 0 is the initial one. */
+/* A session or owner is the index of the sign-in that created it. Request 0 is the first login. */
 typedef Request {
   mtype kind = PASSWORD;
   byte credential; /* The owner of a sign-in, or the session of a permit. */

@@ -44,7 +44,7 @@ std::optional<Account> AccountStore::find_account(UserId user) const {
   const auto blocked_count = reader.read<std::uint16_t>();
   account.contacts = read_elements<UserId>(reader, contact_count);
   account.blocked = read_elements<UserId>(reader, blocked_count);
-  CEDARLINE_CHECK(reader.is_complete());
+  check_stored_value(reader.is_complete(), "an account");
   return account;
 }
 

@@ -20,6 +20,11 @@ Value read_field(const std::string& field) {
   return wire::Reader(as_byte_view(field)).read<Value>();
 }
 
+/// Sums of a few such times do not overflow.
+bool is_time_in_range(std::int64_t nanoseconds) {
+  return nanoseconds > INT64_MIN / 4 && nanoseconds < INT64_MAX / 4;
+}
+
 bool is_condition_met(const SessionRow& row, const SignInCommand& command) {
   if (row.epoch == UINT32_MAX) {
     return false;
@@ -46,7 +51,9 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
   if (const auto value = store_.get_value(encode_store_key(KeyPrefix::pool_snapshot, 0))) {
     const auto snapshot = wire::parse_message<proto::PoolSnapshot>(
         open_versioned_value(*value, "the pool snapshot").read_remaining());
-    CEDARLINE_CHECK(snapshot.has_value());
+    check_stored_value(snapshot && is_time_in_range(snapshot->log_time_ns()) &&
+                           is_time_in_range(snapshot->log_clock_origin_ns()),
+                       "the pool snapshot");
     pool_.restore_snapshot(*snapshot);
     last_entry_time_ = Duration(snapshot->log_time_ns());
     log_clock_origin_ = now - last_entry_time_;
@@ -116,9 +123,14 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command) {
                        : SessionRow{.user = command.user, .list_version = initial_list_version};
   if (row.session_id == command.session_id) {
     // A user who repeats the command gets the same session, but has given a newer command.
-    if (command.type == CommandType::password_sign_in &&
-        login_times_.find_command_time(row.user) < command.command_time) {
-      login_times_.record_login(row.user, command.command_time);
+    if (command.type == CommandType::password_sign_in) {
+      const Duration stored_time =
+          login_times_.find_command_time(row.user).value_or(Duration::min());
+      if (command.condition == row.generation || command.command_time > stored_time) {
+        login_times_.record_login(row.user, std::max(stored_time, command.command_time));
+        ++row.generation;
+        sessions_.put_row(row);
+      }
     }
     // A duplicate keeps the hint, which the client may already have been given.
     if (row.hint == LocationHint{}) {

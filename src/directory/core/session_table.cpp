@@ -27,21 +27,24 @@ void SessionTable::load_rows() {
   const ByteArray<1> page_prefix{to_underlying(KeyPrefix::session_page)};
   store_.scan_prefix(page_prefix, [this](ByteView key, ByteView value) {
     wire::Reader reader = open_versioned_value(value, "a session page");
+    check_stored_value(get_key_number(key) <= pages_.size(), "the number of a session page");
     for (std::size_t row_index = get_key_number(key) * rows_per_page;
          reader.get_remaining_size() > 0; ++row_index) {
       get_row(row_index) = reader.read<SessionRow>();
     }
-    CEDARLINE_CHECK(reader.is_valid());
+    check_stored_value(reader.is_valid(), "a session page");
   });
   const ByteArray<1> delta_prefix{to_underlying(KeyPrefix::session_delta)};
   store_.scan_prefix(delta_prefix, [this](ByteView /*key*/, ByteView value) {
     wire::Reader reader = open_versioned_value(value, "a session delta");
     cycle_ = reader.read<Cycle>();
     while (reader.get_remaining_size() > 0) {
-      SessionRow& row = get_row(reader.read<std::uint32_t>());
-      row = reader.read<SessionRow>();
+      const auto row_index = reader.read<std::uint32_t>();
+      check_stored_value(row_index / rows_per_page <= pages_.size(),
+                         "a row index of a session delta");
+      get_row(row_index) = reader.read<SessionRow>();
     }
-    CEDARLINE_CHECK(reader.is_valid());
+    check_stored_value(reader.is_valid(), "a session delta");
   });
 }
 

@@ -48,6 +48,12 @@ inline wire::Reader open_versioned_value(ByteView value, std::string_view descri
   return reader;
 }
 
+inline void check_stored_value(bool is_well_formed, std::string_view description) {
+  if (!is_well_formed) {
+    throw InputError(fmt::format("{} in the store is malformed", description));
+  }
+}
+
 template <typename Range>
 void append_elements(Bytes& bytes, const Range& elements) {
   const std::span view(elements);

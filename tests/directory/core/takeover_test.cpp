@@ -230,6 +230,25 @@ TEST_F(TakeoverTest, RepeatedCommandCountsAsNewerThanTheLoginThatItDuplicates) {
   EXPECT_TRUE(can_ring(repeater));
 }
 
+TEST_F(TakeoverTest, RepeatedCommandVoidsTheChallengeOfOlderLogin) {
+  SessionDevice& repeater = add_device();
+  repeater.hashing_duration = 1s;
+  repeater.start_command(make_sign_in("ann"));
+  network.run_for(900ms);
+  network.filter = [&](const Packet& packet) {
+    return packet.destination.address != repeater.host.address;
+  };
+  network.run_for(1s);
+  SessionDevice& other = add_device();
+  other.hashing_duration = 20s;
+  ASSERT_TRUE(other.run_command(make_sign_in("ann")).error);
+
+  network.filter = nullptr;
+  ASSERT_EQ(repeater.run_command(make_sign_in("ann")).epoch, Epoch{1});
+  EXPECT_FALSE(other.wait_until_signed_in(60s));
+  EXPECT_TRUE(can_ring(repeater));
+}
+
 TEST_F(TakeoverTest, ClonedStateDirectoryLeavesOneLiveSession) {
   SessionDevice& original = add_signed_in_device("ann");
   SessionDevice& clone = add_device();
