@@ -16,7 +16,7 @@ namespace cedarline::directory {
 namespace {
 
 constexpr Duration checkpoint_interval = 1s;
-constexpr Duration report_interval = 50ms;
+constexpr Duration report_interval = 100ms;
 /// Bounds the entries that have been read but not applied.
 constexpr int queued_batches_max = 16;
 constexpr int socket_buffer_size = 8 << 20;

@@ -16,7 +16,7 @@ class PeerMonitor {
   Address get_address() const { return address_.load(); }
   void set_address(const Address& address);
 
-  /// While recovery waits for the peer, it is polled ten times as often.
+  /// While recovery waits for the peer, it is polled much more often.
   void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
 
   /// Absent if the last poll failed.
