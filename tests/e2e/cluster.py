@@ -106,7 +106,8 @@ class Replica:
 
     def wipe_disk(self) -> None:
         self.stop_process()
-        shutil.rmtree(self.data_directory)
+        if self.data_directory.exists():
+            shutil.rmtree(self.data_directory)
 
     def copy_disk(self) -> None:
         self.signal_group(signal.SIGSTOP)

@@ -222,7 +222,7 @@ def test_replica_with_a_full_disk_returns_when_there_is_space(tmp_path: Path) ->
         if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=600m", "tmpfs", full.data_directory],
                           capture_output=True, check=False).returncode != 0:
             pytest.skip("mounting a small file system is not permitted")
-        cleanup.callback(subprocess.run, ["umount", "--lazy", full.data_directory], check=True)
+        cleanup.callback(subprocess.check_call, ["umount", "--lazy", full.data_directory])
         start_replicas(cluster.replicas)
         filler = full.data_directory / "filler"
         with open(filler, "wb", buffering=0) as file, contextlib.suppress(OSError):

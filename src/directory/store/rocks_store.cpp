@@ -1,5 +1,7 @@
 #include "directory/store/rocks_store.hpp"
 
+#include <utility>
+
 #include <rocksdb/utilities/checkpoint.h>
 
 #include "base/check.hpp"
@@ -78,12 +80,11 @@ void RocksStore::set_generation(std::uint64_t generation_id) {
 
 void RocksStore::commit_position(const recovery::StorePosition& position) {
   rocksdb::WriteBatch batch;
-  for (const auto& [key, value] : uncommitted_values_) {
+  for (const auto& [key, value] : std::exchange(uncommitted_values_, {})) {
     check_status(value ? batch.Put(key, to_slice(*value)) : batch.Delete(key));
   }
   put_position(batch, position);
   check_status(database_->Write({}, &batch));
-  uncommitted_values_.clear();
   const std::scoped_lock lock(position_mutex_);
   position_ = position;
 }

@@ -1,6 +1,7 @@
 #include "directory/supervisor/peer_forwarder.hpp"
 
 #include <list>
+#include <tuple>
 #include <utility>
 
 #include <asio/io_context.hpp>
@@ -30,8 +31,8 @@ struct Connection {
 
   void close_sockets() {
     std::error_code ignored;
-    local_socket.close(ignored);
-    remote_socket.close(ignored);
+    std::ignore = local_socket.close(ignored);
+    std::ignore = remote_socket.close(ignored);
   }
 
   UnixProtocol::socket local_socket;
@@ -62,7 +63,7 @@ void start_connection(const std::shared_ptr<Connection>& connection, std::uint32
     if (error) {
       return;
     }
-    connection->remote_socket.set_option(asio::ip::tcp::no_delay(true), error);
+    std::ignore = connection->remote_socket.set_option(asio::ip::tcp::no_delay(true), error);
     copy_stream(connection, connection->local_socket, connection->remote_socket,
                 connection->outgoing_buffer);
     copy_stream(connection, connection->remote_socket, connection->local_socket,
