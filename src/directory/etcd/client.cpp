@@ -1,10 +1,8 @@
 #include "directory/etcd/client.hpp"
 
 #include <atomic>
-#include <condition_variable>
-#include <list>
-#include <mutex>
 #include <numeric>
+#include <thread>
 
 #include <fmt/format.h>
 
@@ -35,8 +33,9 @@ constexpr std::size_t pending_appends_max = 1024;
 
 struct PendingAppend {
   grpc::ClientContext context;
-  api::PutRequest request;
+  std::unique_ptr<grpc::ClientAsyncResponseReader<api::Ignored>> call;
   api::Ignored response;
+  grpc::Status status;
 };
 
 api::PutRequest make_put_request(ByteView entry) {
@@ -89,18 +88,21 @@ struct Client::State {
   api::Maintenance::Stub maintenance;
   std::atomic<std::uint64_t> log_size = 0;
 
-  std::mutex mutex;
-  std::condition_variable append_finished;
-  std::list<PendingAppend> pending_appends;
+  std::atomic<std::size_t> pending_append_count = 0;
+  // gRPC's callback API would start up to 16 polling threads. Each tag owns a PendingAppend.
+  grpc::CompletionQueue finished_appends;
+  std::jthread append_reaper{[this] {
+    void* tag = nullptr;
+    for (bool is_ok = false; finished_appends.Next(&tag, &is_ok); --pending_append_count) {
+      delete static_cast<PendingAppend*>(tag);
+    }
+  }};
 };
 
 Client::Client(const std::shared_ptr<grpc::Channel>& channel)
     : state_(std::make_unique<State>(channel)) {}
 
-Client::~Client() {
-  std::unique_lock lock(state_->mutex);
-  state_->append_finished.wait(lock, [&] { return state_->pending_appends.empty(); });
-}
+Client::~Client() { state_->finished_appends.Shutdown(); }
 
 std::optional<Status> Client::query_status(Duration timeout) {
   try {
@@ -115,20 +117,15 @@ std::optional<Status> Client::query_status(Duration timeout) {
 }
 
 void Client::append_entry(ByteView entry) {
-  std::unique_lock lock(state_->mutex);
-  if (state_->pending_appends.size() >= pending_appends_max || state_->log_size > log_size_max) {
+  if (state_->pending_append_count >= pending_appends_max || state_->log_size > log_size_max) {
     return;
   }
-  const auto append = state_->pending_appends.emplace(state_->pending_appends.end());
-  lock.unlock();
+  ++state_->pending_append_count;
+  auto* const append = new PendingAppend;
   rpc::set_timeout(append->context, request_timeout);
-  append->request = make_put_request(entry);
-  state_->key_values.async()->Put(&append->context, &append->request, &append->response,
-                                  [state = state_.get(), append](const grpc::Status&) {
-                                    const std::scoped_lock callback_lock(state->mutex);
-                                    state->pending_appends.erase(append);
-                                    state->append_finished.notify_all();
-                                  });
+  append->call = state_->key_values.AsyncPut(&append->context, make_put_request(entry),
+                                             &state_->finished_appends);
+  append->call->Finish(&append->response, &append->status, append);
 }
 
 void Client::append_loss_marker() {

@@ -12,7 +12,7 @@
 namespace cedarline::directory {
 namespace {
 
-constexpr Duration status_interval = 200ms;
+constexpr Duration status_interval = 100ms;
 constexpr Duration status_timeout = 250ms;
 constexpr Duration trim_interval = 2s;
 /// How long etcd waits for its start-up proposal before it repeats it.

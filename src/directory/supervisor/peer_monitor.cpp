@@ -7,7 +7,7 @@
 namespace cedarline::directory {
 namespace {
 
-constexpr Duration poll_interval = 400ms;
+constexpr Duration poll_interval = 200ms;
 constexpr Duration urgent_poll_interval = 20ms;
 constexpr Duration poll_timeout = 1s;
 /// Discards what this replica knew before it was paused.
