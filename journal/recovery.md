@@ -1,0 +1,60 @@
+# Guarding etcd against disks that forget
+
+Raft assumes that a disk never forgets. A rolled-back member and a lagging one elect a leader that
+lacks acknowledged writes. The question was whether a guard around etcd can be made safe, or whether
+the directory needs its own consensus code. Times are from a shared 32-core virtual machine.
+
+## Which rules are needed
+
+spin, with three replicas, four crashes and two writes:
+
+| Rules | Result | States |
+|---|---|---|
+| A member restarts from its disk | Loses a write | 18,036 |
+| Form from a majority's logs | Loses a write | 71 |
+| Compare all logs, then restart the old members | Loses a write | 223 |
+| Delete the old log before the learner's addition commits | Loses a write | 5,434 |
+| Learners, all logs, a new cluster id | Holds | 2,312,958 |
+
+"Enough logs" turned out to mean all of them. If the missing and the restarted replicas together are
+a majority, a write may survive only on a missing one. If they are not, the rest have a quorum.
+
+## How to form a generation
+
+| Option | Finding |
+|---|---|
+| `--force-new-cluster` on the best disk | It drops entries above the local commit index: 20 of 24 in `SeedKeepsTheEntriesAboveTheCommitIndex`. It keeps the cluster id, and runs on one disk until learners have joined |
+| An empty cluster on the best store | Not built. Every other replica would need a checkpoint, or a second log of our own |
+| Seal the log and switch clusters at every restart | Not built. It needs two etcd processes per replica during each handover |
+| Rewrite a copy of the log, snapshot it, restore it everywhere | Chosen: 0.73-1.33 s from process start to a write |
+
+## What went wrong
+
+- **A learner can hold the best log.** `--force-new-cluster` then removes every voter, and etcd
+  panics. No process test hit this; reading `getIDs` did. The copy now gets an unknown member id,
+  which etcd adds as a voter.
+- **Rejoining took 0.62-6.25 s, median 3.56 s** (6 trials). etcd answers only after applying its own
+  start-up proposal, and repeats it after 5.6 s; our reading is that it had arrived inside the
+  snapshot. Restarting the unpromoted learner once gave 0.49-0.82 s (20 trials).
+- **Remove-then-add shrinks the quorum.** Two of five replicas rejoining together would leave three
+  voters, so a write could be on two disks. Removals are serialized through the log.
+- From the source, not measured: a joining member asks every peer for its version with a 10 s
+  handshake timeout, and does not check whom a Raft message is addressed to. Hence the forwarder that
+  refuses silent peers, and a second port for the successor of a member that is not yet removed.
+
+## CPU cost
+
+Summed over three replicas. In a profile of a whole run, 55% of the samples were in the kernel, led by
+context switches. Three runs each; only values within one row are comparable.
+
+| Change | Idle, % of a core | Per entry | Kept |
+|---|---|---|---|
+| etcd's `GOMAXPROCS` 32, 2, 1 | 28, 24, 18 | 7.1, 6.5, 5.2 ms | No: one thread would share heartbeats with snapshots |
+| Status polls half as often (not run side by side) | 17 to 14 | No gain | No: the median rejoin rose from 0.5 to 1.2 s, partly from load |
+| One completion queue for gRPC's callback API | 9.0 to 8.2 | 3.2 to 3.1 ms | Yes, for 15 fewer threads |
+
+We suspected Abseil's deadlock detection; its top symbol had 0.4% of the samples.
+
+## Log size
+
+Over 90 s and 13,500 entries, etcd's database had 49-123 kB in use, and its file stopped at 152 kB.
