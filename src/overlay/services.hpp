@@ -38,8 +38,6 @@ struct SessionInfo {
   PoolSample pool;
   /// At sign-in. It advances with every change to the user's contact or block list.
   std::uint32_t list_version = 0;
-  /// No later session is acknowledged before this time.
-  TimePoint lease_expiry = TimePoint::min();
 };
 
 struct RoleReport {

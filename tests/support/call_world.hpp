@@ -174,7 +174,6 @@ struct CallClient final : CallNode,
     session = {name,
                crypto::issue_tickets(world.suite, world.directory_keys, world.random, {&claims, 1})
                    .front()};
-    session->lease_expiry = no_deadline;
     links.set_ticket(&session->ticket);
     attach_to(supernodes);
     manager.handle_change(world.network.now, overlay::Change::signed_in);

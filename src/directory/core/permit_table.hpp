@@ -14,10 +14,9 @@ namespace cedarline::directory {
 class PermitTable {
  public:
   /// Permits are not stored, so any user may hold one that was applied before `start_time`.
-  explicit PermitTable(TimePoint start_time, Duration wait = permit_wait)
-      : wait_(wait), initial_expiry_(start_time + wait) {}
+  explicit PermitTable(TimePoint start_time) : initial_expiry_(start_time + permit_wait) {}
 
-  void record_permit(TimePoint now, UserId user) { expiries_[user] = now + wait_; }
+  void record_permit(TimePoint now, UserId user) { expiries_[user] = now + permit_wait; }
 
   TimePoint get_expiry(UserId user) const {
     const auto match = expiries_.find(user);
@@ -29,7 +28,6 @@ class PermitTable {
   }
 
  private:
-  Duration wait_;
   TimePoint initial_expiry_;
   absl::flat_hash_map<UserId, TimePoint> expiries_;
 };

@@ -42,7 +42,6 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
       accounts_(store),
       sessions_(store),
       permits_(now),
-      leases_(now, lease_wait),
       login_times_(store),
       epoch_floor_(load_epoch_floor(store)),
       replica_index_(replica_index),
@@ -106,7 +105,6 @@ void ReplicatedState::advance_clocks(TimePoint now, const EntryHeader& header) {
   if (service_time_ >= next_maintenance_time_) {
     next_maintenance_time_ = service_time_ + maintenance_interval;
     permits_.erase_expired(now);
-    leases_.erase_expired(now);
     pool_.expire_reports();
     proto::PoolSnapshot snapshot = pool_.create_snapshot();
     snapshot.set_log_time_ns(entry_time.count());
@@ -172,9 +170,6 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
   }
   SessionRow row = *stored;
   switch (command.operation_case()) {
-    case proto::Command::kRecordLease:
-      leases_.record_permit(now, user);
-      break;
     case proto::Command::kRecordPermit:
       permits_.record_permit(now, user);
       break;

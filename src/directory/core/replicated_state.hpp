@@ -8,7 +8,6 @@
 #include "directory/core/permit_table.hpp"
 #include "directory/core/session_table.hpp"
 #include "directory/core/supernode_pool.hpp"
-#include "directory/protocol/lease.hpp"
 
 namespace cedarline::directory {
 
@@ -24,7 +23,6 @@ class ReplicatedState {
   const AccountStore& get_accounts() const { return accounts_; }
   const SessionTable& get_sessions() const { return sessions_; }
   const PermitTable& get_permits() const { return permits_; }
-  const PermitTable& get_leases() const { return leases_; }
   const SupernodePool& get_pool() const { return pool_; }
   const LoginTimes& get_login_times() const { return login_times_; }
   Revision get_revision() const { return store_.get_revision(); }
@@ -49,7 +47,6 @@ class ReplicatedState {
   AccountStore accounts_;
   SessionTable sessions_;
   PermitTable permits_;
-  PermitTable leases_;
   SupernodePool pool_;
   LoginTimes login_times_;
   std::uint32_t epoch_floor_;

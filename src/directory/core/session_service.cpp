@@ -75,9 +75,6 @@ proto::Command SessionService::build_command(const PendingSessionRequest& pendin
     case Request::kSignOut:
       command.mutable_sign_out();
       break;
-    case Request::kGetLease:
-      command.mutable_record_lease();
-      break;
     case Request::kGetPermit:
       command.mutable_record_permit();
       break;
@@ -146,9 +143,6 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
   const auto load_lists = [&] { return ContactQueries(accounts, context_.authority, row.user); };
   proto::Response response;
   switch (request.operation_case()) {
-    case Request::kGetLease:
-      response.set_blocked_count(accounts.get_account(row.user).blocked.size());
-      return response;
     case Request::kGetPermit:
       return evaluate_permit(row.user, request.get_permit());
     case Request::kGetLocation:

@@ -174,15 +174,7 @@ void SignInService::answer_sign_ins(TimePoint now, std::vector<PendingSignIn> si
       context_.sender.send_failure(sign_in.requester, {ErrorCode::superseded});
       continue;
     }
-    TimePoint permit_expiry = context_.state.get_permits().get_expiry(row->user);
-    if (resume_waits_for_lease || sign_in.new_device_id) {
-      permit_expiry = std::max(permit_expiry, context_.state.get_leases().get_expiry(row->user));
-    }
-    if (row->epoch > 1 && permit_expiry > now + sign_in_wait_max) {
-      context_.sender.send_failure(sign_in.requester,
-                                   {ErrorCode::unavailable, permit_expiry - now});
-      continue;
-    }
+    const TimePoint permit_expiry = context_.state.get_permits().get_expiry(row->user);
     if (row->epoch > 1 && permit_expiry > now) {
       ++context_.statistics.permit_wait_count;
       awaiting_permit_expiry_.emplace(permit_expiry, std::move(sign_in));

@@ -29,9 +29,9 @@ void OutgoingCall::update_stage(Schedule& schedule) {
   if (schedule.is_due(creation_time + command_timeout) ||
       (signals_.is_user_unknown() && connection == nullptr)) {
     end_call(schedule.now, call::EndState::CONNECTION_LOST);
-  } else if (session != nullptr && schedule.now < session->lease_expiry) {
+  } else if (session != nullptr) {
     send_invites(schedule, *session);
-  } else if (session != nullptr || context.directory.is_signing_in()) {
+  } else if (context.directory.is_signing_in()) {
     schedule.add_deadline(schedule.now + invite_interval);  // A failed sign-in is not broadcast.
   } else {
     end_call(schedule.now, call::EndState::SIGNED_OUT);

@@ -108,7 +108,6 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
                .list_version = grant.list_version},
       .credential = grant.session};
   context_.links.set_ticket(&active_->info.ticket);
-  renew_lease(now, active_->credential.id);
   context_.emit_event(
       now,
       {.kind = EventKind::signed_in, .user = get_user_name(), .epoch = grant.ticket.claims.epoch});

@@ -58,15 +58,12 @@ class Session final : public overlay::Component,
     directory::Credential credential;
     std::uint32_t write_sequence = 0;
     std::uint32_t hint_sequence = 0;
-    /// The block list is at the directory, so such a user needs a permit for each ring.
-    bool may_have_blocked_users = false;
   };
 
   Result<> start_command(TimePoint now, CommandId id, const Command& command);
   /// Ends the active session here at once, and replies to `id` when the directory has been told.
   void sign_out(TimePoint now, std::optional<CommandId> id);
   void end_session(TimePoint now, overlay::Change change);
-  void renew_lease(TimePoint now, std::uint64_t session_id);
   void handle_superseded(TimePoint now);
   void handle_grant(TimePoint now, const directory::SignInGrant& grant) override;
   void handle_final_refusal(TimePoint now, bool was_resume) override;

@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "crypto/user_name.hpp"
-#include "directory/protocol/lease.hpp"
 #include "directory/protocol/session_request.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/session.hpp"
@@ -15,8 +14,6 @@ namespace proto = directory::proto;
 
 /// A caller asks again several times a second, so longer retransmission would only add load.
 constexpr Duration location_hint_timeout = 1800ms;
-/// With less of the lease left, a ring needs a permit.
-constexpr Duration lease_remainder_min = 1s;
 
 /// Returns a callback that passes on an error, or the response as `convert(now, response)` gives
 /// it.
@@ -113,8 +110,6 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
                            .requires_direct_udp = request.has_report_role(),
                            .is_write = is_write};
   request.set_epoch(to_underlying(claims.epoch));
-  active_->may_have_blocked_users |=
-      std::ranges::any_of(request.change_lists().changes(), &proto::ListChange::is_block_list);
   if (is_write) {
     request.set_sequence(++active_->write_sequence);
   } else if (request.has_get_supernodes()) {
@@ -122,7 +117,6 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
     options.attempt_kind = overlay::AttemptKind::reattach;
     context_.observer.handle_trace(overlay::DirectoryAttemptStarted{*options.attempt_kind});
   } else if (request.has_report_role() || request.has_get_access() ||
-             (request.has_get_lease() && active_->info.lease_expiry != TimePoint::min()) ||
              request.get_page().offset() > 0) {
     options.schedule = background_schedule;
   }
@@ -156,37 +150,8 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t s
   return make_directory_error(response ? ErrorCode::not_signed_in : ErrorCode::unavailable);
 }
 
-void Session::renew_lease(TimePoint now, std::uint64_t session_id) {
-  if (!active_ || active_->credential.id != session_id) {
-    return;
-  }
-  proto::SessionRequest request;
-  request.mutable_get_lease();
-  const auto handle_result = [this, session_id, send_time = now](
-                                 TimePoint now, const Result<proto::Response>& result) {
-    constexpr Duration interval = directory::lease_renewal_interval;
-    TimePoint renewal_time = now + context_.random.draw_duration(1ms, interval / 4);
-    if (result) {
-      active_->info.lease_expiry = send_time + directory::lease_lifetime;
-      active_->may_have_blocked_users |= result->blocked_count() > 0;
-      renewal_time = std::max(now, send_time + interval);
-    }
-    timers_.schedule_callback(renewal_time,
-                              [this, session_id](TimePoint now) { renew_lease(now, session_id); });
-  };
-  send_request(now, std::move(request), now + command_timeout, handle_result);
-}
-
 void Session::request_permit(TimePoint now, const link::SessionId& caller,
                              overlay::Callback<overlay::RingPermit> callback) {
-  if (active_ && !active_->may_have_blocked_users &&
-      now + lease_remainder_min < active_->info.lease_expiry) {
-    timers_.schedule_callback(
-        now, [callback = std::move(callback), expiry = active_->info.lease_expiry](TimePoint now) {
-          callback(now, overlay::RingPermit{expiry});
-        });
-    return;
-  }
   proto::SessionRequest request;
   request.mutable_get_permit()->set_caller(to_underlying(caller.user));
   request.mutable_get_permit()->set_caller_epoch(to_underlying(caller.epoch));
