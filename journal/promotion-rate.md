@@ -57,5 +57,5 @@ before the storm, with 5 contacts per user.
 | retry-flood, capacity scaled to the population | 3,000; default 5,000 | amplification 85, no recovery | 4.2 |
 | flaky-pool | 5,000 | 10 of 23 promotions fail, each orphaning its clients | 0 of 12 |
 
-The pool must be balanced at the switch: a naive supernode that is still at its capacity from the
-warm-up quits at the next arrival.
+The harness now makes that switch itself. A risk that we have not seen occur: after a short warm-up
+some supernodes are still at capacity, and under the naive policy one more arrival would make them quit.
