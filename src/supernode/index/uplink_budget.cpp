@@ -5,7 +5,7 @@
 namespace cedarline::presence {
 namespace {
 
-/// With keepalives and call signals, a supernode's control traffic then stays under 500 kbit/s.
+/// Leaves keepalives and call signals room within the target of 500 kbit/s of control traffic.
 constexpr double normal_rate_kbps = 380;
 /// Clears the backlog of the loss of half the pool within the presence bound.
 constexpr double storm_rate_kbps = 1250;
