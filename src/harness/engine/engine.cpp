@@ -1,15 +1,13 @@
 #include "harness/engine/engine.hpp"
 
 #include <algorithm>
-#include <atomic>
-#include <barrier>
-#include <mutex>
 #include <stdexcept>
-#include <thread>
 #include <tuple>
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
+
+#include "harness/engine/round_scheduler.hpp"
 
 namespace cedarline::harness {
 namespace {
@@ -48,12 +46,14 @@ struct EventBatch {
 
 }  // namespace
 
-class Engine::Shard {
+/// The packets that one thread has sent: by the parity of the window, then by the receiving shard.
+struct Engine::Outboxes {
+  std::array<std::vector<EventBatch>, 2> batches;
+};
+
+class alignas(64) Engine::Shard {
  public:
-  Shard(Engine& engine, std::size_t index, std::size_t shard_count)
-      : engine_(engine),
-        index_(index),
-        outboxes_{std::vector<EventBatch>(shard_count), std::vector<EventBatch>(shard_count)} {}
+  Shard(Engine& engine, std::size_t index) : engine_(engine), index_(index) {}
 
   void create_actors(const ActorFactory& create_actor) {
     now_ = get_window_start();
@@ -72,7 +72,8 @@ class Engine::Shard {
     }
   }
 
-  void run_window() {
+  void run_window(Outboxes& outboxes) {
+    outboxes_ = outboxes.batches[engine_.window_index_ & 1];
     receive_packets();
     auto entry = calendar_.extract(engine_.window_index_);
     if (entry.empty()) {
@@ -96,7 +97,7 @@ class Engine::Shard {
 
   void send_packet(ActorIndex sender, ActorIndex receiver, Duration delay,
                    const PacketHeader& header, ByteView datagram) {
-    outboxes_[engine_.window_index_ & 1][engine_.get_shard_index(receiver)].add_event(
+    outboxes_[engine_.get_shard_index(receiver)].add_event(
         {.time = now_ + std::max(delay, engine_.window_),
          .receiver = receiver,
          .sender = sender,
@@ -121,8 +122,8 @@ class Engine::Shard {
 
   /// Takes what every shard sent to this one in the previous window.
   void receive_packets() {
-    for (const auto& shard : engine_.shards_) {
-      EventBatch& outbox = shard->outboxes_[(engine_.window_index_ + 1) & 1][index_];
+    for (Outboxes& outboxes : engine_.outboxes_) {
+      EventBatch& outbox = outboxes.batches[(engine_.window_index_ + 1) & 1][index_];
       for (const QueuedEvent& event : outbox.events) {
         get_batch(event.time).add_event(event, outbox.get_payload(event));
       }
@@ -180,17 +181,20 @@ class Engine::Shard {
   std::vector<Slot> slots_;
   /// By window index.
   absl::flat_hash_map<std::int64_t, EventBatch> calendar_;
-  /// By the parity of the window, then by the receiving shard.
-  std::array<std::vector<EventBatch>, 2> outboxes_;
-  alignas(64) TimePoint now_;
+  /// Those of the current thread and window.
+  std::span<EventBatch> outboxes_;
+  TimePoint now_;
   std::uint64_t event_count_ = 0;
 };
 
 Engine::Engine(ActorIndex actor_count, Duration window, std::size_t thread_count)
-    : actor_count_(actor_count), window_(window), thread_count_(thread_count) {
+    : actor_count_(actor_count), window_(window), outboxes_(thread_count) {
   const std::size_t shard_count = thread_count == 1 ? 1 : thread_count * shards_per_thread;
   for (std::size_t index = 0; index < shard_count; ++index) {
-    shards_.push_back(std::make_unique<Shard>(*this, index, shard_count));
+    shards_.push_back(std::make_unique<Shard>(*this, index));
+  }
+  for (Outboxes& outboxes : outboxes_) {
+    outboxes.batches.fill(std::vector<EventBatch>(shard_count));
   }
 }
 
@@ -200,48 +204,15 @@ void Engine::run(TimePoint start_time, const ActorFactory& create_actor,
                  const WindowCallback& finish_window) {
   window_index_ = start_time.time_since_epoch() / window_;
   const std::int64_t first_window_index = window_index_;
-  std::atomic<std::size_t> next_shard_index = 0;
-  bool is_running = true;
-  std::mutex failure_mutex;
-  std::exception_ptr failure;
-  const auto capture_failure = [&](const auto& step) noexcept {
-    try {
-      step();
-    } catch (...) {
-      const std::scoped_lock lock(failure_mutex);
-      failure = std::current_exception();
+  const auto run_shard = [&](std::size_t task_index, std::size_t thread_index) {
+    Shard& shard = *shards_[(actor_count_ - 1 + task_index) % shards_.size()];
+    if (window_index_ == first_window_index) {
+      shard.create_actors(create_actor);
     }
+    shard.run_window(outboxes_[thread_index]);
   };
-  std::barrier barrier(static_cast<std::ptrdiff_t>(thread_count_), [&]() noexcept {
-    next_shard_index = 0;
-    is_running = false;
-    capture_failure(
-        [&] { is_running = !failure && finish_window(TimePoint(window_ * ++window_index_)); });
-  });
-  const auto run_worker = [&] {
-    while (is_running) {
-      capture_failure([&] {
-        for (std::size_t index = next_shard_index++; index < shards_.size();
-             index = next_shard_index++) {
-          if (window_index_ == first_window_index) {
-            shards_[index]->create_actors(create_actor);
-          }
-          shards_[index]->run_window();
-        }
-      });
-      barrier.arrive_and_wait();
-    }
-  };
-  {
-    std::vector<std::jthread> workers;
-    while (workers.size() + 1 < thread_count_) {
-      workers.emplace_back(run_worker);
-    }
-    run_worker();
-  }
-  if (failure) {
-    std::rethrow_exception(failure);
-  }
+  run_rounds(outboxes_.size(), shards_.size(), run_shard,
+             [&] { return finish_window(TimePoint(window_ * ++window_index_)); });
 }
 
 void Engine::send_packet(ActorIndex sender, ActorIndex receiver, Duration delay,

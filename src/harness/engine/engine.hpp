@@ -41,6 +41,7 @@ class Engine {
   ~Engine();
 
   /// Creates the actors and runs them from `start_time`. Rethrows an exception of any thread.
+  /// The shard of the last actor starts first in each window, so the busiest actor belongs there.
   void run(TimePoint start_time, const ActorFactory& create_actor,
            const WindowCallback& finish_window);
 
@@ -59,10 +60,12 @@ class Engine {
 
  private:
   class Shard;
+  struct Outboxes;
 
   ActorIndex actor_count_;
   Duration window_;
-  std::size_t thread_count_;
+  /// By thread.
+  std::vector<Outboxes> outboxes_;
   std::int64_t window_index_ = 0;
   std::vector<std::unique_ptr<Shard>> shards_;
 };

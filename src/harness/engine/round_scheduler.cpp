@@ -1,0 +1,86 @@
+#include "harness/engine/round_scheduler.hpp"
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+namespace cedarline::harness {
+namespace {
+
+class RoundScheduler {
+ public:
+  RoundScheduler(std::size_t task_count, const RoundTask& run_task,
+                 const std::function<bool()>& finish_round)
+      : task_count_(task_count), run_task_(run_task), finish_round_(finish_round) {}
+
+  void run_thread(std::size_t thread_index) {
+    for (std::uint32_t round = round_index_; is_running_; round = round_index_) {
+      const std::size_t task_index = next_task_index_++;
+      if (task_index >= task_count_) {
+        round_index_.wait(round);
+        continue;
+      }
+      capture_failure([&] { run_task_(task_index, thread_index); });
+      if (++finished_task_count_ == task_count_) {
+        start_next_round();
+      }
+    }
+  }
+
+  void rethrow_failure() const {
+    if (failure_) {
+      std::rethrow_exception(failure_);
+    }
+  }
+
+ private:
+  void capture_failure(const auto& step) {
+    try {
+      step();
+    } catch (...) {
+      const std::scoped_lock lock(failure_mutex_);
+      failure_ = std::current_exception();
+    }
+  }
+
+  void start_next_round() {
+    bool has_next_round = false;
+    capture_failure([&] { has_next_round = !failure_ && finish_round_(); });
+    if (has_next_round) {
+      finished_task_count_ = 0;
+      next_task_index_ = 0;
+    } else {
+      is_running_ = false;
+    }
+    ++round_index_;
+    round_index_.notify_all();
+  }
+
+  std::size_t task_count_;
+  const RoundTask& run_task_;
+  const std::function<bool()>& finish_round_;
+  std::atomic<std::size_t> next_task_index_ = 0;
+  std::atomic<std::size_t> finished_task_count_ = 0;
+  std::atomic<std::uint32_t> round_index_ = 0;
+  std::atomic<bool> is_running_ = true;
+  std::mutex failure_mutex_;
+  std::exception_ptr failure_;
+};
+
+}  // namespace
+
+void run_rounds(std::size_t thread_count, std::size_t task_count, const RoundTask& run_task,
+                const std::function<bool()>& finish_round) {
+  RoundScheduler scheduler(task_count, run_task, finish_round);
+  {
+    std::vector<std::jthread> threads;
+    for (std::size_t index = 1; index < thread_count; ++index) {
+      threads.emplace_back([&scheduler, index] { scheduler.run_thread(index); });
+    }
+    scheduler.run_thread(0);
+  }
+  scheduler.rethrow_failure();
+}
+
+}  // namespace cedarline::harness
