@@ -15,7 +15,9 @@ constexpr ByteArray<1> empty_frame{to_underlying(FrameType::empty)};
 template <typename Map>
 Link* find_or_null(const Map& map, const typename Map::key_type& key) {
   const auto entry = map.find(key);
-  return entry == map.end() ? nullptr : entry->second;
+  Link* link = entry == map.end() ? nullptr : entry->second;
+  prefetch_object(link);
+  return link;
 }
 
 }  // namespace
@@ -42,10 +44,15 @@ Link& Connections::connect(TimePoint now, const Address& address) {
                                .receive_time = now,
                                .send_time = now});
   }
+  recent_link_ = link;
+  prefetch_object(link);
   return *link;
 }
 
 Link* Connections::find_link(LinkId id) {
+  if (recent_link_ != nullptr && recent_link_->id == id) {
+    return recent_link_;
+  }
   const auto entry = links_.find(id);
   return entry == links_.end() ? nullptr : &entry->second;
 }
@@ -60,6 +67,7 @@ void Connections::erase_idle_links(TimePoint now) {
     return;
   }
   next_sweep_time_ = now + sweep_interval;
+  recent_link_ = nullptr;
   absl::erase_if(links_, [&](const auto& entry) {
     const Link& link = entry.second;
     if (now - link.receive_time < link_idle_timeout ||
@@ -347,6 +355,7 @@ bool Connections::decrypt_packet(Link& link, wire::Reader& packet, wire::Writer&
 }
 
 void Connections::handle_frame(TimePoint now, const Endpoint& source, Link& link, ByteView frame) {
+  recent_link_ = &link;
   link.receive_time = now;
   link.state = Link::State::established;
   // An unvalidated address is never sent more bytes than came from it.

@@ -8,6 +8,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "base/node.hpp"
+#include "base/prefetch.hpp"
 #include "base/rate_limiter.hpp"
 #include "base/rtt_estimator.hpp"
 #include "crypto/replay_window.hpp"
@@ -95,6 +96,12 @@ class Connections {
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
   void erase_idle_links(TimePoint now);
 
+  void prefetch_tables() const {
+    initiated_by_address_.prefetch(Address{});
+    initiated_.prefetch(ConnectionId{});
+    prefetch_object(recent_link_);
+  }
+
  private:
   void reset_link(Link& link);
   void send_hello(TimePoint now, Link& link);
@@ -124,6 +131,8 @@ class Connections {
   absl::flat_hash_map<Address, Link*> initiated_by_address_;
   absl::flat_hash_map<ConnectionId, Link*> initiated_;
   absl::flat_hash_map<ConnectionId, Link*> accepted_;
+  /// The link last connected or received on, which is nearly always the next one looked up.
+  Link* recent_link_ = nullptr;
   std::uint32_t created_link_count_ = 0;
   std::uint32_t anonymous_link_count_ = 0;
   RateLimiter open_limiter_;

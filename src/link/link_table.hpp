@@ -34,6 +34,12 @@ class LinkTable final : public Node, private Connections::Owner {
     return timers_.empty() ? no_deadline : timers_.begin()->first;
   }
 
+  /// Starts to load the hash tables. A client's are so small that the key does not matter.
+  void prefetch_tables() const {
+    connections_.prefetch_tables();
+    transmissions_.prefetch(request_count_);
+  }
+
  private:
   friend class Port;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.hpp"
 #include "crypto/user_name.hpp"
 #include "link/link_table.hpp"
 #include "peer/attachment/attachments.hpp"
@@ -160,6 +161,16 @@ Status Peer::get_status() const {
     status.primary_client_count = components_->supernode->get_primary_client_count();
   }
   return status;
+}
+
+void Peer::prefetch_state(int depth) const {
+  if (depth == 0) {
+    prefetch_object(components_.get());
+  } else {
+    components_->links.prefetch_tables();
+    components_->attachments.prefetch_entries();
+    prefetch_object(components_->supernode.get());
+  }
 }
 
 void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {

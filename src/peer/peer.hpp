@@ -32,6 +32,10 @@ class Peer final : public Node {
 
   Status get_status() const;
 
+  /// For a runner of many peers: starts to load the state that most inputs read. Depth 1 follows
+  /// the pointers that depth 0 has loaded.
+  void prefetch_state(int depth) const;
+
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;

@@ -1,8 +1,10 @@
 #include "harness/emulator/host_link.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/constants.hpp"
+#include "base/prefetch.hpp"
 #include "wire/datagram.hpp"
 
 namespace cedarline::harness {
@@ -83,6 +85,13 @@ std::optional<Duration> HostLink::enqueue_on_uplink(TimePoint now, Protocol prot
   uplink_idle_time_ = std::max(uplink_idle_time_, now) +
                       from_seconds(static_cast<double>(wire_size) * 8 / (free_kbps * 1000));
   return uplink_idle_time_ - now;
+}
+
+void HostLink::prefetch_flows() const {
+  prefetch_object(lossy_paths_.data());
+  for (const Flow& flow : flows_ | std::views::take(attachments_max)) {
+    prefetch_object(&flow);
+  }
 }
 
 HostLink::Flow* HostLink::find_flow(const Endpoint& remote) {

@@ -67,6 +67,8 @@ class HostLink {
   /// Takes `kbps` out of the uplink, for relayed calls whose media is not sampled.
   void set_background_load(std::uint32_t kbps) { background_kbps_ = kbps; }
 
+  void prefetch_flows() const;
+
   const TrafficCounters& get_sent_traffic() const { return sent_traffic_; }
 
  private:

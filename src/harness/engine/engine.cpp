@@ -7,6 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
+#include "base/prefetch.hpp"
 #include "harness/engine/round_scheduler.hpp"
 
 namespace cedarline::harness {
@@ -44,6 +45,13 @@ struct EventBatch {
   Bytes payloads;
 };
 
+/// What is due in one window.
+struct CalendarEntry {
+  EventBatch packets;
+  /// An actor stays listed when its timer changes.
+  std::vector<ActorIndex> timer_owners;
+};
+
 }  // namespace
 
 /// The packets that one thread has sent: by the parity of the window, then by the receiving shard.
@@ -51,7 +59,7 @@ struct Engine::Outboxes {
   std::array<std::vector<EventBatch>, 2> batches;
 };
 
-class alignas(64) Engine::Shard {
+class alignas(cache_line_size) Engine::Shard {
  public:
   Shard(Engine& engine, std::size_t index) : engine_(engine), index_(index) {}
 
@@ -79,19 +87,23 @@ class alignas(64) Engine::Shard {
     if (entry.empty()) {
       return;
     }
-    EventBatch& batch = entry.mapped();
-    std::erase_if(batch.events, [&](const QueuedEvent& event) {
-      return event.sender == timer_sender && event.time != get_slot(event.receiver).timer;
-    });
+    EventBatch& batch = entry.mapped().packets;
+    add_due_timers(entry.mapped());
     std::ranges::sort(batch.events, {}, [](const QueuedEvent& event) {
       return std::tuple(event.receiver, event.time, event.sender, event.payload_offset);
     });
+    activations_.clear();
     for (auto first = batch.events.begin(); first != batch.events.end();) {
       const auto last = std::find_if(first, batch.events.end(), [&](const QueuedEvent& event) {
         return event.receiver != first->receiver;
       });
-      run_actor(batch, {first, last});
+      activations_.push_back({get_slot(first->receiver).actor.get(), {first, last}});
+      prefetch_object(activations_.back().actor);
       first = last;
+    }
+    for (std::size_t index = 0; index < activations_.size(); ++index) {
+      prefetch_actors_after(index);
+      run_actor(batch, activations_[index].events);
     }
   }
 
@@ -110,13 +122,18 @@ class alignas(64) Engine::Shard {
  private:
   struct Slot {
     std::unique_ptr<Actor> actor;
-    /// The actor's next timeout. Calendar entries for any other time are stale.
     TimePoint timer = no_deadline;
+  };
+
+  /// One actor's inputs in the current window.
+  struct Activation {
+    const Actor* actor = nullptr;
+    std::span<const QueuedEvent> events;
   };
 
   Slot& get_slot(ActorIndex actor) { return slots_[actor / engine_.shards_.size()]; }
   TimePoint get_window_start() const { return TimePoint(engine_.window_ * engine_.window_index_); }
-  EventBatch& get_batch(TimePoint time) {
+  CalendarEntry& get_calendar_entry(TimePoint time) {
     return calendar_[time.time_since_epoch() / engine_.window_];
   }
 
@@ -125,7 +142,7 @@ class alignas(64) Engine::Shard {
     for (Outboxes& outboxes : engine_.outboxes_) {
       EventBatch& outbox = outboxes.batches[(engine_.window_index_ + 1) & 1][index_];
       for (const QueuedEvent& event : outbox.events) {
-        get_batch(event.time).add_event(event, outbox.get_payload(event));
+        get_calendar_entry(event.time).packets.add_event(event, outbox.get_payload(event));
       }
       if (!outbox.events.empty()) {
         outbox.events.clear();
@@ -136,7 +153,31 @@ class alignas(64) Engine::Shard {
 
   void schedule_timer(ActorIndex actor, TimePoint time) {
     if (std::exchange(get_slot(actor).timer, time) != time && time != no_deadline) {
-      get_batch(time).add_event({.time = time, .receiver = actor, .sender = timer_sender}, {});
+      get_calendar_entry(time).timer_owners.push_back(actor);
+    }
+  }
+
+  void add_due_timers(CalendarEntry& entry) {
+    for (const QueuedEvent& event : entry.packets.events) {
+      prefetch_object(&get_slot(event.receiver));
+    }
+    for (const ActorIndex actor : entry.timer_owners) {
+      prefetch_object(&get_slot(actor));
+    }
+    for (const ActorIndex actor : entry.timer_owners) {
+      if (get_slot(actor).timer < get_window_start() + engine_.window_) {
+        entry.packets.events.push_back({.receiver = actor, .sender = timer_sender});
+      }
+    }
+  }
+
+  /// A pipeline: an actor's state is loaded one level deeper with each actor that runs before it.
+  void prefetch_actors_after(std::size_t index) const {
+    for (int depth = 0; depth < Actor::prefetch_depth_count; ++depth) {
+      const std::size_t later_index = index + Actor::prefetch_depth_count - depth;
+      if (later_index < activations_.size()) {
+        activations_[later_index].actor->prefetch_state(depth);
+      }
     }
   }
 
@@ -180,7 +221,8 @@ class alignas(64) Engine::Shard {
   std::size_t index_;
   std::vector<Slot> slots_;
   /// By window index.
-  absl::flat_hash_map<std::int64_t, EventBatch> calendar_;
+  absl::flat_hash_map<std::int64_t, CalendarEntry> calendar_;
+  std::vector<Activation> activations_;
   /// Those of the current thread and window.
   std::span<EventBatch> outboxes_;
   TimePoint now_;

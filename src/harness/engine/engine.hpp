@@ -27,6 +27,10 @@ class Actor {
   virtual void handle_packet(TimePoint now, const PacketHeader& header, ByteView datagram) = 0;
   virtual void handle_timeout(TimePoint now) = 0;
   virtual TimePoint poll_timeout() const = 0;
+
+  static constexpr int prefetch_depth_count = 3;
+  /// Starts to load the state that is `depth` pointers away from the actor, before an input.
+  virtual void prefetch_state(int /*depth*/) const {}
 };
 
 class Engine {

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/prefetch.hpp"
 #include "harness/engine/model_suite.hpp"
 #include "wire/codec.hpp"
 
@@ -47,6 +48,14 @@ void HostActor::handle_timeout(TimePoint now) {
   }
   host_.handle_timeout(now);
   update_busy_count();
+}
+
+void HostActor::prefetch_state(int depth) const {
+  if (depth == 0) {
+    prefetch_object(this);
+  } else {
+    host_.prefetch_state(depth - 1);
+  }
 }
 
 void HostActor::update_busy_count() {

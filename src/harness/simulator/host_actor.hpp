@@ -14,6 +14,7 @@ class HostActor final : public Actor, private HostPlatform {
   void handle_packet(TimePoint now, const PacketHeader& header, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override { return host_.poll_timeout(); }
+  void prefetch_state(int depth) const override;
 
  private:
   void update_busy_count();

@@ -91,6 +91,15 @@ void Device::destroy_peer() {
   link_.set_background_load(0);
 }
 
+void Device::prefetch_state(int depth) const {
+  if (depth == 0) {
+    link_.prefetch_flows();
+  }
+  if (peer_) {
+    peer_->prefetch_state(depth);
+  }
+}
+
 void Device::set_policy(const Policy& policy) { config_->policy = policy; }
 
 TimePoint Device::get_peer_time() const {

@@ -34,6 +34,8 @@ class Host {
   void handle_timeout(TimePoint now);
   /// It may be in the past.
   TimePoint poll_timeout() const;
+  /// See Peer::prefetch_state.
+  void prefetch_state(int depth) const { device_.prefetch_state(depth); }
 
   /// Takes Phase::drain, then Phase::read_back.
   void begin_phase(TimePoint now, Phase phase);

@@ -1,6 +1,7 @@
 // The session's life cycle, and the steps that bring the attachments to their target.
 #include "peer/attachment/attachments.hpp"
 
+#include "base/prefetch.hpp"
 #include "protocol/attachment/protocol.hpp"
 
 namespace cedarline::peer {
@@ -113,6 +114,12 @@ void Attachments::handle_message(TimePoint now, const link::Message& message) {
 
 std::size_t Attachments::get_target_count() const {
   return 1 + std::min<std::size_t>(context_.config.policy.standby_count, attachments_max - 1);
+}
+
+void Attachments::prefetch_entries() const {
+  for (const Attachment& entry : entries_) {
+    prefetch_object(&entry);
+  }
 }
 
 void Attachments::update_attachments(TimePoint now) {

@@ -24,6 +24,7 @@ class Attachments final : public overlay::Component,
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_timeout(TimePoint now) override { update_attachments(now); }
   TimePoint poll_timeout() const override { return deadline_; }
+  void prefetch_entries() const;
 
   /// While every reachable supernode is full, the first is a standby too.
   const overlay::AddressList& get_attachments() const override { return published_; }
