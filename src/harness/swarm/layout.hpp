@@ -9,8 +9,8 @@
 namespace cedarline::harness {
 
 /// A process may open 20,000 files, and a host that finds no supernode dials several over TCP.
-inline constexpr std::uint32_t hosts_per_shard_max = 2000;
-inline constexpr std::uint32_t shards_max = 256;
+inline constexpr std::uint32_t hosts_per_shard_max = 1000;
+inline constexpr std::uint32_t shards_max = 512;
 /// The ports from `base_port` that a single-machine run uses, on each of its addresses.
 inline constexpr std::uint16_t loopback_port_count = 8;
 /// 127.15.0.0/16 holds the replicas and shards of single-machine runs.

@@ -1,7 +1,6 @@
 #include "harness/swarm/runs.hpp"
 
 #include <set>
-#include <thread>
 
 #include <fmt/format.h>
 
@@ -27,8 +26,6 @@ constexpr std::string_view deployment_file_name = "deployment.json";
 /// The base ports of single-machine runs, all below the ephemeral range.
 constexpr std::uint16_t first_storm_port = 24'000;
 constexpr std::uint16_t concurrent_storms_max = 500;
-/// Below this size, another process costs more in wake-ups than it gains.
-constexpr std::uint32_t hosts_per_shard_min = 1000;
 
 /// Concurrent runs use the same loopback addresses with different ports. A run owns its ports while
 /// it holds the returned socket.
@@ -44,18 +41,9 @@ runtime::Descriptor claim_storm_ports(Random& random) {
   runtime::throw_system_error("cannot bind a port on 127.15.0.0");
 }
 
-std::uint32_t divide_rounding_up(std::uint32_t dividend, std::uint32_t divisor) {
-  return (dividend + divisor - 1) / divisor;
-}
-
-// The machines of one run must agree, so only a single-machine run considers its cores.
 std::uint32_t choose_shard_count(const Deployment& deployment, const Population& population) {
   const std::uint32_t host_count = count_hosts_per_machine(deployment, population);
-  const std::uint32_t useful_count =
-      std::min(divide_rounding_up(host_count, hosts_per_shard_min),
-               deployment.is_loopback() ? std::thread::hardware_concurrency() : shards_max);
-  return std::min(std::max(useful_count, divide_rounding_up(host_count, hosts_per_shard_max)),
-                  shards_max);
+  return std::min((host_count + hosts_per_shard_max - 1) / hosts_per_shard_max, shards_max);
 }
 
 /// One machine's share of a run, from the checks of its input to the end of its last process.

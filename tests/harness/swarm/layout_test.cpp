@@ -18,7 +18,7 @@ Workload make_large_workload() {
 TEST(LayoutTest, LoopbackHostsHaveOwnAddressesInTheNetworksOfTheirRegion) {
   const Workload workload = make_large_workload();
   const Deployment deployment{.base_port = 24'000};
-  const Layout layout(deployment, {.shard_count = 150}, workload.scenario, workload.population);
+  const Layout layout(deployment, {.shard_count = 300}, workload.scenario, workload.population);
   std::map<std::uint32_t, std::uint16_t> regions_by_network;
   for (DeviceIndex host = 0; host < workload.population.get_host_count(); ++host) {
     const Address address = layout.get_host_address(host);
@@ -61,10 +61,10 @@ TEST(LayoutTest, EveryHostIsInExactlyOneProcessOfOneMachine) {
 TEST(LayoutTest, RefusesHostsThatDoNotFit) {
   const Workload workload = make_large_workload();
   const Deployment loopback{.base_port = 24'000};
-  EXPECT_THROW(Layout(loopback, {.shard_count = 149}, workload.scenario, workload.population),
+  EXPECT_THROW(Layout(loopback, {.shard_count = 299}, workload.scenario, workload.population),
                InputError);
   const Deployment one_address{.machine_ips = {0x7f00'0001}, .base_port = 7000};
-  EXPECT_THROW(Layout(one_address, {.shard_count = 150}, workload.scenario, workload.population),
+  EXPECT_THROW(Layout(one_address, {.shard_count = 300}, workload.scenario, workload.population),
                InputError);
 }
 
