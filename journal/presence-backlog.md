@@ -51,3 +51,14 @@ peak in `cascade` from 1,810 to 1,508 kbit/s.
 
 The worst sample is still above 500 kbit/s. Slowing the anti-entropy pass further was not tried: the
 repair after a merge or a partition depends on it, and the lag is a promise.
+
+## Staying at the first server
+
+To save a subscription, a client at first kept its server for as long as that was an attachment. The
+first supernodes of a cold start then served their standby clients too, and one stayed at its ceiling
+for 100 s. `cascade` at 3,000 clients for 120 s with 10% silently dropping supernodes, seeds 6 to 8:
+
+| Server | Violations | Lag max |
+|---|---|---|
+| The first attachment, for good | 15, 0, 0 | 78.2, 33.3, 34.2 s |
+| The current primary | 0, 0, 0 | 45.3, 38.4, 36.1 s |

@@ -128,7 +128,9 @@ void IndexConnection::handle_timeout(TimePoint now) {
       leases.front() == Lease{}) {
     return;
   }
-  if (state_.server == Lease{} || std::ranges::count(leases, state_.server) == 0) {
+  // Following the primary keeps a supernode from serving more clients than its capacity.
+  if (state_.server == Lease{} || std::ranges::count(leases, state_.server) == 0 ||
+      (leases.front() != state_.primary && leases.front() != state_.server)) {
     select_server(leases, session->ticket.claims.user);
   }
   if (state_.is_record_changed || !std::ranges::is_permutation(leases, state_.published_leases)) {
@@ -144,7 +146,7 @@ void IndexConnection::handle_timeout(TimePoint now) {
 }
 
 void IndexConnection::select_server(const Leases& leases, UserId own_user) {
-  state_.server = leases.front();
+  state_.server = state_.primary = leases.front();
   for (std::size_t index = 1; index < leases.size(); ++index) {
     if (leases[index - 1] == state_.failed_server && leases[index] != Lease{}) {
       state_.server = leases[index];

@@ -5,8 +5,8 @@
 namespace cedarline::presence {
 
 /// A client's use of the index, through one of its attachments: it keeps its own record published
-/// and its subscription in place. It starts at the primary, and changes its server only when that
-/// is lost or does not answer.
+/// and its subscription in place. The server is the primary or, if that does not answer, the next
+/// attachment.
 class IndexConnection {
  public:
   class Owner {
@@ -63,6 +63,8 @@ class IndexConnection {
     std::vector<Grant> grants;
     Lease server{};
     Lease failed_server{};
+    /// The first attachment when the server was selected.
+    Lease primary{};
     Subscription subscription;
     bool is_record_changed = false;
     std::uint8_t unconfirmed_count = 0;

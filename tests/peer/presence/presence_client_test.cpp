@@ -194,6 +194,19 @@ TEST_F(PresenceClientTest, LookupWithoutAttachmentFailsAtOnce) {
   EXPECT_EQ(network.now, start_time);
 }
 
+TEST_F(PresenceClientTest, SubscriptionFollowsThePrimary) {
+  PresenceDevice& ann = add_device("ann");
+  PresenceDevice& bob = add_device("bob");
+  network.run_for(3s);
+  std::swap(ann.attachments[0], ann.attachments[1]);
+  ann.client.handle_change(network.now, overlay::Change::attachments_changed);
+  network.filter = [&](Packet& packet) {
+    return packet.source != ann.attachments[1] || packet.destination.address != ann.host.address;
+  };
+  bob.run_command({.kind = CommandKind::set_presence, .presence = away});
+  EXPECT_TRUE(ann.wait_until_shown("bob", away, 2s));
+}
+
 TEST_F(PresenceClientTest, IdleClientHasNoTimer) {
   PresenceDevice& ann = add_device("ann");
   add_device("bob");
