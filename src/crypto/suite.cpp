@@ -3,12 +3,17 @@
 #include <cstring>
 #include <new>
 
+#include <argon2.h>
 #include <sodium.h>
 
 #include "base/check.hpp"
 
 namespace cedarline::crypto {
 namespace {
+
+/// libsodium maps and unmaps its memory for each hash, which serializes the threads of a process.
+/// Below this size, libargon2 gives the same hash from the heap.
+constexpr std::size_t mapped_hash_memory_size_min = std::size_t{128} * 1024;
 
 using Nonce = ByteArray<crypto_aead_chacha20poly1305_ietf_NPUBBYTES>;
 
@@ -107,8 +112,13 @@ class SodiumSuite final : public Suite {
     CEDARLINE_CHECK(cost.pass_count >= crypto_pwhash_OPSLIMIT_MIN &&
                     memory_size >= crypto_pwhash_MEMLIMIT_MIN);
     Key hash{};
-    if (crypto_pwhash(hash.data(), hash.size(), password.data(), password.size(), salt.data(),
-                      cost.pass_count, memory_size, crypto_pwhash_ALG_ARGON2ID13) != 0) {
+    const int status =
+        memory_size < mapped_hash_memory_size_min
+            ? argon2id_hash_raw(cost.pass_count, cost.memory_kib, 1, password.data(),
+                                password.size(), salt.data(), salt.size(), hash.data(), hash.size())
+            : crypto_pwhash(hash.data(), hash.size(), password.data(), password.size(), salt.data(),
+                            cost.pass_count, memory_size, crypto_pwhash_ALG_ARGON2ID13);
+    if (status != 0) {
       throw std::bad_alloc();
     }
     return hash;

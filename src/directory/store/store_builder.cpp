@@ -1,12 +1,24 @@
 #include "directory/store/store_builder.hpp"
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include <rocksdb/sst_file_writer.h>
 
 #include "directory/store/database.hpp"
 
 namespace cedarline::directory {
+namespace {
+
+/// A small store is not worth the sync of a file for each partition.
+constexpr std::size_t partitioned_run_size_min = 50'000;
+
+/// Returns the first 12 bits of `key`. Partitions are merged one at a time, so keys that are a
+/// prefix and a hash need a sixteenth more disk space than the finished store, not twice as much.
+unsigned get_partition(ByteView key) { return key[0] * 16U + (key.size() > 1 ? key[1] / 16U : 0); }
+
+}  // namespace
 
 StoreBuilder::StoreBuilder(std::filesystem::path directory, std::uint32_t thread_count)
     : directory_(std::move(directory)) {
@@ -20,30 +32,59 @@ StoreBuilder::StoreBuilder(std::filesystem::path directory, std::uint32_t thread
 
 StoreBuilder::~StoreBuilder() = default;
 
+std::string StoreBuilder::write_table_file(std::span<const Run::value_type> pairs) {
+  const std::string path = directory_ / ("run-" + std::to_string(run_count_++));
+  rocksdb::SstFileWriter writer({}, database_->GetOptions());
+  check_status(writer.Open(path));
+  for (const auto& [key, value] : pairs) {
+    check_status(writer.Put(to_slice(key), to_slice(value)));
+  }
+  check_status(writer.Finish());
+  return path;
+}
+
 void StoreBuilder::add_run(Run run) {
   if (run.empty()) {
     return;
   }
   std::ranges::sort(run, {}, &Run::value_type::first);
   run.erase(std::ranges::unique(run, {}, &Run::value_type::first).begin(), run.end());
-  const std::string path = directory_ / ("run-" + std::to_string(run_count_++));
-  rocksdb::SstFileWriter writer({}, database_->GetOptions());
-  check_status(writer.Open(path));
-  for (const auto& [key, value] : run) {
-    check_status(writer.Put(to_slice(key), to_slice(value)));
+  if (run.size() >= partitioned_run_size_min) {
+    is_partitioned_ = true;
   }
-  check_status(writer.Finish());
+  std::vector<std::string> paths;
+  for (auto begin = run.begin(); begin != run.end();) {
+    const auto end =
+        !is_partitioned_
+            ? run.end()
+            : std::ranges::upper_bound(begin, run.end(), get_partition(begin->first), {},
+                                       [](const auto& pair) { return get_partition(pair.first); });
+    paths.push_back(write_table_file({begin, end}));
+    begin = end;
+  }
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
-  check_status(database_->IngestExternalFile({path}, options));
+  check_status(database_->IngestExternalFile(paths, options));
 }
 
 void StoreBuilder::finish_store(const recovery::StorePosition& position) {
   rocksdb::WriteBatch batch;
   put_position(batch, position);
   check_status(database_->Write({}, &batch));
-  check_status(database_->CompactRange({}, nullptr, nullptr));
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database_->GetLiveFilesMetaData(&files);
+  std::map<unsigned, std::set<std::string>> boundary_keys;
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    boundary_keys[get_partition(as_byte_view(file.smallestkey))].insert(
+        {file.smallestkey, file.largestkey});
+  }
+  for (const auto& [partition, keys] : boundary_keys) {
+    const rocksdb::Slice first_key(*keys.begin());
+    const rocksdb::Slice last_key(*keys.rbegin());
+    check_status(database_->CompactRange({}, &first_key, &last_key));
+  }
+  check_status(database_->Flush({}));
   check_status(database_->Close());
   database_.reset();
 }

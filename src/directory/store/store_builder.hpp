@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -10,7 +11,7 @@
 
 namespace cedarline::directory {
 
-/// Creates a store by external sorting: runs become table files, which one compaction merges.
+/// Creates a store by external sorting: runs become table files, which compactions merge.
 class StoreBuilder {
  public:
   /// Keys and values, in any order.
@@ -26,9 +27,12 @@ class StoreBuilder {
   void finish_store(const recovery::StorePosition& position);
 
  private:
+  std::string write_table_file(std::span<const Run::value_type> pairs);
+
   std::filesystem::path directory_;
   std::unique_ptr<rocksdb::DB> database_;
   std::atomic<std::uint32_t> run_count_ = 0;
+  std::atomic<bool> is_partitioned_ = false;
 };
 
 }  // namespace cedarline::directory
