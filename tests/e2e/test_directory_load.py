@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, kill_replicas, run_successfully, start_replicas
-from driver import CEDARLINE, Message, run_cedarline
+from driver import CEDARLINE, Message, run_cedarline, wait_until
 
 ACCOUNTS_OPTION = "--accounts=4000"
 KINDS = ["resume", "password_sign_in", "contact_write", "permit", "list_read"]
@@ -41,7 +41,11 @@ class Generator:
         return {message["event"]: message for message in map(json.loads, lines)}
 
 
-def test_two_instances_get_correct_answers_while_the_leader_is_killed(cluster: Cluster) -> None:
+@pytest.mark.parametrize("thread_count", [1, 4])
+def test_two_instances_get_correct_answers_while_the_leader_is_killed(
+        cluster: Cluster, thread_count: int) -> None:
+    for replica in cluster.replicas:
+        replica.set_config_value("threads", thread_count)
     start_replicas(cluster.replicas)
     generators = [Generator(cluster, "--instances=2", f"--instance={index}", "--threads=2")
                   for index in range(2)]
@@ -54,6 +58,19 @@ def test_two_instances_get_correct_answers_while_the_leader_is_killed(cluster: C
         assert all(events["measured"][kind]["answered_within_5s"] == 1 for kind in KINDS)
         assert events["read_back"]["list_read"]["succeeded"] > 0
         assert events["interval"]["start_s"] == 1
+
+
+def test_threads_share_the_sign_in_capacity(cluster: Cluster) -> None:
+    for replica in cluster.replicas:
+        replica.set_config_value("threads", 4)
+    start_replicas(cluster.replicas)
+    generator = Generator(cluster)
+    for replica in cluster.replicas:
+        replica.set_config_value("sign_in_capacity", 90)
+        wait_until(lambda: replica.get_metric("admission_rate") == 30)
+    measured = generator.read_events()["measured"]
+    granted_count = measured["resume"]["succeeded"] + measured["password_sign_in"]["succeeded"]
+    assert 90 < granted_count < 90 * (measured["elapsed_s"] + 1)
 
 
 def test_lost_sign_ins_are_wrong_answers(cluster: Cluster) -> None:

@@ -27,11 +27,14 @@ constexpr std::uint32_t uncharged_count_max = 6;
 
 }  // namespace
 
-AdmissionDecision Admission::decide_admission(TimePoint now, std::uint64_t client_id,
-                                              const AdmissionToken& token, bool has_cookie) {
+AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& policy,
+                                              const AdmissionRequest& request) {
+  const auto& [client_id, token, has_cookie, queue_delay] = request;
   const std::optional<Slot> slot = verify_token(now, client_id, token);
   const bool is_continuation = slot && slot->is_continuation;
-  if (!policy_.booked_retries) {
+  const std::scoped_lock lock(mutex_);
+  queue_delay_ = queue_delay;
+  if (!policy.booked_retries) {
     return {tier_capacity_ == 0 || is_continuation ? Verdict::admit : Verdict::enqueue};
   }
   estimator_.add_queue_delay(now, queue_delay_);
@@ -59,6 +62,25 @@ AdmissionDecision Admission::decide_admission(TimePoint now, std::uint64_t clien
     return {Verdict::demand_cookie};
   }
   return book_slot(now, client);
+}
+
+TimePoint Admission::get_service_time() const {
+  const std::scoped_lock lock(mutex_);
+  return service_time_;
+}
+
+bool Admission::try_consume_capacity(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  if (service_time_ > now) {
+    return false;
+  }
+  consume_capacity(now);
+  return true;
+}
+
+void Admission::set_tier_capacity(double sign_ins_per_second) {
+  const std::scoped_lock lock(mutex_);
+  tier_capacity_ = sign_ins_per_second;
 }
 
 bool Admission::has_capacity(TimePoint now, bool has_slot) const {
@@ -115,6 +137,7 @@ std::optional<Admission::Slot> Admission::verify_token(TimePoint now, std::uint6
 }
 
 void Admission::fill_status(TimePoint now, ReplicaStatus& status) const {
+  const std::scoped_lock lock(mutex_);
   status.is_shedding = last_slot_ > now;
   status.admission_rate = static_cast<std::uint32_t>(get_rate());
   status.backlog_ms =

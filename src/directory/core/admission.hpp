@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <vector>
 
 #include "base/policy.hpp"
@@ -8,6 +9,15 @@
 #include "directory/core/replicated_state.hpp"
 
 namespace cedarline::directory {
+
+struct AdmissionRequest {
+  /// Equal in all transmissions and retries of one sign-in.
+  std::uint64_t client_id = 0;
+  AdmissionToken token;
+  bool has_cookie = false;
+  /// In the socket and before the log.
+  Duration queue_delay{};
+};
 
 struct AdmissionDecision {
   enum class Verdict : std::uint8_t {
@@ -24,24 +34,24 @@ struct AdmissionDecision {
 
 /// Admits sign-ins at this replica's share of the capacity. The excess books slots in a virtual
 /// queue, which is only the time of its last slot: the clients hold the slots, as tokens.
+/// Thread-safe.
 class Admission {
  public:
-  Admission(const Policy& policy, const Authority& authority, const ReplicatedState& state)
-      : policy_(policy), authority_(authority), state_(state) {}
+  Admission(const Authority& authority, const ReplicatedState& state)
+      : authority_(authority), state_(state) {}
 
-  /// `client_id` is equal in all transmissions and retries of one sign-in.
-  AdmissionDecision decide_admission(TimePoint now, std::uint64_t client_id,
-                                     const AdmissionToken& token, bool has_cookie);
+  AdmissionDecision decide_admission(TimePoint now, const Policy& policy,
+                                     const AdmissionRequest& request);
 
   /// Admits the second step of a password sign-in, whose first step has been charged.
   AdmissionToken issue_continuation_token(TimePoint now, std::uint64_t client_id) const;
 
   /// Returns when capacity is next available.
-  TimePoint get_service_time() const { return service_time_; }
-  void consume_capacity(TimePoint now);
+  TimePoint get_service_time() const;
+  /// For a request that was enqueued.
+  bool try_consume_capacity(TimePoint now);
 
-  void set_tier_capacity(double sign_ins_per_second) { tier_capacity_ = sign_ins_per_second; }
-  void set_queue_delay(Duration queue_delay) { queue_delay_ = queue_delay; }
+  void set_tier_capacity(double sign_ins_per_second);
   void fill_status(TimePoint now, ReplicaStatus& status) const;
 
  private:
@@ -61,15 +71,16 @@ class Admission {
   };
 
   double get_rate() const;
+  void consume_capacity(TimePoint now);
   AdmissionToken encode_token(TimePoint now, std::uint64_t client_id, const Slot& slot) const;
   std::optional<Slot> verify_token(TimePoint now, std::uint64_t client_id,
                                    const AdmissionToken& token) const;
   bool has_capacity(TimePoint now, bool has_slot) const;
   AdmissionDecision book_slot(TimePoint now, RecentClient& client);
 
-  const Policy& policy_;
   const Authority& authority_;
   const ReplicatedState& state_;
+  mutable std::mutex mutex_;
   CapacityEstimator estimator_;
   double tier_capacity_ = 0;
   Duration queue_delay_{};

@@ -8,6 +8,8 @@
 
 namespace cedarline::directory {
 
+inline constexpr auto default_batch_interval = 5ms;
+
 struct DirectoryConfig {
   /// Outlives the directory, and may change between inputs.
   const Policy& policy;
@@ -18,7 +20,8 @@ struct DirectoryConfig {
   double sign_in_capacity = 0;
   /// The shortest time between two log entries of one replica. A longer one adds latency under
   /// load and spreads the log's cost per entry over more commands.
-  Duration batch_interval = 5ms;
+  Duration batch_interval = default_batch_interval;
+  std::uint32_t front_end_count = 1;
 };
 
 }  // namespace cedarline::directory

@@ -6,10 +6,11 @@ namespace cedarline::directory {
 
 struct Directory::Components {
   Components(TimePoint now, const DirectoryConfig& config, const DirectoryEnvironment& environment)
-      : state(now, environment.store, config.replica_index, config.replica_count),
-        front_end(now, config, environment, state) {}
+      : core(now, config, environment.suite, environment.random(), environment.log,
+             environment.store),
+        front_end(core, 0, config.policy, environment.transport, environment.random) {}
 
-  ReplicatedState state;
+  DirectoryCore core;
   FrontEnd front_end;
 };
 
@@ -28,8 +29,9 @@ void Directory::handle_timeout(TimePoint now) { components_->front_end.handle_ti
 TimePoint Directory::poll_timeout() const { return components_->front_end.poll_timeout(); }
 
 void Directory::handle_log_entry(TimePoint now, Revision revision, ByteView entry) {
-  const EntryHeader header = components_->state.apply_entry(now, revision, entry);
-  components_->front_end.handle_entry_applied(now, header);
+  for (PendingRequests& requests : components_->core.apply_entry(now, revision, entry)) {
+    components_->front_end.answer_requests(now, std::move(requests));
+  }
 }
 
 void Directory::set_queue_delay(Duration queue_delay) {
@@ -37,15 +39,15 @@ void Directory::set_queue_delay(Duration queue_delay) {
 }
 
 void Directory::set_sign_in_capacity(double sign_ins_per_second) {
-  components_->front_end.set_sign_in_capacity(sign_ins_per_second);
+  components_->core.admission.set_tier_capacity(sign_ins_per_second);
 }
 
-const DirectoryStatistics& Directory::get_statistics() const {
-  return components_->front_end.get_statistics();
+DirectoryStatistics Directory::get_statistics() const {
+  return components_->front_end.get_statistics() + components_->core.proposer.get_statistics();
 }
 
 ReplicaStatus Directory::get_status(TimePoint now) const {
-  return components_->front_end.get_status(now);
+  return components_->core.get_status(now);
 }
 
 }  // namespace cedarline::directory

@@ -20,7 +20,9 @@ struct DirectoryEnvironment {
   KeyValueStore& store;
 };
 
-/// One replica. It answers a request only once the log has returned an entry that it proposed after
+/// One replica on one thread: a DirectoryCore and a FrontEnd.
+///
+/// A replica answers a request only once the log has returned an entry that it proposed after
 /// the request arrived, so a stale or isolated replica is silent, never wrong. It proposes lost
 /// entries again by itself, and an empty entry each second when idle.
 class Directory final : public Node {
@@ -45,7 +47,7 @@ class Directory final : public Node {
   /// Replaces DirectoryConfig::sign_in_capacity.
   void set_sign_in_capacity(double sign_ins_per_second);
 
-  const DirectoryStatistics& get_statistics() const;
+  DirectoryStatistics get_statistics() const;
   ReplicaStatus get_status(TimePoint now) const;
 
  private:

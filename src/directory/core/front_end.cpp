@@ -12,29 +12,25 @@ constexpr std::size_t arrival_queue_size_max = 200'000;
 
 }  // namespace
 
-FrontEnd::FrontEnd(TimePoint now, const DirectoryConfig& config,
-                   const DirectoryEnvironment& environment, const ReplicatedState& state)
-    : config_(config),
-      environment_(environment),
-      state_(state),
-      sampling_random_(environment.random()),
-      authority_(environment.suite, config.keys),
-      admission_(config.policy, authority_, state),
-      proposer_(now, config_, environment.random(), state, environment.log, statistics_),
-      sender_(environment.transport, environment.suite, environment.random, statistics_),
-      sign_in_service_(create_service_context()),
-      session_service_(create_service_context()) {
-  admission_.set_tier_capacity(config.sign_in_capacity);
-}
+FrontEnd::FrontEnd(DirectoryCore& core, std::uint32_t index, const Policy& policy,
+                   Transport& transport, Random& random)
+    : core_(core),
+      policy_(policy),
+      transport_(transport),
+      sampling_random_(random()),
+      sender_(transport, core.suite, random, statistics_),
+      sign_in_service_(create_service_context(index, random), core.guess_limiter),
+      session_service_(create_service_context(index, random), core.session_limiters) {}
 
-ServiceContext FrontEnd::create_service_context() {
-  return {.suite = environment_.suite,
-          .authority = authority_,
-          .state = state_,
-          .admission = admission_,
-          .proposer = proposer_,
+ServiceContext FrontEnd::create_service_context(std::uint32_t index, Random& random) {
+  return {.front_end_index = index,
+          .suite = core_.suite,
+          .authority = core_.authority,
+          .state = core_.state,
+          .admission = core_.admission,
+          .proposer = core_.proposer,
           .sender = sender_,
-          .secure_random = environment_.random,
+          .secure_random = random,
           .sampling_random = sampling_random_,
           .statistics = statistics_};
 }
@@ -42,11 +38,11 @@ ServiceContext FrontEnd::create_service_context() {
 void FrontEnd::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   ++statistics_.datagram_count;
   if (const auto nonce = parse_status_request(datagram)) {
-    environment_.transport.send(source, encode_status_reply(*nonce, get_status(now)));
+    transport_.send(source, encode_status_reply(*nonce, core_.get_status(now)));
     return;
   }
-  if (proposer_.is_full() ||
-      (config_.policy.booked_retries && socket_queue_delay_ > queue_delay_max)) {
+  if (core_.proposer.is_full() ||
+      (policy_.booked_retries && socket_queue_delay_ > queue_delay_max)) {
     ++statistics_.expired_request_count;
     return;
   }
@@ -90,7 +86,7 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
 // Admission precedes authentication, which takes public-key work.
 void FrontEnd::handle_password_request(TimePoint now, Input& input) {
   const std::uint64_t device_id =
-      authority_.derive_device_id(std::get<ExchangeId>(input.envelope.key_id));
+      core_.authority.derive_device_id(std::get<ExchangeId>(input.envelope.key_id));
   if (!try_admit(now, input, device_id)) {
     return;
   }
@@ -134,8 +130,8 @@ void FrontEnd::handle_session_request(TimePoint now, Input& input) {
   } else if (request->has_report_role() && !has_valid_cookie(now, input)) {
     // Other peers will send to this address.
     send_cookie(now, requester);
-  } else if ((request->has_get_page() || request->has_get_access()) &&
-             config_.policy.booked_retries && socket_queue_delay_ > list_read_queue_delay_max) {
+  } else if ((request->has_get_page() || request->has_get_access()) && policy_.booked_retries &&
+             socket_queue_delay_ > list_read_queue_delay_max) {
     sender_.send_refusal(requester, sampling_random_.draw_duration(1s, 10s), {});
   } else {
     session_service_.handle_request(now, {requester, session, std::move(*request)});
@@ -143,10 +139,16 @@ void FrontEnd::handle_session_request(TimePoint now, Input& input) {
 }
 
 std::optional<ByteView> FrontEnd::authenticate_request(Input& input) {
+  const auto* exchange = std::get_if<ExchangeId>(&input.envelope.key_id);
+  const auto cached_key = exchange != nullptr ? exchange_cache_.find_key(*exchange) : std::nullopt;
   std::optional<ByteView> plaintext;
-  if (const auto key = authority_.derive_request_key(input.envelope)) {
+  if (const auto key =
+          cached_key ? cached_key : core_.authority.derive_request_key(input.envelope)) {
     input.requester.key = *key;
-    plaintext = decrypt_request(environment_.suite, *key, input.envelope, plaintext_buffer_);
+    plaintext = decrypt_request(core_.suite, *key, input.envelope, plaintext_buffer_);
+  }
+  if (plaintext && exchange != nullptr) {
+    exchange_cache_.put_key(*exchange, input.requester.key);
   }
   statistics_.drops.unauthenticated += plaintext ? 0 : 1;
   return plaintext;
@@ -156,9 +158,12 @@ bool FrontEnd::try_admit(TimePoint now, const Input& input, std::uint64_t client
   if (input.is_admitted) {
     return true;
   }
-  admission_.set_queue_delay(socket_queue_delay_ + proposer_.get_queue_delay(now));
-  const AdmissionDecision decision = admission_.decide_admission(
-      now, client_id, input.envelope.header.token, has_valid_cookie(now, input));
+  const AdmissionDecision decision = core_.admission.decide_admission(
+      now, policy_,
+      {.client_id = client_id,
+       .token = input.envelope.header.token,
+       .has_cookie = has_valid_cookie(now, input),
+       .queue_delay = socket_queue_delay_ + core_.proposer.get_queue_delay(now)});
   switch (decision.verdict) {
     case AdmissionDecision::Verdict::admit:
       return true;
@@ -179,39 +184,33 @@ bool FrontEnd::try_admit(TimePoint now, const Input& input, std::uint64_t client
 }
 
 bool FrontEnd::has_valid_cookie(TimePoint now, const Input& input) const {
-  return authority_.is_cookie_valid(state_.get_log_time(now), input.requester.source,
-                                    input.envelope.header.cookie);
+  return core_.authority.is_cookie_valid(core_.state.get_log_time(now), input.requester.source,
+                                         input.envelope.header.cookie);
 }
 
 void FrontEnd::send_cookie(TimePoint now, const Requester& requester) {
-  sender_.send_cookie(requester,
-                      authority_.compute_cookie(state_.get_log_time(now), requester.source));
+  sender_.send_cookie(
+      requester, core_.authority.compute_cookie(core_.state.get_log_time(now), requester.source));
 }
 
 void FrontEnd::serve_arrival_queue(TimePoint now) {
-  if (config_.policy.booked_retries && !arrival_queue_.empty()) {
+  if (policy_.booked_retries && !arrival_queue_.empty()) {
     statistics_.expired_request_count += arrival_queue_.size();
     arrival_queue_.clear();
   }
-  while (!arrival_queue_.empty() && admission_.get_service_time() <= now) {
-    admission_.consume_capacity(now);
+  while (!arrival_queue_.empty() && core_.admission.try_consume_capacity(now)) {
     dispatch_datagram(now, arrival_queue_.front().source, arrival_queue_.front().datagram, true);
     arrival_queue_.pop_front();
   }
 }
 
-void FrontEnd::handle_entry_applied(TimePoint now, const EntryHeader& header) {
-  ++statistics_.applied_entry_count;
-  auto requests = proposer_.complete_entry(now, header);
-  if (!requests) {
-    return;
-  }
+void FrontEnd::answer_requests(TimePoint now, PendingRequests requests) {
   // Permits are among the session requests, and outrank sign-ins.
-  for (const PendingSessionRequest& pending : requests->session_requests) {
+  for (const PendingSessionRequest& pending : requests.session_requests) {
     session_service_.answer_request(now, pending);
   }
-  sign_in_service_.answer_sign_ins(now, std::move(requests->sign_ins));
-  for (const PendingAccountRequest& pending : requests->account_requests) {
+  sign_in_service_.answer_sign_ins(now, std::move(requests.sign_ins));
+  for (const PendingAccountRequest& pending : requests.account_requests) {
     sign_in_service_.answer_account_request(now, pending);
   }
 }
@@ -219,21 +218,12 @@ void FrontEnd::handle_entry_applied(TimePoint now, const EntryHeader& header) {
 void FrontEnd::handle_timeout(TimePoint now) {
   serve_arrival_queue(now);
   sign_in_service_.handle_timeout(now);
-  proposer_.handle_timeout(now);
+  core_.proposer.handle_timeout(now);
 }
 
 TimePoint FrontEnd::poll_timeout() const {
-  return std::min({proposer_.poll_timeout(), sign_in_service_.poll_timeout(),
-                   arrival_queue_.empty() ? no_deadline : admission_.get_service_time()});
-}
-
-ReplicaStatus FrontEnd::get_status(TimePoint now) const {
-  ReplicaStatus status{.replica_index = config_.replica_index,
-                       .is_serving = proposer_.has_recent_commit(now),
-                       .revision = to_underlying(state_.get_revision())};
-  state_.get_pool().fill_status(status);
-  admission_.fill_status(now, status);
-  return status;
+  return std::min({core_.proposer.poll_timeout(), sign_in_service_.poll_timeout(),
+                   arrival_queue_.empty() ? no_deadline : core_.admission.get_service_time()});
 }
 
 }  // namespace cedarline::directory

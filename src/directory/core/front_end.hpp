@@ -2,31 +2,31 @@
 
 #include <deque>
 
-#include "directory/core/directory.hpp"
+#include "directory/core/directory_core.hpp"
+#include "directory/core/exchange_cache.hpp"
 #include "directory/core/session_service.hpp"
 #include "directory/core/sign_in_service.hpp"
 
 namespace cedarline::directory {
 
 /// Authenticates and admits requests, proposes their commands and answers them. It does all of a
-/// replica's cryptography and only reads the replicated state, so several can share one state,
-/// each with its own thread and socket, provided that none runs while an entry is applied.
+/// replica's cryptography, and holds no lock during the public-key work. A replica may have
+/// several, each with its own thread and transport.
 class FrontEnd final : public Node {
  public:
-  FrontEnd(TimePoint now, const DirectoryConfig& config, const DirectoryEnvironment& environment,
-           const ReplicatedState& state);
+  /// `index` is below DirectoryConfig::front_end_count. `policy` may change between inputs.
+  FrontEnd(DirectoryCore& core, std::uint32_t index, const Policy& policy, Transport& transport,
+           Random& random);
 
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
 
-  /// The state may be at the entry's revision or any later one.
-  void handle_entry_applied(TimePoint now, const EntryHeader& header);
+  /// The state may be at the revision of the requests' entry or any later one.
+  void answer_requests(TimePoint now, PendingRequests requests);
 
   void set_queue_delay(Duration queue_delay) { socket_queue_delay_ = queue_delay; }
-  void set_sign_in_capacity(double rate) { admission_.set_tier_capacity(rate); }
   const DirectoryStatistics& get_statistics() const { return statistics_; }
-  ReplicaStatus get_status(TimePoint now) const;
 
  private:
   struct Input {
@@ -42,7 +42,7 @@ class FrontEnd final : public Node {
     Bytes datagram;
   };
 
-  ServiceContext create_service_context();
+  ServiceContext create_service_context(std::uint32_t index, Random& random);
   void dispatch_datagram(TimePoint now, const Endpoint& source, ByteView datagram,
                          bool is_admitted);
   void handle_password_request(TimePoint now, Input& input);
@@ -57,14 +57,12 @@ class FrontEnd final : public Node {
   void send_cookie(TimePoint now, const Requester& requester);
   void serve_arrival_queue(TimePoint now);
 
-  DirectoryConfig config_;
-  DirectoryEnvironment environment_;
-  const ReplicatedState& state_;
+  DirectoryCore& core_;
+  const Policy& policy_;
+  Transport& transport_;
   DirectoryStatistics statistics_;
   SeededRandom sampling_random_;
-  Authority authority_;
-  Admission admission_;
-  Proposer proposer_;
+  ExchangeCache exchange_cache_;
   ReplySender sender_;
   SignInService sign_in_service_;
   SessionService session_service_;

@@ -27,65 +27,87 @@ constexpr Duration repeat_timeout_max = 300ms;
 }  // namespace
 
 Proposer::Proposer(TimePoint now, const DirectoryConfig& config, std::uint64_t proposer_id,
-                   const ReplicatedState& state, ReplicatedLog& log,
-                   DirectoryStatistics& statistics)
+                   const ReplicatedState& state, ReplicatedLog& log)
     : config_(config),
       proposer_id_(proposer_id),
       state_(state),
       log_(log),
-      statistics_(statistics),
+      timeout_(now),
       last_append_time_(now - heartbeat_interval) {}
 
-bool Proposer::is_full() const { return waiting_.size() >= waiting_count_max; }
-
-PendingRequests& Proposer::add_command(TimePoint now, ByteView command) {
-  if (waiting_.empty() || waiting_.back().commands.size() >= batch_size_max ||
-      waiting_.back().requests.size() >= batch_request_count_max ||
-      now - waiting_.back().creation_time > batch_open_duration_max) {
-    waiting_.push_back({.creation_time = now});
-  }
-  append_elements(waiting_.back().commands, command);
-  return waiting_.back().requests;
+void Proposer::open_batch(TimePoint now) {
+  waiting_.push_back(
+      {.creation_time = now, .requests = RequestsByFrontEnd(config_.front_end_count)});
 }
 
-std::optional<PendingRequests> Proposer::complete_entry(TimePoint now, const EntryHeader& header) {
+Proposer::Batch& Proposer::add_command(TimePoint now, ByteView command) {
+  if (waiting_.empty() || waiting_.back().commands.size() >= batch_size_max ||
+      waiting_.back().request_count >= batch_request_count_max ||
+      now - waiting_.back().creation_time > batch_open_duration_max) {
+    open_batch(now);
+    publish_state();
+  }
+  append_elements(waiting_.back().commands, command);
+  ++waiting_.back().request_count;
+  return waiting_.back();
+}
+
+RequestsByFrontEnd Proposer::complete_entry(TimePoint now, const EntryHeader& header) {
+  const std::scoped_lock lock(mutex_);
+  ++statistics_.applied_entry_count;
   const auto batch = std::ranges::find(in_flight_, header.sequence,
                                        [](const Batch& other) { return other.header.sequence; });
   if (header.proposer_id != proposer_id_ || batch == in_flight_.end()) {
-    return std::nullopt;
+    return {};
   }
   last_commit_time_ = now;
   commit_latency_.add_sample(now - batch->first_append_time);
-  PendingRequests requests = std::move(batch->requests);
+  RequestsByFrontEnd requests = std::move(batch->requests);
   in_flight_.erase(batch);
+  publish_state();
   return requests;
 }
 
 Duration Proposer::get_queue_delay(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
   const bool is_committing = last_commit_time_ >= now - repeat_timeout_min;
   return is_committing && !waiting_.empty() ? now - waiting_.front().creation_time : Duration{};
 }
 
 bool Proposer::has_recent_commit(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
   return last_commit_time_ >= now - recent_commit_age_max;
 }
 
+DirectoryStatistics Proposer::get_statistics() const {
+  const std::scoped_lock lock(mutex_);
+  return statistics_;
+}
+
 void Proposer::handle_timeout(TimePoint now) {
+  for (Bytes& entry : collect_due_entries(now)) {
+    log_.append_entry(std::move(entry));
+  }
+}
+
+std::vector<Bytes> Proposer::collect_due_entries(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Bytes> entries;
   for (std::deque<Batch>* batches : {&in_flight_, &waiting_}) {
     while (!batches->empty() && now - batches->front().creation_time > batch_lifetime) {
-      statistics_.expired_request_count += batches->front().requests.size();
+      statistics_.expired_request_count += batches->front().request_count;
       batches->pop_front();
     }
   }
   for (Batch& batch : in_flight_) {
     if (batch.repeat_time <= now) {
       ++statistics_.repeated_entry_count;
-      append_batch(now, batch);
+      entries.push_back(prepare_entry(now, batch));
     }
   }
   while (get_next_append_time() <= now) {
     if (waiting_.empty()) {
-      waiting_.push_back({.creation_time = now});
+      open_batch(now);
     }
     Batch& batch = in_flight_.emplace_back(std::move(waiting_.front()));
     waiting_.pop_front();
@@ -96,8 +118,10 @@ void Proposer::handle_timeout(TimePoint now) {
     batch.first_append_time = now;
     last_append_time_ = now;
     ++statistics_.proposed_entry_count;
-    append_batch(now, batch);
+    entries.push_back(prepare_entry(now, batch));
   }
+  publish_state();
+  return entries;
 }
 
 TimePoint Proposer::get_next_append_time() const {
@@ -111,22 +135,23 @@ TimePoint Proposer::get_next_append_time() const {
                   last_append_time_ + (waiting_.size() > 1 ? Duration{} : config_.batch_interval));
 }
 
-TimePoint Proposer::poll_timeout() const {
+void Proposer::publish_state() {
   TimePoint timeout = get_next_append_time();
   for (const Batch& batch : in_flight_) {
     timeout = std::min(timeout, batch.repeat_time);
   }
-  return timeout;
+  timeout_ = timeout;
+  is_full_ = waiting_.size() >= waiting_count_max;
 }
 
-void Proposer::append_batch(TimePoint now, Batch& batch) {
+Bytes Proposer::prepare_entry(TimePoint now, Batch& batch) {
   batch.repeat_time = now + std::clamp(2 * commit_latency_.get_retransmit_timeout(),
                                        repeat_timeout_min, repeat_timeout_max);
   Bytes entry;
   entry.reserve(1 + sizeof(EntryHeader) + batch.commands.size());
   append_values(entry, format_version, batch.header);
   append_elements(entry, batch.commands);
-  log_.append_entry(std::move(entry));
+  return entry;
 }
 
 }  // namespace cedarline::directory

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -42,27 +43,38 @@ struct PendingRequests {
   std::vector<PendingSignIn> sign_ins;
   std::vector<PendingAccountRequest> account_requests;
 
-  std::size_t size() const {
-    return session_requests.size() + sign_ins.size() + account_requests.size();
+  void add_request(PendingSessionRequest pending) {
+    session_requests.push_back(std::move(pending));
+  }
+  void add_request(PendingSignIn pending) { sign_ins.push_back(std::move(pending)); }
+  void add_request(PendingAccountRequest pending) {
+    account_requests.push_back(std::move(pending));
   }
 };
 
+using RequestsByFrontEnd = std::vector<PendingRequests>;
+
 /// Gathers commands into log entries, and proposes each until it is applied or too old. A read
 /// joins an entry without a command: the entry's return proves that the state is current.
+/// Thread-safe.
 class Proposer {
  public:
   Proposer(TimePoint now, const DirectoryConfig& config, std::uint64_t proposer_id,
-           const ReplicatedState& state, ReplicatedLog& log, DirectoryStatistics& statistics);
+           const ReplicatedState& state, ReplicatedLog& log);
 
   /// While this is true, the caller drops new requests.
-  bool is_full() const;
+  bool is_full() const { return is_full_; }
 
-  /// Adds `command`, which may be empty, to the next entry. The caller adds its request to the
-  /// result.
-  PendingRequests& add_command(TimePoint now, ByteView command);
+  /// Adds `command`, which may be empty, to the next entry.
+  template <typename Pending>
+  void add_request(TimePoint now, ByteView command, std::uint32_t front_end_index,
+                   Pending pending) {
+    const std::scoped_lock lock(mutex_);
+    add_command(now, command).requests[front_end_index].add_request(std::move(pending));
+  }
 
   /// Returns the requests that waited for the applied entry, if it is this proposer's.
-  std::optional<PendingRequests> complete_entry(TimePoint now, const EntryHeader& header);
+  RequestsByFrontEnd complete_entry(TimePoint now, const EntryHeader& header);
 
   /// Returns how long commands wait because the log is slower than their arrival. A log that
   /// commits nothing is not overloaded but without a leader, so that gives 0.
@@ -70,7 +82,8 @@ class Proposer {
 
   bool has_recent_commit(TimePoint now) const;
   void handle_timeout(TimePoint now);
-  TimePoint poll_timeout() const;
+  TimePoint poll_timeout() const { return timeout_; }
+  DirectoryStatistics get_statistics() const;
 
  private:
   struct Batch {
@@ -79,17 +92,27 @@ class Proposer {
     TimePoint repeat_time;
     EntryHeader header;
     Bytes commands;
-    PendingRequests requests;
+    RequestsByFrontEnd requests;
+    std::size_t request_count = 0;
   };
 
   TimePoint get_next_append_time() const;
-  void append_batch(TimePoint now, Batch& batch);
+  void open_batch(TimePoint now);
+  Batch& add_command(TimePoint now, ByteView command);
+  std::vector<Bytes> collect_due_entries(TimePoint now);
+  Bytes prepare_entry(TimePoint now, Batch& batch);
+  void publish_state();
 
-  const DirectoryConfig& config_;
+  const DirectoryConfig config_;
   std::uint64_t proposer_id_;
   const ReplicatedState& state_;
   ReplicatedLog& log_;
-  DirectoryStatistics& statistics_;
+  /// Read for each datagram, without the lock.
+  std::atomic<TimePoint> timeout_;
+  std::atomic<bool> is_full_ = false;
+
+  mutable std::mutex mutex_;
+  DirectoryStatistics statistics_;
   /// Both are oldest first. Only the last of `waiting_` takes commands.
   std::deque<Batch> waiting_;
   std::deque<Batch> in_flight_;

@@ -6,19 +6,32 @@ namespace cedarline::directory {
 namespace {
 
 constexpr std::size_t sweep_threshold_min = 1024;
+constexpr double concurrent_caller_count_max = 256;
 
 }  // namespace
 
-bool KeyedRateLimiter::try_consume(TimePoint now, std::uint64_t key) {
+RateLimiter& KeyedRateLimiter::get_bucket(TimePoint now, std::uint64_t key) {
   if (buckets_.size() >= sweep_threshold_) {
     absl::erase_if(buckets_, [&](const auto& entry) { return entry.second.is_full(now); });
     sweep_threshold_ = std::max({2 * buckets_.size(), sweep_threshold_ / 2, sweep_threshold_min});
     buckets_.rehash(0);
   }
-  return buckets_[key].try_consume(now, rate_);
+  return buckets_[key];
+}
+
+bool KeyedRateLimiter::try_consume(TimePoint now, std::uint64_t key) {
+  const std::scoped_lock lock(mutex_);
+  return get_bucket(now, key).try_consume(now, rate_);
+}
+
+void KeyedRateLimiter::consume_unit(TimePoint now, std::uint64_t key) {
+  const std::scoped_lock lock(mutex_);
+  get_bucket(now, key).try_consume(
+      now, {rate_.units_per_second, rate_.burst_units + concurrent_caller_count_max});
 }
 
 bool KeyedRateLimiter::is_exhausted(TimePoint now, std::uint64_t key) const {
+  const std::scoped_lock lock(mutex_);
   const auto match = buckets_.find(key);
   return match != buckets_.end() && !RateLimiter(match->second).try_consume(now, rate_);
 }
@@ -38,9 +51,9 @@ std::optional<Duration> GuessLimiter::find_retry_after(TimePoint now, UserId use
 }
 
 void GuessLimiter::count_wrong_guess(TimePoint now, UserId user, std::uint32_t ip) {
-  per_account_and_source_.try_consume(now, hash_integers(user, ip));
-  per_account_.try_consume(now, to_underlying(user));
-  per_source_.try_consume(now, ip);
+  per_account_and_source_.consume_unit(now, hash_integers(user, ip));
+  per_account_.consume_unit(now, to_underlying(user));
+  per_source_.consume_unit(now, ip);
 }
 
 }  // namespace cedarline::directory

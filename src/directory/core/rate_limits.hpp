@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mutex>
 #include <optional>
 
 #include <absl/container/flat_hash_map.h>
@@ -10,16 +11,23 @@
 namespace cedarline::directory {
 
 /// One token bucket for each key. Memory is proportional to the buckets that are not full.
+/// Thread-safe.
 class KeyedRateLimiter {
  public:
   explicit KeyedRateLimiter(const Rate& rate) : rate_(rate) {}
 
   bool try_consume(TimePoint now, std::uint64_t key);
+  /// Consumes even from an empty bucket, so that concurrent callers that passed is_exhausted are
+  /// all charged.
+  void consume_unit(TimePoint now, std::uint64_t key);
   bool is_exhausted(TimePoint now, std::uint64_t key) const;
   Duration get_refill_interval() const { return from_seconds(1 / rate_.units_per_second); }
 
  private:
+  RateLimiter& get_bucket(TimePoint now, std::uint64_t key);
+
   Rate rate_;
+  mutable std::mutex mutex_;
   absl::flat_hash_map<std::uint64_t, RateLimiter> buckets_;
   std::size_t sweep_threshold_ = 0;
 };
@@ -37,6 +45,15 @@ class GuessLimiter {
   KeyedRateLimiter per_account_{{.units_per_second = 1.0 / 10, .burst_units = 50}};
   /// Many users may share one address.
   KeyedRateLimiter per_source_{{.units_per_second = 5, .burst_units = 500}};
+};
+
+struct SessionLimiters {
+  /// Per session and source, so that neither a replaced session nor a replay by a supernode
+  /// exhausts the user's limits. The burst holds several reads of the longest lists.
+  KeyedRateLimiter requests{{.units_per_second = 1000, .burst_units = 5000}};
+  KeyedRateLimiter locations{{.units_per_second = 10, .burst_units = 50}};
+  /// Per user.
+  KeyedRateLimiter old_passwords{{.units_per_second = 1.0 / 30, .burst_units = 10}};
 };
 
 }  // namespace cedarline::directory

@@ -61,7 +61,7 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
     // that.
     if (snapshot->replica_index() == replica_index) {
       log_clock_origin_ =
-          std::min(log_clock_origin_, TimePoint(Duration(snapshot->log_clock_origin_ns())));
+          std::min(log_clock_origin_.load(), TimePoint(Duration(snapshot->log_clock_origin_ns())));
     }
   }
 }
@@ -69,6 +69,7 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
 EntryHeader ReplicatedState::apply_entry(TimePoint now, Revision revision, ByteView entry) {
   wire::Reader reader = open_versioned_value(entry, "a log entry");
   const auto header = reader.read<EntryHeader>();
+  const std::scoped_lock lock(mutex_);
   advance_clocks(now, header);
   // Skipping a command that other replicas apply would diverge from them, so a bad one is fatal.
   while (reader.get_remaining_size() > 0) {
@@ -92,7 +93,7 @@ void ReplicatedState::advance_clocks(TimePoint now, const EntryHeader& header) {
   const Duration entry_time = std::max(last_entry_time_, Duration(header.log_time_ns));
   const Duration elapsed = std::min(entry_time - last_entry_time_, entry_gap_max);
   last_entry_time_ = entry_time;
-  log_clock_origin_ = std::min(log_clock_origin_, now - entry_time);
+  log_clock_origin_ = std::min(log_clock_origin_.load(), now - entry_time);
   service_time_ += elapsed;
   pool_.advance_time(elapsed);
   if (header.replica_index < replica_entry_times_.size()) {
@@ -109,7 +110,7 @@ void ReplicatedState::advance_clocks(TimePoint now, const EntryHeader& header) {
     proto::PoolSnapshot snapshot = pool_.create_snapshot();
     snapshot.set_log_time_ns(entry_time.count());
     snapshot.set_replica_index(replica_index_);
-    snapshot.set_log_clock_origin_ns(log_clock_origin_.time_since_epoch().count());
+    snapshot.set_log_clock_origin_ns(log_clock_origin_.load().time_since_epoch().count());
     Bytes value{format_version};
     append_elements(value, wire::serialize_message(snapshot));
     store_.put_value(encode_store_key(KeyPrefix::pool_snapshot, 0), value);

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <atomic>
+#include <mutex>
+#include <shared_mutex>
 #include <vector>
 
 #include "directory/core/account.hpp"
@@ -18,8 +21,17 @@ class ReplicatedState {
   ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_index,
                   std::uint32_t replica_count);
 
+  /// Excludes readers, so that they see only whole entries.
   EntryHeader apply_entry(TimePoint now, Revision revision, ByteView entry);
+  /// Held around any other write to the store.
+  [[nodiscard]] std::unique_lock<std::shared_mutex> lock_for_writing() {
+    return std::unique_lock(mutex_);
+  }
 
+  /// Held, once, around each use of the next six functions and of what they return.
+  [[nodiscard]] std::shared_lock<std::shared_mutex> lock_for_reading() const {
+    return std::shared_lock(mutex_);
+  }
   const AccountStore& get_accounts() const { return accounts_; }
   const SessionTable& get_sessions() const { return sessions_; }
   const PermitTable& get_permits() const { return permits_; }
@@ -30,7 +42,7 @@ class ReplicatedState {
   /// A monotonic clock that replicas share to within the log's latency: the highest time in any
   /// entry, plus the local time since. It loses time only if every replica's host reboots at once.
   /// It dates cookies, retry slots and sign-in commands; epochs and permits do not depend on it.
-  Duration get_log_time(TimePoint now) const { return now - log_clock_origin_; }
+  Duration get_log_time(TimePoint now) const { return now - log_clock_origin_.load(); }
 
   /// Counts the replicas that have lately committed an entry; at least 1.
   std::uint32_t get_live_replica_count() const { return live_replica_count_; }
@@ -43,6 +55,7 @@ class ReplicatedState {
   void apply_write(SessionRow& row, const proto::Command& command);
   void apply_list_change(Account& account, const proto::ListChange& change) const;
 
+  mutable std::shared_mutex mutex_;
   KeyValueStore& store_;
   AccountStore accounts_;
   SessionTable sessions_;
@@ -52,14 +65,14 @@ class ReplicatedState {
   std::uint32_t epoch_floor_;
 
   std::uint32_t replica_index_;
-  TimePoint log_clock_origin_;
+  std::atomic<TimePoint> log_clock_origin_;
   Duration last_entry_time_{};
   /// Log time without the outages.
   Duration service_time_{};
   Duration next_maintenance_time_{};
   /// The service time of each replica's last entry.
   std::vector<Duration> replica_entry_times_;
-  std::uint32_t live_replica_count_;
+  std::atomic<std::uint32_t> live_replica_count_;
 };
 
 }  // namespace cedarline::directory

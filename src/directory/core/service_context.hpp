@@ -7,6 +7,7 @@ namespace cedarline::directory {
 
 /// What the request handlers of one front end share.
 struct ServiceContext {
+  std::uint32_t front_end_index = 0;
   const crypto::Suite& suite;
   const Authority& authority;
   const ReplicatedState& state;
@@ -18,12 +19,22 @@ struct ServiceContext {
   Random& sampling_random;
   DirectoryStatistics& statistics;
 
-  /// Returns the requests of the entry that will hold `command`.
-  template <typename LogCommand>
-  PendingRequests& propose_command(TimePoint now, const LogCommand& command) const {
+  template <typename LogCommand, typename Pending>
+  void propose_command(TimePoint now, const LogCommand& command, Pending pending) const {
     wire::Writer writer;
     write_command(writer, command);
-    return proposer.add_command(now, writer.get_view());
+    proposer.add_request(now, writer.get_view(), front_end_index, std::move(pending));
+  }
+
+  template <typename Pending>
+  void propose_read(TimePoint now, Pending pending) const {
+    proposer.add_request(now, {}, front_end_index, std::move(pending));
+  }
+
+  /// For a caller that does not hold the state's lock.
+  AddressSample sample_supernodes() const {
+    const auto lock = state.lock_for_reading();
+    return state.get_pool().sample_supernodes(sampling_random);
   }
 };
 

@@ -34,24 +34,25 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
   }
   context_.statistics.write_count += is_write(pending.request) ? 1 : 0;
   const proto::Command command = build_command(pending);
-  PendingRequests& requests = command.operation_case() == proto::Command::OPERATION_NOT_SET
-                                  ? context_.proposer.add_command(now, {})
-                                  : context_.propose_command(now, command);
-  requests.session_requests.push_back(std::move(pending));
+  if (command.operation_case() == proto::Command::OPERATION_NOT_SET) {
+    context_.propose_read(now, std::move(pending));
+  } else {
+    context_.propose_command(now, command, std::move(pending));
+  }
 }
 
 const KeyedRateLimiter* SessionService::apply_rate_limits(TimePoint now,
                                                           const PendingSessionRequest& pending) {
   const std::uint64_t key = hash_integers(pending.session.id, pending.requester.source.address.ip);
-  if (!request_limiter_.try_consume(now, key)) {
-    return &request_limiter_;
+  if (!limiters_.requests.try_consume(now, key)) {
+    return &limiters_.requests;
   }
-  if (pending.request.has_get_location() && !location_limiter_.try_consume(now, key)) {
-    return &location_limiter_;
+  if (pending.request.has_get_location() && !limiters_.locations.try_consume(now, key)) {
+    return &limiters_.locations;
   }
   if (pending.request.has_change_password() &&
-      old_password_limiter_.is_exhausted(now, to_underlying(pending.session.user))) {
-    return &old_password_limiter_;
+      limiters_.old_passwords.is_exhausted(now, to_underlying(pending.session.user))) {
+    return &limiters_.old_passwords;
   }
   return nullptr;
 }
@@ -83,8 +84,7 @@ proto::Command SessionService::build_command(const PendingSessionRequest& pendin
       for (const std::uint64_t attachment : request.get_supernodes().attachments()) {
         supernodes.push_back(wire::to_address(attachment));
       }
-      extend_sample(supernodes,
-                    context_.state.get_pool().sample_supernodes(context_.sampling_random));
+      extend_sample(supernodes, context_.sample_supernodes());
       const LocationHint hint = encode_hint(supernodes);
       command.set_update_hint(hint.data(), hint.size());
       break;
@@ -115,6 +115,7 @@ proto::VerifierChange SessionService::build_verifier_change(
 
 void SessionService::answer_request(TimePoint now, const PendingSessionRequest& pending) {
   const Request& request = pending.request;
+  const auto lock = context_.state.lock_for_reading();
   const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
   if (request.has_sign_out()) {
     context_.sender.send_response(pending.requester, {});
@@ -185,7 +186,7 @@ SessionService::Outcome SessionService::evaluate_password_change(
       crypto::are_secrets_equal(account.password_verifier, as_byte_view(expected.new_verifier()))) {
     return proto::Response();
   }
-  old_password_limiter_.try_consume(now, to_underlying(row.user));
+  limiters_.old_passwords.try_consume(now, to_underlying(row.user));
   return tl::unexpected(Failure{ErrorCode::wrong_password});
 }
 

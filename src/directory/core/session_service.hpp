@@ -11,7 +11,8 @@ namespace cedarline::directory {
 /// Serves the requests of a signed-in session, once authenticated and validated.
 class SessionService {
  public:
-  explicit SessionService(const ServiceContext& context) : context_(context) {}
+  SessionService(const ServiceContext& context, SessionLimiters& limiters)
+      : context_(context), limiters_(limiters) {}
 
   void handle_request(TimePoint now, PendingSessionRequest pending);
   void answer_request(TimePoint now, const PendingSessionRequest& pending);
@@ -36,12 +37,7 @@ class SessionService {
   proto::Response sample_pool(AddressSample supernodes) const;
 
   ServiceContext context_;
-  /// Per session and source, so that neither a replaced session nor a replay by a supernode
-  /// exhausts the user's limits. The burst holds several reads of the longest lists.
-  KeyedRateLimiter request_limiter_{{.units_per_second = 1000, .burst_units = 5000}};
-  KeyedRateLimiter location_limiter_{{.units_per_second = 10, .burst_units = 50}};
-  /// Per user.
-  KeyedRateLimiter old_password_limiter_{{.units_per_second = 1.0 / 30, .burst_units = 10}};
+  SessionLimiters& limiters_;
 };
 
 }  // namespace cedarline::directory

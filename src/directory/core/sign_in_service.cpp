@@ -27,14 +27,14 @@ SignInCommand SignInService::prepare_resume(const CredentialId& device,
 void SignInService::propose_sign_in(TimePoint now, const Requester& requester,
                                     SignInCommand command, const SessionPublicKeys& keys,
                                     std::optional<std::uint64_t> new_device_id) {
-  AddressSample supernodes = context_.state.get_pool().sample_supernodes(context_.sampling_random);
+  AddressSample supernodes = context_.sample_supernodes();
   command.hint = encode_hint(supernodes);
-  context_.propose_command(now, command)
-      .sign_ins.push_back({.requester = requester,
-                           .session = {command.user, command.session_id},
-                           .keys = keys,
-                           .new_device_id = new_device_id,
-                           .supernodes = std::move(supernodes)});
+  context_.propose_command(now, command,
+                           PendingSignIn{.requester = requester,
+                                         .session = {command.user, command.session_id},
+                                         .keys = keys,
+                                         .new_device_id = new_device_id,
+                                         .supernodes = std::move(supernodes)});
 }
 
 bool SignInService::handle_password_request(TimePoint now, const Requester& requester,
@@ -54,7 +54,7 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
                                 request->get_challenge(),
                                 now};
   if (request->has_get_challenge()) {
-    context_.proposer.add_command(now, {}).account_requests.push_back(std::move(pending));
+    context_.propose_read(now, std::move(pending));
     return true;
   }
   const auto proof = wire::parse_fixed_field<PasswordProof>(request->create_account());
@@ -68,7 +68,7 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   command.mutable_create_account()->set_verifier(verifier.data(), verifier.size());
   command.mutable_create_account()->set_creation_id(device_id);
   ++context_.statistics.write_count;
-  context_.propose_command(now, command).account_requests.push_back(std::move(pending));
+  context_.propose_command(now, command, std::move(pending));
   return true;
 }
 
@@ -131,6 +131,7 @@ std::optional<Duration> SignInService::resolve_command_time(
 }
 
 void SignInService::answer_account_request(TimePoint now, const PendingAccountRequest& pending) {
+  const auto lock = context_.state.lock_for_reading();
   const auto account = context_.state.get_accounts().find_account(pending.user_name);
   if (pending.is_creation) {
     if (account && account->creation_id == pending.device_id) {
@@ -163,11 +164,11 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
   context_.sender.send_response(pending.requester, response);
 }
 
-void SignInService::answer_sign_ins(TimePoint now, std::vector<PendingSignIn> sign_ins) {
-  std::vector<crypto::TicketClaims> claims;
-  std::vector<std::pair<const PendingSignIn*, const SessionRow*>> granted;
-  claims.reserve(sign_ins.size());
+std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
+    TimePoint now, std::vector<PendingSignIn>& sign_ins) {
+  std::vector<GrantedSignIn> granted;
   granted.reserve(sign_ins.size());
+  const auto lock = context_.state.lock_for_reading();
   for (PendingSignIn& sign_in : sign_ins) {
     const SessionRow* row = context_.state.get_sessions().find_row(sign_in.session.user);
     if (row == nullptr || row->session_id != sign_in.session.id) {
@@ -180,23 +181,31 @@ void SignInService::answer_sign_ins(TimePoint now, std::vector<PendingSignIn> si
       awaiting_permit_expiry_.emplace(permit_expiry, std::move(sign_in));
       continue;
     }
-    claims.push_back(
-        {row->user, Epoch{row->epoch}, sign_in.keys.exchange_key, sign_in.keys.signing_key});
-    granted.emplace_back(&sign_in, row);
+    granted.emplace_back(&sign_in, *row);
   }
+  return granted;
+}
 
+void SignInService::answer_sign_ins(TimePoint now, std::vector<PendingSignIn> sign_ins) {
+  const std::vector<GrantedSignIn> granted = select_granted(now, sign_ins);
+  std::vector<crypto::TicketClaims> claims;
+  claims.reserve(granted.size());
+  for (const auto& [sign_in, row] : granted) {
+    claims.push_back(
+        {row.user, Epoch{row.epoch}, sign_in->keys.exchange_key, sign_in->keys.signing_key});
+  }
   const auto tickets = context_.authority.issue_tickets(context_.secure_random, claims);
   for (std::size_t index = 0; index < granted.size(); ++index) {
-    const auto [sign_in, row] = granted[index];
+    const auto& [sign_in, row] = granted[index];
     SignInGrant grant{
         .ticket = tickets[index],
-        .session = {row->session_id, context_.authority.derive_session_secret(sign_in->session)},
-        .list_version = row->list_version,
+        .session = {row.session_id, context_.authority.derive_session_secret(sign_in->session)},
+        .list_version = row.list_version,
         .supernode_count = context_.state.get_pool().get_supernode_count(),
-        .supernodes = decode_hint(row->hint)};
+        .supernodes = decode_hint(row.hint)};
     extend_sample(grant.supernodes, sign_in->supernodes);
     if (const auto id = sign_in->new_device_id) {
-      grant.device = {*id, context_.authority.derive_device_secret({row->user, *id})};
+      grant.device = {*id, context_.authority.derive_device_secret({row.user, *id})};
     }
     ++(grant.device ? context_.statistics.password_sign_in_count
                     : context_.statistics.resume_count);
@@ -208,6 +217,7 @@ void SignInService::handle_timeout(TimePoint now) {
   std::vector<PendingSignIn> sign_ins;
   while (poll_timeout() <= now) {
     auto node = awaiting_permit_expiry_.extract(awaiting_permit_expiry_.begin());
+    const auto lock = context_.state.lock_for_reading();
     // A later permit is of a later session, or of this one, which then has its grant already.
     // Dropping the request bounds its age; a client that still waits retransmits.
     if (context_.state.get_permits().get_expiry(node.mapped().session.user) <= now) {

@@ -11,7 +11,8 @@ namespace cedarline::directory {
 /// Serves account creation, password sign-in and resume, once authenticated and admitted.
 class SignInService {
  public:
-  explicit SignInService(const ServiceContext& context) : context_(context) {}
+  SignInService(const ServiceContext& context, GuessLimiter& guess_limiter)
+      : context_(context), guess_limiter_(guess_limiter) {}
 
   /// Returns the command without its hint. Its session_id identifies the resume for admission.
   SignInCommand prepare_resume(const CredentialId& device, const ResumeRequest& request) const;
@@ -31,6 +32,10 @@ class SignInService {
   }
 
  private:
+  using GrantedSignIn = std::pair<const PendingSignIn*, SessionRow>;
+
+  /// Answers the superseded sign-ins and defers those that must wait for a permit.
+  std::vector<GrantedSignIn> select_granted(TimePoint now, std::vector<PendingSignIn>& sign_ins);
   bool handle_password_sign_in(TimePoint now, const Requester& requester,
                                const CredentialId& device, const proto::PasswordSignIn& request);
   /// Returns when the user gave the command, in log time, or nothing if a newer login supersedes
@@ -39,7 +44,7 @@ class SignInService {
                                                const PendingAccountRequest& pending) const;
 
   ServiceContext context_;
-  GuessLimiter guess_limiter_;
+  GuessLimiter& guess_limiter_;
   std::multimap<TimePoint, PendingSignIn> awaiting_permit_expiry_;
 };
 

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <bit>
 #include <cstdint>
+#include <functional>
 
 #include "base/node.hpp"
 
@@ -29,5 +33,13 @@ struct DirectoryStatistics {
   std::uint64_t repeated_entry_count = 0;
   std::uint64_t applied_entry_count = 0;
 };
+
+inline DirectoryStatistics operator+(const DirectoryStatistics& left,
+                                     const DirectoryStatistics& right) {
+  using Counters = std::array<std::uint64_t, sizeof(DirectoryStatistics) / sizeof(std::uint64_t)>;
+  auto sums = std::bit_cast<Counters>(left);
+  std::ranges::transform(sums, std::bit_cast<Counters>(right), sums.begin(), std::plus());
+  return std::bit_cast<DirectoryStatistics>(sums);
+}
 
 }  // namespace cedarline::directory

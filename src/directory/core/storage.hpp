@@ -34,7 +34,7 @@ class KeyValueStore {
 
   virtual ~KeyValueStore() = default;
 
-  /// Sees uncommitted writes.
+  /// Sees uncommitted writes. Several threads may read while none writes.
   virtual std::optional<Bytes> get_value(ByteView key) = 0;
   virtual void put_value(ByteView key, ByteView value) = 0;
   virtual void erase_value(ByteView key) = 0;

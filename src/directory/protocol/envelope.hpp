@@ -41,6 +41,7 @@ struct CredentialId {
 struct ExchangeId {
   crypto::PublicKey ephemeral_key{};
   std::uint32_t directory_key_prefix = 0;
+  bool operator==(const ExchangeId&) const = default;
 };
 
 using KeyId = std::variant<CredentialId, ExchangeId>;

@@ -16,6 +16,8 @@ static_assert(peer_port_count == 1 + recovery::member_slot_count);
 
 constexpr std::int64_t config_format_version = 1;
 constexpr std::int64_t thread_count_max = 256;
+/// Waiting for the next entry counts as queue delay in admission.
+constexpr std::int64_t batch_interval_ms_max = 50;
 constexpr std::int64_t mib_max = 1 << 20;
 constexpr std::int64_t log_retention_mib_max = 2048;
 constexpr std::int64_t sign_in_capacity_max = 1'000'000'000;
@@ -38,8 +40,10 @@ peer_addresses = [{peer_addresses}]
 
 # Caps the sign-ins per second of the whole tier. With 0, only measured capacity does.
 sign_in_capacity = {sign_in_capacity}
-# Threads for the store's flushes and compactions.
+# Threads that serve clients. Leave two cores for etcd and for applying the log.
 threads = {threads}
+# The time between log entries. A shorter one lowers latency and costs more CPU time.
+batch_interval_ms = {batch_interval_ms}
 cache_mib = {cache_mib}
 # How fast this replica downloads a checkpoint.
 transfer_mib_per_second = {transfer_rate}
@@ -96,6 +100,7 @@ ReplicaConfig load_replica_config(const fs::path& path) {
   config.runtime_directory = read_path(root, "runtime_dir");
   root.read_integer("sign_in_capacity", config.sign_in_capacity, 0, sign_in_capacity_max);
   root.read_integer("threads", config.thread_count, 1, thread_count_max);
+  root.read_integer("batch_interval_ms", config.batch_interval_ms, 1, batch_interval_ms_max);
   root.read_integer("cache_mib", config.cache_mib, 1, mib_max);
   root.read_integer("transfer_mib_per_second", config.transfer_mib_per_second, 1, mib_max);
   root.read_integer("log_retention_mib", config.log_retention_mib, 0, log_retention_mib_max);
@@ -125,6 +130,7 @@ void write_replica_config(const fs::path& path, const ReplicaConfig& config) {
                   arg("peer_addresses", fmt::join(peer_addresses, ", ")),
                   arg("sign_in_capacity", config.sign_in_capacity),
                   arg("threads", config.thread_count), arg("cache_mib", config.cache_mib),
+                  arg("batch_interval_ms", config.batch_interval_ms),
                   arg("transfer_rate", config.transfer_mib_per_second),
                   arg("log_retention", config.log_retention_mib),
                   arg("clients", to_string(config.client_listen_address)),

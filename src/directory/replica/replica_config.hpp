@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/address.hpp"
-#include "base/policy.hpp"
+#include "directory/core/config.hpp"
 
 namespace cedarline::directory {
 
@@ -35,8 +35,9 @@ struct ReplicaConfig {
   /// How much log is kept so that an absent replica can return without a state transfer.
   std::uint32_t log_retention_mib = 128;
   std::uint32_t cache_mib = 512;
-  /// For the store's flushes and compactions.
+  /// For serving clients, and as many for the store's compactions.
   std::uint32_t thread_count = 1;
+  std::uint32_t batch_interval_ms = default_batch_interval.count();
 
   // SIGHUP reloads the rest.
 

@@ -13,7 +13,7 @@ struct ServiceReport {
   DirectoryStatistics statistics;
 };
 
-/// What the thread that runs the Directory shares with the others.
+/// What the client service shares with the rest of the replica.
 struct ServiceState {
   const DirectoryKeys keys;
   Guarded<ReplicaConfig> config;

@@ -1,9 +1,8 @@
-// The CPU time of a sign-in in the state machines of three replicas, with real cryptography and
+// The CPU time of a resume in the state machines of three replicas, with real cryptography and
 // without sockets, etcd or RocksDB.
 #include <benchmark/benchmark.h>
 
 #include "crypto/user_name.hpp"
-#include "directory/core/account_import.hpp"
 #include "directory/core/authority.hpp"
 #include "directory/core/directory.hpp"
 #include "directory/protocol/messages.pb.h"
@@ -45,13 +44,6 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
     wire::Writer plaintext;
     add_request({DatagramType::resume_request, device, authority_.derive_device_secret(device)},
                 plaintext.write(ResumeRequest{.counter = ++resume_counter_}).get_view());
-  }
-
-  void add_challenge_request() {
-    proto::PasswordRequest request;
-    request.set_user_name(get_user_name(0));
-    request.mutable_get_challenge();
-    add_request(password_key_, wire::serialize_message(request));
   }
 
   void add_password_sign_in(std::size_t index) {
@@ -99,9 +91,7 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
 
   void send(const Endpoint& /*destination*/, ByteView /*datagram*/) override {}
   void append_entry(Bytes entry) override { entry_ = std::move(entry); }
-  std::optional<Bytes> get_value(ByteView key) override {
-    return std::ranges::equal(key, account_.key) ? std::optional(account_.value) : std::nullopt;
-  }
+  std::optional<Bytes> get_value(ByteView /*key*/) override { return std::nullopt; }
   void put_value(ByteView /*key*/, ByteView /*value*/) override {}
   void erase_value(ByteView /*key*/) override {}
   void scan_prefix(ByteView /*prefix*/, const Visitor& /*visitor*/) override {}
@@ -117,7 +107,6 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
                        get_key_prefix(keys_.exchange_keys[0].public_key)};
   RequestKey password_key_{DatagramType::password_request, exchange_,
                            authority_.derive_request_key({.key_id = exchange_}).value()};
-  KeyValuePair account_ = encode_imported_account({.name = get_user_name(0)});
   std::vector<std::uint32_t> generations_ = std::vector<std::uint32_t>(user_count);
   std::size_t user_index_ = 0;
   std::uint64_t resume_counter_ = 0;
@@ -127,26 +116,20 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
   Bytes entry_;
 };
 
-void measure_sign_ins(benchmark::State& state, bool is_resume) {
+void measure_resumes(benchmark::State& state) {
   static Tier tier;
   const std::int64_t batch_size = state.range(0);
   while (state.KeepRunningBatch(batch_size)) {
     state.PauseTiming();
     for (std::int64_t index = 0; index < batch_size; ++index) {
-      if (is_resume) {
-        tier.add_resume(tier.draw_user_index());
-      } else {
-        tier.add_challenge_request();
-        tier.add_password_sign_in(tier.draw_user_index());
-      }
+      tier.add_resume(tier.draw_user_index());
     }
     state.ResumeTiming();
     CEDARLINE_CHECK(std::cmp_equal(tier.run_batch(), batch_size));
   }
 }
 
-BENCHMARK_CAPTURE(measure_sign_ins, resume, true)->Arg(1)->Arg(16)->Arg(256);
-BENCHMARK_CAPTURE(measure_sign_ins, password, false)->Arg(1)->Arg(256);
+BENCHMARK(measure_resumes)->Arg(1)->Arg(16)->Arg(256);
 
 }  // namespace
 }  // namespace cedarline::directory

@@ -62,8 +62,9 @@ TEST_F(DatagramTest, EveryCorruptedRequestIsDroppedAndCounted) {
     }
   }
   network.run_for(reply_deadline);
-  const DropCounters& drops = replica.get_statistics().drops;
-  EXPECT_EQ(drops.malformed + drops.unauthenticated, corrupted_count);
+  EXPECT_EQ(
+      replica.get_statistics().drops.malformed + replica.get_statistics().drops.unauthenticated,
+      corrupted_count);
 }
 
 TEST_F(DatagramTest, StatusQueryReturnsTheReplicaStatus) {

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "directory/core/admission.hpp"
+#include "directory/core/proposer.hpp"
+#include "directory/core/rate_limits.hpp"
+
+namespace cedarline::directory {
+
+/// The parts of a replica that its front ends share. Each is thread-safe, so the number of front
+/// ends changes neither a limit nor the number of log entries.
+struct DirectoryCore {
+  /// Loads the session table from `store`, and throws InputError for an unknown format. After
+  /// replacing the store's contents, construct a new one. `proposer_id` is random.
+  DirectoryCore(TimePoint now, const DirectoryConfig& config, const crypto::Suite& crypto_suite,
+                std::uint64_t proposer_id, ReplicatedLog& log, KeyValueStore& store)
+      : suite(crypto_suite),
+        replica_index(config.replica_index),
+        state(now, store, config.replica_index, config.replica_count),
+        authority(suite, config.keys),
+        admission(authority, state),
+        proposer(now, config, proposer_id, state, log) {
+    admission.set_tier_capacity(config.sign_in_capacity);
+  }
+
+  /// Applies the entry and commits the store at `revision`; one thread calls it. The permit wait
+  /// counts from `now`, so read the clock after receiving the entry. For the first copy of an entry
+  /// of this replica, returns what each front end can now answer.
+  RequestsByFrontEnd apply_entry(TimePoint now, Revision revision, ByteView entry) {
+    return proposer.complete_entry(now, state.apply_entry(now, revision, entry));
+  }
+
+  ReplicaStatus get_status(TimePoint now) const {
+    ReplicaStatus status{.replica_index = replica_index,
+                         .is_serving = proposer.has_recent_commit(now)};
+    admission.fill_status(now, status);
+    const auto lock = state.lock_for_reading();
+    status.revision = to_underlying(state.get_revision());
+    state.get_pool().fill_status(status);
+    return status;
+  }
+
+  const crypto::Suite& suite;
+  const std::uint32_t replica_index;
+  ReplicatedState state;
+  const Authority authority;
+  Admission admission;
+  Proposer proposer;
+  GuessLimiter guess_limiter;
+  SessionLimiters session_limiters;
+};
+
+}  // namespace cedarline::directory

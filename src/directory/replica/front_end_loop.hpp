@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <stop_token>
+
+#include "crypto/secure_random.hpp"
+#include "directory/core/front_end.hpp"
+#include "directory/replica/service_state.hpp"
+#include "runtime/node_driver.hpp"
+
+namespace cedarline::directory {
+
+/// One FrontEnd with its own event loop and sockets. The kernel divides the clients among the loops
+/// of a replica by source address.
+class FrontEndLoop {
+ public:
+  /// Datagrams are dropped unless `is_caught_up`. Throws InputError if the address cannot be bound.
+  FrontEndLoop(DirectoryCore& core, std::uint32_t index, const ReplicaConfig& config,
+               const std::atomic<bool>& is_caught_up);
+
+  void run_until_stopped(const std::stop_token& stop_token);
+
+  // Any thread may call these.
+
+  void post_answers(PendingRequests requests);
+  /// Sets the policy, and refreshes what get_statistics returns.
+  void post_refresh(const Policy& policy);
+  DirectoryStatistics get_statistics() const { return statistics_.load(); }
+
+ private:
+  Policy policy_;
+  crypto::SecureRandom random_;
+  runtime::EventLoop loop_;
+  runtime::SocketTransport transport_;
+  FrontEnd front_end_;
+  runtime::NodeDriver driver_;
+  Guarded<DirectoryStatistics> statistics_;
+};
+
+}  // namespace cedarline::directory
