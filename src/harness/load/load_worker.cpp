@@ -12,7 +12,11 @@ namespace cedarline::harness {
 namespace {
 
 constexpr Duration tick_interval = 500us;
-constexpr std::size_t closed_loop_request_count = 1500;
+/// A closed loop adapts its concurrency to this latency, so that it does not overload the
+/// directory.
+constexpr Duration closed_loop_latency_target = 60ms;
+constexpr std::size_t concurrency_min = 32;
+constexpr std::size_t concurrency_max = 4096;
 constexpr Duration closed_loop_timeout = 60s;
 /// A generator that has fallen behind must still read its sockets.
 constexpr int arrivals_per_tick_max = 512;
@@ -73,9 +77,14 @@ LoadStatistics LoadWorker::run_closed_loop(
     }
   }
   LoadStatistics statistics;
+  std::size_t concurrency = concurrency_min;
   TimePoint last_answer_time = runtime::read_boot_clock();
   record_outcome_ = [&](const Operation& operation, OperationOutcome outcome, Duration latency) {
     statistics.add_operation(kind, outcome, latency);
+    const bool is_fast =
+        outcome == OperationOutcome::succeeded && latency < closed_loop_latency_target;
+    concurrency =
+        std::clamp(is_fast ? concurrency + 1 : concurrency - 1, concurrency_min, concurrency_max);
     if (outcome == OperationOutcome::refused || outcome == OperationOutcome::timed_out) {
       queue.push_back(operation.user);
     } else {
@@ -87,7 +96,7 @@ LoadStatistics LoadWorker::run_closed_loop(
       throw std::runtime_error(fmt::format("the directory has served no {} for {} s",
                                            get_kind_name(kind), to_seconds(closed_loop_timeout)));
     }
-    for (; !queue.empty() && requests_.size() < closed_loop_request_count; queue.pop_front()) {
+    for (; !queue.empty() && requests_.size() < concurrency; queue.pop_front()) {
       operations_.start_operation({.kind = kind, .user = queue.front(), .scheduled_time = now});
     }
     return requests_.size() > 0;
