@@ -1,5 +1,5 @@
-find_package(CLI11 REQUIRED)
-find_package(mimalloc REQUIRED)
+find_package(CLI11 REQUIRED GLOBAL)
+find_package(mimalloc REQUIRED GLOBAL)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(cedarline ${sources})

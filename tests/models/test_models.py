@@ -1,4 +1,4 @@
-"""Checks the models in models/ exhaustively with spin."""
+"""Checks each model in models/ exhaustively with spin."""
 
 import subprocess
 from pathlib import Path
@@ -6,11 +6,17 @@ from pathlib import Path
 import pytest
 
 MODEL_DIRECTORY = Path(__file__).resolve().parents[2] / "models"
-BROKEN_VARIANTS = {
-    "recovery": ["UNGUARDED", "MAJORITY_OFFERS", "UNFENCED", "EARLY_DISCARD"],
-    "sessions": ["UNCONDITIONAL_LOGIN", "UNCONDITIONAL_RESUME", "NO_PERMIT_WAIT",
-                 "NO_RESTART_WAIT", "PERMIT_FROM_RECEIPT"],
-}
+# The model, a part of the assertion that must fail, and the variants.
+WEAKENED_RULES = [
+    ("recovery", "((acknowledged", ["UNGUARDED", "MAJORITY_OFFERS", "UNFENCED", "EARLY_DISCARD"]),
+    ("permits", "acknowledged_epoch", ["NO_PERMIT_WAIT", "LOCAL_PERMITS", "NO_RESTART_WAIT",
+                                       "STALE_READ", "EXPIRY_FROM_REPLY"]),
+    ("permits", "owner==", ["NO_OWNERSHIP_CHECK"]),
+    ("permits", "epoch==0", ["NO_COUNTER_CHECK"]),
+    ("logins", "later_logins", ["NO_GENERATION_CHECK", "NO_MARGIN", "REPEAT_KEEPS_DATE",
+                                "REPEAT_VOIDS_NOTHING"]),
+    ("logins", "command_time", ["UNDATED_RETRY", "DATE_AT_COMMIT", "NO_RENEWAL"]),
+]
 
 
 def run_verifier(directory: Path, model: str, *definitions: str) -> str:
@@ -22,14 +28,17 @@ def run_verifier(directory: Path, model: str, *definitions: str) -> str:
                           check=False).stdout
 
 
-@pytest.mark.parametrize("model", BROKEN_VARIANTS)
-def test_rules_keep_the_promises(tmp_path: Path, model: str) -> None:
+@pytest.mark.parametrize("model", sorted(path.stem for path in MODEL_DIRECTORY.glob("*.pml")))
+def test_every_assertion_holds(tmp_path: Path, model: str) -> None:
     output = run_verifier(tmp_path, model)
     assert "errors: 0" in output
     assert "Search not completed" not in output and "depth too small" not in output
 
 
-@pytest.mark.parametrize("model, variant", [
-    (model, variant) for model, variants in BROKEN_VARIANTS.items() for variant in variants])
-def test_weakened_rules_break_a_promise(tmp_path: Path, model: str, variant: str) -> None:
-    assert "pan:1: assertion violated" in run_verifier(tmp_path, model, f"-D{variant}")
+@pytest.mark.parametrize("model, assertion, variant", [
+    pytest.param(model, assertion, variant, id=variant)
+    for model, assertion, variants in WEAKENED_RULES for variant in variants])
+def test_weakened_rule_violates_its_assertion(tmp_path: Path, model: str, assertion: str,
+                                              variant: str) -> None:
+    lines = run_verifier(tmp_path, model, f"-D{variant}").splitlines()
+    assert any("assertion violated" in line and assertion in line for line in lines), lines

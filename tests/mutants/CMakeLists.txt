@@ -3,7 +3,6 @@
 file(GLOB patches CONFIGURE_DEPENDS */*.patch)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${patches})
 get_target_property(libraries cedarline LINK_LIBRARIES)
-list(FILTER libraries INCLUDE REGEX "^cedarline_")
 add_custom_target(mutants)
 foreach(patch IN LISTS patches)
   cmake_path(GET patch STEM name)

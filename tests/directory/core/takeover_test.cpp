@@ -46,6 +46,40 @@ TEST_F(TakeoverTest, StaleReplicaGrantsNoPermitAndAnswersNoRead) {
   EXPECT_FALSE(cluster.replicas[0].directory->get_status(network.now).is_serving);
 }
 
+// A tunnel's supernode is on the path of the requests and of the replies.
+TEST_F(TakeoverTest, WithheldOrReplayedPermitDoesNotRingTheOldSession) {
+  SessionDevice& old_device = add_signed_in_device("ann");
+  std::vector<Packet> replies;
+  network.filter = [&](const Packet& packet) {
+    if (packet.destination.address == old_device.host.address) {
+      replies.push_back(packet);
+    }
+    return packet.destination.address != old_device.host.address;
+  };
+  std::vector<Result<overlay::RingPermit>> permits;
+  const auto start_request = [&] {
+    old_device.get_session().request_permit(
+        network.now, old_device.get_session_id(),
+        [&](TimePoint, const auto& permit) { permits.push_back(permit); });
+  };
+  start_request();
+  add_signed_in_device("ann");
+  old_device.handle_datagram(network.now, {}, replies.at(0).datagram);
+  EXPECT_LT(permits.at(0).value().expiry, network.now);
+
+  std::vector<Packet> requests;
+  record_packets(old_device, requests, false);
+  start_request();
+  old_device.handle_datagram(network.now, {}, replies[0].datagram);
+  // Both datagrams have the request's nonce after the header.
+  std::copy_n(requests.at(0).datagram.begin() + wire::header_size, sizeof(std::uint64_t),
+              replies[0].datagram.begin() + wire::header_size);
+  old_device.handle_datagram(network.now, {}, replies[0].datagram);
+  network.run_for(reply_deadline);
+  EXPECT_EQ(old_device.drops.unauthenticated, 1);
+  EXPECT_EQ(get_error_code(permits.at(1)), ErrorCode::unavailable);
+}
+
 TEST_F(TakeoverTest, ReplacedOrBlockedCallerGetsNoPermit) {
   SessionDevice& callee = add_signed_in_device("ann");
   const link::SessionId old_caller = add_signed_in_device("bob").get_session_id();
