@@ -12,6 +12,7 @@ namespace {
 
 /// The only datagram of the family: the header and the nonce.
 constexpr std::uint8_t dial_back_type = 0;
+constexpr std::size_t padding_size = reachability::DialBackRequest::PADDING_SIZE;
 constexpr std::size_t dialers_max = 4;
 constexpr std::size_t intermediaries_max = 2;
 /// Gaining the verdict takes two dial-backs in one round, and losing it four rounds with none, so
@@ -85,6 +86,7 @@ void Reachability::request_dial_back(TimePoint now, const Address& intermediary,
   reachability::DialBackRequest request;
   request.set_nonce(dial_backs_.back().nonce);
   request.set_dialer(dialer.to_integer());
+  request.mutable_padding()->resize(padding_size);
   port_.send_request(now, port_.connect(now, intermediary), link::Channel::reachability,
                      wire::serialize_message(request), request_timeout,
                      [this](TimePoint, std::optional<ByteView> response) {
@@ -95,7 +97,8 @@ void Reachability::request_dial_back(TimePoint now, const Address& intermediary,
 void Reachability::handle_message(TimePoint now, const link::Message& message) {
   auto request = wire::parse_message<reachability::DialBackRequest>(message.payload);
   if (!request || !message.request || !message.session ||
-      request->hop_case() == reachability::DialBackRequest::HOP_NOT_SET) {
+      request->hop_case() == reachability::DialBackRequest::HOP_NOT_SET ||
+      (request->has_dialer() && request->padding().size() < padding_size)) {
     ++context_.drops.malformed;
     return;
   }
