@@ -23,6 +23,7 @@ scenario = "small.toml"
 [[group]]
 name = "sweep"
 sweep = {"event.0.fraction" = [0.1, 0.3], "event.0.window" = ["2s"]}
+sweep_overrides = {"event.0.fraction=0.3" = ["duration=12s"]}
 heat_maps = ["call_failure_rate"]
 """
 
@@ -49,6 +50,8 @@ def test_resume_repeats_only_missing_runs(tmp_path: Path) -> None:
     first = run_tool(tmp_path, *arguments)
     assert first.stderr.count("exit status 0") == 2
     assert (tmp_path / "sweep-heat-map.png").exists()
+    assert [json.loads(path.read_text())["scenario"]["duration"]
+            for path in sorted(tmp_path.glob("sweep/*/*/report.json"))] == [10, 12]
     (tmp_path / "sweep/0.3-2s/seed-default/report.json").unlink()
     second = run_tool(tmp_path, *arguments)
     assert second.stderr.count("exit status") == 1 and second.stdout == first.stdout

@@ -38,6 +38,8 @@ class Group:
     variants: dict[str, list[str]] = dataclasses.field(default_factory=dict)
     # The values of each scenario key. Every combination is a variant.
     sweep: dict[str, list[Any]] = dataclasses.field(default_factory=dict)
+    # For a KEY=VALUE of the sweep, the further overrides that go with it.
+    sweep_overrides: dict[str, list[str]] = dataclasses.field(default_factory=dict)
     # Metrics or counters of report.json.
     columns: list[str] = dataclasses.field(default_factory=DEFAULT_COLUMNS.copy)
     # Panels of plots.TIMELINE_PANELS to draw for each variant's first seed.
@@ -49,8 +51,10 @@ class Group:
         variants = dict(self.variants)
         if self.sweep:
             for values in itertools.product(*self.sweep.values()):
-                variants[", ".join(map(str, values))] = [
-                    f"{key}={value}" for key, value in zip(self.sweep, values)]
+                settings = [f"{key}={value}" for key, value in zip(self.sweep, values)]
+                variants[", ".join(map(str, values))] = settings + [
+                    override for setting in settings
+                    for override in self.sweep_overrides.get(setting, [])]
         return variants or {self.name: []}
 
     def list_runs(self, output_directory: Path) -> list[Run]:
@@ -70,25 +74,32 @@ def make_file_name(name: str) -> str:
     return re.sub(r"[^\w.+-]+", "-", name).strip(".") or "unnamed"
 
 
-def parse_group(table: dict[str, Any], path: Path) -> Group:
+def check_keys(table: dict[str, Any], path: Path) -> None:
     defaults = vars(Group("", ""))
     for key, value in table.items():
         if key not in defaults:
             raise BatchError(f"{path}: unknown key {key}; the keys are {', '.join(defaults)}")
         if not isinstance(value, type(defaults[key])):
             raise BatchError(f"{path}: {key} must be a {type(defaults[key]).__name__}: {value!r}")
+
+
+def parse_group(common: dict[str, Any], table: dict[str, Any], path: Path) -> Group:
+    check_keys(common, path)
+    check_keys(table, path)
+    table = common | table | {key: common.get(key, []) + table.get(key, [])
+                              for key in ("overrides", "options")}
     if not {"name", "scenario"} <= table.keys():
         raise BatchError(f"{path}: each [[group]] needs name and scenario")
     return dataclasses.replace(Group(**table), scenario=str(path.parent / table["scenario"]))
 
 
 def load_batch_file(path: Path) -> list[Group]:
-    """Return each [[group]]. Top-level keys are the defaults of every group."""
+    """Return each [[group]]. It inherits the top-level keys, and extends overrides and options."""
     try:
-        defaults = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        common = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except (OSError, ValueError) as error:
         raise BatchError(f"{path}: {error}") from error
-    tables = defaults.pop("group", None)
+    tables = common.pop("group", None)
     if not isinstance(tables, list):
         raise BatchError(f"{path}: a batch file needs at least one [[group]]")
-    return [parse_group(defaults | table, path) for table in tables]
+    return [parse_group(common, table, path) for table in tables]
