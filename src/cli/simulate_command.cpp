@@ -20,6 +20,8 @@ struct SimulateArguments {
   ScenarioArguments scenario;
   std::optional<std::size_t> thread_count;
   std::uint64_t schedule_count = 0;
+  harness::DrawOptions draw;
+  bool keeps_reports = false;
   bool omits_history = false;
 };
 
@@ -52,7 +54,7 @@ int run_simulate_command(const SimulateArguments& arguments) {
   const harness::FaultSearchOptions options{
       arguments.schedule_count,
       arguments.thread_count.value_or(std::max(std::thread::hardware_concurrency(), 1U)),
-      arguments.scenario.get_output_directory()};
+      arguments.scenario.get_output_directory(), arguments.draw, arguments.keeps_reports};
   return harness::search_fault_schedules(scenario, options, std::cout) == 0 ? 0 : 1;
 }
 
@@ -67,11 +69,23 @@ void add_simulate_command(CLI::App& app) {
                   "Threads to use; the history does not depend on it")
       ->check(CLI::Range(1, thread_count_max));
   command.add_flag("--no-history", arguments->omits_history, "Write only the reports");
+  CLI::Option* random_faults = command
+                                   .add_option("--random-faults", arguments->schedule_count,
+                                               "Replace the events by this many random fault "
+                                               "schedules, and judge the safety promises")
+                                   ->check(CLI::PositiveNumber);
   command
-      .add_option(
-          "--random-faults", arguments->schedule_count,
-          "Replace the events by this many random fault schedules, and judge the safety promises")
-      ->check(CLI::PositiveNumber);
+      .add_flag("--random-settings", arguments->draw.draws_settings,
+                "Also draw the population, NAT mix, link, supernodes, directory and traffic")
+      ->needs(random_faults);
+  command
+      .add_flag("--storms-only", arguments->draw.is_storm_only,
+                "Draw only restarts of at most 30% and minority faults, and judge every promise")
+      ->needs(random_faults);
+  command
+      .add_flag("--keep-reports", arguments->keeps_reports,
+                "Keep the scenario and the reports of schedules that pass")
+      ->needs(random_faults);
   command.callback([arguments] {
     if (const int status = run_simulate_command(*arguments); status != 0) {
       throw CLI::RuntimeError(status);

@@ -17,17 +17,17 @@
 namespace cedarline::harness {
 namespace {
 
-constexpr std::array safety_promises{"durability", "sign_in_deadline", "single_session",
-                                     "no_stale_ring"};
+constexpr std::array<std::string_view, 4> safety_promises{"durability", "sign_in_deadline",
+                                                          "single_session", "no_stale_ring"};
 constexpr double log_fault_probability = 0.002;
 constexpr std::uint64_t progress_line_count = 20;
 
 /// Returns the schedule's line of schedules.jsonl. It has the key `failure` if the schedule failed.
-nlohmann::json simulate_schedule(const Scenario& base, std::uint64_t seed,
+nlohmann::json simulate_schedule(const Scenario& base, std::uint64_t seed, DrawOptions draw,
                                  const std::filesystem::path& output_directory) {
   nlohmann::json result{{"seed", seed}};
   try {
-    const Scenario scenario = draw_fault_scenario(base, seed);
+    const Scenario scenario = draw_fault_scenario(base, seed, draw);
     std::filesystem::create_directories(output_directory);
     std::ofstream(output_directory / "scenario.toml") << scenario.resolved_toml;
     Evaluation evaluation({.runner = "simulate", .scenario = scenario.resolved_toml},
@@ -42,8 +42,13 @@ nlohmann::json simulate_schedule(const Scenario& base, std::uint64_t seed,
     result["exit_status"] = evaluation.write_reports(summary);
     const auto report = nlohmann::json::parse(std::ifstream(output_directory / "report.json"));
     result["metrics"] = report.at("metrics");
-    for (const char* promise : safety_promises) {
-      const nlohmann::json& verdict = report.at("promises").at(promise);
+    if (draw.is_storm_only && !report.at("invalid_reasons").empty()) {
+      result["failure"] = report.at("invalid_reasons").front();
+    }
+    for (const auto& [promise, verdict] : report.at("promises").items()) {
+      if (!draw.is_storm_only && std::ranges::count(safety_promises, promise) == 0) {
+        continue;
+      }
       result["checked"][promise] = verdict.at("checked");
       if (verdict.at("violations") != 0) {
         result["failure"] = fmt::format("{} is violated", promise);
@@ -70,7 +75,7 @@ std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOpti
     for (std::uint64_t index = next_index++; index < options.schedule_count; index = next_index++) {
       const std::uint64_t seed = base.seed + index;
       const auto run_directory = options.output_directory / fmt::format("seed-{}", seed);
-      nlohmann::json result = simulate_schedule(base, seed, run_directory);
+      nlohmann::json result = simulate_schedule(base, seed, options.draw, run_directory);
       const std::scoped_lock lock(result_mutex);
       results << result << '\n';
       for (const auto& [promise, count] : result["checked"].items()) {
@@ -82,7 +87,8 @@ std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOpti
             "FAILED seed {0}: {1}. See {2}; repeat with --seed {0} --random-faults 1\n", seed,
             result["failure"].get<std::string>(), run_directory.string());
       } else if (options.schedule_count > 1) {
-        std::filesystem::remove_all(run_directory);
+        std::filesystem::remove_all(options.keeps_reports ? run_directory / "history.jsonl.zst"
+                                                          : run_directory);
       }
       if (++finished_count % (options.schedule_count / progress_line_count + 1) == 0) {
         output << fmt::format("{} of {} schedules\n", finished_count, options.schedule_count);

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <ostream>
 
-#include "harness/scenario/scenario.hpp"
+#include "harness/simulator/random_faults.hpp"
 
 namespace cedarline::harness {
 
@@ -11,6 +11,8 @@ struct FaultSearchOptions {
   std::uint64_t schedule_count = 1;
   std::size_t thread_count = 1;
   std::filesystem::path output_directory;
+  DrawOptions draw;
+  bool keeps_reports = false;
 };
 
 /// Simulates random fault schedules with consecutive seeds from `base.seed`, and judges the four

@@ -1,23 +1,20 @@
 #include "harness/simulator/random_faults.hpp"
 
-#include <cmath>
 #include <sstream>
 
 #include <fmt/core.h>
 #include <toml++/toml.h>
 
+#include "base/ids.hpp"
 #include "base/random.hpp"
 #include "harness/scenario/parser.hpp"
+#include "harness/simulator/random_settings.hpp"
 
 namespace cedarline::harness {
 namespace {
 
 /// A harmed disk counts as harmed until its replica has caught up.
 constexpr Duration disk_recovery_margin = 10s;
-
-std::string format_milliseconds(Duration duration) {
-  return fmt::format("{}ms", to_milliseconds(duration).count());
-}
 
 class ScheduleGenerator {
  public:
@@ -36,10 +33,17 @@ class ScheduleGenerator {
     return std::move(events_);
   }
 
+  toml::array draw_storm_events() {
+    add_storm();
+    while (random_.draw_bernoulli(0.5)) {
+      add_minority_fault();
+    }
+    return std::move(events_);
+  }
+
  private:
-  /// Small values are as likely as large ones in each order of magnitude.
   double draw_log_uniform(double low, double high) {
-    return low * std::pow(high / low, random_.draw_fraction());
+    return harness::draw_log_uniform(random_, low, high);
   }
   Duration draw_length(Duration low, Duration high) {
     return from_seconds(draw_log_uniform(to_seconds(low), to_seconds(high)));
@@ -83,6 +87,35 @@ class ScheduleGenerator {
     event.insert("repeat", random_.draw_bernoulli(0.2) ? 3 : 1);
     event.insert("graceful", random_.draw_bernoulli(0.2));
     event.insert("lose_state_fraction", draw_log_uniform(0.01, 1));
+  }
+
+  void add_storm() {
+    toml::table& event = add_peer_event("restart", 1);
+    event.insert_or_assign("at", draw_length_text(1s, 15s));
+    event.insert_or_assign("fraction", std::min(0.1 + 0.4 * random_.draw_fraction(), 0.3));
+    event.insert("supernode_fraction", draw_log_uniform(0.2, 0.7));
+    event.insert("window", draw_length_text(1s, base_.duration / 2));
+    const Duration downtime = draw_length(2s, 30s);
+    event.insert("downtime",
+                 toml::array{format_milliseconds(downtime), format_milliseconds(2 * downtime)});
+    event.insert("repeat", random_.draw_bernoulli(0.25) ? 3 : 1);
+    event.insert("graceful", random_.draw_bernoulli(0.25));
+    event.insert("lose_state_fraction", std::min(draw_log_uniform(0.01, 3), 1.0));
+  }
+
+  void add_minority_fault() {
+    const Duration time = random_.draw_duration({}, base_.duration * 3 / 4);
+    const Duration duration = draw_length(1s, 40s);
+    if (!try_reserve_disk_fault({time, time + duration + disk_recovery_margin})) {
+      return;  // Two minorities at a time may be a majority.
+    }
+    const auto& faults = enum_names<DirectoryFault>;
+    const auto target = random_.draw_below(to_underlying(DirectoryTarget::all));
+    events_.push_back(toml::table{{"kind", "directory_fault"},
+                                  {"at", format_milliseconds(time)},
+                                  {"fault", faults[random_.draw_below(faults.size())]},
+                                  {"target", enum_names<DirectoryTarget>[target]},
+                                  {"duration", format_milliseconds(duration)}});
   }
 
   void add_suspend() {
@@ -154,16 +187,28 @@ class ScheduleGenerator {
   std::vector<DurationRange> disk_faults_;
 };
 
-}  // namespace
-
-Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed) {
-  toml::table table = toml::parse(base.resolved_toml);
-  table.erase("expect");
-  table.insert_or_assign("seed", static_cast<std::int64_t>(seed));
-  table.insert_or_assign("event", ScheduleGenerator(base, seed).draw_events());
+Scenario parse_table(const toml::table& table, std::uint64_t seed) {
   std::ostringstream text;
   text << table;
   return parse_scenario(text.str(), fmt::format("random fault schedule {}", seed));
+}
+
+}  // namespace
+
+Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed, DrawOptions options) {
+  toml::table table = toml::parse(base.resolved_toml);
+  table.erase("expect");
+  table.insert_or_assign("seed", static_cast<std::int64_t>(seed));
+  if (options.draws_settings) {
+    SeededRandom random(mix_bits(seed));
+    table.erase("event");
+    draw_settings(random, table);
+  }
+  const Scenario settings = parse_table(table, seed);
+  ScheduleGenerator generator(settings, seed);
+  table.insert_or_assign(
+      "event", options.is_storm_only ? generator.draw_storm_events() : generator.draw_events());
+  return parse_table(table, seed);
 }
 
 }  // namespace cedarline::harness

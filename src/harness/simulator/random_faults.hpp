@@ -4,8 +4,15 @@
 
 namespace cedarline::harness {
 
+struct DrawOptions {
+  /// Also draws the population, NAT mix, link, supernodes, directory and traffic.
+  bool draws_settings = false;
+  /// Draws only the events under which all seven promises are judged.
+  bool is_storm_only = false;
+};
+
 /// Returns `base` with the given seed, no expectations, and in place of its events a schedule drawn
 /// from the seed that has every kind of fault. It harms at most a minority of disks at a time.
-Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed);
+Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed, DrawOptions options = {});
 
 }  // namespace cedarline::harness

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <toml++/toml.h>
+
+#include "base/random.hpp"
+
+namespace cedarline::harness {
+
+/// Each order of magnitude between `low` and `high` is equally likely.
+double draw_log_uniform(Random& random, double low, double high);
+
+std::string format_milliseconds(Duration duration);
+
+/// Replaces the tables population, nat, link, supernode, directory and traffic of `scenario` by
+/// random ones. The eligible peers always have the slots and the uplink for the drawn load.
+void draw_settings(Random& random, toml::table& scenario);
+
+}  // namespace cedarline::harness
