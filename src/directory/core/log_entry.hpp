@@ -58,8 +58,8 @@ inline void write_command(wire::Writer& writer, const proto::Command& command) {
   wire::write_message(writer, command);
 }
 
-inline std::optional<proto::Command> read_protobuf_command(wire::Reader& reader) {
-  return wire::parse_message<proto::Command>(reader.read_bytes(reader.read<std::uint16_t>()));
+inline ByteView read_protobuf_command(wire::Reader& reader) {
+  return reader.read_bytes(reader.read<std::uint16_t>());
 }
 
 }  // namespace cedarline::directory

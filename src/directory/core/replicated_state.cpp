@@ -34,6 +34,18 @@ bool is_condition_met(const SessionRow& row, const SignInCommand& command) {
              : row.generation == command.condition;
 }
 
+std::vector<UserId> list_sign_in_users(wire::Reader commands) {
+  std::vector<UserId> users;
+  while (commands.is_valid() && commands.get_remaining_size() > 0) {
+    if (const auto type = commands.read<CommandType>(); type == CommandType::protobuf) {
+      read_protobuf_command(commands);
+    } else {
+      users.push_back(read_sign_in_command(commands, type).user);
+    }
+  }
+  return users;
+}
+
 }  // namespace
 
 ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_index,
@@ -69,6 +81,8 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
 EntryHeader ReplicatedState::apply_entry(TimePoint now, Revision revision, ByteView entry) {
   wire::Reader reader = open_versioned_value(entry, "a log entry");
   const auto header = reader.read<EntryHeader>();
+  // This is the only thread that writes, so it may read without the lock.
+  sessions_.prefetch_rows(list_sign_in_users(reader));
   const std::scoped_lock lock(mutex_);
   advance_clocks(now, header);
   // Skipping a command that other replicas apply would diverge from them, so a bad one is fatal.
@@ -76,7 +90,7 @@ EntryHeader ReplicatedState::apply_entry(TimePoint now, Revision revision, ByteV
     const auto type = reader.read<CommandType>();
     CEDARLINE_CHECK(type <= CommandType::protobuf);
     if (type == CommandType::protobuf) {
-      const auto command = read_protobuf_command(reader);
+      const auto command = wire::parse_message<proto::Command>(read_protobuf_command(reader));
       CEDARLINE_CHECK(command && command->operation_case() != proto::Command::OPERATION_NOT_SET);
       apply_command(now, *command);
     } else {

@@ -7,6 +7,7 @@ namespace {
 
 /// Above 1, so that erasure outpaces the creation of deltas.
 constexpr std::uint64_t erasures_per_delta_max = 8;
+constexpr std::size_t prefetch_distance = 16;
 
 }  // namespace
 
@@ -63,6 +64,17 @@ const SessionRow* SessionTable::find_row(UserId user) const {
     return nullptr;
   }
   return &(*pages_[match->second / rows_per_page])[match->second % rows_per_page];
+}
+
+void SessionTable::prefetch_rows(std::span<const UserId> users) const {
+  for (std::size_t index = 0; index < users.size() + prefetch_distance; ++index) {
+    if (index < users.size()) {
+      index_[to_underlying(users[index]) % index_shard_count].prefetch(users[index]);
+    }
+    if (index >= prefetch_distance) {
+      __builtin_prefetch(find_row(users[index - prefetch_distance]));
+    }
+  }
 }
 
 void SessionTable::put_row(const SessionRow& row) {

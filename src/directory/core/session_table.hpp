@@ -46,6 +46,8 @@ class SessionTable {
   explicit SessionTable(KeyValueStore& store);
 
   const SessionRow* find_row(UserId user) const;
+  /// Overlaps the cache misses of later calls to find_row.
+  void prefetch_rows(std::span<const UserId> users) const;
   void put_row(const SessionRow& row);
   std::size_t size() const { return row_count_; }
 
