@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Imports accounts into three local replicas, and measures them under `cedarline load`.
+"""Imports accounts into local replicas, and measures them under `cedarline load`.
 
 Arguments that are not listed here go to `cedarline load`. docs/directory-performance.md has
 examples, and describes the output.
@@ -177,6 +177,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--work-directory", type=Path, required=True,
                         help="keeps the imported store for later runs")
     parser.add_argument("--accounts", type=int, required=True)
+    parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=NUMBER",
                         help="a value of replica.toml, such as threads=4")
     parser.add_argument("--replica-cores", type=parse_cores, nargs="+", default=[None],
@@ -200,7 +201,8 @@ def run_measurement(options: argparse.Namespace, load_arguments: list[str]) -> i
 
         if options.rebuild_directory:
             options.rebuild_directory = create_temporary_directory(options.rebuild_directory)
-        cluster = stack.enter_context(Cluster(create_temporary_directory(options.work_directory)))
+        cluster = stack.enter_context(
+            Cluster(create_temporary_directory(options.work_directory), options.replicas))
         for replica in cluster.replicas:
             replica.wipe_disk()
             shutil.copytree(image, replica.data_directory, copy_function=link_or_copy_file)

@@ -29,7 +29,7 @@ constexpr std::uint32_t uncharged_count_max = 6;
 
 AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& policy,
                                               const AdmissionRequest& request) {
-  const auto& [client_id, token, has_cookie, queue_delay] = request;
+  const auto& [client_id, token, has_cookie, is_authenticated, queue_delay] = request;
   const std::optional<Slot> slot = verify_token(now, client_id, token);
   const bool is_continuation = slot && slot->is_continuation;
   const std::scoped_lock lock(mutex_);
@@ -58,7 +58,8 @@ AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& polic
     return {Verdict::admit};
   }
   // Only a client that is still waiting returns a cookie, so abandoned attempts book nothing.
-  if (!has_cookie && !has_slot) {
+  // A saturated replica cannot afford the second exchange, which doubles the cost of a refusal.
+  if (!has_cookie && !has_slot && !(is_authenticated && estimator_.is_saturated(now))) {
     return {Verdict::demand_cookie};
   }
   return book_slot(now, client);
@@ -76,6 +77,11 @@ bool Admission::try_consume_capacity(TimePoint now) {
   }
   consume_capacity(now);
   return true;
+}
+
+bool Admission::is_saturated(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return estimator_.is_saturated(now);
 }
 
 void Admission::set_tier_capacity(double sign_ins_per_second) {

@@ -15,6 +15,7 @@ struct AdmissionRequest {
   std::uint64_t client_id = 0;
   AdmissionToken token;
   bool has_cookie = false;
+  bool is_authenticated = false;
   /// In the socket and before the log.
   Duration queue_delay{};
 };
@@ -51,6 +52,7 @@ class Admission {
   /// For a request that was enqueued.
   bool try_consume_capacity(TimePoint now);
 
+  bool is_saturated(TimePoint now) const;
   void set_tier_capacity(double sign_ins_per_second);
   void fill_status(TimePoint now, ReplicaStatus& status) const;
 

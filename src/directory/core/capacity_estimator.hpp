@@ -12,6 +12,8 @@ namespace cedarline::directory {
 class CapacityEstimator {
  public:
   double get_rate() const { return rate_; }
+  /// Returns whether a queue has lately persisted, which means that CPU or disk is the limit.
+  bool is_saturated(TimePoint now) const { return now < saturation_end_time_; }
   void count_admission() { ++admission_count_; }
 
   void add_queue_delay(TimePoint now, Duration queue_delay) {
@@ -22,6 +24,9 @@ class CapacityEstimator {
     const double elapsed_seconds = to_seconds(now - window_start_);
     const double admitted_rate = admission_count_ / elapsed_seconds;
     const double queue_growth = to_seconds(queue_delay - initial_queue_delay_) / elapsed_seconds;
+    if (min_queue_delay_ > queue_delay_target) {
+      saturation_end_time_ = now + saturation_hold_duration;
+    }
     if (min_queue_delay_ <= queue_delay_target) {
       rate_ = std::min(rate_ * increase_factor, rate_max);
     } else if (admitted_rate > rate_min && queue_growth > -drain_rate_min) {
@@ -39,6 +44,8 @@ class CapacityEstimator {
  private:
   static constexpr Duration window = 100ms;
   static constexpr Duration queue_delay_target = 20ms;
+  /// Spans the time that the rate needs to rise to the capacity again.
+  static constexpr Duration saturation_hold_duration = 3s;
   static constexpr double increase_factor = 1.05;
   static constexpr Duration drain_duration = 1s;
   /// Seconds of delay per second. Lowering the rate while the queue drains faster would undershoot.
@@ -50,6 +57,7 @@ class CapacityEstimator {
 
   double rate_ = rate_max;
   TimePoint window_start_;
+  TimePoint saturation_end_time_ = TimePoint::min();
   std::uint32_t admission_count_ = 0;
   Duration initial_queue_delay_{};
   Duration min_queue_delay_{};

@@ -8,7 +8,7 @@
 
 namespace cedarline::directory {
 
-inline constexpr auto default_batch_interval = 5ms;
+inline constexpr auto default_batch_interval = 15ms;
 
 struct DirectoryConfig {
   /// Outlives the directory, and may change between inputs.

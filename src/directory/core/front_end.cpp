@@ -163,6 +163,7 @@ bool FrontEnd::try_admit(TimePoint now, const Input& input, std::uint64_t client
       {.client_id = client_id,
        .token = input.envelope.header.token,
        .has_cookie = has_valid_cookie(now, input),
+       .is_authenticated = input.envelope.type == DatagramType::resume_request,
        .queue_delay = socket_queue_delay_ + core_.proposer.get_queue_delay(now)});
   switch (decision.verdict) {
     case AdmissionDecision::Verdict::admit:
@@ -218,7 +219,7 @@ void FrontEnd::answer_requests(TimePoint now, PendingRequests requests) {
 void FrontEnd::handle_timeout(TimePoint now) {
   serve_arrival_queue(now);
   sign_in_service_.handle_timeout(now);
-  core_.proposer.handle_timeout(now);
+  core_.proposer.handle_timeout(now, core_.admission.is_saturated(now));
 }
 
 TimePoint FrontEnd::poll_timeout() const {

@@ -10,12 +10,15 @@ constexpr Duration recent_commit_age_max = 2500ms;
 /// A slow log gets larger entries, not more of them.
 constexpr std::size_t in_flight_count_max = 4;
 constexpr std::size_t waiting_count_max = 256;
-constexpr std::size_t batch_request_count_max = 1024;
-constexpr std::size_t batch_size_max = std::size_t{64} * 1024;
+constexpr std::size_t batch_request_count_max = 4096;
+constexpr std::size_t batch_size_max = std::size_t{192} * 1024;
 static_assert(batch_size_max + 2 * datagram_size_max <= log_entry_size_max);
 
 /// A batch expires as a whole, so its requests must be of similar age.
 constexpr Duration batch_open_duration_max = 100ms;
+/// An entry costs the tier as much CPU time as 300 resumes (journal/directory-performance.md).
+constexpr Duration saturated_batch_interval = 60ms;
+static_assert(saturated_batch_interval < batch_open_duration_max);
 /// By then the client has retransmitted, or has passed its deadline.
 constexpr Duration batch_lifetime = 3s;
 
@@ -71,7 +74,10 @@ RequestsByFrontEnd Proposer::complete_entry(TimePoint now, const EntryHeader& he
 Duration Proposer::get_queue_delay(TimePoint now) const {
   const std::scoped_lock lock(mutex_);
   const bool is_committing = last_commit_time_ >= now - repeat_timeout_min;
-  return is_committing && !waiting_.empty() ? now - waiting_.front().creation_time : Duration{};
+  if (!is_committing || waiting_.empty()) {
+    return {};
+  }
+  return std::max(now - waiting_.front().creation_time - batch_interval_, Duration{});
 }
 
 bool Proposer::has_recent_commit(TimePoint now) const {
@@ -84,14 +90,16 @@ DirectoryStatistics Proposer::get_statistics() const {
   return statistics_;
 }
 
-void Proposer::handle_timeout(TimePoint now) {
-  for (Bytes& entry : collect_due_entries(now)) {
+void Proposer::handle_timeout(TimePoint now, bool is_saturated) {
+  for (Bytes& entry : collect_due_entries(now, is_saturated)) {
     log_.append_entry(std::move(entry));
   }
 }
 
-std::vector<Bytes> Proposer::collect_due_entries(TimePoint now) {
+std::vector<Bytes> Proposer::collect_due_entries(TimePoint now, bool is_saturated) {
   const std::scoped_lock lock(mutex_);
+  batch_interval_ =
+      std::max<Duration>(config_.batch_interval, is_saturated ? saturated_batch_interval : 0ms);
   std::vector<Bytes> entries;
   for (std::deque<Batch>* batches : {&in_flight_, &waiting_}) {
     while (!batches->empty() && now - batches->front().creation_time > batch_lifetime) {
@@ -132,7 +140,7 @@ TimePoint Proposer::get_next_append_time() const {
     return no_deadline;
   }
   return std::max(waiting_.back().creation_time,
-                  last_append_time_ + (waiting_.size() > 1 ? Duration{} : config_.batch_interval));
+                  last_append_time_ + (waiting_.size() > 1 ? Duration{} : batch_interval_));
 }
 
 void Proposer::publish_state() {

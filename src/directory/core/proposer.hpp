@@ -81,7 +81,8 @@ class Proposer {
   Duration get_queue_delay(TimePoint now) const;
 
   bool has_recent_commit(TimePoint now) const;
-  void handle_timeout(TimePoint now);
+  /// A saturated replica spaces its entries further apart.
+  void handle_timeout(TimePoint now, bool is_saturated);
   TimePoint poll_timeout() const { return timeout_; }
   DirectoryStatistics get_statistics() const;
 
@@ -99,7 +100,7 @@ class Proposer {
   TimePoint get_next_append_time() const;
   void open_batch(TimePoint now);
   Batch& add_command(TimePoint now, ByteView command);
-  std::vector<Bytes> collect_due_entries(TimePoint now);
+  std::vector<Bytes> collect_due_entries(TimePoint now, bool is_saturated);
   Bytes prepare_entry(TimePoint now, Batch& batch);
   void publish_state();
 
@@ -117,6 +118,7 @@ class Proposer {
   std::deque<Batch> waiting_;
   std::deque<Batch> in_flight_;
   std::uint32_t sequence_ = 0;
+  Duration batch_interval_ = config_.batch_interval;
   TimePoint last_append_time_;
   TimePoint last_commit_time_ = TimePoint::min();
   RttEstimator commit_latency_;

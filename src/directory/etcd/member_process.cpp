@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <thread>
+
 #include <fmt/format.h>
 
 #include "directory/etcd/peer_url.hpp"
@@ -18,6 +20,8 @@ constexpr auto heartbeat_interval = 30ms;
 constexpr auto election_timeout = 300ms;
 /// etcd keeps this many entries in memory, plus 5,000 for slow followers.
 constexpr int snapshot_interval_entries = 5000;
+/// More only add wake-ups, and one would share heartbeats with snapshots.
+constexpr unsigned go_thread_count_max = 2;
 constexpr Duration socket_creation_timeout = 1s;
 
 std::vector<std::string> make_common_command(const Host& host, const fs::path& data_directory) {
@@ -67,6 +71,8 @@ runtime::ProcessOptions Host::make_process_options(const std::vector<std::string
   runtime::ProcessOptions options{
       .command = {"env", "--ignore-environment", "--ignore-signal=HUP",
                   "--chdir=" + socket_directory_.string(),
+                  fmt::format("GOMAXPROCS={}", std::clamp(std::thread::hardware_concurrency(), 1U,
+                                                          go_thread_count_max)),
                   fmt::format("PATH={}", search_path != nullptr ? search_path : "/usr/bin")}};
   options.command.insert(options.command.end(), command.begin(), command.end());
   return options;

@@ -16,7 +16,7 @@ static_assert(peer_port_count == 1 + recovery::member_slot_count);
 
 constexpr std::int64_t config_format_version = 1;
 constexpr std::int64_t thread_count_max = 256;
-/// Waiting for the next entry counts as queue delay in admission.
+/// A saturated replica lengthens the interval beyond this by itself.
 constexpr std::int64_t batch_interval_ms_max = 50;
 constexpr std::int64_t mib_max = 1 << 20;
 constexpr std::int64_t log_retention_mib_max = 2048;

@@ -14,8 +14,8 @@ namespace {
 constexpr Duration tick_interval = 500us;
 /// A closed loop adapts its concurrency to this latency, so that it does not overload the
 /// directory.
-constexpr Duration closed_loop_latency_target = 60ms;
-constexpr std::size_t concurrency_min = 32;
+constexpr Duration closed_loop_latency_target = 150ms;
+constexpr std::size_t concurrency_min = 64;
 constexpr std::size_t concurrency_max = 4096;
 constexpr Duration closed_loop_timeout = 60s;
 /// A generator that has fallen behind must still read its sockets.

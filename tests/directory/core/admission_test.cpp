@@ -108,5 +108,24 @@ TEST_F(AdmissionTest, SocketQueueDelayShedsSignInsButNotPermits) {
             ErrorCode::overloaded);
 }
 
+TEST_F(AdmissionTest, SaturatedReplicaRefusesAResumeWithoutACookie) {
+  cluster.set_sign_in_capacity(0);
+  directory::Directory& replica = *cluster.replicas[0].directory;
+  replica.set_queue_delay(1s);
+  // These let the replica observe that the queue persists.
+  for (std::size_t index = 0; index < user_count / 2; ++index) {
+    devices[index].restart_process();
+    network.run_for(10ms);
+  }
+  const directory::DirectoryStatistics previous = replica.get_statistics();
+  for (std::size_t index = user_count / 2; index < user_count; ++index) {
+    devices[index].restart_process();
+  }
+  network.run_for(1s);
+  EXPECT_EQ(replica.get_statistics().cookie_count, previous.cookie_count);
+  EXPECT_GE(replica.get_statistics().overload_refusal_count,
+            previous.overload_refusal_count + user_count / 10);
+}
+
 }  // namespace
 }  // namespace cedarline::test
