@@ -9,6 +9,7 @@
 #include "config/network_file.hpp"
 #include "directory/replica/bulk_import.hpp"
 #include "harness/load/load_run.hpp"
+#include "harness/scenario/parser.hpp"
 #include "harness/workload/imported_account.hpp"
 
 namespace cedarline::cli {
@@ -16,10 +17,9 @@ namespace {
 
 constexpr double rate_max = 1e7;
 
-void add_account_count_option(CLI::App& command, std::uint32_t& account_count) {
-  command.add_option("--accounts", account_count, "The number of synthetic accounts")
-      ->check(CLI::Range(std::uint64_t{100}, directory::imported_accounts_max))
-      ->required();
+CLI::Option* add_account_count_option(CLI::App& command, std::uint32_t& account_count) {
+  return command.add_option("--accounts", account_count, "The number of synthetic accounts")
+      ->check(CLI::Range(std::uint64_t{100}, directory::imported_accounts_max));
 }
 
 void add_seconds_option(CLI::App& command, const char* name, Duration& duration,
@@ -41,9 +41,15 @@ void add_load_import_command(CLI::App& app) {
   command.add_option("--config", *configs, "The replica.toml of a replica to load; repeatable")
       ->type_name("PATH")
       ->required();
-  add_account_count_option(command, settings.accounts);
+  CLI::App& source = *command.add_option_group("Accounts")->require_option(1);
+  add_account_count_option(source, settings.accounts);
+  CLI::Option* const scenario_option = source.add_option_function<std::string>(
+      "--scenario",
+      [scenario](const std::string& path) { *scenario = harness::load_scenario(path, {}); },
+      "A scenario whose accounts `swarm` will use");
   command.add_option("--contacts-mean", settings.contacts_mean, "The mean size of a contact list")
       ->check(CLI::Range(1.0, 500.0))
+      ->excludes(scenario_option)
       ->capture_default_str();
   command.callback([=] {
     const harness::Population population(*scenario);
@@ -69,7 +75,9 @@ void add_load_command(CLI::App& app) {
   command.add_option("--network", *network_file, "The directory's network.toml")
       ->type_name("PATH")
       ->required();
-  add_account_count_option(command, options->account_count);
+  add_account_count_option(command, options->account_count)->required();
+  command.add_option("--first-account", options->first_account,
+                     "Leave the accounts before this index to a scenario");
   command.add_option("--users", options->user_count, "How many accounts sign in")->required();
   const auto add_rate_option = [&](const char* name, double& rate, const char* description) {
     command.add_option(name, rate, description)->check(CLI::Range(0.0, rate_max));

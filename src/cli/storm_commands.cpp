@@ -67,6 +67,10 @@ void add_prepare_swarm_command(CLI::App& app) {
       ->capture_default_str();
   command.add_flag("--dedicated-replicas", preparation->has_dedicated_replicas,
                    "Run no clients on the replicas' hosts");
+  command
+      .add_option("--network", preparation->external_network_file,
+                  "The network.toml of a running directory to use instead of new replicas")
+      ->excludes("--replicas", "--dedicated-replicas");
   command.add_option("--base-port", preparation->base_port, "The first port on each host")
       ->check(CLI::Range(1024, 32'000))
       ->capture_default_str();

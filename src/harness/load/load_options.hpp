@@ -9,7 +9,9 @@ struct LoadOptions {
   overlay::NetworkConfig network;
   /// How many accounts were imported.
   std::uint32_t account_count = 0;
-  /// How many of them this instance uses. The users of different instances are disjoint.
+  /// The accounts before this one do not sign in, so a scenario can use them at the same time.
+  std::uint32_t first_account = 0;
+  /// How many of the others this instance uses. The users of different instances are disjoint.
   std::uint32_t user_count = 0;
   std::uint32_t instance_index = 0;
   std::uint32_t instance_count = 1;

@@ -19,7 +19,12 @@ void check_options(const LoadOptions& options) {
     throw InputError(fmt::format("--instance is {}; it must be below --instances, {}",
                                  options.instance_index, options.instance_count));
   }
-  const std::uint32_t user_count_max = options.account_count / options.instance_count;
+  if (options.first_account >= options.account_count) {
+    throw InputError(fmt::format("--first-account is {}; it must be below --accounts, {}",
+                                 options.first_account, options.account_count));
+  }
+  const std::uint32_t user_count_max =
+      (options.account_count - options.first_account) / options.instance_count;
   if (options.user_count < options.thread_count || options.user_count > user_count_max) {
     throw InputError(
         fmt::format("--users is {}; it must be from --threads, {}, to --accounts / --instances, {}",
@@ -44,7 +49,8 @@ class LoadRun {
     if (std::string line; options_.waits_for_start) {
       std::getline(std::cin, line);
     }
-    print_event("started", nlohmann::json::object());
+    print_event("started",
+                {{"unix_time_s", to_seconds(std::chrono::system_clock::now().time_since_epoch())}});
     run_phase("measured", [this, start_time = runtime::read_boot_clock()](LoadWorker& worker) {
       LoadStatistics total;
       worker.offer_load(start_time, [&](std::int64_t index, const LoadStatistics& statistics) {

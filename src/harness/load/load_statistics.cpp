@@ -72,6 +72,7 @@ void LoadStatistics::merge_from(const LoadStatistics& other) {
     latency.merge_from(other.kinds_[index].latency);
   }
   lag_.merge_from(other.lag_);
+  add_write_gap(other.write_gap_max_);
   skipped_count_ += other.skipped_count_;
 }
 
@@ -84,7 +85,9 @@ std::uint64_t LoadStatistics::count_operations(OperationOutcome outcome) const {
 }
 
 nlohmann::json LoadStatistics::to_json() const {
-  nlohmann::json json{{"generator_lag_ms", format_quantiles(lag_)}, {"skipped", skipped_count_}};
+  nlohmann::json json{{"generator_lag_ms", format_quantiles(lag_)},
+                      {"skipped", skipped_count_},
+                      {"write_gap_max_ms", write_gap_max_ / 1ms}};
   for (std::size_t index = 0; index < operation_kind_count; ++index) {
     const auto [succeeded, refused, timed_out, wrong] = kinds_[index].counts;
     if (const std::uint64_t offered = succeeded + refused + timed_out + wrong; offered > 0) {

@@ -51,6 +51,8 @@ class LoadStatistics {
   void add_operation(OperationKind kind, OperationOutcome outcome, Duration latency);
   /// `lag` is how late the generator started an operation.
   void add_lag(Duration lag) { lag_.add_sample(lag); }
+  /// `gap` is the time between two consecutive acknowledgements of writes.
+  void add_write_gap(Duration gap) { write_gap_max_ = std::max(write_gap_max_, gap); }
   /// For an arrival that found no idle user.
   void count_skipped_arrival() { ++skipped_count_; }
   void merge_from(const LoadStatistics& other);
@@ -67,6 +69,7 @@ class LoadStatistics {
 
   std::array<KindStatistics, operation_kind_count> kinds_;
   LatencyHistogram lag_;
+  Duration write_gap_max_{};
   std::uint64_t skipped_count_ = 0;
 };
 

@@ -24,11 +24,12 @@ constexpr int user_draws_max = 64;
 constexpr std::uint64_t logged_wrong_answers_max = 10;
 
 std::vector<LoadUser> create_users(const LoadOptions& options, std::uint32_t thread_index) {
-  const Permutation accounts(options.account_count, 0);
+  const Permutation accounts(options.account_count - options.first_account, 0);
   std::vector<LoadUser> users;
   users.reserve(options.user_count / options.thread_count + 1);
   for (std::uint64_t rank = thread_index; rank < options.user_count; rank += options.thread_count) {
     const auto index = static_cast<UserIndex>(
+        options.first_account +
         accounts.map_forward(rank * options.instance_count + options.instance_index));
     users.push_back({.index = index, .id = crypto::derive_user_id(format_user_name(index))});
   }
@@ -136,9 +137,15 @@ void LoadWorker::offer_load(TimePoint start_time, const IntervalSink& sink) {
   const auto get_index = [&](TimePoint time) { return (time - start_time) / options_.interval; };
   std::map<std::int64_t, LoadStatistics> intervals;
   std::map<std::int64_t, std::uint64_t> outstanding_counts;
+  TimePoint last_write_time = start_time;
   record_outcome_ = [&](const Operation& operation, OperationOutcome outcome, Duration latency) {
     intervals[get_index(operation.scheduled_time)].add_operation(operation.kind, outcome, latency);
     --outstanding_counts[get_index(operation.scheduled_time)];
+    if (operation.kind == OperationKind::contact_write && outcome == OperationOutcome::succeeded) {
+      const TimePoint now = operation.scheduled_time + latency;
+      intervals[get_index(operation.scheduled_time)].add_write_gap(
+          now - std::exchange(last_write_time, now));
+    }
   };
 
   TimePoint arrival_time = start_time;

@@ -41,7 +41,8 @@ std::map<std::uint32_t, std::filesystem::path> list_local_replicas(const RunPlan
                                                                    const Scenario& scenario) {
   std::map<std::uint32_t, std::filesystem::path> config_files;
   for (std::uint32_t index = 0; index < scenario.directory.replicas; ++index) {
-    if (plan.deployment.get_replica_machine(index) == plan.machine_index) {
+    if (!plan.deployment.has_external_directory &&
+        plan.deployment.get_replica_machine(index) == plan.machine_index) {
       config_files[index] =
           plan.get_cluster_directory() / fmt::format("replica-{}", index) / "replica.toml";
     }

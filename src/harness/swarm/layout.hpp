@@ -25,6 +25,8 @@ struct Deployment {
   std::uint32_t first_client_machine = 0;
   /// Random; it keeps the HostMessage traffic of different runs apart.
   std::uint64_t run_id = 0;
+  /// The operator runs the replicas, so the run neither starts nor configures them.
+  bool has_external_directory = false;
 
   bool is_loopback() const { return machine_ips.empty(); }
   std::uint32_t get_machine_count() const;

@@ -20,7 +20,8 @@ namespace cedarline::harness {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkloadOptions, warm_up, media_sample_fraction,
                                    probe_sample_fraction, presence_sample_fraction)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Deployment, machine_ips, base_port, first_client_machine, run_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Deployment, machine_ips, base_port, first_client_machine, run_id,
+                                   has_external_directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessPlan, shard_count, packs_eligible_peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, scenario_toml, options, deployment, processes,
                                    machine_index, clock_error_bound, output_directory,
@@ -28,7 +29,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, scenario_toml, options, deployment, 
 
 namespace {
 
-constexpr int format_version = 1;
+constexpr int format_version = 2;
 
 void write_json_file(const std::filesystem::path& path, nlohmann::json document) {
   document["version"] = format_version;

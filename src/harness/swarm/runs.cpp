@@ -125,6 +125,15 @@ void check_share(const Scenario& scenario, const Deployment& deployment, const S
                                  scenario.directory.replicas, share.directory.string(),
                                  replica_count));
   }
+  const auto is_directory_fault = [](const ScenarioEvent& event) {
+    return std::holds_alternative<DirectoryFaultEvent>(event.action);
+  };
+  if (deployment.has_external_directory &&
+      std::ranges::any_of(scenario.events, is_directory_fault)) {
+    throw InputError(fmt::format(
+        "the scenario has a directory_fault event, but {} was prepared for an external directory",
+        share.directory.string()));
+  }
 }
 
 void check_start_time(TimePoint warm_up_start) {
@@ -168,7 +177,8 @@ void prepare_swarm(const SwarmPreparation& preparation) {
   Deployment deployment{
       .base_port = preparation.base_port,
       .first_client_machine = preparation.has_dedicated_replicas ? preparation.replica_count : 0,
-      .run_id = crypto::SecureRandom()()};
+      .run_id = crypto::SecureRandom()(),
+      .has_external_directory = preparation.external_network_file.has_value()};
   const std::size_t machine_count = preparation.machines.size();
   if (machine_count <= deployment.first_client_machine || machine_count > hosts_max) {
     throw InputError(fmt::format("{} hosts were given; the run needs from {} to {}", machine_count,
@@ -186,7 +196,13 @@ void prepare_swarm(const SwarmPreparation& preparation) {
     }
     deployment.machine_ips.push_back(address->ip);
   }
-  create_cluster(preparation.directory, deployment, preparation.replica_count);
+  if (const auto& network_file = preparation.external_network_file) {
+    config::load_network_file(*network_file);
+    fs::create_directories(preparation.directory);
+    fs::copy_file(*network_file, preparation.directory / "network.toml");
+  } else {
+    create_cluster(preparation.directory, deployment, preparation.replica_count);
+  }
   write_deployment(preparation.directory / deployment_file_name, deployment);
 }
 
@@ -200,7 +216,8 @@ void run_swarm(const Scenario& scenario, const RunOptions& options, const SwarmS
   const Run run(scenario, options, deployment, share.machine_index, share.clock_error_bound);
   copy_cluster_files(share.directory, run.get_plan(), scenario);
   // The replicas on other machines download the accounts when they start.
-  if (share.machine_index == deployment.get_replica_machine(0)) {
+  if (!deployment.has_external_directory &&
+      share.machine_index == deployment.get_replica_machine(0)) {
     run.import_accounts();
   }
   check_start_time(warm_up_start);

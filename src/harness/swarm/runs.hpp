@@ -35,6 +35,8 @@ struct SwarmPreparation {
   std::uint32_t replica_count = 3;
   /// The machines of the replicas run no clients.
   bool has_dedicated_replicas = false;
+  /// The network.toml of a directory that the operator runs. All `machines` then run only clients.
+  std::optional<std::filesystem::path> external_network_file;
 };
 
 /// Writes the addresses and keys that the machines of a run share. They serve any number of runs.
