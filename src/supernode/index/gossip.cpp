@@ -68,22 +68,21 @@ void Gossip::spread_record(UserId user, const Address& source) {
 
 // The pass only fills up the next offer, so it delays a change by at most that offer.
 void Gossip::continue_pass(TimePoint now, Neighbor& neighbor) {
-  const auto& entries = records_.entries;
+  const auto& users = records_.get_users();
   while (neighbor.pass_offset &&
          neighbor.stream.get_unoffered_count() < ReplicationStream::full_offer_size) {
-    auto entry = entries.lower_bound(UserId{neighbor.pass_start + *neighbor.pass_offset});
-    if (entry == entries.end()) {
-      entry = entries.begin();
+    auto entry = users.lower_bound(UserId{neighbor.pass_start + *neighbor.pass_offset});
+    if (entry == users.end()) {
+      entry = users.begin();
     }
-    const Position next_offset =
-        entries.empty() ? 0 : get_position(entry->first) - neighbor.pass_start + 1;
+    const Position next_offset = users.empty() ? 0 : get_position(*entry) - neighbor.pass_start + 1;
     if (next_offset <= *neighbor.pass_offset) {
       neighbor.pass_offset.reset();
       return;
     }
     neighbor.pass_offset = next_offset;
-    if (membership_.is_hosted(now, entry->first)) {
-      neighbor.stream.queue_offer(entry->first);
+    if (membership_.is_hosted(now, *entry)) {
+      neighbor.stream.queue_offer(*entry);
     }
   }
 }

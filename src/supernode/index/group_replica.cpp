@@ -40,6 +40,9 @@ pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
   // The response is smaller than the offer, because a held epoch is at most the offered one.
   pb::Response response;
   const std::vector<UserVersion> offered = read_versions(offer);
+  std::vector<UserId> users(offered.size());
+  std::ranges::transform(offered, users.begin(), &UserVersion::user);
+  records_.prefetch_records(users);
   for (std::uint32_t index = 0; index < offered.size(); ++index) {
     const auto& [user, version] = offered[index];
     const Version held = get_version(find_record(user));
@@ -151,18 +154,18 @@ void GroupReplica::notify_replaced_session(TimePoint now, const Record& replaced
 void GroupReplica::collect_garbage(TimePoint now) {
   feed_.collect_garbage(now);
   requested_records_ = {};
-  for (auto entry = records_.entries.begin(); entry != records_.entries.end();) {
-    auto& [record, use_time] = entry->second;
-    if (!record->version.is_detached() && membership_.is_hosted(now, entry->first) &&
+  const std::vector<UserId> users(records_.get_users().begin(), records_.get_users().end());
+  records_.prefetch_records(users);
+  for (const UserId user : users) {
+    auto& [record, use_time] = records_.get_entry(user);
+    if (!record->version.is_detached() && membership_.is_hosted(now, user) &&
         membership_.find_live_lease(*record)) {
       use_time = now;
     }
-    if (now - use_time < unused_record_timeout) {
-      ++entry;
-      continue;
+    if (now - use_time >= unused_record_timeout) {
+      feed_.mark_changed(user, record->version);
+      records_.erase_record(user);
     }
-    feed_.mark_changed(entry->first, record->version);
-    entry = records_.entries.erase(entry);
   }
 }
 

@@ -20,7 +20,7 @@ class GroupReplica final : private Feed::Owner {
 
   Feed& get_feed() { return feed_; }
   Gossip& get_gossip() { return gossip_; }
-  std::size_t get_record_count() const { return records_.entries.size(); }
+  std::size_t get_record_count() const { return records_.get_users().size(); }
 
  private:
   struct RequestedRecord {

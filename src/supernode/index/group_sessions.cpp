@@ -105,7 +105,7 @@ void GroupSessions::open_session(TimePoint now, Session& session) {
   for (const UserId user : watches_.list_watched(session.group)) {
     session.subscription.mark_changed(user);
   }
-  for (const UserId user : list_users(published_.entries, session.group)) {
+  for (const UserId user : published_.list_stored(session.group)) {
     session.publications.queue_offer(user);
   }
 }

@@ -21,7 +21,7 @@ class GroupSessions {
 
   /// Ignores a record that is not newer than the one published for its user.
   void publish_record(TimePoint now, const Record& record);
-  void withdraw_record(UserId user) { published_.entries.erase(user); }
+  void withdraw_record(UserId user) { published_.erase_record(user); }
   void report_detachment(TimePoint now, const link::SessionId& client);
   void mark_watch_changed(TimePoint now, UserId user);
   pb::Response handle_updates(TimePoint now, const pb::Updates& message);

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "protocol/presence/record_pool.hpp"
 #include "supernode/index/group.hpp"
@@ -8,38 +9,33 @@
 
 namespace cedarline::presence {
 
-/// Returns the keys of `users`, an ordered map, that lie in `group`.
-template <typename Map>
-std::vector<UserId> list_users(const Map& users, Group group) {
-  std::vector<UserId> matches;
-  for (auto entry = users.lower_bound(UserId{group.get_first()});
-       entry != users.end() && group.contains(get_position(entry->first)); ++entry) {
-    matches.push_back(entry->first);
-  }
-  return matches;
-}
-
-/// Records in ring order.
-struct RecordTable final : RecordSource {
+class RecordTable final : public RecordSource {
+ public:
   struct Entry {
     SharedRecord record;
     /// When the record last changed, or was last found to be live and hosted here.
     TimePoint use_time;
   };
 
-  explicit RecordTable(RecordPool* record_pool) : pool(record_pool) {}
+  explicit RecordTable(RecordPool* pool) : pool_(pool) {}
 
-  const Record* find_record(UserId user) const override {
-    const auto entry = entries.find(user);
-    return entry == entries.end() ? nullptr : entry->second.record.get();
-  }
+  const Record* find_record(UserId user) const override;
+  Entry& get_entry(UserId user) { return entries_.at(user); }
+  /// In ring order.
+  const absl::btree_set<UserId>& get_users() const { return users_; }
+  std::vector<UserId> list_stored(Group group) const;
 
-  void store_record(TimePoint now, const Record& record) {
-    entries[record.get_user()] = {share_record(pool, record), now};
-  }
+  /// Starts to load the versions and leases of the records of `users`.
+  void prefetch_records(std::span<const UserId> users) const;
 
-  RecordPool* pool;
-  absl::btree_map<UserId, Entry> entries;
+  void store_record(TimePoint now, const Record& record);
+  void erase_record(UserId user);
+
+ private:
+  RecordPool* pool_;
+  absl::flat_hash_map<UserId, Entry> entries_;
+  /// The keys of entries_.
+  absl::btree_set<UserId> users_;
 };
 
 }  // namespace cedarline::presence

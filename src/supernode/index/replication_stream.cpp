@@ -3,6 +3,8 @@
 namespace cedarline::presence {
 namespace {
 
+/// A version takes at least two bytes.
+constexpr std::size_t offer_size_max = batch_size_max / (sizeof(UserId) + 2);
 constexpr Duration offer_interval = 500ms;
 /// Above the diameter of the gossip mesh in the largest group.
 constexpr int gossip_hops_max = 6;
@@ -23,13 +25,16 @@ TimePoint ReplicationStream::get_ready_time() const {
 }
 
 std::optional<pb::Request> ReplicationStream::take_request(TimePoint now,
-                                                           const RecordSource& source) {
+                                                           const RecordTable& source) {
   pb::Request request;
   if (updates_.can_send()) {
     const Bytes batch = updates_.take_batch(source);
     request.set_gossip(batch.data(), batch.size());
     return batch.empty() ? std::nullopt : std::optional(std::move(request));
   }
+  std::vector<UserId> next_users(std::min(unoffered_users_.size(), offer_size_max));
+  std::copy_n(unoffered_users_.begin(), next_users.size(), next_users.begin());
+  source.prefetch_records(next_users);
   VersionListWriter offer(*request.mutable_offer());
   auto user = unoffered_users_.begin();
   for (; user != unoffered_users_.end() && offer.has_room(); ++user) {

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "protocol/presence/messages.hpp"
-#include "supernode/index/update_stream.hpp"
+#include "supernode/index/record_table.hpp"
 
 namespace cedarline::presence {
 
@@ -22,7 +22,7 @@ class ReplicationStream {
   /// Returns when take_request has work to do, or no_deadline.
   TimePoint get_ready_time() const;
   /// Returns an offer, or a batch in the field `gossip`, or nothing if the work was obsolete.
-  std::optional<pb::Request> take_request(TimePoint now, const RecordSource& source);
+  std::optional<pb::Request> take_request(TimePoint now, const RecordTable& source);
   void handle_response(bool is_offer, const pb::Response& response);
 
  private:

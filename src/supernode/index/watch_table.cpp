@@ -7,6 +7,15 @@ const Record* WatchTable::find_record(UserId user) const {
   return entry == watches_.end() || absences_.contains(user) ? nullptr : entry->second.record.get();
 }
 
+std::vector<UserId> WatchTable::list_watched(Group group) const {
+  std::vector<UserId> users;
+  for (auto entry = watches_.lower_bound(UserId{group.get_first()});
+       entry != watches_.end() && group.contains(get_position(entry->first)); ++entry) {
+    users.push_back(entry->first);
+  }
+  return users;
+}
+
 bool WatchTable::is_lapsed(UserId user, const Version& version) const {
   const auto absence = absences_.find(user);
   return absence != absences_.end() && absence->second.is_lapsed &&

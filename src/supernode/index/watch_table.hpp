@@ -19,7 +19,7 @@ class WatchTable final : public RecordSource {
 
   /// Returns whether `user` is new.
   bool add_user(UserId user) { return watches_.try_emplace(user).second; }
-  std::vector<UserId> list_watched(Group group) const { return list_users(watches_, group); }
+  std::vector<UserId> list_watched(Group group) const;
   /// Returns the version to subscribe with, or nothing if `user` is not watched.
   std::optional<Version> get_held_version(UserId user) const;
 
