@@ -76,8 +76,13 @@ void add_load_command(CLI::App& app) {
       ->type_name("PATH")
       ->required();
   add_account_count_option(command, options->account_count)->required();
-  command.add_option("--first-account", options->first_account,
-                     "Leave the accounts before this index to a scenario");
+  command.add_option_function<std::string>(
+      "--concurrent-scenario",
+      [options](const std::string& path) {
+        options->concurrent_population =
+            std::make_shared<harness::Population>(harness::load_scenario(path, {}));
+      },
+      "Leave out the users of this scenario, which `swarm` runs at the same time");
   command.add_option("--users", options->user_count, "How many accounts sign in")->required();
   const auto add_rate_option = [&](const char* name, double& rate, const char* description) {
     command.add_option(name, rate, description)->check(CLI::Range(0.0, rate_max));

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <memory>
+
 #include "base/time.hpp"
+#include "harness/workload/population.hpp"
 #include "overlay/config.hpp"
 
 namespace cedarline::harness {
@@ -9,13 +12,13 @@ struct LoadOptions {
   overlay::NetworkConfig network;
   /// How many accounts were imported.
   std::uint32_t account_count = 0;
-  /// The accounts before this one do not sign in, so a scenario can use them at the same time.
-  std::uint32_t first_account = 0;
-  /// How many of the others this instance uses. The users of different instances are disjoint.
+  /// How many of them this instance uses. The users of different instances are disjoint.
   std::uint32_t user_count = 0;
   std::uint32_t instance_index = 0;
   std::uint32_t instance_count = 1;
   std::uint32_t thread_count = 1;
+  /// Of a scenario that uses the directory at the same time. Its users are left out of user_count.
+  std::shared_ptr<const Population> concurrent_population;
 
   double sign_ins_per_second = 0;
   double password_share = 0;

@@ -19,12 +19,7 @@ void check_options(const LoadOptions& options) {
     throw InputError(fmt::format("--instance is {}; it must be below --instances, {}",
                                  options.instance_index, options.instance_count));
   }
-  if (options.first_account >= options.account_count) {
-    throw InputError(fmt::format("--first-account is {}; it must be below --accounts, {}",
-                                 options.first_account, options.account_count));
-  }
-  const std::uint32_t user_count_max =
-      (options.account_count - options.first_account) / options.instance_count;
+  const std::uint32_t user_count_max = options.account_count / options.instance_count;
   if (options.user_count < options.thread_count || options.user_count > user_count_max) {
     throw InputError(
         fmt::format("--users is {}; it must be from --threads, {}, to --accounts / --instances, {}",

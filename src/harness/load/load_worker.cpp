@@ -5,6 +5,7 @@
 
 #include <fmt/core.h>
 
+#include "base/result.hpp"
 #include "crypto/secure_random.hpp"
 #include "crypto/user_name.hpp"
 
@@ -24,14 +25,19 @@ constexpr int user_draws_max = 64;
 constexpr std::uint64_t logged_wrong_answers_max = 10;
 
 std::vector<LoadUser> create_users(const LoadOptions& options, std::uint32_t thread_index) {
-  const Permutation accounts(options.account_count - options.first_account, 0);
+  const Permutation accounts(options.account_count, 0);
   std::vector<LoadUser> users;
   users.reserve(options.user_count / options.thread_count + 1);
   for (std::uint64_t rank = thread_index; rank < options.user_count; rank += options.thread_count) {
     const auto index = static_cast<UserIndex>(
-        options.first_account +
         accounts.map_forward(rank * options.instance_count + options.instance_index));
-    users.push_back({.index = index, .id = crypto::derive_user_id(format_user_name(index))});
+    if (!options.concurrent_population ||
+        options.concurrent_population->find_first_device(index) == no_device) {
+      users.push_back({.index = index, .id = crypto::derive_user_id(format_user_name(index))});
+    }
+  }
+  if (users.empty()) {
+    throw InputError("--concurrent-scenario uses all the accounts of one thread; raise --users");
   }
   return users;
 }
