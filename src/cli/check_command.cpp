@@ -10,6 +10,7 @@ struct CheckArguments {
   std::vector<std::filesystem::path> inputs;
   std::filesystem::path output_directory;
   std::filesystem::path comparison;
+  std::optional<std::filesystem::path> fault_file;
 };
 
 /// One run's own directory, else a new one: a merged history must not replace one host's.
@@ -22,7 +23,8 @@ std::filesystem::path get_default_output_directory(
 }
 
 void run_check(const CheckArguments& arguments) {
-  harness::EvaluationOptions options{.output_directory = arguments.output_directory};
+  harness::EvaluationOptions options{.output_directory = arguments.output_directory,
+                                     .fault_file = arguments.fault_file};
   if (options.output_directory.empty()) {
     options.output_directory = get_default_output_directory(arguments.inputs);
   }
@@ -49,6 +51,8 @@ void add_check_command(CLI::App& app) {
                       "in the first input's directory)");
   command->add_option("--compare", arguments->comparison,
                       "Another run's report.json or output directory, to show side by side");
+  command->add_option("--faults", arguments->fault_file,
+                      "A TOML file of the faults that were applied to the run from outside");
   command->callback([arguments] { run_check(*arguments); });
 }
 

@@ -4,6 +4,7 @@
 #include "harness/history/merger.hpp"
 #include "harness/history/writer.hpp"
 #include "harness/report/background_sink.hpp"
+#include "harness/report/external_faults.hpp"
 #include "harness/report/report_html.hpp"
 #include "harness/report/report_json.hpp"
 #include "harness/report/summary.hpp"
@@ -82,11 +83,16 @@ int Evaluation::write_reports(std::ostream& output) {
   return static_cast<int>(findings.verdict);
 }
 
-int evaluate_histories(const std::vector<std::filesystem::path>& inputs, EvaluationOptions options,
-                       std::ostream& output) {
+int evaluate_histories(const std::vector<std::filesystem::path>& inputs,
+                       const EvaluationOptions& options, std::ostream& output) {
   HistoryMerger merger(inputs);
-  Evaluation evaluation(merger.get_header(), std::move(options));
-  merger.copy_records(evaluation);
+  Evaluation evaluation(merger.get_header(), options);
+  if (options.fault_file) {
+    ExternalFaultSink sink(*options.fault_file, merger.get_header(), evaluation);
+    merger.copy_records(sink);
+  } else {
+    merger.copy_records(evaluation);
+  }
   return evaluation.write_reports(output);
 }
 

@@ -18,6 +18,8 @@ struct EvaluationOptions {
   bool writes_history = true;
   /// Another run's report.json, or its directory, to show beside this run in report.html.
   std::optional<std::filesystem::path> comparison;
+  /// For evaluate_histories: the file of an ExternalFaultSink.
+  std::optional<std::filesystem::path> fault_file;
 };
 
 /// Checks a stream of records and writes it as a history, on threads of its own.
@@ -39,7 +41,7 @@ class Evaluation final : public RecordSink {
 
 /// Merges `inputs` (output directories or history files) into an Evaluation, and returns the
 /// result of its write_reports. Afterwards the caller may delete the parts.
-int evaluate_histories(const std::vector<std::filesystem::path>& inputs, EvaluationOptions options,
-                       std::ostream& output);
+int evaluate_histories(const std::vector<std::filesystem::path>& inputs,
+                       const EvaluationOptions& options, std::ostream& output);
 
 }  // namespace cedarline::harness
