@@ -85,6 +85,7 @@ void add_swarm_command(CLI::App& app) {
   command.add_option("--dir", share->directory, "A copy of prepare-swarm's directory")->required();
   command.add_option("--host-index", share->machine_index, "This host, from 0")->required();
   command.add_option("--host-count", share->machine_count, "The number of hosts")->required();
+  command.add_flag("--rejoin", share->is_rejoining, "Continue the run after this host lost power");
   const auto start_seconds = std::make_shared<double>();
   command
       .add_option("--start-at", *start_seconds, "When the warm-up begins, in seconds of Unix time")

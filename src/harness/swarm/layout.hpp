@@ -56,6 +56,11 @@ class Layout {
   /// Returns the hosts of `machine` that have a process of their own.
   std::vector<DeviceIndex> list_standalone_hosts(std::uint32_t machine) const;
   bool is_standalone(DeviceIndex host) const;
+  /// The host's index among those of its machine, below get_local_index_limit().
+  std::uint32_t get_local_index(DeviceIndex host) const { return host / client_machine_count_; }
+  std::uint32_t get_local_index_limit() const {
+    return get_local_index(population_.get_host_count()) + 1;
+  }
 
   /// A public host listens here. A host behind a NAT uses other ports of the same IP address.
   Address get_host_address(DeviceIndex host) const;

@@ -28,6 +28,10 @@ fs::path get_state_directory(const fs::path& parent) {
 
 RunDirectories::RunDirectories(const RunPlan& plan, bool keeps_state)
     : plan_(plan), keeps_state_(keeps_state), lock_(plan.state_directory.parent_path()) {
+  if (plan.rejoin_count > 0) {
+    fs::create_directories(plan.state_directory);
+    return;
+  }
   fs::remove_all(plan.state_directory);
   remove_parts();
   remove_files(plan.get_log_directory(), {"workers", "replica-"}, ".log");
@@ -49,7 +53,9 @@ RunDirectories::~RunDirectories() {
 
 void RunDirectories::remove_parts() const {
   const fs::path directory = plan_.output_directory / parts_directory_name;
-  remove_files(directory, {"supervisor", "directory", "shard-", "peer-"}, ".jsonl.zst");
+  remove_files(directory, {"supervisor", "directory", "shard-", "peer-", "power-loss"},
+               ".jsonl.zst");
+  fs::remove(plan_.get_worker_table_file());
   std::error_code error;
   if (fs::is_directory(directory)) {
     fs::remove(directory, error);

@@ -6,7 +6,7 @@
 namespace cedarline::harness {
 
 /// Holds a run's state directory exclusively, and clears what an earlier run left in it and in the
-/// output directory.
+/// output directory, unless the machine rejoins that run.
 class RunDirectories {
  public:
   /// Throws InputError if another run uses the state directory. The destructor removes that

@@ -24,7 +24,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Deployment, machine_ips, base_port, first_cli
                                    has_external_directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessPlan, shard_count, packs_eligible_peers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, scenario_toml, options, deployment, processes,
-                                   machine_index, clock_error_bound, output_directory,
+                                   machine_index, rejoin_count, clock_error_bound, output_directory,
                                    state_directory)
 
 namespace {
@@ -57,7 +57,8 @@ Value load_json_file(const std::filesystem::path& path) {
 }  // namespace
 
 std::filesystem::path RunPlan::get_part_path(const std::string& name) const {
-  return output_directory / parts_directory_name / (name + ".jsonl.zst");
+  const std::string suffix = rejoin_count == 0 ? "" : fmt::format("-rejoin-{}", rejoin_count);
+  return output_directory / parts_directory_name / (name + suffix + ".jsonl.zst");
 }
 
 HistoryHeader RunPlan::make_header() const {

@@ -16,6 +16,8 @@ struct RunPlan {
   Deployment deployment;
   ProcessPlan processes;
   std::uint32_t machine_index = 0;
+  /// How often this machine has rejoined the run.
+  std::uint32_t rejoin_count = 0;
   /// How far this machine's wall clock may be from the reference time.
   Duration clock_error_bound{};
   std::filesystem::path output_directory;
@@ -27,6 +29,9 @@ struct RunPlan {
     return get_cluster_directory() / "network.toml";
   }
   std::filesystem::path get_log_directory() const { return output_directory / "logs"; }
+  std::filesystem::path get_worker_table_file() const {
+    return output_directory / parts_directory_name / "worker-table";
+  }
   std::filesystem::path get_part_path(const std::string& name) const;
   /// The header of a part, without the scenario.
   HistoryHeader make_header() const;

@@ -11,6 +11,7 @@
 #include "directory/replica/cluster_files.hpp"
 #include "harness/history/merger.hpp"
 #include "harness/swarm/directory_controller.hpp"
+#include "harness/swarm/rejoin.hpp"
 #include "harness/swarm/run_directories.hpp"
 #include "harness/swarm/supervisor.hpp"
 #include "harness/workload/imported_account.hpp"
@@ -46,11 +47,21 @@ std::uint32_t choose_shard_count(const Deployment& deployment, const Population&
   return std::min((host_count + hosts_per_shard_max - 1) / hosts_per_shard_max, shards_max);
 }
 
+void check_rejoin(const RunPlan& plan, const Scenario& scenario, const SwarmShare& share) {
+  if (share.machine_count == 1 || !list_local_replicas(plan, scenario).empty()) {
+    throw InputError("--rejoin needs one of several hosts, and one that runs no replica");
+  }
+  if (std::chrono::system_clock::now() >=
+      share.start_time + plan.options.warm_up + scenario.duration) {
+    throw InputError("--rejoin: the measured period is over");
+  }
+}
+
 /// One machine's share of a run, from the checks of its input to the end of its last process.
 class Run {
  public:
   Run(const Scenario& scenario, const RunOptions& options, const Deployment& deployment,
-      std::uint32_t machine_index = 0, Duration clock_error_bound = {})
+      const SwarmShare& share = {.clock_error_bound = {}})
       : workload_(scenario, options.workload, {}, {}),
         plan_{.scenario_toml = scenario.resolved_toml,
               .options = options.workload,
@@ -58,18 +69,22 @@ class Run {
               .processes = {options.shard_count.value_or(
                                 choose_shard_count(deployment, workload_.population)),
                             options.packs_eligible_peers},
-              .machine_index = machine_index,
-              .clock_error_bound = clock_error_bound,
+              .machine_index = share.machine_index,
+              .clock_error_bound = share.clock_error_bound,
               .output_directory = fs::absolute(options.output_directory),
               .state_directory =
                   get_state_directory(options.work_directory.value_or(options.output_directory))},
-        layout_(plan_.deployment, plan_.processes, scenario, workload_.population),
-        directories_(plan_, options.keeps_state) {
+        layout_(plan_.deployment, plan_.processes, scenario, workload_.population) {
+    if (share.is_rejoining) {
+      check_rejoin(plan_, scenario, share);
+      plan_.rejoin_count = count_earlier_supervisors(plan_);
+    }
+    directories_.emplace(plan_, options.keeps_state);
     runtime::raise_open_file_limit();
   }
 
   const RunPlan& get_plan() const { return plan_; }
-  void remove_parts() const { directories_.remove_parts(); }
+  void remove_parts() const { directories_->remove_parts(); }
 
   void import_accounts() const {
     std::vector<fs::path> config_files;
@@ -96,7 +111,7 @@ class Run {
   Workload workload_;
   RunPlan plan_;
   Layout layout_;
-  RunDirectories directories_;
+  std::optional<RunDirectories> directories_;
 };
 
 void create_cluster(const fs::path& root, const Deployment& deployment,
@@ -136,8 +151,9 @@ void check_share(const Scenario& scenario, const Deployment& deployment, const S
   }
 }
 
-void check_start_time(TimePoint warm_up_start) {
-  if (const Duration delay = runtime::read_boot_clock() - warm_up_start; delay > Duration{}) {
+void check_start_time(const SwarmShare& share, TimePoint warm_up_start) {
+  if (const Duration delay = runtime::read_boot_clock() - warm_up_start;
+      delay > Duration{} && !share.is_rejoining) {
     throw InputError(
         fmt::format("--start-at passed {:.1f} s before this host was ready", to_seconds(delay)));
   }
@@ -146,7 +162,8 @@ void check_start_time(TimePoint warm_up_start) {
 /// The prepared directory stays unchanged, so that the next run can use it.
 void copy_cluster_files(const fs::path& source, const RunPlan& plan, const Scenario& scenario) {
   fs::create_directories(plan.get_cluster_directory());
-  fs::copy_file(source / plan.get_network_file().filename(), plan.get_network_file());
+  fs::copy_file(source / plan.get_network_file().filename(), plan.get_network_file(),
+                fs::copy_options::overwrite_existing);
   for (const auto& [index, config_file] : list_local_replicas(plan, scenario)) {
     const fs::path destination = config_file.parent_path();
     fs::copy(source / destination.filename(), destination, fs::copy_options::recursive);
@@ -212,15 +229,18 @@ void run_swarm(const Scenario& scenario, const RunOptions& options, const SwarmS
       runtime::read_boot_clock() + (share.start_time - std::chrono::system_clock::now());
   const Deployment deployment = load_deployment(share.directory / deployment_file_name);
   check_share(scenario, deployment, share);
-  check_start_time(warm_up_start);
-  const Run run(scenario, options, deployment, share.machine_index, share.clock_error_bound);
+  check_start_time(share, warm_up_start);
+  const Run run(scenario, options, deployment, share);
+  if (share.is_rejoining) {
+    record_power_loss(run.get_plan());
+  }
   copy_cluster_files(share.directory, run.get_plan(), scenario);
   // The replicas on other machines download the accounts when they start.
   if (!deployment.has_external_directory &&
       share.machine_index == deployment.get_replica_machine(0)) {
     run.import_accounts();
   }
-  check_start_time(warm_up_start);
+  check_start_time(share, warm_up_start);
   run.run_processes(warm_up_start);
   merge_histories({options.output_directory}, options.output_directory / history_file_name);
   run.remove_parts();

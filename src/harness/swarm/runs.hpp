@@ -50,6 +50,8 @@ struct SwarmShare {
   /// When the warm-up begins.
   std::chrono::system_clock::time_point start_time;
   Duration clock_error_bound = 50ms;
+  /// The machine lost power during this run, and continues from its output and work directories.
+  bool is_rejoining = false;
 };
 
 /// Runs one machine's share of `scenario`, and writes its history for `check`.

@@ -36,16 +36,20 @@ void stop_process_until(TimePoint wake_time) {
 SocketHost::SocketHost(const WorkerContext& context, DeviceIndex index)
     : context_(context),
       index_(index),
+      slot_(context.host_slots[context.layout.get_local_index(index)]),
       is_standalone_(context.layout.is_standalone(index)),
       address_(context.layout.get_host_address(index)),
-      host_(context.workload, index, *this, context.status.host_state),
+      host_(context.workload, index, *this, slot_.state),
       timer_(context.loop, [this](TimePoint now) { handle_timeout(now); }) {
   open_state_store();
   // The socket stays open while the peer is stopped, so the kernel sends no RST or ICMP error.
   if (context.workload.population.get_profile(index).nat == NatClass::public_address) {
     mappings_[listening_mapping].socket = open_socket(listening_mapping);
   }
-  update_timer();
+  if (slot_.state.has_lost_power) {
+    host_.restore_power(now_);
+  }
+  finish_input();
 }
 
 DelayQueue::Socket SocketHost::open_socket(MappingId mapping) {
@@ -83,7 +87,7 @@ void SocketHost::handle_datagram(MappingId mapping, const runtime::ReceivedDatag
     mapping = dialled->first;
   }
   host_.handle_packet(now_, mapping, datagram.source, datagram.bytes);
-  update_timer();
+  finish_input();
 }
 
 void SocketHost::send_packet(MappingId mapping, const Endpoint& destination, Duration delay,
@@ -104,25 +108,26 @@ void SocketHost::close_mapping(MappingId mapping) {
 void SocketHost::handle_message(TimePoint now, const HostMessage& message) {
   now_ = now;
   host_.handle_message(now, message);
-  update_timer();
+  finish_input();
 }
 
 void SocketHost::begin_phase(TimePoint now, Phase phase) {
   now_ = now;
   host_.begin_phase(now, phase);
-  update_timer();
+  finish_input();
 }
 
 void SocketHost::handle_timeout(TimePoint now) {
   now_ = now;
   context_.recorder.add_action(now, due_time_);
   host_.handle_timeout(now);
-  update_timer();
+  finish_input();
 }
 
 // A timer that is overdue keeps its deadline, so that other inputs neither starve it nor hide its
 // lag.
-void SocketHost::update_timer() {
+void SocketHost::finish_input() {
+  slot_ = {host_.get_state(), now_ - context_.workload.measurement_start};
   if (timer_.get_deadline() > now_) {
     due_time_ = round_up_to_tick(std::max(host_.poll_timeout(), now_));
     timer_.set_deadline(due_time_);
@@ -166,7 +171,7 @@ void SocketHost::handle_stop() {
     return;
   }
   context_.status.phase = Phase::warm_up;
-  context_.status.host_state = host_.get_state();
+  slot_.state = host_.get_state();
   context_.delay_queue.flush_packets(in_flight_timeout);
   context_.recorder.close_file();
   context_.status.is_restarting = true;

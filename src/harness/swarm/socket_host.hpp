@@ -30,7 +30,7 @@ class SocketHost final : private HostPlatform {
   void open_state_store();
   std::filesystem::path get_state_directory() const;
   void handle_timeout(TimePoint now);
-  void update_timer();
+  void finish_input();
 
   void send_packet(MappingId mapping, const Endpoint& destination, Duration delay,
                    ByteView datagram) override;
@@ -49,6 +49,7 @@ class SocketHost final : private HostPlatform {
 
   const WorkerContext& context_;
   DeviceIndex index_;
+  HostSlot& slot_;
   bool is_standalone_;
   Address address_;
   /// Of the current input.

@@ -138,8 +138,11 @@ void run_worker(const WorkerArguments& arguments) {
       standalone_host ? std::vector{*standalone_host}
                       : layout.list_shard_hosts(plan.machine_index, arguments.worker_index);
   const std::string part_name =
-      standalone_host ? fmt::format("peer-{}-{}", *standalone_host, status.host_state.boot_count)
-                      : fmt::format("shard-{}", arguments.worker_index);
+      standalone_host
+          ? fmt::format(
+                "peer-{}-{}", *standalone_host,
+                table.get_host_slots()[layout.get_local_index(*standalone_host)].state.boot_count)
+          : fmt::format("shard-{}", arguments.worker_index);
 
   runtime::EventLoop loop;
   ProcessRecorder recorder(loop, plan.get_part_path(part_name), plan.make_header(),
@@ -150,8 +153,8 @@ void run_worker(const WorkerArguments& arguments) {
                                                  .socket_buffer_size = message_buffer_size,
                                                  .bind_timeout = runtime::process_exit_timeout});
   crypto::SecureRandom random;
-  const WorkerContext context{plan,     workload,    layout,         status, loop,
-                              recorder, delay_queue, message_socket, random};
+  const WorkerContext context{plan, workload, layout,      status,         table.get_host_slots(),
+                              loop, recorder, delay_queue, message_socket, random};
   Worker worker(context, table.get_control(), hosts);
   if (standalone_host) {
     loop.run();

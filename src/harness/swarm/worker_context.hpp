@@ -13,6 +13,7 @@ struct WorkerContext {
   const Workload& workload;
   const Layout& layout;
   WorkerStatus& status;
+  std::span<HostSlot> host_slots;
   runtime::EventLoop& loop;
   ProcessRecorder& recorder;
   DelayQueue& delay_queue;

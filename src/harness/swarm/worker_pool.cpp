@@ -13,7 +13,9 @@ WorkerPool::WorkerPool(runtime::EventLoop& loop, const RunPlan& plan, const Layo
     : loop_(loop),
       log_file_(plan.get_log_directory() / "workers.log"),
       standalone_hosts_(layout.list_standalone_hosts(plan.machine_index)),
-      table_(plan.processes.shard_count + standalone_hosts_.size()) {
+      table_(plan.processes.shard_count + standalone_hosts_.size(), layout.get_local_index_limit(),
+             plan.deployment.is_loopback() ? std::nullopt
+                                           : std::optional(plan.get_worker_table_file())) {
   const std::filesystem::path plan_file = plan.state_directory / "plan.json";
   write_run_plan(plan_file, plan);
   std::uint32_t worker_index = 0;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <filesystem>
+#include <optional>
 #include <span>
 
 #include "harness/workload/host_state.hpp"
@@ -13,12 +15,13 @@ struct alignas(8) RunControl {
   std::atomic<TimePoint> warm_up_start = no_deadline;
   /// Workers begin the drain on their own clock, and the read-back when they see it here.
   std::atomic<Phase> phase = Phase::warm_up;
+  std::uint32_t worker_count = 0;
 };
 
 /// Written by one worker, and then by the process that replaces it.
-struct WorkerStatus {
+struct alignas(8) WorkerStatus {
   std::atomic<bool> is_ready = false;
-  /// The process is about to kill itself, and `host_state` is final.
+  /// The process is about to kill itself, and its HostState is final.
   std::atomic<bool> is_restarting = false;
   /// The phase to which `has_open_work` refers.
   std::atomic<Phase> phase = Phase::warm_up;
@@ -26,17 +29,24 @@ struct WorkerStatus {
   std::atomic<std::uint32_t> running_count = 0;
   std::atomic<std::uint32_t> attached_count = 0;
   std::atomic<std::uint32_t> supernode_count = 0;
-  /// Of a standalone host.
-  HostState host_state;
+};
+
+/// Written by the host's worker after each input.
+struct HostSlot {
+  HostState state;
+  /// As in Record::time.
+  Duration last_input_time = Duration::min();
 };
 
 static_assert(std::atomic<TimePoint>::is_always_lock_free);
 
-/// Anonymous memory that a supervisor shares with its workers. It survives a worker's SIGKILL.
+/// Memory that a supervisor shares with its workers. It survives a worker's SIGKILL.
 class WorkerTable {
  public:
-  /// Creates a table. Both constructors throw std::system_error.
-  explicit WorkerTable(std::size_t worker_count);
+  /// Creates a table, in `file` if that is given. If the file exists, its host slots are kept. Both
+  /// constructors throw std::system_error.
+  WorkerTable(std::uint32_t worker_count, std::uint32_t host_count,
+              const std::optional<std::filesystem::path>& file);
   /// Maps the table that another process created.
   explicit WorkerTable(runtime::Descriptor descriptor);
   WorkerTable(const WorkerTable&) = delete;
@@ -46,8 +56,12 @@ class WorkerTable {
   int get_descriptor() const { return descriptor_.get(); }
   RunControl& get_control() const { return *static_cast<RunControl*>(memory_); }
   std::span<WorkerStatus> get_statuses() const;
+  /// Indexed by Layout::get_local_index.
+  std::span<HostSlot> get_host_slots() const;
 
  private:
+  void map_file();
+
   runtime::Descriptor descriptor_;
   std::size_t size_ = 0;
   void* memory_ = nullptr;

@@ -55,6 +55,28 @@ Host::Host(const Workload& workload, DeviceIndex index, HostPlatform& platform,
   }
 }
 
+void Host::restore_power(TimePoint now) {
+  device_.set_time(now);
+  HostState& state = device_.get_state();
+  state.has_lost_power = false;
+  const std::vector<Action> actions = build_schedule(device_.get_workload(), device_.get_index());
+  for (; state.action_index < actions.size() && actions[state.action_index].time <= now;
+       ++state.action_index) {
+    const Action& action = actions[state.action_index];
+    if ((action.victim_bit & ~state.victim_mask) == 0) {
+      // The extra outage keeps the peer stopped.
+      ++state.outage_count;
+      run_action(action);
+      --state.outage_count;
+    }
+  }
+  next_action_time_ = now;
+  if (state.outage_count == 0) {
+    start_peer(StartCause::restart);
+  }
+  finish_input();
+}
+
 void Host::handle_packet(TimePoint now, MappingId mapping, const Endpoint& source,
                          ByteView datagram) {
   if (is_running() && !is_frozen()) {

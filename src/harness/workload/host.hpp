@@ -28,6 +28,10 @@ class Host {
   Host(const Host&) = delete;
   Host& operator=(const Host&) = delete;
 
+  /// The first input after HostState::has_lost_power. Skips the actions that were due meanwhile,
+  /// and starts the peer if the schedule has it running.
+  void restore_power(TimePoint now);
+
   /// Takes a packet that the fabric delivered to `mapping`.
   void handle_packet(TimePoint now, MappingId mapping, const Endpoint& source, ByteView datagram);
   void handle_message(TimePoint now, const HostMessage& message);

@@ -20,6 +20,8 @@ struct HostState {
   ValueToken alternate_password = 0;
   /// The stops that no start has matched yet. Outages may overlap; the peer runs at 0.
   std::uint16_t outage_count = 1;
+  /// The machine failed, and Host::restore_power is due.
+  bool has_lost_power = false;
   bool is_superseded = false;
   bool has_changed_contacts = false;
   bool has_changed_profile = false;
