@@ -10,9 +10,10 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import psutil
 import pytest
 
-from cluster import Cluster, Replica, kill_replicas, start_replicas, wait_until_serving
+from cluster import PEER_PORT, Cluster, Replica, kill_replicas, start_replicas, wait_until_serving
 from driver import wait_until
 
 Fault = Callable[[Replica], object]
@@ -254,3 +255,21 @@ def test_faults_during_recovery(cluster: Cluster) -> None:
         for replica in cluster.replicas:
             wait_until_serving([replica])
         cluster.check_durability()
+
+
+def test_silent_connections_to_an_unreachable_replica_are_closed(cluster: Cluster) -> None:
+    """They would stay in TCP's retransmission back-off after a partition has healed."""
+    leader, follower, _ = cluster.list_leader_first()
+    assert leader.process
+    supervisor = psutil.Process(leader.process.pid)
+
+    def count_member_connections() -> int:
+        return sum(connection.raddr in [(follower.host, PEER_PORT + slot) for slot in (1, 2)]
+                   for connection in supervisor.connections("tcp"))
+
+    assert count_member_connections() > 0
+    failure_count = leader.count_events("replica_unreachable")
+    follower.signal_group(signal.SIGSTOP)
+    wait_until(lambda: leader.count_events("replica_unreachable") > failure_count)
+    # etcd closes them itself only after 5 s of silence.
+    wait_until(lambda: count_member_connections() == 0, timeout=2.0)

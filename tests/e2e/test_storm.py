@@ -72,11 +72,12 @@ def test_no_process_outlives_the_storm(tmp_path: Path, signal_number: int) -> No
     wait_until(lambda: not any(map(is_alive, descendants)))
 
 
-def prepare_swarm(directory: Path) -> None:
+def prepare_swarm(directory: Path, replica_count: int = 3) -> None:
     """Two loopback addresses that are unique to this test process stand for two machines."""
     pid = psutil.Process().pid
     hosts = [f"127.{network}.{pid >> 8 & 255}.{pid & 255}" for network in (13, 14)]
-    result = run_cedarline("prepare-swarm", "--dir", directory, "--hosts", ",".join(hosts))
+    result = run_cedarline("prepare-swarm", "--dir", directory, "--hosts", ",".join(hosts),
+                           "--replicas", replica_count)
     assert result.returncode == 0, result.stderr
 
 
@@ -93,6 +94,34 @@ def test_swarm_hosts_merge_into_one_verdict(tmp_path: Path) -> None:
     result = run_cedarline("check", *outputs, "--out", tmp_path / "merged")
     assert result.returncode == 0, result.stdout + result.stderr
     assert load_report(tmp_path / "merged")["promises"]["sign_in_deadline"]["checked"] > 300
+
+
+def test_swarm_host_rejoins_after_all_its_processes_died(tmp_path: Path) -> None:
+    prepare_swarm(tmp_path / "prepared", replica_count=1)
+    start_time = int(time.time()) + 15
+    outputs = [tmp_path / "host-0", tmp_path / "host-1"]
+    commands: list[list[Argument]] = [[
+        "swarm", REPOSITORY / "scenarios/external-faults.toml", "--set", "duration=40s",
+        "--set", "directory.replicas=1", "--set", "population.accounts=3000", *SMALL_POPULATION,
+        "--warm-up", "25s", "--dir", tmp_path / "prepared", "--out", output, "--host-index", index,
+        "--host-count", 2, "--start-at", start_time] for index, output in enumerate(outputs)]
+    assert "holds no interrupted run" in run_cedarline(*commands[1], "--rejoin").stderr
+    with start_cedarline(*commands[0]) as survivor:
+        with start_cedarline(*commands[1]):
+            time.sleep(start_time + 35 - time.time())
+        time.sleep(5)
+        with start_cedarline(*commands[1], "--rejoin") as rejoined:
+            assert [survivor.wait(RUN_TIMEOUT), rejoined.wait(RUN_TIMEOUT)] == [0, 0]
+    fault_file = tmp_path / "faults.toml"
+    fault_file.write_text('[[fault]]\nat = "30s"\nduration = "1s"\npartitioned_hosts = [1]\n')
+    result = run_cedarline("check", *outputs, "--faults", fault_file, "--out", tmp_path / "merged")
+    assert result.returncode != 2, result.stdout + result.stderr
+    promises = load_report(tmp_path / "merged")["promises"]
+    for promise in SAFETY_PROMISES:
+        assert promises[promise]["checked"] > 0 and promises[promise]["violations"] == 0
+    records = load_records(tmp_path / "merged")
+    assert sum(record.get("cause") == "restart" for record in records) >= 2 * 140
+    assert sum("is_cut_off" in record for record in records) >= 150
 
 
 @pytest.mark.parametrize(("index", "count", "start_time", "cause"), [

@@ -12,6 +12,7 @@
 #include <asio/write.hpp>
 
 #include "directory/etcd/peer_url.hpp"
+#include "runtime/clock.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -21,6 +22,10 @@ using CopyBuffer = std::array<char, std::size_t{64} * 1024>;
 
 /// Keeps a lack of descriptors from becoming a busy loop.
 constexpr Duration accept_retry_interval = 50ms;
+/// A connection to a replica that does not answer is closed after this long without input. TCP's
+/// retransmission back-off would otherwise keep it silent for seconds after a partition has healed.
+constexpr Duration silence_timeout = 1s;
+constexpr Duration silence_check_interval = 200ms;
 
 struct Connection {
   Connection(UnixProtocol::socket socket, const PeerMonitor& remote_peer)
@@ -39,6 +44,7 @@ struct Connection {
   asio::ip::tcp::socket remote_socket;
   const PeerMonitor& peer;
   Address remote_address;
+  TimePoint last_input_time = runtime::read_boot_clock();
   CopyBuffer outgoing_buffer;
   CopyBuffer incoming_buffer;
 };
@@ -51,6 +57,9 @@ void copy_stream(const std::shared_ptr<Connection>& connection, Input& input, Ou
   };
   input.async_read_some(
       asio::buffer(buffer), [&, connection, handle_write](std::error_code error, std::size_t size) {
+        if (&buffer == &connection->incoming_buffer) {
+          connection->last_input_time = runtime::read_boot_clock();
+        }
         error ? connection->close_sockets()
               : asio::async_write(output, asio::buffer(buffer, size), handle_write);
       });
@@ -89,6 +98,7 @@ class PeerForwarder::Worker {
         accept_connection(listeners_.back());
       }
     }
+    close_silent_connections();
     thread_ = std::jthread([this] { io_context_.run(); });
   }
 
@@ -113,6 +123,19 @@ class PeerForwarder::Worker {
     std::uint32_t slot;
   };
 
+  void close_silent_connections() {
+    const TimePoint now = runtime::read_boot_clock();
+    for (const auto& reference : connections_) {
+      const auto connection = reference.lock();
+      if (connection && now - connection->last_input_time > silence_timeout &&
+          !connection->peer.get_status()) {
+        connection->close_sockets();
+      }
+    }
+    silence_timer_.expires_after(silence_check_interval);
+    silence_timer_.async_wait([this](std::error_code) { close_silent_connections(); });
+  }
+
   void accept_connection(Listener& listener) {
     listener.acceptor.async_accept([&](std::error_code error, UnixProtocol::socket socket) {
       if (error) {
@@ -131,6 +154,7 @@ class PeerForwarder::Worker {
   }
 
   asio::io_context io_context_{1};
+  asio::steady_timer silence_timer_{io_context_};
   std::list<Listener> listeners_;
   std::vector<std::weak_ptr<Connection>> connections_;
   std::jthread thread_;
