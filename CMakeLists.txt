@@ -22,6 +22,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 cedarline_add_directories(src)
+add_subdirectory(packaging)
 if(BUILD_TESTING)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -13,7 +13,7 @@ import pytest
 
 from cluster import (CLIENT_PORT, HEALTH_PORT, PEER_PORT, Cluster, Replica, kill_replicas,
                      run_successfully, start_replicas)
-from driver import Argument, run_cedarline, wait_until
+from driver import REPOSITORY, Argument, run_cedarline, wait_until
 
 
 def check_refusal(expected_message: str, *arguments: Argument) -> str:
@@ -204,3 +204,10 @@ def test_secrets_are_private_and_not_logged(cluster: Cluster) -> None:
     for secret in ["password of", *(key_directory / "directory.toml").read_text().split('"')[1::2]]:
         assert secret not in output
     assert json.loads(output.splitlines()[0])["event"] == "replica_started"
+
+
+def test_alert_rules_use_exported_metrics(cluster: Cluster) -> None:
+    rules = (REPOSITORY / "packaging/prometheus-alerts.yml").read_text()
+    used_names = set(re.findall(r"cedarline_\w+", rules))
+    assert used_names
+    wait_until(lambda: used_names <= set(cluster.replicas[0].fetch_page("/metrics").split()))

@@ -1,0 +1,132 @@
+"""The Debian packages, and docs/operations.md followed with them outside the checkout."""
+
+import contextlib
+import json
+import os
+import re
+import secrets
+import shlex
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import driver
+from driver import (REPOSITORY, START_TIMEOUT, JsonProcess, Peer, connect_call, make_password,
+                    run_cedarline, wait_for_audio, wait_until)
+
+pytestmark = pytest.mark.usefixtures("packaged_program")
+
+
+@pytest.fixture(scope="module")
+def package_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("package")
+    subprocess.check_call(["cpack", "--config", REPOSITORY / "build/release/CPackConfig.cmake",
+                           "-B", directory])
+    return directory
+
+
+@pytest.fixture(scope="module")
+def unpacked_root(package_directory: Path) -> Path:
+    for package in package_directory.glob("*.deb"):
+        subprocess.check_call(["dpkg-deb", "--extract", package, package_directory / "root"])
+    return package_directory / "root"
+
+
+@pytest.fixture
+def packaged_program(unpacked_root: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(driver, "CEDARLINE", unpacked_root / "usr/bin/cedarline")
+
+
+class OperatorShell(contextlib.ExitStack):
+    """One shell that runs the sections of docs/operations.md. Closing it stops every service."""
+
+    def __init__(self, home: Path, package_directory: Path) -> None:
+        super().__init__()
+        self.home = home
+        self.network_file = home / "cedarline-network/network.toml"
+        self.remaining_sections = {
+            section.partition("\n")[0]: "".join(blocks)
+            for section in (REPOSITORY / "docs/operations.md").read_text().split("\n## ")
+            if (blocks := re.findall(r"```sh\n(.*?)```", section, re.DOTALL))}
+        self._subnet = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}."
+        self._shell = JsonProcess([
+            "setsid", "env", "--ignore-environment", f"--chdir={home}", f"HOME={home}",
+            f"PATH={driver.CEDARLINE.parent}:/usr/bin", f"HOSTS_DIRECTORY={home}",
+            f"PACKAGE_DIRECTORY={package_directory}",
+            f"BASH_ENV={Path(__file__).with_name('mock_host.sh')}", "bash", "-e"])
+        self.callback(self._shell.stop_process)
+        self.callback(os.killpg, self._shell.process.pid, signal.SIGKILL)
+
+    def run_section(self, title: str) -> None:
+        commands = self.remaining_sections.pop(title).replace("192.0.2.", self._subnet)
+        event = shlex.quote(json.dumps({"event": title}))
+        self._shell.write_line(f"{{\n{commands}}} >&2 < /dev/null; echo {event}".encode())
+        self._shell.wait_for_event(title, START_TIMEOUT)
+
+    def start_peer(self) -> Peer:
+        peer = Peer(self.network_file, self.home / secrets.token_hex(4))
+        self.callback(peer.stop_process, signal.SIGKILL)
+        return peer
+
+    def check_call(self) -> Peer:
+        """Sign ann and bob in on new devices, connect them, and return ann's peer."""
+        peers = {user: self.start_peer() for user in ("ann", "bob")}
+        for user, peer in peers.items():
+            peer.sign_in(user)
+            wait_until(lambda: peer.get_status()["supernodes"])
+        connect_call(peers["ann"], peers["bob"])
+        wait_for_audio(peers["bob"])
+        return peers["ann"]
+
+
+def test_operations_page_works_as_written(package_directory: Path, tmp_path: Path) -> None:
+    with OperatorShell(tmp_path, package_directory) as shell:
+        for title in ("Install", "Start the directory", "Add supernodes"):
+            shell.run_section(title)
+        assert "5 of 5 serving" in run_cedarline("status", "--network", shell.network_file).stdout
+        peer = shell.start_peer()
+        for user in ("ann", "bob"):
+            peer.run_command("create_account", user=user, password=make_password(user))
+        shell.check_call().run_command("update_profile", display_name="before the backup")
+
+        shell.run_section("Rolling restart and upgrade")
+        old_keys = re.findall("[0-9a-f]{64}", shell.network_file.read_text())
+        shell.run_section("Rotate keys")
+        assert [key in shell.network_file.read_text() for key in old_keys] == [False, False]
+        shell.run_section("Back up")
+        shell.check_call().run_command("update_profile", display_name="after the backup")
+
+        shell.run_section("Restore")
+        assert shell.check_call().run_command("get_profile")["display_name"] == "before the backup"
+        assert not shell.remaining_sections
+
+
+def test_packaged_scenario_runs_as_a_storm(unpacked_root: Path, tmp_path: Path,
+                                           monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    result = run_cedarline("storm", unpacked_root / "usr/share/cedarline/scenarios/demo.toml",
+                           "--out", "storm")
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_dependencies_can_be_installed(package_directory: Path) -> None:
+    output = subprocess.check_output(
+        ["apt-get", "install", "--simulate", "--reinstall", *package_directory.glob("*.deb")],
+        text=True)
+    assert {"cedarline", "libcedarline0.1", "libcedarline-dev"} <= set(
+        re.findall(r"^Inst (\S+)", output, re.MULTILINE))
+
+
+def test_systemd_accepts_the_units(unpacked_root: Path, tmp_path: Path) -> None:
+    for name in ("cedarline-directory.service", "cedarline-supernode.service"):
+        text = (unpacked_root / "usr/lib/systemd/system" / name).read_text()
+        (tmp_path / name).write_text(text.replace("=/usr/bin/", f"={unpacked_root}/usr/bin/"))
+        subprocess.check_call(["systemd-analyze", "verify", "--recursive-errors=no",
+                               tmp_path / name])
+
+
+def test_promtool_accepts_the_alert_rules(unpacked_root: Path) -> None:
+    subprocess.check_call(["promtool", "check", "rules",
+                           unpacked_root / "usr/share/cedarline/prometheus-alerts.yml"])
