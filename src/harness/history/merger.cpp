@@ -172,7 +172,8 @@ void merge_histories(const std::vector<fs::path>& inputs, const fs::path& output
   }
   HistoryMerger merger(inputs);
   const fs::path temporary_path = output_path.string() + ".tmp";
-  HistoryWriter writer(temporary_path, merger.get_header(), input_size < small_input_size ? 19 : 9);
+  HistoryWriter writer(temporary_path, merger.get_header(), input_size < small_input_size ? 19 : 9,
+                       TimeEncoding::delta);
   merger.copy_records(writer);
   writer.close_file();
   fs::rename(temporary_path, output_path);

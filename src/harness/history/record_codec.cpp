@@ -88,6 +88,18 @@ void read_field(simdjson::dom::object object, std::string_view key, Value& value
   }
 }
 
+Duration read_time(simdjson::dom::object object, Duration previous_time) {
+  const bool is_delta = !has_field(object, "time_us") && has_field(object, "delta_us");
+  const std::string_view key = is_delta ? "delta_us" : "time_us";
+  const auto origin = std::chrono::floor<microseconds>(is_delta ? previous_time : Duration{});
+  const microseconds value(get_field<std::int64_t>(object, key));
+  constexpr auto time_max = std::chrono::floor<microseconds>(history_time_max);
+  if (value < -time_max - origin || value > time_max - origin) {
+    throw_field_error(key);
+  }
+  return origin + value;
+}
+
 std::string_view get_type_name(const Record::Body& body) {
   return std::visit([]<typename Body>(const Body&) { return record::schema<Body>.type; }, body);
 }
@@ -105,9 +117,11 @@ void visit_fields(Variant& variant, const Visitor& visitor) {
 
 }  // namespace
 
-void append_record_line(const Record& record, std::string& output) {
-  output.append("{\"time_us\":");
-  append_integer(std::chrono::floor<microseconds>(record.time).count(), output);
+void append_record_line(const Record& record, std::string& output,
+                        std::optional<Duration> previous_time) {
+  output.append(previous_time ? "{\"delta_us\":" : "{\"time_us\":");
+  const auto origin = std::chrono::floor<microseconds>(previous_time.value_or(Duration{}));
+  append_integer((std::chrono::floor<microseconds>(record.time) - origin).count(), output);
   if (record.device != no_device) {
     append_field("device", record.device, output);
   }
@@ -131,7 +145,7 @@ RecordParser::RecordParser() : state_(std::make_unique<State>()) {
 
 RecordParser::~RecordParser() = default;
 
-Record RecordParser::parse_line(std::string_view line) {
+Record RecordParser::parse_line(std::string_view line, Duration previous_time) {
   simdjson::dom::object object;
   if (const auto error = state_->parser.parse(line.data(), line.size()).get(object)) {
     throw InputError(fmt::format("not a JSON object: {}", simdjson::error_message(error)));
@@ -140,12 +154,7 @@ Record RecordParser::parse_line(std::string_view line) {
   if (body == state_->bodies_by_type.end()) {
     throw_field_error("type");
   }
-  const microseconds time(get_field<std::int64_t>(object, "time_us"));
-  constexpr auto time_max = std::chrono::floor<microseconds>(history_time_max);
-  if (time < -time_max || time > time_max) {
-    throw_field_error("time_us");
-  }
-  Record record{time, no_device, body->second};
+  Record record{read_time(object, previous_time), no_device, body->second};
   if (has_field(object, "device")) {
     read_field(object, "device", record.device);
   }

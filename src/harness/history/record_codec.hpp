@@ -15,7 +15,9 @@ constexpr Duration round_record_time(Duration time) {
 }
 
 /// Appends the line, with its line break.
-void append_record_line(const Record& record, std::string& output);
+/// With `previous_time`, the line has the difference from it instead of the time.
+void append_record_line(const Record& record, std::string& output,
+                        std::optional<Duration> previous_time = {});
 
 class RecordParser {
  public:
@@ -23,7 +25,8 @@ class RecordParser {
   ~RecordParser();
 
   /// Throws InputError.
-  Record parse_line(std::string_view line);
+  /// `previous_time` is that of the preceding record of the file.
+  Record parse_line(std::string_view line, Duration previous_time = {});
 
  private:
   struct State;

@@ -48,13 +48,18 @@ struct HistoryWriter::State {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file{nullptr, std::fclose};
   std::unique_ptr<ZSTD_CCtx, std::size_t (*)(ZSTD_CCtx*)> context{ZSTD_createCCtx(), ZSTD_freeCCtx};
   std::string text;
+  /// Only with TimeEncoding::delta.
+  std::optional<Duration> previous_time;
   bool has_unflushed_text = false;
 };
 
 HistoryWriter::HistoryWriter(const std::filesystem::path& path, const HistoryHeader& header,
-                             int compression_level)
+                             int compression_level, TimeEncoding time_encoding)
     : state_(std::make_unique<State>()) {
   state_->path = path;
+  if (time_encoding == TimeEncoding::delta) {
+    state_->previous_time = Duration{};
+  }
   state_->file.reset(std::fopen(path.c_str(), "wbe"));
   if (!state_->file) {
     state_->throw_write_error();
@@ -70,7 +75,10 @@ HistoryWriter::~HistoryWriter() = default;
 
 void HistoryWriter::add_record(const Record& record) {
   CEDARLINE_CHECK(state_->file != nullptr);
-  append_record_line(record, state_->text);
+  append_record_line(record, state_->text, state_->previous_time);
+  if (state_->previous_time) {
+    state_->previous_time = record.time;
+  }
   state_->has_unflushed_text = true;
   if (state_->text.size() >= buffer_size) {
     state_->compress_text(ZSTD_e_continue);
