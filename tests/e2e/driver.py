@@ -23,6 +23,11 @@ DEFAULT_TIMEOUT = 30.0
 START_TIMEOUT = 200.0
 
 
+def read_clock() -> float:
+    """Return the seconds on the clock of the events' `time_ns`."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 def wait_until(condition: Callable[[], Any], timeout: float = DEFAULT_TIMEOUT) -> None:
     deadline = time.monotonic() + timeout
     while not condition():
@@ -40,6 +45,7 @@ class JsonProcess:
 
     def __init__(self, command: Sequence[Argument]) -> None:
         self.messages: list[Message] = []
+        self.arrival_times: list[float] = []
         self._unconsumed_messages: list[Message] = []
         self._is_output_closed = False
         self._condition = threading.Condition()
@@ -54,6 +60,7 @@ class JsonProcess:
             for line in output:
                 with self._condition:
                     self.messages.append(json.loads(line))
+                    self.arrival_times.append(read_clock())
                     self._unconsumed_messages.append(self.messages[-1])
                     self._condition.notify_all()
         with self._condition:

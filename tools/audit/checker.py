@@ -1,0 +1,128 @@
+"""Checks a record against the promises about replies, sessions and calls."""
+
+import math
+
+from audit.durability import LIST_WRITES, check_durability
+from audit.record import Event, Grant, Process, Record, Request
+from audit.verdict import Verdict
+from driver import REPLY_DEADLINE, Message
+
+# The bound that docs/scenarios.md gives for a ring that outlasts its session.
+RING_END_TOLERANCE = 0.25
+SESSION_COMMANDS = (*LIST_WRITES, "update_profile", "change_password", "call", "answer")
+EVENT_FIELDS = {"signed_in": {"epoch"}, "sign_in_refused": {"retry_after_ms"},
+                "superseded": set(), "ringing": {"call_id", "user"}, "call_connected": set(),
+                "call_ended": {"reason"}, "presence_changed": {"user", "presence"},
+                "role_changed": {"role"}}
+REPLY_FIELDS = {"sign_in": {"epoch"}, "call": {"call_id"}, "list_contacts": {"contacts"}}
+REFUSAL_FIELDS = {"error", "message", "retry_after_ms"}
+RETRIED_ERRORS = ("overloaded", "rate_limited", "unavailable")
+
+
+def check_interface(process: Process, verdict: Verdict) -> None:
+    verdict.check_rule("interface.no_crash", process.unexpected_exit_status is None, process.name,
+                       process.unexpected_exit_status)
+    for request in process.requests:
+        delay = process.get_running_time(request.send_time, request.reply_time)
+        promise = "sign_in_deadline" if request.command == "sign_in" else "interface"
+        verdict.check_rule(f"{promise}.one_reply_in_time",
+                           delay <= REPLY_DEADLINE and len(request.replies) <= 1,
+                           process.name, request)
+        for reply in request.replies:
+            fields = REPLY_FIELDS.get(request.command, set()) if reply["ok"] else REFUSAL_FIELDS
+            verdict.check_rule("interface.fields", fields <= reply.keys(), process.name, request)
+    for event in process.events:
+        fields = EVENT_FIELDS.get(event.fields["event"], set())
+        verdict.check_rule("interface.fields", fields <= event.fields.keys(), process.name, event)
+
+
+def check_refusals(process: Process, verdict: Verdict) -> None:
+    events = process.list_events("sign_in_refused")
+    refusals: list[Message] = [reply for login in process.list_requests("sign_in")
+                               for reply in login.replies if not reply["ok"]]
+    for refusal in refusals + [event.fields for event in events]:
+        verdict.check_rule("sign_in_deadline.retry_after", refusal.get("retry_after_ms", 0) > 0,
+                           process.name, refusal)
+    outcomes = events + process.list_events("signed_in") + process.list_events("superseded")
+    # A command that overtakes the retry has a deadline of its own.
+    end_times = [event.time for event in outcomes] + [
+        request.send_time for request in process.list_requests("sign_in", "sign_out")]
+    for event in events:
+        if event.fields["error"] in RETRIED_ERRORS:
+            next_time = min((time for time in end_times if time > event.time), default=math.inf)
+            retry_time = event.time + event.fields["retry_after_ms"] / 1000
+            verdict.check_rule("sign_in_deadline.automatic_retry",
+                               process.get_running_time(retry_time, next_time) <= REPLY_DEADLINE,
+                               process.name, event)
+
+
+def is_displaced(login: Request, rival: Request) -> bool:
+    """Return whether the successful login `rival` is certainly newer than `login`."""
+    if login.outcome == "ok":
+        return bool(login.replies[0]["epoch"] < rival.replies[0]["epoch"])
+    return login.send_time + REPLY_DEADLINE < rival.send_time and (
+        login.reply_time < rival.send_time)
+
+
+def check_grant(record: Record, grant: Grant, logins: list[Request], verdict: Verdict) -> None:
+    """`logins` holds the successful sign_in requests of the grant's user."""
+    user = grant.process.user
+    evidence = (grant.process.name, "got epoch", grant.epoch, "at", grant.time)
+    verdict.check_rule("single_session.unique_epoch",
+                       sum(other.epoch == grant.epoch for other in record.grants[user]) == 1,
+                       *evidence)
+    own_logins = [login for login in grant.process.list_logins(grant.time)
+                  if login.outcome not in ("wrong_password", "unknown_user")]
+    rivals = [login for login in logins if login.replies[0]["epoch"] < grant.epoch]
+    verdict.check_rule("single_session.newest_login_wins",
+                       any(not any(is_displaced(login, rival) for rival in rivals)
+                           for login in own_logins), *evidence, own_logins[-1:])
+
+
+def check_sessions(record: Record, verdict: Verdict) -> None:
+    logins: dict[str, list[Request]] = {user: [] for user in record.grants}
+    for process, request in record.list_requests("sign_in", *SESSION_COMMANDS):
+        if request.outcome != "ok":
+            continue
+        rule, epoch = "no_stale_command", process.get_epoch(request.reply_time)
+        if request.command == "sign_in":
+            rule, epoch = "epoch_order", request.replies[0]["epoch"]
+            logins[process.user].append(request)
+        verdict.check_rule(f"single_session.{rule}",
+                           request.send_time < record.get_replacement_time(process.user, epoch),
+                           process.name, request)
+    for user, grants in record.grants.items():
+        for grant in grants:
+            check_grant(record, grant, logins[user], verdict)
+
+
+def get_ring_end_time(process: Process, ring: Event) -> float:
+    return min((event.time for event in process.events if event is not ring
+                and event.time >= ring.time
+                and event.fields.get("call_id") == ring.fields["call_id"]), default=math.inf)
+
+
+def check_rings(record: Record, verdict: Verdict) -> None:
+    rings = set()
+    for process, ring in record.list_events("ringing"):
+        rings.add((ring.fields["call_id"], ring.fields["user"], process.user))
+        replacement_time = record.get_replacement_time(process.user, process.get_epoch(ring.time))
+        evidence = (process.name, ring, "replaced at", replacement_time)
+        verdict.check_rule("no_stale_ring.start", ring.time < replacement_time, *evidence)
+        if ring.time < replacement_time < math.inf:
+            excess = process.get_running_time(replacement_time, get_ring_end_time(process, ring))
+            verdict.check_rule("no_stale_ring.end", excess <= RING_END_TOLERANCE, *evidence)
+    for process, request in record.list_requests("call"):
+        if request.outcome == "ok":
+            expected_ring = (request.replies[0]["call_id"], process.user, request.arguments["user"])
+            verdict.check_rule("no_stale_ring.callee_rang", expected_ring in rings, process.name,
+                               request)
+
+
+def check_record(record: Record, verdict: Verdict) -> None:
+    for process in record.processes:
+        check_interface(process, verdict)
+        check_refusals(process, verdict)
+    check_sessions(record, verdict)
+    check_rings(record, verdict)
+    check_durability(record, verdict)

@@ -1,0 +1,97 @@
+"""What each peer process sent and received. Times are seconds of CLOCK_BOOTTIME."""
+
+import math
+from dataclasses import dataclass, field
+
+from driver import Message
+
+
+@dataclass
+class Request:
+    command: str
+    arguments: Message
+    send_time: float
+    reply_time: float = math.inf
+    replies: list[Message] = field(default_factory=list)
+
+    @property
+    def outcome(self) -> str:
+        """`ok` or the error code. A request without a reply has an unknown outcome."""
+        if not self.replies:
+            return "outcome_unknown"
+        return "ok" if self.replies[0]["ok"] else str(self.replies[0]["error"])
+
+
+@dataclass
+class Event:
+    time: float
+    fields: Message
+
+
+@dataclass
+class Process:
+    """One run of `cedarline peer`. It only ever signs in as `user`."""
+
+    name: str
+    user: str
+    start_time: float
+    # The sign_in requests that earlier processes made on this state directory or on its origin.
+    inherited_logins: list[Request] = field(default_factory=list)
+    end_time: float = math.inf
+    unexpected_exit_status: int | None = None
+    pauses: list[tuple[float, float]] = field(default_factory=list)
+    requests: list[Request] = field(default_factory=list)
+    events: list[Event] = field(default_factory=list)
+
+    def list_requests(self, *commands: str) -> list[Request]:
+        return [request for request in self.requests if request.command in commands]
+
+    def list_events(self, name: str) -> list[Event]:
+        return [event for event in self.events if event.fields["event"] == name]
+
+    def list_logins(self, before_time: float = math.inf) -> list[Request]:
+        return [login for login in self.inherited_logins + self.list_requests("sign_in")
+                if login.send_time < before_time]
+
+    def get_epoch(self, time: float) -> int:
+        """Return the highest epoch that the process had been granted at `time`, or 0."""
+        return max((int(event.fields["epoch"]) for event in self.list_events("signed_in")
+                    if event.time <= time), default=0)
+
+    def get_running_time(self, start_time: float, end_time: float) -> float:
+        """Return the part of the interval in which the process was alive and not paused."""
+        end_time = min(end_time, self.end_time)
+        return end_time - start_time - sum(
+            max(0.0, min(end_time, resume_time) - max(start_time, pause_time))
+            for pause_time, resume_time in self.pauses)
+
+
+@dataclass
+class Grant:
+    """A `signed_in` event."""
+
+    process: Process
+    time: float
+    epoch: int
+
+
+class Record:
+    def __init__(self, processes: list[Process]) -> None:
+        self.processes = processes
+        self.grants: dict[str, list[Grant]] = {process.user: [] for process in processes}
+        for process in processes:
+            self.grants[process.user] += [Grant(process, event.time, event.fields["epoch"])
+                                          for event in process.list_events("signed_in")]
+
+    def list_requests(self, *commands: str) -> list[tuple[Process, Request]]:
+        return [(process, request) for process in self.processes
+                for request in process.list_requests(*commands)]
+
+    def list_events(self, name: str) -> list[tuple[Process, Event]]:
+        return [(process, event) for process in self.processes
+                for event in process.list_events(name)]
+
+    def get_replacement_time(self, user: str, epoch: int) -> float:
+        """Return when a session above `epoch` was first acknowledged, or infinity."""
+        return min((grant.time for grant in self.grants[user] if grant.epoch > epoch),
+                   default=math.inf)

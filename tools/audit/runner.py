@@ -1,0 +1,112 @@
+"""Runs the workload and the faults together, and then checks that the network has converged."""
+
+import contextlib
+import dataclasses
+import itertools
+import json
+import threading
+import traceback
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from audit.checker import check_record
+from audit.faults import RECOVERY_TIMEOUT, FaultInjector
+from audit.record import Record
+from audit.verdict import Verdict
+from audit.workload import Account, Device
+from driver import PRESENCE_DEADLINE, Peer, connect_call, wait_for_audio, wait_until
+
+DEVICES_PER_USER = 3
+
+
+@contextlib.contextmanager
+def check_assertions(verdict: Verdict, rule: str) -> Iterator[None]:
+    """Count the block as one case of `rule`, so that a timeout does not discard the record."""
+    try:
+        yield
+    except (AssertionError, BrokenPipeError):
+        verdict.check_rule(rule, False, traceback.format_exc())
+    else:
+        verdict.check_rule(rule, True)
+
+
+def run_under_load(devices: list[Device], run_faults: Callable[[], None], verdict: Verdict) -> None:
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(len(devices)) as executor:
+        futures = [executor.submit(device.run_workload, stop_event) for device in devices]
+        try:
+            with check_assertions(verdict, "recovery.replicas_serve"):
+                run_faults()
+        finally:
+            stop_event.set()
+    for future in futures:
+        with check_assertions(verdict, "interface.peer_responds"):
+            future.result()
+
+
+def is_presence_correct(peers: dict[str, Peer], presences: dict[str, str]) -> bool:
+    replies = {user: peer.run_command("list_contacts") for user, peer in peers.items()}
+    shown = {(user, contact["user"]): contact["presence"]
+             for user, reply in replies.items() for contact in reply["contacts"]}
+
+    def get_expected_presence(watcher: str, user: str) -> str:
+        is_hidden = ((user, watcher) not in shown or presences[user] == "invisible"
+                     or watcher in replies[user]["blocked_users"]
+                     or user in replies[watcher]["blocked_users"])
+        return "offline" if is_hidden else presences[user]
+
+    return all(presence == get_expected_presence(*pair) for pair, presence in shown.items())
+
+
+def check_convergence(devices: list[Device], verdict: Verdict) -> None:
+    """Sign in each user's first device, which also reads every register back."""
+    peers: dict[str, Peer] = {}
+    for device in devices[::DEVICES_PER_USER]:
+        with check_assertions(verdict, "recovery.user_signs_in"):
+            wait_until(device.sign_in, RECOVERY_TIMEOUT)
+            device.peer.run_command("get_profile")
+            peers[device.account.user] = device.peer
+    with check_assertions(verdict, "presence_lag.converges"):
+        presences = dict(zip(peers, itertools.cycle(["away", "busy", "online", "invisible"])))
+        for user, peer in peers.items():
+            peer.run_command("set_presence", presence=presences[user])
+        wait_until(lambda: is_presence_correct(peers, presences), PRESENCE_DEADLINE)
+    for device in devices:
+        if device.peer is not peers.get(device.account.user, device.peer):
+            with check_assertions(verdict, "single_session.replaced_device_notices"):
+                wait_until(lambda: not device.peer.get_status()["signed_in"], PRESENCE_DEADLINE)
+
+
+def run_audit(output_directory: Path, seed: int, duration: float, user_count: int,
+              replica_count: int) -> tuple[Verdict, list[str]]:
+    """Write record.json into `output_directory`. Return the verdict and the faults injected."""
+    verdict = Verdict()
+    users = [f"user{index}" for index in range(user_count)]
+    devices = []
+    with FaultInjector(output_directory, replica_count, seed) as injector:
+        network_file = injector.network.network_file
+        call_ends = []
+        for user in ("caller", "callee"):
+            peer = Peer(network_file, output_directory / user, "--relay-only")
+            injector.callback(peer.stop_process)
+            peer.run_command("create_account", user=user, password=user)
+            peer.run_command("sign_in", user=user, password=user)
+            call_ends.append(peer)
+        connect_call(*call_ends)
+        for account, index in itertools.product(map(Account, users), range(DEVICES_PER_USER)):
+            devices.append(Device(output_directory / f"{account.user}-{index}", network_file,
+                                  account, users, seed))
+            injector.callback(devices[-1].stop_process)
+        run_under_load(devices, lambda: injector.run_faults(duration), verdict)
+        if not verdict.violations:
+            check_convergence(devices, verdict)
+        for peer in call_ends:
+            with check_assertions(verdict, "call_continuity.relayed_call_survives"):
+                assert not peer.list_events("call_ended"), peer.list_events("call_ended")
+                wait_for_audio(peer)
+    record = Record([process for device in devices for process in device.records])
+    (output_directory / "record.json").write_text(json.dumps(
+        {"faults": injector.log, "processes": list(map(dataclasses.asdict, record.processes))}))
+    check_record(record, verdict)
+    return verdict, [name for _, name in injector.log]
