@@ -46,10 +46,11 @@ class Device:
 
     def run_workload(self, stop_event: threading.Event) -> None:
         actions: dict[Callable[[], object], float] = {
-            self._change_lists: 25, self._read_account: 25, self._place_call: 25,
+            self._change_lists: 25, self._read_account: 25, self._place_call: 15,
             self._update_profile: 10, self._change_password: 0.7, self._sign_out: 0.5,
             self._restart_process: 0.7, self._restore_snapshot: 0.5, self._pause_process: 0.5}
         self._create_account()
+        self.sign_in()
         while not stop_event.wait(self._random.expovariate(1 / MEAN_ACTION_INTERVAL)):
             self._handle_rings()
             is_signed_in = self.peer.get_status()["signed_in"]
