@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "base/retry_after.hpp"
 #include "client/listen_port.hpp"
 #include "config/network_file.hpp"
 
@@ -106,6 +107,14 @@ void Client::Runner::advance_shutdown(TimePoint now) {
 }
 
 void Client::Runner::post_command(Command command, ReplyCallback callback) {
+  if (command.kind == CommandKind::sign_in) {
+    callback = [deliver_reply = std::move(callback)](Reply reply) {
+      if (reply.error) {
+        reply.error = add_missing_retry_after(CommandKind::sign_in, *reply.error);
+      }
+      deliver_reply(reply);
+    };
+  }
   if (is_refusing_commands_) {
     callback(make_shutdown_refusal());
     return;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/retry_after.hpp"
 #include "console/command_syntax.hpp"
 #include "console/terminal.hpp"
 
@@ -68,13 +69,9 @@ Result<std::string> take_member(InputJson& request, const std::string& name,
   return text;
 }
 
-Result<Command> parse_command(InputJson& request) {
-  const auto syntax = take_member(request, "command").and_then(find_command_syntax);
-  if (!syntax) {
-    return tl::unexpected(syntax.error());
-  }
-  Command command{.kind = (*syntax)->kind};
-  for (const Parameter parameter : (*syntax)->parameters) {
+Result<Command> parse_arguments(const CommandSyntax& syntax, InputJson& request) {
+  Command command{.kind = syntax.kind};
+  for (const Parameter parameter : syntax.parameters) {
     const Result<> result =
         take_member(request, std::string(get_enum_name(parameter)), parameter == Parameter::call_id)
             .and_then([&](std::string text) {
@@ -90,6 +87,16 @@ Result<Command> parse_command(InputJson& request) {
                                            to_string(command.kind)));
   }
   return command;
+}
+
+Result<Command> parse_command(InputJson& request) {
+  const auto syntax = take_member(request, "command").and_then(find_command_syntax);
+  if (!syntax) {
+    return tl::unexpected(syntax.error());
+  }
+  return parse_arguments(**syntax, request).map_error([&](const Error& error) {
+    return add_missing_retry_after((*syntax)->kind, error);
+  });
 }
 
 JsonRequest refuse_line(std::string_view line, tl::unexpected<Error> error) {

@@ -79,3 +79,9 @@ def test_bad_option_is_named(network_file: Path, options: list[str], expected_ca
     result = run_cedarline("peer", "--network", network_file, "--state-dir", network_file.parent,
                            *options)
     assert result.returncode == 2 and expected_cause in result.stderr
+
+
+def test_sign_in_with_a_bad_argument_names_a_retry_after(peer: Peer) -> None:
+    for arguments in ({"user": "a b", "password": "x"}, {"user": "ann", "password": ""},
+                      {"user": "ann", "password": "x" * 1025}, {"user": "ann"}):
+        assert peer.try_command("sign_in", **arguments)["retry_after_ms"] > 0

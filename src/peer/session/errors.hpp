@@ -3,11 +3,9 @@
 #include <string_view>
 
 #include "base/result.hpp"
+#include "base/retry_after.hpp"
 
 namespace cedarline::peer {
-
-/// The advice to the user when the directory has named no time.
-inline constexpr Duration default_retry_after = 1s;
 
 /// Returns the error with the standard message for a directory request that failed with `code`.
 tl::unexpected<Error> make_directory_error(ErrorCode code, Duration retry_after = {});
