@@ -51,7 +51,7 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
 Client::Runner::Runner(ClientOptions options)
     : options_(std::move(options)),
       config_(make_peer_config(options_)),
-      state_store_(options_.state_directory),
+      state_store_(options_.state_directory, std::bind_front(&Runner::report_warning, this)),
       transport_(client::open_transport(network_loop_, options_)),
       password_hasher_(network_loop_, crypto::get_sodium_suite(),
                        [this] { driver_.update_timer(); }),

@@ -47,6 +47,8 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   const ClientOptions options_;
   const overlay::PeerConfig config_;
   runtime::EventLoop handler_loop_;
+  /// It precedes `peer_`, whose construction can queue a warning.
+  std::atomic<std::size_t> queued_handler_count_ = 0;
   runtime::EventLoop network_loop_;
   runtime::FileStateStore state_store_;
   std::unique_ptr<runtime::SocketTransport> transport_;
@@ -61,7 +63,6 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   overlay::MediaPathChanged media_path_;
   std::uint64_t sent_audio_frame_count_ = 0;
   std::uint64_t received_audio_frame_count_ = 0;
-  std::atomic<std::size_t> queued_handler_count_ = 0;
   bool is_dropping_events_ = false;
 
   std::atomic<bool> is_refusing_commands_ = false;

@@ -18,17 +18,23 @@ crypto::Digest compute_digest(ByteView record) {
 
 }  // namespace
 
-FileStateStore::FileStateStore(const std::filesystem::path& directory)
-    : directory_(std::filesystem::absolute(directory)), lock_(directory) {}
+FileStateStore::FileStateStore(const std::filesystem::path& directory, WarningCallback on_warning)
+    : directory_(std::filesystem::absolute(directory)),
+      lock_(directory),
+      on_warning_(std::move(on_warning)) {}
 
 std::optional<Bytes> FileStateStore::load_record(overlay::StateKey key) {
-  const auto contents = read_file(directory_ / file_names[to_underlying(key)]);
-  if (!contents || contents->size() < digest_size) {
+  const std::filesystem::path path = directory_ / file_names[to_underlying(key)];
+  const auto contents = read_file(path);
+  if (!contents) {
     return std::nullopt;
   }
   const ByteView bytes = as_byte_view(*contents);
-  const ByteView record = bytes.first(bytes.size() - digest_size);
-  if (!std::ranges::equal(compute_digest(record), bytes.last(digest_size))) {
+  const ByteView record = bytes.first(bytes.size() - std::min(bytes.size(), digest_size));
+  if (!std::ranges::equal(compute_digest(record), bytes.subspan(record.size()))) {
+    if (key == overlay::StateKey::session && on_warning_) {
+      on_warning_(path.string() + " is corrupt, so the session cannot be resumed; sign in again");
+    }
     return std::nullopt;
   }
   return to_bytes(record);

@@ -85,3 +85,12 @@ def test_sign_in_with_a_bad_argument_names_a_retry_after(peer: Peer) -> None:
     for arguments in ({"user": "a b", "password": "x"}, {"user": "ann", "password": ""},
                       {"user": "ann", "password": "x" * 1025}, {"user": "ann"}):
         assert peer.try_command("sign_in", **arguments)["retry_after_ms"] > 0
+
+
+@pytest.mark.parametrize("file_size", [0, 102])
+def test_corrupt_session_file_is_reported(network_file: Path, file_size: int) -> None:
+    session_file = network_file.with_name("session")
+    session_file.write_bytes(bytes(file_size))
+    result = run_cedarline("peer", "--network", network_file, "--state-dir", network_file.parent,
+                           "--json")
+    assert result.returncode == 0 and f"{session_file} is corrupt" in result.stderr
