@@ -84,6 +84,33 @@ def test_empty_disks_wait_for_a_backup(cluster: Cluster, tmp_path: Path) -> None
     cluster.check_durability()
 
 
+def test_second_restore_of_one_backup_outranks_the_first(cluster: Cluster, tmp_path: Path) -> None:
+    first = cluster.replicas[0]
+    backup = tmp_path / "backup"
+    run_successfully("backup", "--config", first.config_file, "--out", backup)
+
+    def restore_and_sign_in() -> int:
+        kill_replicas(cluster.replicas)
+        for replica in cluster.replicas:
+            replica.wipe_disk()
+            run_successfully("restore", "--config", replica.config_file, "--from", backup)
+        start_replicas(cluster.replicas)
+        return int(cluster.start_peer(first).sign_in("user1")["epoch"])
+
+    lost_epoch = restore_and_sign_in()
+    kill_replicas(cluster.replicas)
+    start_replicas(cluster.replicas)
+    first.copy_disk()
+    new_epoch = restore_and_sign_in()
+
+    cluster.write_contacts(first)
+    kill_replicas(cluster.replicas)
+    first.roll_back_disk()
+    start_replicas(cluster.replicas)
+    cluster.check_durability()
+    assert new_epoch > lost_epoch
+
+
 @pytest.mark.parametrize("survivor_count", [1, 2])
 def test_operator_proceeds_without_replicas(cluster: Cluster, survivor_count: int) -> None:
     survivors, missing = cluster.replicas[:survivor_count], cluster.replicas[survivor_count:]

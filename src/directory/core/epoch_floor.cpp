@@ -5,7 +5,7 @@
 namespace cedarline::directory {
 namespace {
 
-/// More sign-ins than a user makes between two restores.
+/// For a wall clock that has not advanced: more sign-ins than a user makes between two restores.
 constexpr std::uint32_t floor_increment = 1'000'000;
 
 }  // namespace
@@ -15,9 +15,10 @@ std::uint32_t load_epoch_floor(KeyValueStore& store) {
   return value ? open_versioned_value(*value, "the epoch floor").read<std::uint32_t>() : 0;
 }
 
-void raise_epoch_floor(KeyValueStore& store) {
+void raise_epoch_floor(KeyValueStore& store, std::uint32_t loss_time) {
+  const std::uint32_t floor = load_epoch_floor(store);
   wire::Writer value;
-  value.write(format_version, load_epoch_floor(store) + floor_increment);
+  value.write(format_version, loss_time > floor ? loss_time : floor + floor_increment);
   store.put_value(encode_store_key(KeyPrefix::epoch_floor, 0), value.get_view());
 }
 

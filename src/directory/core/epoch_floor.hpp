@@ -8,7 +8,8 @@ namespace cedarline::directory {
 
 std::uint32_t load_epoch_floor(KeyValueStore& store);
 
-/// Call once on each replica's store when it is restored from a backup, and commit the store.
-void raise_epoch_floor(KeyValueStore& store);
+/// Applies a loss marker; the caller commits the store. `loss_time` counts seconds, so it exceeds
+/// the epoch of each user who has averaged under one sign-in a second since the previous loss.
+void raise_epoch_floor(KeyValueStore& store, std::uint32_t loss_time);
 
 }  // namespace cedarline::directory

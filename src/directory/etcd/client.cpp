@@ -11,6 +11,7 @@
 #include "directory/etcd/wal.hpp"
 #include "directory/recovery/trimming.hpp"
 #include "directory/rpc/etcd.grpc.pb.h"
+#include "wire/codec.hpp"
 
 namespace cedarline::directory::etcd {
 namespace {
@@ -128,8 +129,17 @@ void Client::append_entry(ByteView entry) {
   append->call->Finish(&append->response, &append->status, append);
 }
 
-void Client::append_loss_marker() {
-  rpc::call_method(state_->key_values, &api::KV::Stub::Put, make_put_request({}), request_timeout);
+std::optional<std::uint32_t> Entry::get_loss_time() const {
+  wire::Reader reader(as_byte_view(data));
+  const auto loss_time = reader.read<std::uint32_t>();
+  return reader.is_complete() ? std::optional(loss_time) : std::nullopt;
+}
+
+void Client::append_loss_marker(std::uint32_t loss_time) {
+  wire::Writer marker;
+  marker.write(loss_time);
+  rpc::call_method(state_->key_values, &api::KV::Stub::Put, make_put_request(marker.get_view()),
+                   request_timeout);
 }
 
 std::uint64_t Client::read_last_revision() {

@@ -26,7 +26,8 @@ struct Entry {
   std::uint64_t revision = 0;
   std::string data;
 
-  bool is_loss_marker() const { return data.empty(); }
+  /// Returns nothing unless the entry is a loss marker.
+  std::optional<std::uint32_t> get_loss_time() const;
 };
 
 /// The entries up to `last_revision`. A revision that holds a removal claim has no entry.
@@ -55,8 +56,8 @@ class Client {
   std::optional<Status> query_status(Duration timeout);
 
   void append_entry(ByteView entry);
-  /// Appends an entry without data, which means that entries before it may have been lost.
-  void append_loss_marker();
+  /// Appends an entry of only `loss_time`, which means that entries before it may have been lost.
+  void append_loss_marker(std::uint32_t loss_time);
   /// Linearizable.
   std::uint64_t read_last_revision();
   /// Returns the lowest revision, from `lower_bound` on, whose successors can all be read.

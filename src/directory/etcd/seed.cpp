@@ -46,8 +46,8 @@ std::uint64_t build_seed(const Host& host, const fs::path& work_directory,
   try {
     wait_until_ready(*member, options.stop_token);
     const std::uint64_t last_revision = verify_entries(*member->get_client());
-    if (options.has_loss_marker) {
-      member->get_client()->append_loss_marker();
+    if (options.loss_time) {
+      member->get_client()->append_loss_marker(*options.loss_time);
     }
     std::ofstream output(seed_file, std::ios::binary);
     member->get_client()->write_snapshot(output, step_timeout);

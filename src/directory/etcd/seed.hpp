@@ -8,8 +8,8 @@
 namespace cedarline::directory::etcd {
 
 struct SeedOptions {
-  /// The marker follows the revision that build_seed returns.
-  bool has_loss_marker = false;
+  /// If set, a loss marker follows the revision that build_seed returns.
+  std::optional<std::uint32_t> loss_time;
   std::stop_token stop_token;
 };
 

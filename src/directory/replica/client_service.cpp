@@ -115,10 +115,10 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
 
   void apply_entry(const etcd::Entry& entry) {
     const Revision revision{entry.revision};
-    if (entry.is_loss_marker()) {
+    if (const auto loss_time = entry.get_loss_time()) {
       // The lost entries may have issued epochs. Only a new DirectoryCore reads the floor.
       const auto lock = core_.state.lock_for_writing();
-      raise_epoch_floor(store_);
+      raise_epoch_floor(store_, *loss_time);
       store_.commit_revision(revision);
       has_ended_ = true;
       loop_.stop();

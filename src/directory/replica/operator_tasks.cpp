@@ -6,11 +6,11 @@
 
 #include "base/random.hpp"
 #include "base/result.hpp"
-#include "directory/core/epoch_floor.hpp"
 #include "directory/recovery/formation.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_config.hpp"
 #include "directory/store/rocks_store.hpp"
+#include "directory/supervisor/loss_time.hpp"
 #include "directory/transfer/control_client.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/files.hpp"
@@ -154,12 +154,13 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
     throw InputError(fmt::format("{} is damaged: it holds revision {}, expected {}",
                                  backup_directory.string(), revision, generation->revision_base()));
   }
-  // The result is no prefix of the backup's generation, but it is the same on every replica.
-  raise_epoch_floor(*store);
+  // The new id, the same on every replica, keeps the abandoned history from continuing this store.
   store->set_generation(hash_integers(store->get_position().generation_id(), revision));
   store.reset();
   install_origin(data_directory, store_path,
-                 generation->number() + recovery::forced_generation_step);
+                 std::max<std::uint64_t>(generation->number(),
+                                         read_loss_time() * recovery::forced_generation_step) +
+                     recovery::forced_generation_step);
   return revision;
 }
 

@@ -5,6 +5,7 @@
 
 #include "directory/etcd/seed.hpp"
 #include "directory/etcd/wal.hpp"
+#include "directory/supervisor/loss_time.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/files.hpp"
 #include "runtime/thread_sleep.hpp"
@@ -36,9 +37,14 @@ std::uint64_t build_own_seed(const ReplicaState& state, const recovery::Offer& o
   if (offer.has_log()) {
     etcd::copy_member_files(state.data_directory.get_log_path(), member_copy);
   }
-  const std::uint64_t last_revision = etcd::build_seed(
-      state.host, member_copy, work_directory / seed_file_name,
-      {.has_loss_marker = offer.has_operator_override(), .stop_token = stop_token});
+  etcd::SeedOptions options{.stop_token = stop_token};
+  // The origin that `init` writes has the number 0.
+  const bool is_restored = offer.generation().is_origin() && offer.generation().number() > 0;
+  if (offer.has_operator_override() || is_restored) {
+    options.loss_time = read_loss_time();
+  }
+  const std::uint64_t last_revision =
+      etcd::build_seed(state.host, member_copy, work_directory / seed_file_name, options);
   fs::remove_all(member_copy);
   return last_revision;
 } catch (const etcd::DamagedLogError&) {

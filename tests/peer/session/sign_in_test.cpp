@@ -200,7 +200,7 @@ TEST_F(SignInTest, SessionNewerThanRestoredBackupResumesAtHigherEpoch) {
   ASSERT_TRUE(device.wait_until_signed_in(1s));
   for (auto& replica : cluster.replicas) {
     replica.store.values = backup;
-    directory::raise_epoch_floor(replica.store);
+    directory::raise_epoch_floor(replica.store, /*loss_time=*/0);
   }
   cluster.restart_replicas();
   EXPECT_FALSE(can_ring(device));
