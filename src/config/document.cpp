@@ -27,13 +27,28 @@ void check_key_depth(std::string_view text, const std::string& source_name) {
 }
 
 /// Returns a table whose key "value" holds `text` as TOML, or else as a string.
-toml::table parse_override_value(const std::string& text) {
+toml::table parse_toml_or_string(const std::string& text) {
   try {
     toml::table table = toml::parse("value = " + text);
     return table.size() == 1 ? table : toml::table{{"value", text}};
   } catch (const toml::parse_error&) {
     return toml::table{{"value", text}};
   }
+}
+
+/// A shell removes the quotes from `["1s","3s"]`, so each element may be a bare string too.
+toml::table parse_override_value(const std::string& text) {
+  toml::table table = parse_toml_or_string(text);
+  if (table["value"].is_string() && text.starts_with('[') && text.ends_with(']') &&
+      text.find(',') != std::string::npos) {
+    toml::array elements;
+    const std::vector<std::string> parts = absl::StrSplit(text.substr(1, text.size() - 2), ',');
+    for (const std::string& part : parts) {
+      elements.push_back(parse_toml_or_string(trim_text(part)).at("value"));
+    }
+    table.insert_or_assign("value", std::move(elements));
+  }
+  return table;
 }
 
 /// Returns the child `key` of `parent`. It is set to `value` if it is absent or `is_replacing`.

@@ -27,7 +27,10 @@ HostLink::HostLink(const LinkEnvironment& environment, Fabric& fabric, std::uint
       random_(hash_integers(environment.seed, host_index, public_ip)),
       public_ip_(public_ip),
       nat_class_(nat_class),
-      uplink_kbps_(uplink_kbps) {}
+      uplink_kbps_(uplink_kbps),
+      mapping_timeout_(environment.parameters.mapping_timeout +
+                       SeededRandom(hash_integers(environment.seed, host_index))
+                           .draw_duration({}, environment.parameters.mapping_timeout_spread)) {}
 
 bool HostLink::is_replica(const Address& address) const {
   return std::ranges::find(environment_.replicas, address) != environment_.replicas.end();
@@ -38,23 +41,33 @@ bool HostLink::is_partitioned(Impairment::Partition partition, const Address& re
          (partition == Impairment::Partition::from_directory && is_replica(remote));
 }
 
-Duration HostLink::get_rtt(const Address& remote) const {
+HostLink::PathParameters HostLink::get_path_parameters(const Address& remote) const {
   const auto [low_ip, high_ip] = std::minmax(public_ip_, remote.ip);
-  return SeededRandom(environment_.seed ^ mix_bits((std::uint64_t{high_ip} << 32) | low_ip))
-      .draw_duration(environment_.parameters.rtt_min, environment_.parameters.rtt_max);
+  SeededRandom random(environment_.seed ^ mix_bits((std::uint64_t{high_ip} << 32) | low_ip));
+  const LinkParameters& parameters = environment_.parameters;
+  PathParameters path{random.draw_duration(parameters.rtt_min, parameters.rtt_max),
+                      parameters.jitter, parameters.loss};
+  if (parameters.jitter_spread > Duration{} || parameters.loss_spread > 0) {
+    path.jitter += random.draw_duration({}, parameters.jitter_spread);
+    path.loss += random.draw_fraction() * parameters.loss_spread;
+  }
+  return path;
 }
 
 Duration HostLink::draw_path_delay(const Address& remote) {
-  return get_rtt(remote) / 2 + random_.draw_duration({}, environment_.parameters.jitter);
+  const PathParameters path = get_path_parameters(remote);
+  return path.rtt / 2 + random_.draw_duration({}, path.jitter);
 }
 
 bool HostLink::draw_path_loss(const Address& remote, bool is_inbound) {
   const LinkParameters& parameters = environment_.parameters;
-  if (parameters.loss_burst_mean <= 1 || parameters.loss >= 1) {
-    return random_.draw_bernoulli(parameters.loss);
+  const double loss =
+      parameters.loss_spread > 0 ? get_path_parameters(remote).loss : parameters.loss;
+  if (parameters.loss_burst_mean <= 1 || loss >= 1) {
+    return random_.draw_bernoulli(loss);
   }
   // A high loss rate forces longer bursts than loss_burst_mean.
-  const double loss_odds = parameters.loss / (1 - parameters.loss);
+  const double loss_odds = loss / (1 - loss);
   const double burst_end_probability = 1 / std::max(parameters.loss_burst_mean, loss_odds);
   const std::uint64_t path = (remote.to_integer() << 1) | (is_inbound ? 1 : 0);
   const bool is_in_burst = std::erase(lossy_paths_, path) != 0;
@@ -138,8 +151,7 @@ HostLink::Flow& HostLink::open_flow(TimePoint now, const Endpoint& remote) {
     }
     flow = &flows_.emplace_back(new_flow);
   }
-  flow->expiry = now + (remote.protocol == Protocol::udp ? environment_.parameters.mapping_timeout
-                                                         : tcp_idle_timeout);
+  flow->expiry = now + (remote.protocol == Protocol::udp ? mapping_timeout_ : tcp_idle_timeout);
   return *flow;
 }
 

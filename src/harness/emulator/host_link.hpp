@@ -82,9 +82,17 @@ class HostLink {
     TimePoint inbound_arrival;
   };
 
+  /// Fixed for a pair of hosts.
+  struct PathParameters {
+    Duration rtt;
+    Duration jitter;
+    double loss;
+  };
+
   bool is_replica(const Address& address) const;
   bool is_partitioned(Impairment::Partition partition, const Address& remote) const;
-  Duration get_rtt(const Address& remote) const;
+  PathParameters get_path_parameters(const Address& remote) const;
+  Duration get_rtt(const Address& remote) const { return get_path_parameters(remote).rtt; }
   Duration draw_path_delay(const Address& remote);
   bool draw_path_loss(const Address& remote, bool is_inbound);
   std::optional<Duration> enqueue_on_uplink(TimePoint now, Protocol protocol, ByteView datagram);
@@ -98,6 +106,7 @@ class HostLink {
   std::uint32_t public_ip_;
   NatClass nat_class_;
   std::uint32_t uplink_kbps_;
+  Duration mapping_timeout_;
   std::uint32_t background_kbps_ = 0;
   std::uint32_t mapping_count_ = 0;
   /// The state of the Gilbert loss model: the paths whose last packet was lost.

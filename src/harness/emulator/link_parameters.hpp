@@ -24,6 +24,11 @@ struct LinkParameters {
   /// The mean length of a run of lost packets; losses are independent at 1 or less.
   double loss_burst_mean = 1;
   Duration mapping_timeout = 30s;
+  /// The widths of uniform ranges that start at the values above. Each pair of hosts has its own
+  /// jitter and loss, and each host its own mapping timeout.
+  Duration jitter_spread{};
+  double loss_spread = 0;
+  Duration mapping_timeout_spread{};
 };
 
 /// The network faults that are in force on one host.

@@ -39,12 +39,23 @@ void read_population(const Table& table, PopulationSettings& population) {
   table.read_integer("regions", population.regions, 1, limits::regions_max);
 }
 
+/// Leaves `low` and `spread` unchanged if the key is absent.
+void read_duration_spread(const Table& table, std::string_view key, Duration& low, Duration& spread,
+                          DurationRange bounds) {
+  if (const auto value = table.find_value(key)) {
+    const DurationRange range = read_duration_range(*value, bounds.min, bounds.max);
+    low = range.min;
+    spread = range.max - range.min;
+  }
+}
+
 void read_nat(const Table& table, Scenario& scenario) {
   table.read_number("public", scenario.nat.public_address, 0, 1);
   table.read_number("cone", scenario.nat.cone, 0, 1);
   table.read_number("symmetric", scenario.nat.symmetric, 0, 1);
   table.read_number("udp_blocked", scenario.nat.udp_blocked, 0, 1);
-  table.read_duration("mapping_timeout", scenario.link.mapping_timeout, 1s, limits::duration_max);
+  read_duration_spread(table, "mapping_timeout", scenario.link.mapping_timeout,
+                       scenario.link.mapping_timeout_spread, {1s, limits::duration_max});
 }
 
 void read_link(const Table& table, LinkParameters& link) {
@@ -53,8 +64,13 @@ void read_link(const Table& table, LinkParameters& link) {
     link.rtt_min = range.min;
     link.rtt_max = range.max;
   }
-  table.read_duration("jitter", link.jitter, 0s, limits::link_delay_max);
-  table.read_number("loss", link.loss, 0, 1);
+  read_duration_spread(table, "jitter", link.jitter, link.jitter_spread,
+                       {0s, limits::link_delay_max});
+  if (const auto loss = table.find_value("loss")) {
+    const auto bounds = loss->is_array() ? loss->to_array(2, 2) : std::vector{*loss};
+    link.loss = bounds.front().to_number(0, 1);
+    link.loss_spread = bounds.back().to_number(link.loss, 1) - link.loss;
+  }
   table.read_number("loss_burst_mean", link.loss_burst_mean, 0, limits::loss_burst_mean_max);
 }
 

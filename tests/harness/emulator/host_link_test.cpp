@@ -63,6 +63,33 @@ TEST_F(HostLinkTest, MappingExpiresWithoutOutboundTraffic) {
   EXPECT_EQ(closed_mappings, std::vector{packets[0].mapping});
 }
 
+TEST_F(HostLinkTest, EachHostDrawsItsMappingTimeoutFromTheRange) {
+  environment.parameters.mapping_timeout_spread = 40s;
+  int open_count = 0;
+  for (std::uint32_t index = 0; index < 1000; ++index) {
+    HostLink link(environment, *this, index, 1, NatClass::cone, 1000);
+    link.send_datagram(start_time, first_server, datagram);
+    open_count += link.admit_packet(start_time + 40s, packets.back().mapping, first_server) ? 1 : 0;
+  }
+  EXPECT_NEAR(open_count, 750, 50);
+}
+
+TEST_F(HostLinkTest, EachPairDrawsItsLossFromTheRange) {
+  environment.parameters.loss = 0.2;
+  environment.parameters.loss_spread = 0.6;
+  std::vector<double> delivered_counts;
+  for (std::uint32_t remote_ip = 100; remote_ip < 200; ++remote_ip) {
+    HostLink link = create_link(NatClass::public_address);
+    packets.clear();
+    for (int index = 0; index < 1000; ++index) {
+      link.send_datagram(start_time, {{remote_ip, 1}}, datagram);
+    }
+    delivered_counts.push_back(static_cast<double>(packets.size()));
+  }
+  EXPECT_NEAR(std::ranges::min(delivered_counts), 200, 60);
+  EXPECT_NEAR(std::ranges::max(delivered_counts), 800, 60);
+}
+
 TEST_F(HostLinkTest, BlockedHostSendsOnlyOverTcpAfterAHandshake) {
   HostLink link = create_link(NatClass::udp_blocked);
   link.send_datagram(start_time, first_server, datagram);

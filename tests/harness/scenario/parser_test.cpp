@@ -27,6 +27,20 @@ Action parse_event(const std::string& keys) {
   return std::get<Action>(scenario.events.at(0).action);
 }
 
+TEST(ScenarioParser, ReadsLinkAndNatRangesWithOrWithoutQuotes) {
+  const LinkParameters link =
+      parse_scenario("link = {jitter = ['1ms', '5ms'], loss = [0.25, 0.75]}", "test.toml",
+                     {"nat.mapping_timeout=[20s, 1m]"})
+          .link;
+  EXPECT_EQ(link.jitter, 1ms);
+  EXPECT_EQ(link.jitter_spread, 4ms);
+  EXPECT_EQ(link.loss, 0.25);
+  EXPECT_EQ(link.loss_spread, 0.5);
+  EXPECT_EQ(link.mapping_timeout, 20s);
+  EXPECT_EQ(link.mapping_timeout_spread, 40s);
+  EXPECT_THAT(get_error("link.loss = [0.2, 0.1]"), HasSubstr("link.loss"));
+}
+
 TEST(ScenarioParser, ResolvedTomlOfEveryShippedScenarioParsesToItself) {
   int file_count = 0;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(scenario_directory)) {
