@@ -11,9 +11,8 @@ from driver import REPLY_DEADLINE, Message
 RING_END_TOLERANCE = 0.25
 SESSION_COMMANDS = (*LIST_WRITES, "update_profile", "change_password", "call", "answer")
 EVENT_FIELDS = {"signed_in": {"epoch"}, "sign_in_refused": {"retry_after_ms"},
-                "superseded": set(), "ringing": {"call_id", "user"}, "call_connected": set(),
-                "call_ended": {"reason"}, "presence_changed": {"user", "presence"},
-                "role_changed": {"role"}}
+                "ringing": {"call_id", "user"}, "call_ended": {"reason"},
+                "presence_changed": {"user", "presence"}, "role_changed": {"role"}}
 REPLY_FIELDS = {"sign_in": {"epoch"}, "call": {"call_id"}, "list_contacts": {"contacts"}}
 REFUSAL_FIELDS = {"error", "message", "retry_after_ms"}
 RETRIED_ERRORS = ("overloaded", "rate_limited", "unavailable")

@@ -37,6 +37,16 @@ def has_exited(process: psutil.Process) -> bool:
         return True
 
 
+def measure_written_size(path: Path) -> int:
+    """Ignore trailing zeros. One scan of a whole log would hold the GIL and delay the recorder."""
+    size = 0
+    with path.open("rb") as file:
+        while chunk := file.read(1 << 20):
+            if chunk != bytes(len(chunk)):
+                size = file.tell() - len(chunk) + len(chunk.rstrip(b"\0"))
+    return size
+
+
 class FaultInjector(contextlib.ExitStack):
     """Runs a network in `directory`. Closing it stops every node."""
 
@@ -174,7 +184,7 @@ class FaultInjector(contextlib.ExitStack):
 
     def _choose_files(self, data_directory: Path) -> list[tuple[Path, int]]:
         """Return some files, each with an offset that precedes its preallocated zeros."""
-        sizes = {path: len(path.read_bytes().rstrip(b"\0"))
+        sizes = {path: measure_written_size(path)
                  for path in sorted(data_directory.rglob("*")) if path.is_file()}
         paths = [path for path, size in sizes.items() if size]
         # The large files hold the data; damage to a small one is usually detected at once.

@@ -45,37 +45,39 @@ def run_under_load(devices: list[Device], run_faults: Callable[[], None], verdic
             future.result()
 
 
-def is_presence_correct(peers: dict[str, Peer], presences: dict[str, str]) -> bool:
-    replies = {user: peer.run_command("list_contacts") for user, peer in peers.items()}
-    shown = {(user, contact["user"]): contact["presence"]
-             for user, reply in replies.items() for contact in reply["contacts"]}
+def is_presence_correct(devices: list[Device]) -> bool:
+    lists, presences = {}, {}
+    for device in devices:
+        reply = device.peer.try_command("list_contacts")
+        if reply["ok"]:
+            lists[device.account.user] = reply
+            presences[device.account.user] = device.peer.get_status()["presence"]
+    displays = {(user, contact["user"]): contact["presence"]
+                for user, reply in lists.items() for contact in reply["contacts"]}
 
-    def get_expected_presence(watcher: str, user: str) -> str:
-        is_hidden = ((user, watcher) not in shown or presences[user] == "invisible"
-                     or watcher in replies[user]["blocked_users"]
-                     or user in replies[watcher]["blocked_users"])
-        return "offline" if is_hidden else presences[user]
+    def is_visible(watcher: str, user: str) -> bool:
+        return ((user, watcher) in displays and presences[user] != "invisible"
+                and watcher not in lists[user]["blocked_users"])
 
-    return all(presence == get_expected_presence(*pair) for pair, presence in shown.items())
+    return all(presence == (presences[user] if is_visible(watcher, user) else "offline")
+               for (watcher, user), presence in displays.items())
 
 
 def check_convergence(devices: list[Device], verdict: Verdict) -> None:
-    """Sign in each user's first device, which also reads every register back."""
-    peers: dict[str, Peer] = {}
-    for device in devices[::DEVICES_PER_USER]:
-        with check_assertions(verdict, "recovery.user_signs_in"):
-            wait_until(device.sign_in, RECOVERY_TIMEOUT)
-            device.peer.run_command("get_profile")
-            peers[device.account.user] = device.peer
+    """Check the state that the faults left, and again after a login that reads everything back."""
     with check_assertions(verdict, "presence_lag.converges"):
-        presences = dict(zip(peers, itertools.cycle(["away", "busy", "online", "invisible"])))
-        for user, peer in peers.items():
-            peer.run_command("set_presence", presence=presences[user])
-        wait_until(lambda: is_presence_correct(peers, presences), PRESENCE_DEADLINE)
-    for device in devices:
-        if device.peer is not peers.get(device.account.user, device.peer):
+        wait_until(lambda: is_presence_correct(devices), PRESENCE_DEADLINE)
+    for index, device in enumerate(devices):
+        if index % DEVICES_PER_USER == 0:
+            with check_assertions(verdict, "recovery.user_signs_in"):
+                wait_until(device.sign_in, RECOVERY_TIMEOUT)
+                device.peer.run_command("get_profile")
+    for index, device in enumerate(devices):
+        if index % DEVICES_PER_USER != 0:
             with check_assertions(verdict, "single_session.replaced_device_notices"):
                 wait_until(lambda: not device.peer.get_status()["signed_in"], PRESENCE_DEADLINE)
+    with check_assertions(verdict, "presence_lag.converges"):
+        wait_until(lambda: is_presence_correct(devices), PRESENCE_DEADLINE)
 
 
 def run_audit(output_directory: Path, seed: int, duration: float, user_count: int,

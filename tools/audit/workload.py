@@ -29,6 +29,8 @@ class Account:
     # Every password that may have been set, and the last one that was seen to be current.
     candidate_passwords: list[str] = field(default_factory=list)
     password: str = "never set"
+    # Set at a ring, so that another device takes the session over while it lasts.
+    is_takeover_due: bool = False
     # Copies of state directories, each with the logins that led to it.
     snapshots: list[tuple[Path, list[Request]]] = field(default_factory=list)
 
@@ -48,13 +50,16 @@ class Device:
         actions: dict[Callable[[], object], float] = {
             self._change_lists: 25, self._read_account: 25, self._place_call: 15,
             self._update_profile: 10, self._change_password: 0.7, self._sign_out: 0.5,
-            self._restart_process: 0.7, self._restore_snapshot: 0.5, self._pause_process: 0.5}
+            self._restart_process: 0.7, self._restore_snapshot: 0.5, self._pause_process: 0.5,
+            self._set_presence: 3}
         self._create_account()
         self.sign_in()
         while not stop_event.wait(self._random.expovariate(1 / MEAN_ACTION_INTERVAL)):
             self._handle_rings()
             is_signed_in = self.peer.get_status()["signed_in"]
-            if not is_signed_in and self._random.random() < TAKEOVER_PROBABILITY:
+            if not is_signed_in and (self._random.random() < TAKEOVER_PROBABILITY
+                                     or self.account.is_takeover_due):
+                self.account.is_takeover_due = False
                 self._take_over()
             self._random.choices(list(actions), list(actions.values()))[0]()
 
@@ -75,7 +80,7 @@ class Device:
 
     def _start_process(self, logins: list[Request]) -> None:
         name = f"{self._state_directory.name}.{len(self.records)}"
-        options = self._random.choice([[], ["--relay-only"]])
+        options = ["--relay-only"] if self._random.random() < 0.5 else []
         self.peer: RecordedPeer = RecordedPeer(
             Process(name, self.account.user, read_clock(), logins), self._network_file,
             self._state_directory, *options)
@@ -124,6 +129,10 @@ class Device:
     def _update_profile(self) -> None:
         self.peer.try_command("update_profile", display_name=self._make_unique_value())
 
+    def _set_presence(self) -> None:
+        presence = self._random.choice(["online", "away", "busy", "invisible"])
+        self.peer.try_command("set_presence", presence=presence)
+
     def _read_account(self) -> None:
         self.peer.try_command(self._random.choice(["list_contacts", "get_profile"]))
 
@@ -136,10 +145,11 @@ class Device:
         if len(rings) == self._handled_ring_count:
             return
         self._handled_ring_count = len(rings)
-        if self._random.random() < 0.1:
+        self.account.is_takeover_due = self._random.random() < 0.4
+        if self._random.random() < 0.2:
             self._random.choice([self._pause_process] * 3 + [self._restart_process])()
         for command in self._random.choice([["reject"], ["answer", "hang_up"]]):
-            time.sleep(self._random.expovariate(3))
+            time.sleep(self._random.expovariate(1.5))
             self.peer.try_command(command, call_id=rings[-1]["call_id"])
 
     def _pause_process(self) -> None:
