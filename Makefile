@@ -3,7 +3,7 @@ PYTHON := /usr/bin/python3
 JOBS := $(shell nproc)
 CEDARLINE := build/release/bin/cedarline
 
-.PHONY: all demo test unit-test end-to-end-test sanitize fuzz lint format clean
+.PHONY: all demo test unit-test end-to-end-test audit sanitize fuzz lint format clean
 .PHONY: packages test-packages configure test-programs
 
 all: configure
@@ -21,6 +21,10 @@ unit-test: test-programs
 end-to-end-test: test-programs
 	cmake --build build/release --target mutants
 	$(PYTHON) -m pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+
+audit: all test-packages
+	rm -rf build/audit
+	tools/run_audit.py --out build/audit
 
 sanitize: test-packages
 	cmake --preset sanitize
