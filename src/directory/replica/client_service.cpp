@@ -4,6 +4,7 @@
 
 #include "directory/core/epoch_floor.hpp"
 #include "directory/replica/front_end_loop.hpp"
+#include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/log_follower.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/thread_sleep.hpp"
@@ -67,6 +68,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   void verify_store(const std::stop_token& stop_token) {
     if (!state_.store_status.load().is_verified() && store_.verify_checksums(stop_token)) {
       state_.store_status.modify([](auto& status) { status.set_is_verified(true); });
+      log_event("store_verified");
     }
   }
 

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include "base/check.hpp"
@@ -11,17 +13,13 @@
 namespace cedarline::directory {
 namespace {
 
+constexpr std::size_t verification_readahead_size = std::size_t{256} * 1024;
+
 ByteView to_byte_view(const rocksdb::Slice& slice) { return as_byte_view(slice.ToStringView()); }
 
 std::string to_map_key(ByteView key) {
   CEDARLINE_CHECK(!key.empty());
   return std::string(as_string_view(key));
-}
-
-std::unique_ptr<rocksdb::Iterator> create_scan_iterator(rocksdb::DB& database) {
-  rocksdb::ReadOptions options;
-  options.fill_cache = false;
-  return std::unique_ptr<rocksdb::Iterator>(database.NewIterator(options));
 }
 
 }  // namespace
@@ -55,7 +53,9 @@ void RocksStore::put_value(ByteView key, ByteView value) {
 void RocksStore::erase_value(ByteView key) { uncommitted_values_[to_map_key(key)] = std::nullopt; }
 
 void RocksStore::scan_prefix(ByteView prefix, const Visitor& visitor) {
-  const auto iterator = create_scan_iterator(*database_);
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
   for (iterator->Seek(to_slice(prefix));
        iterator->Valid() && (prefix.empty() || iterator->key().starts_with(to_slice(prefix)));
        iterator->Next()) {
@@ -103,14 +103,21 @@ recovery::StorePosition RocksStore::sync_position() {
 }
 
 bool RocksStore::verify_checksums(const std::stop_token& stop_token) {
-  const auto iterator = create_scan_iterator(*database_);
-  for (iterator->SeekToFirst(); iterator->Valid(); iterator->Next()) {
-    if (stop_token.stop_requested()) {
-      return false;
-    }
+  // Keeps the listed files while compactions replace them.
+  check_status(database_->DisableFileDeletions());
+  const absl::Cleanup enable_deletions = [this] {
+    database_->EnableFileDeletions(false).PermitUncheckedError();
+  };
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database_->GetLiveFilesMetaData(&files);
+  rocksdb::ReadOptions options;
+  options.readahead_size = verification_readahead_size;
+  options.fill_cache = false;
+  for (auto file = files.begin(); file != files.end() && !stop_token.stop_requested(); ++file) {
+    check_status(rocksdb::VerifySstFileChecksum(database_->GetOptions(), {}, options,
+                                                file->db_path + file->name, file->largest_seqno));
   }
-  check_status(iterator->status());
-  return true;
+  return !stop_token.stop_requested();
 }
 
 void RocksStore::write_checkpoint(const std::filesystem::path& directory) {
