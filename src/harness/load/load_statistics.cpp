@@ -85,7 +85,10 @@ std::uint64_t LoadStatistics::count_operations(OperationOutcome outcome) const {
 }
 
 nlohmann::json LoadStatistics::to_json() const {
-  nlohmann::json json{{"generator_lag_ms", format_quantiles(lag_)},
+  LatencyHistogram sign_in_latency = kinds_[to_underlying(OperationKind::resume)].latency;
+  sign_in_latency.merge_from(kinds_[to_underlying(OperationKind::password_sign_in)].latency);
+  nlohmann::json json{{"sign_in_latency_ms", format_quantiles(sign_in_latency)},
+                      {"generator_lag_ms", format_quantiles(lag_)},
                       {"skipped", skipped_count_},
                       {"write_gap_max_ms", write_gap_max_ / 1ms}};
   for (std::size_t index = 0; index < operation_kind_count; ++index) {
