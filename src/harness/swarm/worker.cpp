@@ -102,10 +102,11 @@ class Worker {
   runtime::Timer status_timer_;
 };
 
-/// The process sleeps outside epoll_wait, so an arriving packet does not wake it.
+/// After any work the process sleeps outside epoll_wait, so packets wake it at most once a tick.
 void run_on_ticks(runtime::EventLoop& loop) {
   asio::io_context& io_context = loop.get_io_context();
   while (!io_context.stopped()) {
+    io_context.run_one();
     io_context.poll();
     const TimePoint now = runtime::read_boot_clock();
     std::this_thread::sleep_for(round_up_to_tick(now) - now);
@@ -156,11 +157,7 @@ void run_worker(const WorkerArguments& arguments) {
   const WorkerContext context{plan, workload, layout,      status,         table.get_host_slots(),
                               loop, recorder, delay_queue, message_socket, random};
   Worker worker(context, table.get_control(), hosts);
-  if (standalone_host) {
-    loop.run();
-  } else {
-    run_on_ticks(loop);
-  }
+  run_on_ticks(loop);
   recorder.close_file();
 }
 
