@@ -96,9 +96,11 @@ bool LocalNetwork::start_nodes() {
 }
 
 void LocalNetwork::wait_for_replicas() {
-  for (const NodeLayout& replica : layout_.replicas) {
+  for (const RunningNode& node : replicas_) {
+    const NodeLayout& replica = node.layout;
     directory::ReplicaHealth health;
-    while (!health.is_serving) {
+    // The health page alone is not enough: a replica that was restarted by hand may still serve it.
+    while (!health.is_serving || find_log_line(node, R"("state":"serving")").empty()) {
       pause_start(start_poll_interval, fmt::format("{} to serve ({})", replica.name, health.state));
       health = directory::query_health(replica.health_address)
                    .value_or(directory::ReplicaHealth{.state = "no answer"});

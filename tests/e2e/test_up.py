@@ -52,6 +52,18 @@ def test_commands_restart_killed_nodes_and_status_follows(network: Network) -> N
                  network.start_user("bob", "--supernode", "never"))
 
 
+def test_second_run_is_refused_while_a_restarted_replica_runs(network: Network) -> None:
+    for replica in network.replicas:
+        network.signal_node(replica)
+        network.restart_node(replica)
+    wait_until(lambda: network.get_status()["serving_replicas"] == 3)
+    network.up.stop_process()
+    second_run = JsonProcess([CEDARLINE, "up", "--dir", network.network_file.parent, "--json"])
+    network.callback(second_run.stop_process)
+    wait_until(lambda: second_run.messages or second_run.process.poll())
+    assert not second_run.messages and second_run.process.returncode == 2
+
+
 def test_smallest_network_carries_a_call(tmp_path: Path) -> None:
     with Network(tmp_path / "réseau local", "--replicas", 1, "--supernodes", 1) as network:
         connect_call(network.start_user("ann"), network.start_user("bob"))
