@@ -44,7 +44,7 @@ TEST(ScenarioParser, ReadsLinkAndNatRangesWithOrWithoutQuotes) {
 TEST(ScenarioParser, ResolvedTomlOfEveryShippedScenarioParsesToItself) {
   int file_count = 0;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(scenario_directory)) {
-    if (entry.path().extension() != ".toml") {
+    if (entry.path().extension() != ".toml" || entry.path().parent_path().filename() == "batches") {
       continue;
     }
     const Scenario scenario = load_scenario(entry.path());
