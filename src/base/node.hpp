@@ -9,12 +9,19 @@
 
 namespace cedarline {
 
+/// The first three are queued while a supernode's uplink is full, the most urgent first.
+enum class TrafficClass : std::uint8_t { call_setup, attachment, presence, relayed_audio };
+
 /// Sends datagrams of at most datagram_size_max bytes, unreliably. It never blocks, reports no
 /// errors, and never calls back into the sender. Idle TCP connections close after tcp_idle_timeout.
 class Transport {
  public:
   virtual ~Transport() = default;
   virtual void send(const Endpoint& destination, ByteView datagram) = 0;
+  virtual void send_in_class(const Endpoint& destination, ByteView datagram,
+                             TrafficClass /*traffic_class*/) {
+    send(destination, datagram);
+  }
 };
 
 /// A state machine without I/O, clocks or threads. Its output is a function of its inputs and its

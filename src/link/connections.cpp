@@ -132,10 +132,11 @@ void Connections::send_notice(const Endpoint& destination, DatagramType type,
                               ConnectionId connection_id) {
   wire::Writer notice;
   write_prefix(notice, type, connection_id);
-  dependencies_.transport.send(destination, notice.get_view());
+  dependencies_.transport.send_in_class(destination, notice.get_view(), TrafficClass::attachment);
 }
 
-void Connections::send_frame(TimePoint now, Link& link, ByteView frame) {
+void Connections::send_frame(TimePoint now, Link& link, ByteView frame,
+                             TrafficClass traffic_class) {
   link.send_time = now;
   if (link.state == Link::State::opening) {
     wire::Writer open;
@@ -147,25 +148,25 @@ void Connections::send_frame(TimePoint now, Link& link, ByteView frame) {
       open.write(dependencies_.exchange_keys.public_key);
     }
     if (packet_overhead + frame.size() <= open.get_free_size()) {
-      send_packet(link, link.remote, open, frame);
+      send_packet(link, link.remote, open, frame, traffic_class);
       return;
     }
-    send_packet(link, link.remote, open, empty_frame);
+    send_packet(link, link.remote, open, empty_frame, traffic_class);
   }
   wire::Writer datagram;
   write_prefix(datagram,
                link.is_initiator ? DatagramType::to_responder : DatagramType::to_initiator,
                link.connection_id);
-  send_packet(link, link.remote, datagram, frame);
+  send_packet(link, link.remote, datagram, frame, traffic_class);
 }
 
 // The keys depend on the connection id and the direction, so no associated data is needed.
 void Connections::send_packet(Link& link, const Endpoint& destination, wire::Writer& datagram,
-                              ByteView frame) {
+                              ByteView frame, TrafficClass traffic_class) {
   datagram.write(++link.sent_packet_count);
   dependencies_.suite.encrypt_message(link.send_key, link.sent_packet_count, {}, frame,
                                       datagram.extend(frame.size() + crypto::aead_tag_size));
-  dependencies_.transport.send(destination, datagram.get_view());
+  dependencies_.transport.send_in_class(destination, datagram.get_view(), traffic_class);
 }
 
 std::uint64_t Connections::compute_cookie(TimePoint time, const Endpoint& source,
@@ -241,7 +242,7 @@ void Connections::handle_responder_datagram(TimePoint now, const Endpoint& sourc
     write_prefix(cookie, DatagramType::cookie, connection_id);
     cookie.write(compute_cookie(now, source, connection_id),
                  dependencies_.exchange_keys.public_key);
-    dependencies_.transport.send(source, cookie.get_view());
+    dependencies_.transport.send_in_class(source, cookie.get_view(), TrafficClass::attachment);
   }
 }
 
@@ -389,7 +390,7 @@ void Connections::challenge_path(const Endpoint& source, Link& link) {
   frame.write(FrameType::path_challenge, link.path_token);
   wire::Writer datagram;
   write_prefix(datagram, DatagramType::to_initiator, link.connection_id);
-  send_packet(link, source, datagram, frame.get_view());
+  send_packet(link, source, datagram, frame.get_view(), TrafficClass::attachment);
 }
 
 }  // namespace cedarline::link

@@ -88,7 +88,8 @@ class Connections {
 
   /// Returns whether send_frame may be called. If not, advances the handshake.
   bool prepare_to_send(TimePoint now, Link& link);
-  void send_frame(TimePoint now, Link& link, ByteView frame);
+  void send_frame(TimePoint now, Link& link, ByteView frame,
+                  TrafficClass traffic_class = TrafficClass::attachment);
 
   /// Makes a long-silent link choose its protocol and keys again.
   void handle_unanswered_request(TimePoint now, Link& link);
@@ -106,7 +107,8 @@ class Connections {
   void reset_link(Link& link);
   void send_hello(TimePoint now, Link& link);
   void send_notice(const Endpoint& destination, DatagramType type, ConnectionId connection_id);
-  void send_packet(Link& link, const Endpoint& destination, wire::Writer& datagram, ByteView frame);
+  void send_packet(Link& link, const Endpoint& destination, wire::Writer& datagram, ByteView frame,
+                   TrafficClass traffic_class);
   std::uint64_t compute_cookie(TimePoint time, const Endpoint& source,
                                ConnectionId connection_id) const;
   bool try_accept_hello(TimePoint now, Protocol protocol);

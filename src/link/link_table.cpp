@@ -23,7 +23,7 @@ void increment_saturating(std::uint8_t& counter) { counter += counter < UINT8_MA
 void LinkTable::send_message(TimePoint now, Link& link, Channel destination, ByteView payload) {
   wire::Writer frame;
   frame.write(FrameType::message, destination).write_bytes(payload);
-  connections_.send_frame(now, link, frame.get_view());
+  connections_.send_frame(now, link, frame.get_view(), get_traffic_class(destination));
 }
 
 void LinkTable::start_transmission(TimePoint now, Transmission transmission) {
@@ -63,7 +63,8 @@ void LinkTable::transmit(TimePoint now, std::uint32_t request_id) {
   wire::Writer frame;
   frame.write(FrameType::request, transmission.destination, request_id, transmission.attempt)
       .write_bytes(transmission.payload);
-  connections_.send_frame(now, *link, frame.get_view());
+  connections_.send_frame(now, *link, frame.get_view(),
+                          get_traffic_class(transmission.destination));
 }
 
 ResponseCallback LinkTable::finish_transmission(std::uint32_t request_id) {

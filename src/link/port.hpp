@@ -14,6 +14,7 @@
 #include "base/address.hpp"
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
+#include "base/node.hpp"
 #include "base/time.hpp"
 
 namespace cedarline::link {
@@ -37,6 +38,16 @@ enum class Channel : std::uint8_t {
   presence_index,
 };
 inline constexpr std::size_t channel_count = to_underlying(Channel::presence_index) + 1;
+
+constexpr TrafficClass get_traffic_class(Channel channel) {
+  using enum Channel;
+  if (channel == presence_client || channel == presence_server || channel == presence_index) {
+    return TrafficClass::presence;
+  }
+  const bool is_attachment = channel == attachment_client || channel == attachment_server ||
+                             channel == reachability || channel == pool_gossip;
+  return is_attachment ? TrafficClass::attachment : TrafficClass::call_setup;
+}
 
 inline constexpr std::size_t payload_size_max = 1150;
 

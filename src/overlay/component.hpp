@@ -10,6 +10,10 @@
 #include "overlay/config.hpp"
 #include "overlay/environment.hpp"
 
+namespace cedarline::link {
+class UplinkScheduler;
+}  // namespace cedarline::link
+
 namespace cedarline::overlay {
 
 enum class Change : std::uint8_t {
@@ -54,6 +58,8 @@ struct Context : Environment {
   DropCounters& drops;
   /// What to try first, udp or tcp. The session learns and stores it; links read it.
   Protocol& preferred_protocol;
+  /// The `transport` of an eligible peer; otherwise null.
+  link::UplinkScheduler* uplink = nullptr;
 
   void emit_event(TimePoint now, Event event) const {
     event.time = now.time_since_epoch();

@@ -68,6 +68,12 @@ struct Environment {
   bool drops_forwarded_traffic = false;
   /// Set by the simulator, whose supernodes share the memory of equal presence records.
   presence::RecordPool* record_pool = nullptr;
+
+  Environment replace_transport(Transport& replacement) const {
+    return {
+        replacement, random, suite, state_store, password_hasher, observer, drops_forwarded_traffic,
+        record_pool};
+  }
 };
 
 }  // namespace cedarline::overlay

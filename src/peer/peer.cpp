@@ -5,6 +5,7 @@
 #include "base/prefetch.hpp"
 #include "crypto/user_name.hpp"
 #include "link/link_table.hpp"
+#include "link/uplink_scheduler.hpp"
 #include "peer/attachment/attachments.hpp"
 #include "peer/call/call_manager.hpp"
 #include "peer/presence/presence_client.hpp"
@@ -21,12 +22,20 @@ bool has_user_argument(CommandKind kind) {
          kind == remove_contact || kind == block_user || kind == unblock_user || kind == call;
 }
 
+std::unique_ptr<link::UplinkScheduler> create_uplink(const overlay::PeerConfig& config,
+                                                     Transport& transport) {
+  return config.supernode.mode == overlay::SupernodeMode::never
+             ? nullptr
+             : std::make_unique<link::UplinkScheduler>(transport, config.supernode.uplink_kbps);
+}
+
 }  // namespace
 
 struct Peer::Components final : overlay::Listener {
   Components(const overlay::PeerConfig& config, const overlay::Environment& environment)
-      : keys(crypto::generate_session_keys(environment.suite, environment.random)),
-        links({.transport = environment.transport,
+      : uplink(create_uplink(config, environment.transport)),
+        keys(crypto::generate_session_keys(environment.suite, environment.random)),
+        links({.transport = uplink ? *uplink : environment.transport,
                .random = environment.random,
                .suite = environment.suite,
                .exchange_keys = keys.exchange,
@@ -34,7 +43,14 @@ struct Peer::Components final : overlay::Listener {
                .preferred_protocol = preferred_protocol,
                .drops = drops,
                .accepts_links = config.supernode.mode != overlay::SupernodeMode::never}),
-        context{environment, config, keys, links, *this, drops, preferred_protocol},
+        context{uplink ? environment.replace_transport(*uplink) : environment,
+                config,
+                keys,
+                links,
+                *this,
+                drops,
+                preferred_protocol,
+                uplink.get()},
         session(context,
                 [this](std::size_t count) { return attachments.sample_supernodes(count); }),
         attachments(context, session),
@@ -66,6 +82,14 @@ struct Peer::Components final : overlay::Listener {
         [&](overlay::Component& component) { component.handle_session_seen(now, seen_session); });
   }
 
+  void advance_uplink(TimePoint now) const {
+    if (uplink) {
+      uplink->advance_time(now);
+    }
+  }
+
+  /// Null when the owner refuses the supernode role.
+  std::unique_ptr<link::UplinkScheduler> uplink;
   crypto::SessionKeys keys;
   DropCounters drops;
   Protocol preferred_protocol = Protocol::udp;
@@ -84,9 +108,13 @@ Peer::Peer(const overlay::PeerConfig& config, const overlay::Environment& enviro
 
 Peer::~Peer() = default;
 
-void Peer::start(TimePoint now) { components_->handle_change(now, overlay::Change::started); }
+void Peer::start(TimePoint now) {
+  components_->advance_uplink(now);
+  components_->handle_change(now, overlay::Change::started);
+}
 
 void Peer::handle_command(TimePoint now, CommandId id, Command command) {
+  components_->advance_uplink(now);
   if (has_user_argument(command.kind)) {
     auto user_name = crypto::normalize_user_name(command.user);
     if (!user_name) {
@@ -126,10 +154,12 @@ void Peer::handle_command(TimePoint now, CommandId id, Command command) {
 }
 
 void Peer::send_audio(TimePoint now, CallId call_id, ByteView frame) {
+  components_->advance_uplink(now);
   components_->calls.send_audio(now, call_id, frame);
 }
 
 void Peer::request_shutdown(TimePoint now) {
+  components_->advance_uplink(now);
   components_->handle_change(now, overlay::Change::shutdown_requested);
   if (components_->session.get_session() != nullptr) {
     components_->handle_change(now, overlay::Change::session_ending);
@@ -174,6 +204,7 @@ void Peer::prefetch_state(int depth) const {
 }
 
 void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  components_->advance_uplink(now);
   const auto header = wire::parse_header(datagram);
   if (!header) {
     ++components_->drops.malformed;
@@ -191,6 +222,7 @@ void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datag
 }
 
 void Peer::handle_timeout(TimePoint now) {
+  components_->advance_uplink(now);
   components_->links.handle_timeout(now);
   components_->visit_components([&](auto& component) {
     if (component.poll_timeout() <= now) {
@@ -200,7 +232,9 @@ void Peer::handle_timeout(TimePoint now) {
 }
 
 TimePoint Peer::poll_timeout() const {
-  TimePoint timeout = components_->links.poll_timeout();
+  TimePoint timeout =
+      std::min(components_->links.poll_timeout(),
+               components_->uplink ? components_->uplink->poll_timeout() : no_deadline);
   components_->visit_components(
       [&](const auto& component) { timeout = std::min(timeout, component.poll_timeout()); });
   return timeout;

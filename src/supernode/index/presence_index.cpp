@@ -1,5 +1,6 @@
 #include "supernode/index/presence_index.hpp"
 
+#include "link/uplink_scheduler.hpp"
 #include "supernode/index/client_service.hpp"
 #include "supernode/index/group_replica.hpp"
 
@@ -83,6 +84,9 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
     while (idle_count < source_count) {
       if (messenger.deliver_loopback_request(now)) {
         idle_count = 0;
+      } else if (context.uplink != nullptr && context.uplink->has_backlog(TrafficClass::presence)) {
+        send_time = context.uplink->poll_timeout();
+        return;
       } else if (budget.is_available(now)) {
         source_index = (source_index + 1) % source_count;
         idle_count = send_from_source(now) ? 0 : idle_count + 1;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "link/uplink_scheduler.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::supernode {
@@ -88,7 +89,9 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
   const call::MediaDatagram forwarded{.type = call::MediaType::packet,
                                       .token = call::replace_side(parsed->token, other_side),
                                       .payload = parsed->payload};
-  context_.transport.send(*receiver.endpoint, call::encode_datagram(forwarded).get_view());
+  context_.transport.send_in_class(
+      *receiver.endpoint, call::encode_datagram(forwarded).get_view(),
+      reservation->active_expiry ? TrafficClass::relayed_audio : TrafficClass::call_setup);
 }
 
 bool Relay::try_activate(TimePoint now, Reservation& reservation) {
@@ -184,6 +187,9 @@ void Relay::add_to_totals(const Reservation& reservation, int sign) {
   if (reservation.active_expiry) {
     active_load_kbps_ += sign * reservation.charge_kbps;
     active_count_ += sign;
+    if (context_.uplink != nullptr) {
+      context_.uplink->set_reserved_kbps(active_load_kbps_);
+    }
   }
 }
 
