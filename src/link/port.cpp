@@ -77,6 +77,11 @@ void Port::send_response(TimePoint now, const RequestHandle& request, ByteView p
   table_.connections_.send_frame(now, *link, frame.get_view(), get_traffic_class(channel_));
 }
 
+TimePoint Port::get_send_time(LinkId link) const {
+  const Link* state = table_.connections_.find_link(link);
+  return state != nullptr ? state->send_time : TimePoint::min();
+}
+
 Duration Port::get_rtt(LinkId link) const {
   const Link* state = table_.connections_.find_link(link);
   return (state != nullptr ? state->rtt : RttEstimator{}).get_rtt();

@@ -115,6 +115,9 @@ class Port {
   /// Returns the smoothed round-trip time, or a conservative default before the first sample.
   Duration get_rtt(LinkId link) const;
 
+  /// Returns when any component last sent on `link`, or TimePoint::min() if it has expired.
+  TimePoint get_send_time(LinkId link) const;
+
  private:
   LinkTable& table_;
   Channel channel_;

@@ -45,6 +45,13 @@ void Attachments::send_attach(TimePoint now, Attachment& entry) {
 void Attachments::fill_request(TimePoint now, const Attachment& entry,
                                attachment::AttachRequest& request) {
   request.set_is_primary(entry.is_primary_requested);
+  request.set_is_callable(!entry.is_confirmed() &&
+                          entries_.count_entries(&Attachment::is_healthy) > 0);
+  if (entry.is_healthy() && !entry.is_primary_requested) {
+    request.set_mapping_test_delay_ms(
+        keepalives_.start_mapping_test(now, entry.address, get_next_keepalive_time(now, entry)) /
+        1ms);
+  }
   for (const Attachment& other : entries_) {
     if (&other != &entry && other.is_confirmed()) {
       request.add_other_attachments(other.address.to_integer());
@@ -125,6 +132,12 @@ void Attachments::handle_admission(TimePoint now, Attachment& entry,
   entry.is_overdue = entry.is_suspected = false;
   entry.is_asked_to_leave = response.should_leave();
   entry.load_permille = std::min<std::uint32_t>(response.load_permille(), UINT16_MAX);
+  if (!is_new) {
+    keepalives_.handle_response(now, entry.address);
+  }
+  if (response.has_address_changed()) {
+    probe_attachments(now);  // The others still send invites to the old address.
+  }
   entry.keepalive_time = get_next_keepalive_time(now, entry);
   if (is_new) {
     entry.attach_time = now;
@@ -174,10 +187,11 @@ void Attachments::add_referrals(TimePoint now, const attachment::AttachResponse&
 }
 
 TimePoint Attachments::get_next_keepalive_time(TimePoint now, const Attachment& entry) const {
-  const Duration phase = (now - keepalive_origin_) % attachment::primary_keepalive_interval;
-  return now - phase +
-         (entry.is_primary ? attachment::primary_keepalive_interval
-                           : attachment::standby_keepalive_interval);
+  const std::size_t standby_index = entries_.count_entries([&](const Attachment& other) {
+    return other.is_confirmed() && !other.is_primary && other.address < entry.address;
+  });
+  return entry.is_primary ? keepalives_.get_primary_time(now)
+                          : keepalives_.get_standby_time(now, static_cast<int>(standby_index));
 }
 
 }  // namespace cedarline::peer

@@ -58,9 +58,7 @@ void Attachments::start_session(TimePoint now) {
   is_active_ = true;
   search_attempt_count_ = 0;
   next_search_time_ = next_referral_time_ = waiting_report_time_ = now;
-  // A random phase spreads the keepalives of clients that start together.
-  keepalive_origin_ =
-      now - context_.random.draw_duration({}, attachment::primary_keepalive_interval);
+  keepalives_.start_session(now, context_.random);
   cache_.add_supernodes(now, previous);
   cache_.add_supernodes(now, session->pool.supernodes);
   directory_fallback_.start_session(session->pool);
@@ -98,12 +96,15 @@ void Attachments::handle_message(TimePoint now, const link::Message& message) {
     ++context_.drops.malformed;
     return;
   }
+  const TimePoint previous_send_time = port_.get_send_time(message.link);
   port_.send_response(now, *message.request, {});
   if (entries_.find_entry(message.source.address) == nullptr) {
     return;
   }
   if (body->has_probe_nonce()) {
     forwarding_check_.handle_probe(now, body->probe_nonce());
+  } else if (body->has_mapping_test()) {
+    keepalives_.handle_mapping_test(now, message.source.address, previous_send_time);
   } else if (Attachment* target = entries_.find_entry(wire::to_address(body->keepalive_target()));
              target != nullptr && target->request_number == 0) {
     target->is_suspected = true;

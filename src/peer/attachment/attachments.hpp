@@ -4,6 +4,7 @@
 #include "peer/attachment/attachment_set.hpp"
 #include "peer/attachment/directory_fallback.hpp"
 #include "peer/attachment/forwarding_check.hpp"
+#include "peer/attachment/keepalive_schedule.hpp"
 #include "peer/attachment/supernode_cache.hpp"
 
 namespace cedarline::attachment {
@@ -69,8 +70,7 @@ class Attachments final : public overlay::Component,
   DirectoryFallback directory_fallback_;
   overlay::AddressList published_;
   TimePoint deadline_ = no_deadline;
-  /// Keepalives are sent at multiples of primary_keepalive_interval from here.
-  TimePoint keepalive_origin_;
+  KeepaliveSchedule keepalives_;
   TimePoint next_search_time_;
   TimePoint next_referral_time_;
   /// Up to here, the client had a primary or has reported that it had none.

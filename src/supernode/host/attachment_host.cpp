@@ -10,6 +10,8 @@ constexpr Duration refusal_retry_delay_max = 9s;
 /// The uplink that is set aside for each admission: the handshake, the presence record and the
 /// subscription take about a third of it. 5 Mbit/s admit 125 clients a second.
 constexpr double admission_kbits = 40;
+/// Standbys for each unit of capacity. Their keepalives take at most a tenth of the uplink.
+constexpr std::size_t overflow_standby_factor = 4;
 /// Covers a round trip through an uplink queue of one second.
 constexpr Duration suspect_ping_timeout = 1500ms;
 /// A longer gap between ticks means that the process was suspended.
@@ -102,12 +104,18 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
         wire::serialize_message(build_refusal(context_.random, gossip_.get_view())));
     return;
   }
+  if (request.mapping_test_delay_ms() != 0) {
+    mapping_tests_[message.session->user] =
+        now + std::min<Duration>(request.mapping_test_delay_ms() * 1ms,
+                                 attachment::standby_keepalive_interval);
+  }
   if (request.suspect() != 0) {
     handle_suspect(now, wire::to_address(request.suspect()));
   }
 
   attachment::AttachResponse response;
   response.set_attachment_id(entry->attachment_id);
+  response.set_has_address_changed(previous != nullptr && previous->address != entry->address);
   response.set_is_primary(entry->client.is_primary);
   response.set_load_permille(static_cast<std::uint32_t>(1000 * get_slot_load()));
   response.set_has_primary_slot(has_primary_slot());
@@ -130,12 +138,11 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
   const ClientTable::Entry* previous = clients_.find_entry(message.session->user);
   const bool was_primary = previous != nullptr && previous->client.is_primary;
   const bool is_primary = request.is_primary() && (was_primary || has_primary_slot());
-  const bool has_standby_slot = clients_.get_client_count() - clients_.get_primary_count() <
-                                (attachments_max - 1) * primary_quota_;
-  if (previous == nullptr && !(request.is_primary() ? is_primary : has_standby_slot)) {
+  if (previous == nullptr &&
+      !(request.is_primary() ? is_primary : has_standby_slot(request.is_callable()))) {
     return std::nullopt;
   }
-  if (previous == nullptr && !try_pace_admission(now, request.other_attachments().empty())) {
+  if (previous == nullptr && !try_pace_admission(now, !request.is_callable())) {
     rebalance_start_time_ = now + rebalance_pause;
     return std::nullopt;
   }
@@ -146,7 +153,8 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
                            : static_cast<std::uint32_t>(1 + context_.random.draw_below(UINT32_MAX)),
       .request_id = message.request->request_id,
       .expiry = now + (is_primary ? attachment::primary_client_timeout
-                                  : attachment::standby_client_timeout)};
+                                  : attachment::standby_client_timeout),
+      .address = message.source.address};
   const int other_count =
       std::min<int>(request.other_attachments_size(), entry.other_attachments.size());
   std::transform(request.other_attachments().begin(),
@@ -264,6 +272,7 @@ void AttachmentHost::handle_tick(TimePoint now) {
     clients_.postpone_expiries(std::min(elapsed, attachment::request_timeout));
   }
   clients_.detach_expired_clients(now);
+  send_mapping_tests(now);
   absl::erase_if(suspects_,
                  [&](const auto& suspect) { return now - suspect.second >= suspect_interval; });
   waiting_meter_.update_average(elapsed);
@@ -275,6 +284,28 @@ void AttachmentHost::handle_tick(TimePoint now) {
   }
   update_quota();
   mean_slot_load_ = gossip_.compute_mean_load().slot_load;
+}
+
+void AttachmentHost::send_mapping_tests(TimePoint now) {
+  absl::erase_if(mapping_tests_, [&](const auto& test) {
+    const auto& [user, due_time] = test;
+    if (const overlay::AttachedClient* client = due_time <= now ? find_client(user) : nullptr) {
+      attachment::ClientMessage message;
+      message.mutable_mapping_test();
+      port_.send_request(now, client->link, link::Channel::attachment_client,
+                         wire::serialize_message(message), attachment::notice_timeout, {});
+    }
+    return due_time <= now;
+  });
+}
+
+// One standby makes a client callable, so a client without any is admitted beyond the quota. The
+// survivors of a mass failure then hold everyone while the pool refills.
+bool AttachmentHost::has_standby_slot(bool is_callable) const {
+  const std::size_t standby_count = clients_.get_client_count() - clients_.get_primary_count();
+  return standby_count < (attachments_max - 1) * primary_quota_ ||
+         (!is_callable && !is_draining_ &&
+          standby_count < overflow_standby_factor * compute_capacity(context_.config.supernode));
 }
 
 void AttachmentHost::start_draining() {

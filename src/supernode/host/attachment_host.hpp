@@ -74,6 +74,8 @@ class AttachmentHost final : public overlay::SupernodeHost {
   void send_keepalive_requests(TimePoint now, const std::vector<overlay::AttachedClient>& clients,
                                const Address& target);
   std::optional<Address> select_rebalance_target(TimePoint now);
+  void send_mapping_tests(TimePoint now);
+  bool has_standby_slot(bool is_callable) const;
   void update_quota();
   void publish_load();
   bool has_primary_slot() const;
@@ -93,6 +95,8 @@ class AttachmentHost final : public overlay::SupernodeHost {
   double mean_slot_load_ = 0;
   /// When each recent suspect was acted on.
   absl::btree_map<Address, TimePoint> suspects_;
+  /// The mapping tests that clients have asked for, and when each is due.
+  absl::btree_map<UserId, TimePoint> mapping_tests_;
   /// The port outlives this object, so callbacks hold it weakly.
   std::shared_ptr<AttachmentHost*> self_ = std::make_shared<AttachmentHost*>(this);
   TimePoint rebalance_start_time_ = TimePoint::min();
