@@ -11,6 +11,9 @@ namespace {
 constexpr double warm_up_seconds_min = 25;
 /// With the start of the processes, a warm-up stays under 3 minutes.
 constexpr double warm_up_seconds_max = 160;
+/// What a supernode sends, for each contact of the mean list, until the presence backlog of the
+/// warm-up's cold start has cleared. It lengthens the warm-up only for small uplinks or long lists.
+constexpr double cold_start_kbits_per_contact = 2400;
 /// Each costs 100 packets a second, and twice that through a relay.
 constexpr double concurrent_sampled_calls_max = 1000;
 /// Probe calls add to the load, so their share falls as the population grows.
@@ -48,7 +51,9 @@ WorkloadOptions get_default_options(const Scenario& scenario) {
   const double concurrent_call_count = online * scenario.traffic.calls_per_user_hour *
                                        to_seconds(scenario.traffic.call_duration_mean) /
                                        to_seconds(1h);
-  const double warm_up_seconds = std::round(0.7 * std::sqrt(online));
+  const double warm_up_seconds = std::round(std::max(
+      0.7 * std::sqrt(online), cold_start_kbits_per_contact * scenario.population.contacts_mean /
+                                   scenario.supernode.uplink_kbps));
   return {.warm_up =
               from_seconds(std::clamp(warm_up_seconds, warm_up_seconds_min, warm_up_seconds_max)),
           .media_sample_fraction = concurrent_sampled_calls_max /
