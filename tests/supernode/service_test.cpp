@@ -27,7 +27,8 @@ TEST_F(ServiceTest, FullSupernodeRefusesNewcomersAndKeepsItsClients) {
   add_clients(40);
   EXPECT_FALSE(network.run_until([&] { return supernode.get_primary_client_count() != 5; }, 60s));
   expect_never_detached(clients);
-  EXPECT_EQ(get_clients_of(supernode).size(), 4U + 10U);
+  // Clients without any attachment are admitted as standbys up to four times the capacity.
+  EXPECT_EQ(get_clients_of(supernode).size(), 4U + 20U);
   EXPECT_EQ(supernode.peer->overload_exit_count, 0);
 }
 

@@ -60,7 +60,7 @@ void Attachments::fill_request(TimePoint now, const Attachment& entry,
       }
     }
   }
-  if (now >= next_referral_time_ ||
+  if (now >= next_referral_time_ || !has_primary_ ||
       entries_.count_entries(&Attachment::is_healthy) < get_target_count()) {
     request.set_needs_referrals(true);
     next_referral_time_ = now + referral_interval;
@@ -115,8 +115,27 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     publish_attachments(now);
     entry = entries_.find_entry(address);
   }
-  if (entry != nullptr) {
-    handle_admission(now, *entry, *response);
+  if (entry == nullptr) {
+    return;
+  }
+  const bool is_first_replacement =
+      !entry->is_confirmed() && entries_.count_entries(&Attachment::is_healthy) == 0;
+  handle_admission(now, *entry, *response);
+  if (is_first_replacement) {
+    remove_overdue_attachments(now);
+  }
+}
+
+// The client's own network works, and callers are sent to these until they are given up.
+void Attachments::remove_overdue_attachments(TimePoint now) {
+  for (const Address& address : entries_.get_addresses()) {
+    if (const Attachment* entry = entries_.find_entry(address);
+        entry->is_confirmed() && entry->is_overdue) {
+      send_detach(now, address, false);
+      remove_entry(now, address, unanswered_retry_delay);
+      search_attempt_count_ = 0;
+      next_search_time_ = now;
+    }
   }
 }
 

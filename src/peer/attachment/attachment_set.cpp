@@ -37,8 +37,8 @@ overlay::AddressList AttachmentSet::get_confirmed_addresses() const {
 }
 
 bool AttachmentSet::is_usable(const Attachment& entry) const {
-  return !entry.is_leaving() &&
-         (!entry.is_overdue || (entry.is_confirmed() && count_entries(&Attachment::is_healthy) > 0));
+  return !entry.is_leaving() && (!entry.is_overdue || (entry.is_confirmed() &&
+                                                       count_entries(&Attachment::is_healthy) > 0));
 }
 
 std::size_t AttachmentSet::count_usable_entries() const {
@@ -47,7 +47,8 @@ std::size_t AttachmentSet::count_usable_entries() const {
 
 bool AttachmentSet::needs_primary() const {
   return std::ranges::none_of(entries_, [this](const Attachment& entry) {
-    return entry.is_primary_requested && is_usable(entry) && (entry.is_primary || !entry.is_overdue);
+    return entry.is_primary_requested && is_usable(entry) &&
+           (entry.is_primary || !entry.is_overdue);
   });
 }
 
@@ -87,7 +88,7 @@ const Attachment* AttachmentSet::select_surplus(TimePoint now, std::size_t targe
 }
 
 bool AttachmentSet::is_locatable(TimePoint now, const Attachment& entry) const {
-  return is_usable(entry) &&
+  return !entry.is_leaving() && !entry.is_overdue &&
          ((entry.is_confirmed() && now - entry.attach_time >= index_convergence_time) ||
           absl::c_linear_search(location_hint, entry.address));
 }

@@ -106,7 +106,7 @@ void Attachments::handle_message(TimePoint now, const link::Message& message) {
   } else if (body->has_mapping_test()) {
     keepalives_.handle_mapping_test(now, message.source.address, previous_send_time);
   } else if (Attachment* target = entries_.find_entry(wire::to_address(body->keepalive_target()));
-             target != nullptr && target->request_number == 0) {
+             target != nullptr && !target->is_suspected) {
     target->is_suspected = true;
     target->keepalive_time = now;
   }

@@ -56,6 +56,7 @@ class Attachments final : public overlay::Component,
   void handle_admission(TimePoint now, Attachment& entry,
                         const attachment::AttachResponse& response);
   void handle_loss(TimePoint now, const Attachment& entry, Duration retry_delay);
+  void remove_overdue_attachments(TimePoint now);
   void remove_entry(TimePoint now, Address address, Duration retry_delay);
   void add_referrals(TimePoint now, const attachment::AttachResponse& response);
   void probe_attachments(TimePoint now);

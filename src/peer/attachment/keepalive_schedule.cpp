@@ -53,7 +53,7 @@ Duration KeepaliveSchedule::start_mapping_test(TimePoint now, const Address& sta
 
 void KeepaliveSchedule::handle_mapping_test(TimePoint now, const Address& standby,
                                             TimePoint send_time) {
-  if (standby == tested_standby_) {
+  if (standby == tested_standby_ && now < test_deadline_) {
     tested_standby_ = {};
     // Other traffic on the link refreshes the mapping, and the test is then repeated.
     is_mapping_verified_ = now - send_time >= get_standby_interval() - mapping_test_margin;

@@ -1,3 +1,5 @@
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "protocol/attachment/protocol.hpp"
@@ -199,6 +201,57 @@ TEST_F(AttachmentsTest, PrimaryFollowsANatPortChangeWithinOneKeepalive) {
   EXPECT_EQ(packet_counts[old_address], 0);
   EXPECT_GT(packet_counts[client.host.address], 0);
   EXPECT_EQ(client.peer->attachment_change_count, 0);
+}
+
+TEST_F(AttachmentsTest, EveryAttachmentFollowsANatPortChangeWithinOneKeepalive) {
+  add_supernodes(4);
+  Machine& client = add_attached_client();
+  ++client.host.address.port;
+  std::set<Address> senders;
+  network.filter = [&](Packet& packet) {
+    if (packet.destination.address == client.host.address) {
+      senders.insert(packet.source);
+    }
+    return true;
+  };
+  network.run_for(attachment::primary_keepalive_interval / 2 + 500ms);
+  EXPECT_THAT(senders, testing::UnorderedElementsAreArray(client.get_attachments()));
+}
+
+TEST_F(AttachmentsTest, ReplacesAllThreeSupernodesAndUpdatesTheHintWithin6Seconds) {
+  add_supernodes(9);
+  Machine& client = add_attached_client();
+  const overlay::AddressList dead = client.get_attachments();
+  for (const Address& address : dead) {
+    get_machine(address).peer.reset();
+  }
+  network.run_for(6s);
+  EXPECT_THAT(client.get_attachments(), SizeIs(3));
+  EXPECT_THAT(client.get_attachments(), testing::Each(testing::Not(testing::AnyOfArray(dead))));
+  EXPECT_GE(fetch_count, 1);
+}
+
+TEST_F(AttachmentsTest, KeepalivesAdaptToAShortNatTimeout) {
+  add_supernodes(4);
+  for (const Duration mapping_timeout : {5s, 10s}) {
+    Machine& client = *add_clients(1).front();
+    std::map<Address, TimePoint> expiries;
+    network.filter = [&](Packet& packet) {
+      if (packet.source == client.host.address) {
+        expiries[packet.destination.address] = network.now + mapping_timeout;
+      }
+      return packet.destination.address != client.host.address ||
+             network.now < expiries[packet.source];
+    };
+    network.run_for(2min);
+    ASSERT_THAT(client.get_attachments(), SizeIs(3));
+    const auto is_expired = [&](const Address& address) {
+      return expiries[address] <= network.now;
+    };
+    EXPECT_FALSE(network.run_until(
+        [&] { return std::ranges::any_of(client.get_attachments(), is_expired); }, 1min));
+    network.filter = nullptr;
+  }
 }
 
 TEST_F(AttachmentsTest, ReattachesWithinASecondOfResumingFromSuspend) {
