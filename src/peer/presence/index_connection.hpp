@@ -38,6 +38,7 @@ class IndexConnection {
   void mark_record_changed(TimePoint now);
   void mark_subscription_changed(TimePoint now, UserId user);
   bool is_current_stream(StreamId stream) const;
+  bool try_accept_round(std::uint64_t round) { return state_.subscription.try_accept_round(round); }
 
   /// Returns the attachments, the server first.
   overlay::AddressList list_servers() const;

@@ -163,10 +163,10 @@ void PresenceClient::handle_message(TimePoint now, const link::Message& message)
             presence::verify_encoded_ticket(context_, as_byte_view(request->newer_ticket()))) {
       seen_sessions.push_back(*session);
     }
-  } else if (connection_.is_current_stream(presence::StreamId{request->updates().stream_id()})) {
-    seen_sessions = handle_updates(now, *updates);
-  } else {
+  } else if (!connection_.is_current_stream(presence::StreamId{request->updates().stream_id()})) {
     response.set_is_refused(true);
+  } else if (connection_.try_accept_round(request->updates().round())) {
+    seen_sessions = handle_updates(now, *updates);
   }
   port_.send_response(now, *message.request, wire::serialize_message(response));
   // Last, because the broadcast may end this session.

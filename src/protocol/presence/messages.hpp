@@ -65,8 +65,16 @@ class Subscription {
   pb::Request take_request(VersionGetter get_held_version);
   void acknowledge_request() { is_request_in_flight_ = false; }
 
+  /// Returns false for a late retransmission of an acknowledged batch. Applying it again could
+  /// report a record as absent after the record has arrived.
+  bool try_accept_round(std::uint64_t round) {
+    round_ = std::max(round_, round);
+    return round == round_;
+  }
+
  private:
   StreamId id_{};
+  std::uint64_t round_ = 0;
   std::uint32_t sequence_ = 0;
   bool is_request_in_flight_ = false;
   std::vector<UserId> changed_users_;

@@ -114,6 +114,7 @@ bool Feed::send_next(TimePoint now) {
   if (!batch.empty()) {
     pb::Request request;
     request.mutable_updates()->set_stream_id(to_underlying(subscriber->stream));
+    request.mutable_updates()->set_round(subscriber->updates.get_round());
     request.mutable_updates()->set_batch(batch.data(), batch.size());
     messenger_.send_request(now, subscriber->link, options_.destination, request,
                             [this, id](TimePoint time, const pb::Response* response) {

@@ -73,10 +73,11 @@ pb::Response GroupSessions::handle_updates(TimePoint now, const pb::Updates& mes
     return make_refusal();
   }
   for (const Update& update : *updates) {
-    if (get_session(update.user).subscription.get_id() != StreamId{message.stream_id()}) {
+    Subscription& subscription = get_session(update.user).subscription;
+    if (subscription.get_id() != StreamId{message.stream_id()}) {
       return make_refusal();
     }
-    if (!watches_.handle_update(now, update)) {
+    if (subscription.try_accept_round(message.round()) && !watches_.handle_update(now, update)) {
       mark_watch_changed(now, update.user);
     }
   }

@@ -47,6 +47,7 @@ Bytes UpdateStream::take_batch(const RecordSource& source) {
   if (!batch.empty()) {
     // A batch that has wrapped also holds later users, so it is sent alone.
     is_wrapped_batch_in_flight_ = has_wrapped;
+    round_ += in_flight_count_ == 0 ? 1 : 0;
     ++in_flight_count_;
   }
   return batch;

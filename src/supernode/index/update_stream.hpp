@@ -30,6 +30,8 @@ class UpdateStream {
   /// Returns the next batch, which must be acknowledged unless it is empty. Requires can_send.
   Bytes take_batch(const RecordSource& source);
   void acknowledge_batch();
+  /// Returns the round of the latest batch. A round has at most one update of each user.
+  std::uint64_t get_round() const { return round_; }
 
  private:
   /// Returns false if `batch` has no room for the update.
@@ -42,6 +44,7 @@ class UpdateStream {
   /// The last user of the batches in flight. Only later users may join them, so two updates of one
   /// user are never reordered.
   UserId last_sent_user_{};
+  std::uint64_t round_ = 0;
   std::uint32_t in_flight_count_ = 0;
   bool is_wrapped_batch_in_flight_ = false;
 };
