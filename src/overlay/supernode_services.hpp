@@ -44,8 +44,6 @@ class SupernodeHost {
 
   /// Sets the reserved share of the relay's uplink budget, which the pool gossips as load.
   virtual void set_relay_utilization(double utilization) = 0;
-  /// Returns the last value set. The presence index may use the uplink that the relay does not.
-  virtual double get_relay_utilization() const { return 1; }
 };
 
 /// A draining supernode leaves once every component is_ready_to_exit, or at its deadline.

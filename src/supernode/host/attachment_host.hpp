@@ -57,7 +57,6 @@ class AttachmentHost final : public overlay::SupernodeHost {
   void detach_superseded(TimePoint now, const link::SessionId& current) override;
   std::vector<Address> sample_supernodes(std::size_t count) override;
   std::uint32_t get_supernode_count() const override;
-  double get_relay_utilization() const override { return relay_utilization_; }
   void set_relay_utilization(double utilization) override { relay_utilization_ = utilization; }
 
  private:

@@ -117,7 +117,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
     if (now >= maintenance_time) {
       maintenance_time = now + maintenance_interval;
       membership.run_maintenance(now);
-      budget.update_rate(now, host.get_relay_utilization(), membership.has_high_churn());
+      budget.update_rate(now, membership.has_high_churn());
       clients.get_sessions().update_groups(now);
       clients.run_maintenance(now);
       replica.get_gossip().update_neighbors(now);

@@ -8,9 +8,9 @@ namespace {
 /// Leaves keepalives and call signals room within the target of 500 kbit/s of control traffic.
 constexpr double normal_rate_kbps = 380;
 /// Clears the backlog of the loss of half the pool within the presence bound.
-constexpr double storm_rate_kbps = 1250;
-/// What an idle relay and call signals leave of the uplink.
-constexpr double idle_uplink_share = 0.6;
+constexpr double storm_rate_kbps = 2500;
+/// Replaces storm_rate_kbps on a large uplink.
+constexpr double storm_uplink_share = 0.25;
 /// The most that a burst adds to the delay of media in the uplink queue.
 constexpr Duration queue_delay_max = 10ms;
 constexpr Duration lasting_backlog_duration = 12s;
@@ -27,13 +27,11 @@ UplinkBudget::UplinkBudget(std::uint32_t uplink_kbps)
     : uplink_kbps_(std::max(uplink_kbps, 1U)),
       rate_kbps_(std::min(uplink_share * uplink_kbps_, normal_rate_kbps)) {}
 
-void UplinkBudget::update_rate(TimePoint now, double relay_utilization, bool has_high_churn) {
+void UplinkBudget::update_rate(TimePoint now, bool has_high_churn) {
   const bool has_lasting_backlog =
       now < backlog_end_time_ && now >= backlog_start_time_ + lasting_backlog_duration;
-  const double share = idle_uplink_share -
-                       (idle_uplink_share - uplink_share) * std::clamp(relay_utilization, 0.0, 1.0);
-  const double ceiling_kbps = std::max(storm_rate_kbps, uplink_share * uplink_kbps_);
-  rate_kbps_ = std::min(share * uplink_kbps_,
+  const double ceiling_kbps = std::max(storm_rate_kbps, storm_uplink_share * uplink_kbps_);
+  rate_kbps_ = std::min(uplink_share * uplink_kbps_,
                         has_high_churn || has_lasting_backlog ? ceiling_kbps : normal_rate_kbps);
 }
 

@@ -6,8 +6,9 @@
 
 namespace cedarline::presence {
 
-/// The share of the uplink that the relay always leaves to the index.
-inline constexpr double uplink_share = 0.25;
+/// The most that the index uses of an otherwise idle uplink. On a busy one, the uplink scheduler
+/// decides.
+inline constexpr double uplink_share = 0.8;
 
 /// Paces the index. It runs at a low normal rate, which spreads out the work of replacing one
 /// supernode, and at its ceiling in a storm or after a lasting backlog.
@@ -15,8 +16,7 @@ class UplinkBudget {
  public:
   explicit UplinkBudget(std::uint32_t uplink_kbps);
 
-  /// `relay_utilization` is 1 when the relay admits no more calls.
-  void update_rate(TimePoint now, double relay_utilization, bool has_high_churn);
+  void update_rate(TimePoint now, bool has_high_churn);
   double get_rate_kbps() const { return rate_kbps_; }
 
   void charge_datagram(TimePoint now, std::size_t payload_size);

@@ -221,7 +221,7 @@ TEST_F(PresenceIndexTest, LookupSucceedsJustAfterMembersHaveCrashed) {
 }
 
 TEST_F(PresenceIndexTest, UplinkStaysWithinItsShareUnderChurn) {
-  config.supernode.uplink_kbps = 400;
+  config.supernode.uplink_kbps = 125;
   add_supernodes(4);
   add_users(100);
   network.run_for(20s);
@@ -235,7 +235,7 @@ TEST_F(PresenceIndexTest, UplinkStaysWithinItsShareUnderChurn) {
     set_presence_everywhere(second % 2 == 0 ? away : busy);
     network.run_for(1s);
   }
-  const double share = static_cast<double>(sent_bit_count) / second_count / 400'000;
+  const double share = static_cast<double>(sent_bit_count) / second_count / 125'000;
   EXPECT_NEAR(share, presence::uplink_share, 0.02);
   network.run_for(15s);
   EXPECT_EQ(devices[1].shown_presence["user0"], busy);

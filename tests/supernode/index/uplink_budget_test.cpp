@@ -10,21 +10,19 @@ TEST(UplinkBudgetTest, LastingBacklogRaisesTheRateUntilItEnds) {
   TimePoint now;
   for (; now < TimePoint(20s); now += 100ms) {
     budget.record_backlog(now);
-    budget.update_rate(now, 1, false);
-    ASSERT_EQ(budget.get_rate_kbps(), now < TimePoint(12s) ? 380 : 1250);
+    budget.update_rate(now, false);
+    ASSERT_EQ(budget.get_rate_kbps(), now < TimePoint(12s) ? 380 : 2500);
   }
-  budget.update_rate(now + 1s, 1, false);
+  budget.update_rate(now + 1s, false);
   EXPECT_EQ(budget.get_rate_kbps(), 380);
-  budget.update_rate(now + 1s, 1, true);
-  EXPECT_EQ(budget.get_rate_kbps(), 1250);
+  budget.update_rate(now + 1s, true);
+  EXPECT_EQ(budget.get_rate_kbps(), 2500);
 }
 
-TEST(UplinkBudgetTest, SmallUplinkIsYieldedToTheRelay) {
+TEST(UplinkBudgetTest, SmallUplinkCapsTheStormRate) {
   UplinkBudget budget(1000);
-  budget.update_rate({}, 0, true);
-  EXPECT_DOUBLE_EQ(budget.get_rate_kbps(), 600);
-  budget.update_rate({}, 1.3, true);
-  EXPECT_DOUBLE_EQ(budget.get_rate_kbps(), 250);
+  budget.update_rate({}, true);
+  EXPECT_DOUBLE_EQ(budget.get_rate_kbps(), 800);
 }
 
 }  // namespace

@@ -1,0 +1,62 @@
+#include "link/uplink_scheduler.hpp"
+
+#include <map>
+
+#include <gtest/gtest.h>
+
+namespace cedarline::link {
+namespace {
+
+using enum TrafficClass;
+
+struct UplinkSchedulerTest : testing::Test, Transport {
+  /// One kilobit with the headers.
+  static constexpr std::size_t datagram_size = 97;
+
+  void send(const Endpoint& /*destination*/, ByteView datagram) override {
+    ++sent_kbits[TrafficClass{datagram[0]}];
+  }
+
+  /// Offers 1,000 kbit/s in each class.
+  void offer_load(std::initializer_list<TrafficClass> classes, Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
+      scheduler.advance_time(now);
+      for (const TrafficClass traffic_class : classes) {
+        scheduler.send_in_class({}, Bytes(datagram_size, static_cast<std::uint8_t>(traffic_class)),
+                                traffic_class);
+      }
+    }
+  }
+
+  TimePoint now;
+  std::uint32_t uplink_kbps = 1000;
+  UplinkScheduler scheduler{*this, uplink_kbps};
+  std::map<TrafficClass, int> sent_kbits;
+};
+
+TEST_F(UplinkSchedulerTest, QueuesNothingBelowTheRate) {
+  uplink_kbps = 1100;
+  offer_load({presence}, 1s);
+  EXPECT_EQ(sent_kbits[presence], 1000);
+  EXPECT_EQ(scheduler.poll_timeout(), no_deadline);
+}
+
+TEST_F(UplinkSchedulerTest, AudioPassesAndTheOtherClassesShareTheRestByWeight) {
+  uplink_kbps = 2000;
+  scheduler.set_reserved_kbps(1000);
+  offer_load({call_setup, attachment, presence, relayed_audio}, 10s);
+  EXPECT_EQ(sent_kbits[relayed_audio], 10'000);
+  EXPECT_NEAR(sent_kbits[call_setup], 3600, 10);
+  EXPECT_NEAR(sent_kbits[attachment], 2700, 10);
+  EXPECT_NEAR(sent_kbits[presence], 2700, 10);
+}
+
+TEST_F(UplinkSchedulerTest, BacklogIsBoundedByAge) {
+  offer_load({call_setup, presence}, 10s);
+  ASSERT_TRUE(scheduler.has_backlog(presence));
+  offer_load({}, UplinkScheduler::queue_delay_max + 5ms);
+  EXPECT_EQ(scheduler.poll_timeout(), no_deadline);
+}
+
+}  // namespace
+}  // namespace cedarline::link
