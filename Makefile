@@ -3,7 +3,7 @@ PYTHON := /usr/bin/python3
 JOBS := $(shell nproc)
 CEDARLINE := build/release/bin/cedarline
 
-.PHONY: all demo test unit-test end-to-end-test audit sanitize fuzz lint format clean
+.PHONY: all demo package bench test unit-test end-to-end-test audit sanitize fuzz lint format clean
 .PHONY: packages test-packages configure test-programs
 
 all: configure
@@ -11,6 +11,11 @@ all: configure
 
 demo: all
 	$(CEDARLINE) storm scenarios/demo.toml --out build/demo
+
+package: configure
+	cmake --build build/release --target cedarline cedarline_shared
+	rm -rf build/package
+	cpack --config build/release/CPackConfig.cmake -B build/package
 
 test: unit-test end-to-end-test
 
