@@ -24,7 +24,7 @@ class CapacityEstimator {
     const double elapsed_seconds = to_seconds(now - window_start_);
     const double admitted_rate = admission_count_ / elapsed_seconds;
     const double queue_growth = to_seconds(queue_delay - initial_queue_delay_) / elapsed_seconds;
-    if (min_queue_delay_ > queue_delay_target) {
+    if (min_queue_delay_ > queue_delay_target && queue_growth > -drain_rate_min) {
       saturation_end_time_ = now + saturation_hold_duration;
     }
     if (min_queue_delay_ <= queue_delay_target) {

@@ -40,5 +40,18 @@ TEST(CapacityEstimatorTest, PauseUnderLightLoadDoesNotLowerTheRate) {
   EXPECT_EQ(estimator.get_rate(), initial_rate);
 }
 
+TEST(CapacityEstimatorTest, OnlyAQueueThatDoesNotDrainMeansSaturation) {
+  CapacityEstimator estimator;
+  TimePoint now{1s};
+  estimator.add_queue_delay(now, 0ms);
+  for (const Duration queue_delay : {900ms, 600ms, 300ms}) {
+    estimator.add_queue_delay(now += 100ms, queue_delay);
+    EXPECT_FALSE(estimator.is_saturated(now));
+  }
+  estimator.add_queue_delay(now += 100ms, 300ms);
+  EXPECT_TRUE(estimator.is_saturated(now));
+  EXPECT_FALSE(estimator.is_saturated(now + 5s));
+}
+
 }  // namespace
 }  // namespace cedarline::directory
