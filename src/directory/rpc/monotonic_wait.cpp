@@ -4,10 +4,9 @@
 // it, by one with a relative timeout.
 #include <absl/base/config.h>
 
-/// CMakeLists.txt names this symbol so that the file is linked.
-extern "C" void cedarline_link_monotonic_wait() {}
-
-#if ABSL_LTS_RELEASE_VERSION == 20220623
+#if ABSL_LTS_RELEASE_VERSION != 20220623
+#error "Expected Abseil 20220623. Port this file, or delete it if Abseil's waits are now monotonic."
+#endif
 
 #include <linux/futex.h>
 #include <sys/syscall.h>
@@ -38,6 +37,9 @@ absl::Duration get_remaining_time(synchronization::KernelTimeout timeout) {
 
 }  // namespace
 
+/// CMakeLists.txt names this symbol so that the file is linked.
+extern "C" void cedarline_link_monotonic_wait() {}
+
 /// Returns false if the deadline `t` passes before the thread's semaphore is posted.
 extern "C" bool ABSL_INTERNAL_C_SYMBOL(AbslInternalPerThreadSemWait)(
     synchronization::KernelTimeout t) {
@@ -60,5 +62,3 @@ extern "C" bool ABSL_INTERNAL_C_SYMBOL(AbslInternalPerThreadSemWait)(
   --count;
   return true;
 }
-
-#endif
