@@ -36,3 +36,8 @@ above. The workloads differ, so this does not isolate the gain.
 The first limit for a valid run allowed a lag of 3 s. One `baseline` run lagged by 2.3 s, six dial
 replies came after 5 s, and the verdict blamed the product. A peer has only 500 ms of slack on that
 deadline, so a lag above that together with such a violation now makes the run invalid.
+
+The first version of that rule was too wide. It applied to any violation of `sign_in_deadline` or
+`no_stale_ring`, so one late timer turned a stale ring, a reply that never came, and any other
+promise's violation in the same run from FAIL into INVALID. It now applies only if every violation is
+a deadline missed by at most the lag.

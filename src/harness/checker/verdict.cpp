@@ -25,10 +25,11 @@ bool is_within_storm_scope(const ScenarioEvent& event) {
   return fault != nullptr && fault->target != DirectoryTarget::all;
 }
 
-/// Both promises include a reply deadline, which a peer misses if its timer runs this late.
+/// A peer misses a reply deadline if its timer runs later than the deadline's margin, and then by
+/// less than the lag. Lag explains no other kind of violation.
 bool may_be_due_to_lag(const PromiseResult& promise, Duration lag) {
-  return promise.violation_count > 0 && lag >= reply_deadline - command_timeout &&
-         (promise.id == "sign_in_deadline" || promise.id == "no_stale_ring");
+  return promise.missed_deadline_count == promise.violation_count &&
+         lag >= reply_deadline - command_timeout && promise.deadline_excess_max <= lag;
 }
 
 }  // namespace
@@ -150,16 +151,23 @@ void VerdictRules::add_findings(Findings& findings) {
   findings.counters["generator_late_actions"] = late_action_count_;
   findings.counters["generator_lag_max_ms"] = lag_max_ms_;
   add_invalid_reasons(findings.invalid_reasons);
-  bool has_failed = false;
+  std::vector<const PromiseResult*> violated_promises;
   for (PromiseResult& promise : findings.promises) {
     promise.is_judged = is_in_scope(promise.id);
-    has_failed |= promise.is_judged && promise.violation_count > 0;
-    if (may_be_due_to_lag(promise, std::chrono::milliseconds(whole_run_lag_max_ms_))) {
-      findings.invalid_reasons.push_back(fmt::format(
-          "the load generator fell behind by {} ms, which may have caused the violations of {}",
-          whole_run_lag_max_ms_, promise.id));
+    if (promise.is_judged && promise.violation_count > 0) {
+      violated_promises.push_back(&promise);
     }
   }
+  if (std::ranges::all_of(violated_promises, [this](const PromiseResult* promise) {
+        return may_be_due_to_lag(*promise, std::chrono::milliseconds(whole_run_lag_max_ms_));
+      })) {
+    for (const PromiseResult* promise : violated_promises) {
+      findings.invalid_reasons.push_back(fmt::format(
+          "the load generator fell behind by {} ms, which may have caused the violations of {}",
+          whole_run_lag_max_ms_, promise->id));
+    }
+  }
+  bool has_failed = !violated_promises.empty();
   for (const Expectation& expectation : state_.get_scenario().expectations) {
     const Metric& metric = findings.metrics.at(expectation.metric);
     bool is_met = expectation.is_lower_bound ? metric.value >= expectation.bound

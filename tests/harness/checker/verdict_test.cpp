@@ -40,6 +40,41 @@ TEST_F(VerdictRules, MissedDeadlineIsInvalidOnlyIfLagCanExplainIt) {
   EXPECT_EQ(check_history().verdict, Verdict::fail);
   records.back().body = record::ProcessSampled{1000, 1, 600};
   expect_invalid("may have caused the violations of sign_in_deadline");
+  add_restart(30s, 1);
+  add_record(35700ms, 1, record::SignedIn{Epoch{2}});
+  EXPECT_EQ(check_history().verdict, Verdict::fail);
+}
+
+class LateDialReply : public HistoryFixture {
+ protected:
+  void SetUp() override {
+    add_ring(50s, 2, {CallId{2}, 3}, 5100ms);
+    add_record(60s, no_device, record::ProcessSampled{1000, 1, 3000});
+    expect_invalid("may have caused the violations of no_stale_ring");
+  }
+};
+
+TEST_F(LateDialReply, LagDoesNotExcuseARingThatStartsAfterTheReplacement) {
+  add_takeover();
+  add_ring(11s, 0, {call, 1});
+  expect_violation("no_stale_ring", "which device 10 replaced");
+}
+
+TEST_F(LateDialReply, LagDoesNotExcuseARingThatContinuesAfterTheReplacement) {
+  add_takeover();
+  add_ring(10s, 0, {call, 1});
+  add_record(12s, 1, record::CallEnded{call, CallEndReason::superseded});
+  expect_violation("no_stale_ring", "kept ringing");
+}
+
+TEST_F(LateDialReply, LagDoesNotExcuseAMissingReply) {
+  add_record(1s, 0, record::CallDialed{call, 1});
+  expect_violation("no_stale_ring", "no reply");
+}
+
+TEST_F(LateDialReply, LagDoesNotExcuseAViolationOfAnotherPromise) {
+  add_login(10s, 10, 1, record::SignInRefused{.error = ErrorCode::wrong_password}, 1);
+  expect_violation("sign_in_deadline", "no retry-after");
 }
 
 TEST_F(VerdictRules, IncompleteRunIsInvalid) {

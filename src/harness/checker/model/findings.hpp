@@ -1,6 +1,7 @@
 // The result of checking a history.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <map>
@@ -32,6 +33,15 @@ struct PromiseResult {
   /// False if the run's faults are outside the promise's scope: violations are only reported.
   bool is_judged = true;
   std::vector<Evidence> examples;
+  /// The violations that are only a missed deadline, and by how much the worst one missed it.
+  std::uint64_t missed_deadline_count = 0;
+  Duration deadline_excess_max{};
+
+  /// Classifies the violation that was added last.
+  void mark_missed_deadline(Duration excess) {
+    ++missed_deadline_count;
+    deadline_excess_max = std::max(deadline_excess_max, excess);
+  }
 };
 
 struct Metric {

@@ -8,6 +8,7 @@ namespace cedarline::harness::checker {
 namespace {
 
 constexpr Duration dial_reply_time_max = 5s;
+constexpr const char* late_reply_problem = "had no reply within 5 s";
 
 }  // namespace
 
@@ -133,7 +134,7 @@ bool NoStaleRing::check_dial(CallId id, const Dial& dial) {
     if (dial.has_succeeded && dial.ringing_device == nullptr && !may_lack_ring_record(dial)) {
       return "was reported as ringing, but no device rang";
     }
-    return reply_time > dial_reply_time_max ? "had no reply within 5 s" : "";
+    return reply_time > dial_reply_time_max ? late_reply_problem : "";
   }();
   if (problem.empty()) {
     return dial.reply_active_time || has_restarted || !caller.has_process;
@@ -141,6 +142,9 @@ bool NoStaleRing::check_dial(CallId id, const Dial& dial) {
   state_.add_violation(result_, caller,
                        fmt::format("call {} to user {}, dialled at {}, {}", to_underlying(id),
                                    dial.user, state_.format_time(dial.sent_at), problem));
+  if (problem == late_reply_problem) {
+    result_.mark_missed_deadline(reply_time - dial_reply_time_max);
+  }
   return true;
 }
 

@@ -34,6 +34,7 @@ void SignInDeadline::close_obligation(const Device& device) {
         fmt::format("{} at {} is {:.3f} s past its deadline",
                     step_names.at(to_underlying(obligation.step)),
                     state_.format_time(obligation.created_at), to_seconds(excess)));
+    result_.mark_missed_deadline(excess);
   }
 }
 
@@ -47,6 +48,7 @@ void SignInDeadline::check_reply_time(const Device& device, const PendingCommand
     state_.add_violation(result_, device,
                          fmt::format("sign_in sent at {} had no reply for {:.3f} s",
                                      state_.format_time(pending.sent_at), to_seconds(elapsed)));
+    result_.mark_missed_deadline(elapsed - sign_in_time_max);
   }
 }
 
