@@ -13,7 +13,10 @@ import time
 from collections.abc import Iterable
 from pathlib import Path
 
-from driver import (CEDARLINE, Argument, Message, Peer, make_password, run_cedarline, wait_until)
+import psutil
+
+from driver import (CEDARLINE, Message, Peer, get_subnet, is_running, make_password,
+                    run_successfully, wait_until)
 
 CLIENT_PORT = 7400
 PEER_PORT = CLIENT_PORT + 1
@@ -23,17 +26,24 @@ WRITER = "user0"
 RECOVERY_TIMEOUT = 45.0
 
 
-def run_successfully(*arguments: Argument) -> str:
-    result = run_cedarline(*arguments)
-    assert result.returncode == 0, result.stderr
-    return result.stdout
-
-
 def replace_toml_value(text: str, key: str, value: object) -> str:
     result, count = re.subn(rf"^{key} = (\[[^]]*\]|.*)", f"{key} = {json.dumps(value)}", text,
                             flags=re.MULTILINE)
     assert count == 1, f"{key} occurs {count} times"
     return result
+
+
+def wait_until_stopped(pids: list[int]) -> None:
+    """After SIGSTOP, each thread still completes its system call, which may remove a file."""
+    def has_active_thread(pid: int) -> bool:
+        try:
+            return any(psutil.Process(thread.id).status() not in (psutil.STATUS_STOPPED,
+                                                                  psutil.STATUS_ZOMBIE)
+                       for thread in psutil.Process(pid).threads())
+        except psutil.NoSuchProcess:
+            return is_running(pid)
+
+    wait_until(lambda: not any(map(has_active_thread, pids)))
 
 
 class Replica:
@@ -59,14 +69,12 @@ class Replica:
         self.process.send_signal(signal_number)
         status = self.process.wait(RECOVERY_TIMEOUT)
         self.process = None
-        wait_until(lambda: not any(Path(f"/proc/{pid}/cwd").exists() for pid in child_pids))
+        wait_until(lambda: not any(map(is_running, child_pids)))
         return status
 
     def list_child_pids(self) -> list[int]:
         assert self.process
-        result = subprocess.run(["pgrep", "--parent", str(self.process.pid)], text=True,
-                                capture_output=True, check=False)
-        return list(map(int, result.stdout.split()))
+        return [child.pid for child in psutil.Process(self.process.pid).children()]
 
     def signal_group(self, signal_number: int) -> None:
         assert self.process
@@ -86,7 +94,7 @@ class Replica:
 
     def get_health(self) -> Message:
         """Return an empty message if the replica does not answer."""
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, http.client.HTTPException):
             return dict(json.loads(self.fetch_page("/health")))
         return {}
 
@@ -95,8 +103,8 @@ class Replica:
         return float(re.findall(pattern, self.fetch_page("/metrics"), re.MULTILINE)[0])
 
     def list_events(self, name: str) -> list[Message]:
-        return [json.loads(line) for line in self.log_file.read_text().splitlines()
-                if f'"event":"{name}"' in line]
+        complete_lines = self.log_file.read_text().split("\n")[:-1]
+        return [json.loads(line) for line in complete_lines if f'"event":"{name}"' in line]
 
     def count_events(self, name: str) -> int:
         return len(self.list_events(name))
@@ -110,7 +118,9 @@ class Replica:
             shutil.rmtree(self.data_directory)
 
     def copy_disk(self) -> None:
+        assert self.process
         self.signal_group(signal.SIGSTOP)
+        wait_until_stopped([self.process.pid, *self.list_child_pids()])
         shutil.copytree(self.data_directory, self.directory / "data-copy")
         self.signal_group(signal.SIGCONT)
 
@@ -145,7 +155,7 @@ class Cluster(contextlib.ExitStack):
     def __init__(self, directory: Path, replica_count: int = 3) -> None:
         super().__init__()
         self.directory = directory
-        self.subnet = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}"
+        self.subnet = get_subnet()
         self.replicas = [Replica(directory / f"replica-{index}", f"{self.subnet}.{index + 1}")
                          for index in range(replica_count)]
         self.acknowledged_contacts: set[str] = set()
@@ -165,7 +175,14 @@ class Cluster(contextlib.ExitStack):
 
     def list_leader_first(self) -> list[Replica]:
         wait_until_serving(self.replicas)
-        return sorted(self.replicas, key=lambda replica: not replica.get_health()["is_leader"])
+        leaders: list[Replica] = []
+
+        def find_single_leader() -> bool:
+            leaders[:] = [replica for replica in self.replicas if replica.get_health()["is_leader"]]
+            return len(leaders) == 1
+
+        wait_until(find_single_leader)
+        return leaders + [replica for replica in self.replicas if replica not in leaders]
 
     def isolate_replicas(self, isolated: list[Replica]) -> None:
         """Cut `isolated` off from the other replicas. An empty list heals the partition."""

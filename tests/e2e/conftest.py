@@ -1,3 +1,4 @@
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -5,6 +6,15 @@ import pytest
 
 from cluster import Cluster, start_replicas
 from driver import Network
+
+
+@pytest.fixture(autouse=True)
+def remove_files_of_passed_test(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[None]:
+    """etcd preallocates 125 MB for each member, which is over 30 GB in a whole run."""
+    failure_count = request.session.testsfailed
+    yield
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture

@@ -1,16 +1,20 @@
 """Drives `cedarline up` and `cedarline peer --json` as separate processes."""
 
 import contextlib
+import functools
 import itertools
 import json
 import os
 import signal
+import socket
 import subprocess
 import threading
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
+
+import psutil
 
 Message = dict[str, Any]
 Argument = str | int | Path
@@ -21,6 +25,28 @@ REPLY_DEADLINE = 5.0
 PRESENCE_DEADLINE = 60.0
 DEFAULT_TIMEOUT = 30.0
 START_TIMEOUT = 200.0
+# Above Linux's ephemeral ports and those that `up` and `storm` choose.
+BASE_PORTS = range(61_000, 65_500, 50)
+
+
+@functools.cache
+def claim_port_range() -> socket.socket:
+    """Return a socket whose port is the first of a range that no other test process uses."""
+    claim = socket.socket(type=socket.SOCK_DGRAM)
+    for port in BASE_PORTS:
+        with contextlib.suppress(OSError):
+            claim.bind(("127.1.255.1", port))
+            return claim
+    raise OSError(f"all {len(BASE_PORTS)} port ranges are claimed by other test processes")
+
+
+def get_base_port() -> int:
+    return int(claim_port_range().getsockname()[1])
+
+
+def get_subnet() -> str:
+    """Return the first three octets of loopback addresses that no other test process uses."""
+    return f"127.1.{BASE_PORTS.index(get_base_port())}"
 
 
 def read_clock() -> float:
@@ -38,6 +64,31 @@ def wait_until(condition: Callable[[], Any], timeout: float = DEFAULT_TIMEOUT) -
 def run_cedarline(*arguments: Argument, input_text: str = "") -> subprocess.CompletedProcess[str]:
     return subprocess.run([CEDARLINE, *map(str, arguments)], input=input_text, text=True,
                           capture_output=True, timeout=START_TIMEOUT, check=False)
+
+
+def run_successfully(*arguments: Argument) -> str:
+    result = run_cedarline(*arguments)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+def load_report(output_directory: Path) -> Message:
+    return dict(json.loads((output_directory / "report.json").read_text()))
+
+
+def load_records(output_directory: Path) -> list[Message]:
+    """Return the history without its header."""
+    text = subprocess.check_output(["zstdcat", output_directory / "history.jsonl.zst"])
+    return [json.loads(line) for line in text.splitlines()[1:]]
+
+
+def is_running(pid: int) -> bool:
+    """A zombie counts as running while it has other threads, which keep its files open."""
+    try:
+        process = psutil.Process(pid)
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+    except psutil.NoSuchProcess:
+        return False
 
 
 class JsonProcess:
@@ -164,9 +215,13 @@ class Network(contextlib.ExitStack):
     A node is an element of `replicas` or `supernodes`, as the ready line describes it.
     """
 
-    def __init__(self, directory: Path, *options: Argument) -> None:
+    def __init__(self, directory: Path, *options: Argument,
+                 uses_claimed_ports: bool = True) -> None:
         super().__init__()
         self.directory = directory
+        # By itself, `up` could choose the ports of another test's stopped nodes.
+        if uses_claimed_ports:
+            options += ("--base-port", get_base_port())
         self.up = JsonProcess([CEDARLINE, "up", "--dir", directory / "network", "--json", *options])
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(self.up.stop_process)

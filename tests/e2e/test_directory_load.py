@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, kill_replicas, run_successfully, start_replicas
-from driver import CEDARLINE, Message, run_cedarline, wait_until
+from cluster import Cluster, kill_replicas, start_replicas
+from driver import CEDARLINE, Message, run_cedarline, run_successfully, wait_until
 
 ACCOUNTS_OPTION = "--accounts=4000"
 KINDS = ["resume", "password_sign_in", "contact_write", "permit", "list_read"]

@@ -12,8 +12,8 @@ from pathlib import Path
 import pytest
 
 from cluster import (CLIENT_PORT, HEALTH_PORT, PEER_PORT, Cluster, Replica, kill_replicas,
-                     run_successfully, start_replicas)
-from driver import REPOSITORY, Argument, run_cedarline, wait_until
+                     start_replicas)
+from driver import REPOSITORY, Argument, run_cedarline, run_successfully, wait_until
 
 
 def check_refusal(expected_message: str, *arguments: Argument) -> str:

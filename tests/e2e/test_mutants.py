@@ -1,13 +1,12 @@
 """`simulate` catches each deliberately broken build of tests/mutants, and passes the product."""
 
-import json
 import subprocess
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from driver import CEDARLINE, REPOSITORY, START_TIMEOUT
+from driver import CEDARLINE, REPOSITORY, START_TIMEOUT, load_report
 
 MUTANT_DIRECTORY = REPOSITORY / "tests/mutants"
 PATCHES = sorted(MUTANT_DIRECTORY.glob("*/*.patch"))
@@ -18,7 +17,7 @@ def simulate_promises(program: Path, output_directory: Path, expected_status: in
         [program, "simulate", MUTANT_DIRECTORY / "scenario.toml", "--out", output_directory,
          "--no-history"], text=True, capture_output=True, timeout=START_TIMEOUT, check=False)
     assert result.returncode == expected_status, result.stdout + result.stderr
-    return json.loads((output_directory / "report.json").read_text())["promises"]
+    return load_report(output_directory)["promises"]
 
 
 def test_unchanged_program_keeps_each_promise_that_has_a_mutant(tmp_path: Path) -> None:

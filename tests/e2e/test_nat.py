@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from driver import START_TIMEOUT, run_cedarline
+from driver import START_TIMEOUT, load_records, run_successfully
 
 NAT_CLASSES = ("public", "cone", "symmetric", "udp_blocked")
 # A row for each class of caller, and a column for each class of callee.
@@ -51,15 +51,13 @@ def test_paths_through_nftables(tmp_path: Path) -> None:
 
 def test_paths_through_the_emulator(tmp_path: Path) -> None:
     (tmp_path / "nat.toml").write_text(SCENARIO)
-    result = run_cedarline("simulate", tmp_path / "nat.toml", "--out", tmp_path,
-                           "--set", "expect.call_failure_rate=0")
-    assert result.returncode == 0, result.stdout + result.stderr
+    run_successfully("simulate", tmp_path / "nat.toml", "--out", tmp_path,
+                     "--set", "expect.call_failure_rate=0")
 
     nat_by_device: dict[int, str] = {}
     caller_by_call: dict[int, int] = {}
     last_paths_by_call: dict[int, dict[int, str]] = collections.defaultdict(dict)
-    history = subprocess.check_output(["zstdcat", tmp_path / "history.jsonl.zst"])
-    for record in map(json.loads, history.splitlines()[1:]):
+    for record in load_records(tmp_path):
         if record["type"] == "started":
             nat_by_device[record["device"]] = record["nat"]
         elif record["type"] == "call_dialed" and record["purpose"] == "traffic":

@@ -13,8 +13,9 @@ from pathlib import Path
 import pytest
 
 import driver
-from driver import (REPOSITORY, START_TIMEOUT, JsonProcess, Peer, connect_call, make_password,
-                    run_cedarline, wait_for_audio, wait_until)
+from driver import (REPOSITORY, START_TIMEOUT, JsonProcess, Peer, connect_call, get_subnet,
+                    is_running, make_password, run_cedarline, run_successfully, wait_for_audio,
+                    wait_until)
 
 pytestmark = pytest.mark.usefixtures("packaged_program")
 
@@ -50,17 +51,23 @@ class OperatorShell(contextlib.ExitStack):
             section.partition("\n")[0]: "".join(blocks)
             for section in (REPOSITORY / "docs/operations.md").read_text().split("\n## ")
             if (blocks := re.findall(r"```sh\n(.*?)```", section, re.DOTALL))}
-        self._subnet = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}."
         self._shell = JsonProcess([
             "setsid", "env", "--ignore-environment", f"--chdir={home}", f"HOME={home}",
             f"PATH={driver.CEDARLINE.parent}:/usr/bin", f"HOSTS_DIRECTORY={home}",
             f"PACKAGE_DIRECTORY={package_directory}",
             f"BASH_ENV={Path(__file__).with_name('mock_host.sh')}", "bash", "-e"])
         self.callback(self._shell.stop_process)
-        self.callback(os.killpg, self._shell.process.pid, signal.SIGKILL)
+        self.callback(self._kill_services)
+
+    def _kill_services(self) -> None:
+        """Wait for them too, because the next test uses the same addresses."""
+        pids = subprocess.run(["pgrep", "--pgroup", str(self._shell.process.pid)],
+                              capture_output=True, check=False).stdout.split()
+        os.killpg(self._shell.process.pid, signal.SIGKILL)
+        wait_until(lambda: not any(is_running(int(pid)) for pid in pids))
 
     def run_section(self, title: str) -> None:
-        commands = self.remaining_sections.pop(title).replace("192.0.2.", self._subnet)
+        commands = self.remaining_sections.pop(title).replace("192.0.2.", f"{get_subnet()}.")
         event = shlex.quote(json.dumps({"event": title}))
         self._shell.write_line(f"{{\n{commands}}} >&2 < /dev/null; echo {event}".encode())
         self._shell.wait_for_event(title, START_TIMEOUT)
@@ -106,9 +113,8 @@ def test_operations_page_works_as_written(package_directory: Path, tmp_path: Pat
 def test_packaged_scenario_runs_as_a_storm(unpacked_root: Path, tmp_path: Path,
                                            monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
-    result = run_cedarline("storm", unpacked_root / "usr/share/cedarline/scenarios/demo.toml",
-                           "--out", "storm")
-    assert result.returncode == 0, result.stdout + result.stderr
+    run_successfully("storm", unpacked_root / "usr/share/cedarline/scenarios/demo.toml",
+                     "--out", "storm")
 
 
 def test_dependencies_can_be_installed(package_directory: Path) -> None:

@@ -7,14 +7,14 @@ from pathlib import Path
 
 import pytest
 
-from driver import Peer, run_cedarline, wait_until
+from driver import Peer, get_base_port, get_subnet, run_cedarline, wait_until
 
 
 @pytest.fixture
 def network_file(tmp_path: Path) -> Iterator[Path]:
     with socket.socket() as tcp_socket, socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
-        udp_socket.bind(("127.253.0.1", 0))
-        host, port = udp_socket.getsockname()
+        host, port = f"{get_subnet()}.1", get_base_port()
+        udp_socket.bind((host, port))
         tcp_socket.bind((host, port))
         path = tmp_path / "network.toml"
         path.write_text(f'\ufeffreplicas = ["{host}:{port}"]\r\ndirectory_key = "{"ab" * 32}"\r\n'

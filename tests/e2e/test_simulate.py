@@ -3,15 +3,14 @@
 import json
 from pathlib import Path
 
-from driver import REPOSITORY, Argument, run_cedarline
+from driver import REPOSITORY, Argument, run_successfully
 
 EVERY_EVENT = Path(__file__).with_name("every-event.toml")
 RANDOM_FAULTS = REPOSITORY / "scenarios/random-faults.toml"
 
 
 def simulate_history(output_directory: Path, *arguments: Argument) -> bytes:
-    result = run_cedarline("simulate", EVERY_EVENT, "--out", output_directory, *arguments)
-    assert result.returncode == 0, result.stdout + result.stderr
+    run_successfully("simulate", EVERY_EVENT, "--out", output_directory, *arguments)
     return (output_directory / "history.jsonl.zst").read_bytes()
 
 
@@ -23,9 +22,8 @@ def test_history_depends_on_the_seed_and_not_on_the_thread_count(tmp_path: Path)
 
 def test_random_fault_schedules_keep_the_safety_promises(tmp_path: Path) -> None:
     schedule_count = 40
-    result = run_cedarline("simulate", RANDOM_FAULTS, "--out", tmp_path, "--threads", 2,
-                           "--random-faults", schedule_count)
-    assert result.returncode == 0, result.stdout + result.stderr
+    run_successfully("simulate", RANDOM_FAULTS, "--out", tmp_path, "--threads", 2,
+                     "--random-faults", schedule_count)
     lines = (tmp_path / "schedules.jsonl").read_text().splitlines()
     assert len(lines) == schedule_count
     for line in lines:

@@ -1,19 +1,18 @@
 """`cedarline storm` and `cedarline swarm` on real processes."""
 
 import contextlib
-import json
 import signal
 import subprocess
 import time
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import psutil
 import pytest
 
-from driver import CEDARLINE, REPOSITORY, START_TIMEOUT, Argument, run_cedarline, wait_until
+from driver import (CEDARLINE, REPOSITORY, START_TIMEOUT, Argument, get_subnet, is_running,
+                    load_records, load_report, run_cedarline, run_successfully, wait_until)
 
 DEMO = REPOSITORY / "scenarios/demo.toml"
 SMALL_POPULATION = ["--set", "population.online=300", "--set", "population.eligible_fraction=0.06"]
@@ -23,27 +22,13 @@ RUN_TIMEOUT = 400.0
 
 @contextlib.contextmanager
 def start_cedarline(*arguments: Argument) -> Iterator[subprocess.Popen[bytes]]:
-    with subprocess.Popen([CEDARLINE, *map(str, arguments)]) as process:
+    # A shell's background job ignores SIGINT, and its descendants inherit that.
+    command = ["env", "--default-signal=INT", CEDARLINE, *arguments]
+    with subprocess.Popen(list(map(str, command))) as process:
         try:
             yield process
         finally:
             process.kill()
-
-
-def load_report(output_directory: Path) -> Any:
-    return json.loads((output_directory / "report.json").read_text())
-
-
-def load_records(output_directory: Path) -> list[Any]:
-    text = subprocess.check_output(["zstd", "-dc", output_directory / "history.jsonl.zst"])
-    return [json.loads(line) for line in text.splitlines()[1:]]
-
-
-def is_alive(process: psutil.Process) -> bool:
-    try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
 
 
 def test_every_event_kind_keeps_the_safety_promises(tmp_path: Path) -> None:
@@ -69,16 +54,13 @@ def test_no_process_outlives_the_storm(tmp_path: Path, signal_number: int) -> No
         assert second_run.returncode == 2 and "in use" in second_run.stderr
         storm.send_signal(signal_number)
         assert storm.wait(RUN_TIMEOUT) != 0
-    wait_until(lambda: not any(map(is_alive, descendants)))
+    wait_until(lambda: not any(is_running(process.pid) for process in descendants))
 
 
 def prepare_swarm(directory: Path, replica_count: int = 3) -> None:
     """Two loopback addresses that are unique to this test process stand for two machines."""
-    pid = psutil.Process().pid
-    hosts = [f"127.{network}.{pid >> 8 & 255}.{pid & 255}" for network in (13, 14)]
-    result = run_cedarline("prepare-swarm", "--dir", directory, "--hosts", ",".join(hosts),
-                           "--replicas", replica_count)
-    assert result.returncode == 0, result.stderr
+    run_successfully("prepare-swarm", "--dir", directory, "--replicas", replica_count,
+                     "--hosts", f"{get_subnet()}.101,{get_subnet()}.102")
 
 
 def test_swarm_hosts_merge_into_one_verdict(tmp_path: Path) -> None:
@@ -91,8 +73,7 @@ def test_swarm_hosts_merge_into_one_verdict(tmp_path: Path) -> None:
             "--host-index", index, "--host-count", 2, "--start-at", start_time))
             for index, output in enumerate(outputs)]
         assert [host.wait(RUN_TIMEOUT) for host in hosts] == [0, 0]
-    result = run_cedarline("check", *outputs, "--out", tmp_path / "merged")
-    assert result.returncode == 0, result.stdout + result.stderr
+    run_successfully("check", *outputs, "--out", tmp_path / "merged")
     assert load_report(tmp_path / "merged")["promises"]["sign_in_deadline"]["checked"] > 300
 
 

@@ -6,14 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from driver import CEDARLINE, JsonProcess, Network, connect_call, run_cedarline, wait_until
-
-
-def is_running(pid: int) -> bool:
-    try:
-        return bool(Path(f"/proc/{pid}/cmdline").read_bytes())
-    except (FileNotFoundError, ProcessLookupError):
-        return False
+from driver import (CEDARLINE, JsonProcess, Network, connect_call, get_base_port, is_running,
+                    run_cedarline, wait_until)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
@@ -26,7 +20,7 @@ def test_nodes_stop_with_up_and_a_second_run_keeps_the_data(network: Network,
     wait_until(lambda: not any(is_running(node["pid"]) for node in nodes))
     assert run_cedarline("status", "--network", network.network_file).returncode == 1
 
-    with Network(network.directory) as second_run:
+    with Network(network.directory, uses_claimed_ports=False) as second_run:
         device = second_run.start_peer("second-device")
         device.sign_in("ann")
         assert device.run_command("get_profile")["display_name"] == "Ann"
@@ -65,7 +59,8 @@ def test_second_run_is_refused_while_a_restarted_replica_runs(network: Network) 
 
 
 def test_smallest_network_carries_a_call(tmp_path: Path) -> None:
-    with Network(tmp_path / "réseau local", "--replicas", 1, "--supernodes", 1) as network:
+    with Network(tmp_path / "réseau local", "--replicas", 1, "--supernodes", 1,
+                 uses_claimed_ports=False) as network:
         connect_call(network.start_user("ann"), network.start_user("bob"))
         result = run_cedarline("up", "--dir", network.network_file.parent)
         assert result.returncode == 2 and "in use" in result.stderr
@@ -76,9 +71,9 @@ def test_smallest_network_carries_a_call(tmp_path: Path) -> None:
 def test_second_run_moves_the_network_to_another_base_port(network: Network) -> None:
     network.start_user("ann")
     network.close()
-    # With one supernode fewer, the network stays within the ports that it has just released.
-    base_port = int(network.replicas[0]["address"].split(":")[1]) + 1
-    with Network(network.directory, "--base-port", base_port, "--supernodes", 3) as second_run:
+    base_port = get_base_port() + 1
+    with Network(network.directory, "--base-port", base_port, "--supernodes", 3,
+                 uses_claimed_ports=False) as second_run:
         assert second_run.replicas[0]["address"] == f"127.0.0.1:{base_port}"
         second_run.start_peer("ann").wait_for_event("signed_in")
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import psutil
 
-from driver import Message, Network, read_clock, wait_until
+from driver import Message, Network, is_running, read_clock, wait_until
 
 RECOVERY_TIMEOUT = 90.0
 FAULT_DURATIONS = (0.3, 1.0, 3.0, 6.0)
@@ -30,11 +30,7 @@ def signal_processes(processes: list[psutil.Process], signal_number: int) -> Non
 
 
 def has_exited(process: psutil.Process) -> bool:
-    try:
-        # A main thread is a zombie already while the other threads still hold the files.
-        return bool(process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1)
-    except psutil.NoSuchProcess:
-        return True
+    return not is_running(process.pid)
 
 
 def measure_written_size(path: Path) -> int:
