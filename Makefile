@@ -2,9 +2,15 @@
 PYTHON := /usr/bin/python3
 JOBS := $(shell nproc)
 CEDARLINE := build/release/bin/cedarline
+CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error
+UNIT_RESULTS := build/unit-test.xml
+END_TO_END_RESULTS := build/end-to-end-test.xml
 
 .PHONY: all demo package bench test unit-test end-to-end-test audit sanitize fuzz lint format clean
-.PHONY: packages test-packages configure test-programs
+.PHONY: tidy packages test-packages configure test-programs
+# Each recipe is parallel by itself, and two of them would share a build directory or apt's lock.
+.NOTPARALLEL:
+MAKEFLAGS += --no-print-directory
 
 all: configure
 	cmake --build build/release --target cedarline
@@ -17,15 +23,20 @@ package: configure
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
-test: unit-test end-to-end-test
+test: test-programs
+	@rm -f $(UNIT_RESULTS) $(END_TO_END_RESULTS)
+	@$(MAKE) --keep-going unit-test end-to-end-test; status=$$?; \
+	  tools/count_tests.py $(UNIT_RESULTS) $(END_TO_END_RESULTS) && exit $$status
 
 unit-test: test-programs
-	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure --no-tests=error
+	$(CTEST) --test-dir build/release --output-junit "$(CURDIR)/$(UNIT_RESULTS)"
 
 # An end-to-end test runs a whole network, so each gets four cores where the machine has them.
+# Writeback of the build's output would delay etcd's fsync, and so cause leader elections.
 end-to-end-test: test-programs
 	cmake --build build/release --target mutants
-	$(PYTHON) -m pytest --numprocesses $$(( ($(JOBS) + 3) / 4 ))
+	sync --file-system build
+	$(PYTHON) -m pytest --numprocesses $$(( ($(JOBS) + 3) / 4 )) --junitxml $(END_TO_END_RESULTS)
 
 audit: all test-packages
 	rm -rf build/audit
@@ -34,18 +45,21 @@ audit: all test-packages
 sanitize: test-packages
 	cmake --preset sanitize
 	cmake --build build/sanitize
-	ctest --test-dir build/sanitize --parallel $(JOBS) --output-on-failure --no-tests=error
+	$(CTEST) --test-dir build/sanitize
 
 fuzz: test-packages
 	cmake --preset fuzz
 	cmake --build build/fuzz --target fuzzers
-	ctest --test-dir build/fuzz/tests/fuzz --parallel $(JOBS) --output-on-failure --no-tests=error
+	$(CTEST) --test-dir build/fuzz/tests/fuzz
 
-lint: test-programs
-	tools/lint.sh
+lint: test-packages
+	tools/lint.sh check
+
+tidy: test-programs
+	tools/lint.sh tidy
 
 format: test-packages
-	git ls-files '*.cpp' '*.hpp' | xargs clang-format-19 -i
+	tools/lint.sh format
 
 clean:
 	rm -rf build

@@ -1,10 +1,30 @@
 #!/bin/bash
-# Runs the formatter check and the linters. It needs the release build's generated headers.
+# check:  the formatter check and the Python linters.
+# tidy:   clang-tidy, which needs the release build's generated headers.
+# format: rewrites the C++ files.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-git ls-files '*.cpp' '*.hpp' | xargs clang-format-19 --dry-run --Werror
-git ls-files '*.py' | xargs /usr/bin/python3 -m flake8
-git ls-files '*.py' ':!tests' | xargs --no-run-if-empty /usr/bin/python3 -m mypy
-git ls-files '*.cpp' | xargs --max-args=1 --max-procs="$(nproc)" \
-  clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+list_files() {
+  find . \( -path ./build -o -name '.?*' \) -prune -o -name "$1" -printf '%P\n' | sort
+}
+
+case ${1:-} in
+  check)
+    status=0
+    list_files '*.[ch]pp' | xargs clang-format-19 --dry-run --Werror || status=1
+    list_files '*.py' | xargs /usr/bin/python3 -m flake8 || status=1
+    list_files '*.py' | xargs /usr/bin/python3 -m mypy || status=1
+    exit $status
+    ;;
+  tidy)
+    # The tests take longest, so they start first.
+    list_files '*.cpp' | tac | xargs --max-args=1 --max-procs="$(nproc)" \
+      clang-tidy-19 -p build/release --quiet --extra-arg=-fno-caret-diagnostics
+    ;;
+  format) list_files '*.[ch]pp' | xargs clang-format-19 -i ;;
+  *)
+    echo "usage: $0 check|tidy|format" >&2
+    exit 2
+    ;;
+esac
