@@ -163,7 +163,8 @@ class Measurement:
                     for task in tasks:
                         task.result()
                 print_event(**message)
-            return generator.wait()
+            generator.wait()
+        return generator.returncode
 
     def add_cpu_times(self, message: Message, initial_cpu_times: dict[str, float]) -> None:
         # A process takes its CPU time with it.
@@ -211,7 +212,8 @@ def run_measurement(options: argparse.Namespace, load_arguments: list[str]) -> i
         measurement = Measurement(cluster, options)
         measurement.start_replicas(cluster.replicas)
         print_event("serving", elapsed_s=measurement.get_elapsed_time())
-        return measurement.run_load(load_arguments)
+        exit_status = measurement.run_load(load_arguments)
+    return exit_status
 
 
 if __name__ == "__main__":

@@ -43,8 +43,8 @@ void ForwardingCheck::handle_timeout(TimePoint now) {
     return;
   }
   send_probe(now, *std::ranges::find_if(attachments_, [&](const Attachment& entry) {
-    return entry.is_healthy() && entry.check_time <= now;
-  }));
+               return entry.is_healthy() && entry.check_time <= now;
+             }));
 }
 
 void ForwardingCheck::send_probe(TimePoint now, const Attachment& target) {

@@ -45,8 +45,8 @@ void RoleReporter::handle_result(TimePoint now, Role role, Result<overlay::PoolS
   is_request_open_ = false;
   if (!result) {
     // A directory that has just returned has no supernode to hand out until they report.
-    const Duration delay_max = role == Role::supernode ? retry_delay_min
-                                                       : retry_delay_min * (1 << failure_count_);
+    const Duration delay_max =
+        role == Role::supernode ? retry_delay_min : retry_delay_min * (1 << failure_count_);
     failure_count_ = std::min(failure_count_ + 1, retry_exponent_max);
     retry_time_ = now + random_.draw_duration({}, delay_max);
     return;

@@ -15,7 +15,8 @@ const ClientTable::Entry* ClientTable::find_entry(UserId user) const {
 
 void ClientTable::store_entry(TimePoint now, const Entry& entry) {
   const overlay::AttachedClient& client = entry.client;
-  const overlay::AttachedClient previous = std::exchange(entries_[client.session.user], entry).client;
+  const overlay::AttachedClient previous =
+      std::exchange(entries_[client.session.user], entry).client;
   primary_count_ = primary_count_ + (client.is_primary ? 1 : 0) - (previous.is_primary ? 1 : 0);
   if (previous.session != client.session || previous.link != client.link ||
       previous.is_primary != client.is_primary) {
@@ -31,7 +32,8 @@ void ClientTable::detach_client(TimePoint now, UserId user, overlay::DetachReaso
 }
 
 void ClientTable::detach_expired_clients(TimePoint now) {
-  for (const auto& client : select_clients([&](const Entry& entry) { return entry.expiry <= now; })) {
+  for (const auto& client :
+       select_clients([&](const Entry& entry) { return entry.expiry <= now; })) {
     detach_client(now, client.session.user, overlay::DetachReason::timed_out);
   }
 }
