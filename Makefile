@@ -23,6 +23,11 @@ package: configure
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
+bench: configure
+	@tools/install_packages.sh bench/packages.txt
+	cmake --build build/release --target cedarline bench_load
+	$(PYTHON) -m bench $(BENCH_OPTIONS)
+
 test: test-programs
 	@rm -f $(UNIT_RESULTS) $(END_TO_END_RESULTS)
 	@$(MAKE) --keep-going unit-test end-to-end-test; status=$$?; \

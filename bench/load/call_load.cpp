@@ -1,0 +1,103 @@
+#include <random>
+
+#include "base/constants.hpp"
+#include "user.hpp"
+
+namespace cedarline::bench {
+namespace {
+
+/// An open loop of calls between random idle users. The caller hangs up when both ends have
+/// connected, and the call succeeds when both have seen that. Half of the users only place calls.
+class CallLoad {
+ public:
+  explicit CallLoad(const Options& options) : options_(options), group_(options, true) {
+    for (User& user : group_.users) {
+      (idle_callers_.size() > idle_callees_.size() ? idle_callees_ : idle_callers_)
+          .push_back(&user);
+    }
+  }
+
+  Totals generate_load() {
+    wait_for_start(group_.loop);
+    TimePoint dial_time = runtime::read_boot_clock();
+    runtime::Timer timer(group_.loop, [&](TimePoint) {
+      start_call(dial_time);
+      dial_time +=
+          from_seconds(std::exponential_distribution(options_.operations_per_second)(random_));
+      timer.set_deadline(dial_time);
+    });
+    timer.set_deadline(dial_time);
+    group_.loop.run_for(options_.duration);
+    timer.set_deadline(no_deadline);
+    wait_until(group_.loop, reply_deadline, [this] { return open_call_count_ == 0; });
+    return totals_;
+  }
+
+ private:
+  struct Call {
+    User& caller;
+    User& callee;
+    TimePoint dial_time;
+    int connected_count = 0;
+    int ended_count = 0;
+    bool has_failed = false;
+  };
+
+  User& take_random_user(std::vector<User*>& users) {
+    std::swap(users[random_.draw_below(users.size())], users.back());
+    User& user = *users.back();
+    users.pop_back();
+    return user;
+  }
+
+  void start_call(TimePoint dial_time) {
+    ++totals_.offered_count;
+    if (idle_callees_.empty()) {
+      return;
+    }
+    const auto call = std::make_shared<Call>(
+        Call{take_random_user(idle_callers_), take_random_user(idle_callees_), dial_time});
+    call->caller.on_call_progress = call->callee.on_call_progress =
+        [this, call](User::CallProgress progress) { advance_call(*call, progress); };
+    ++open_call_count_;
+    if (options_.restarts_caller) {
+      call->caller.restart_peer();
+    }
+    call->caller.place_call(call->callee);
+  }
+
+  // The users of a failed call stay out of the idle lists, because its events may still arrive.
+  void advance_call(Call& call, User::CallProgress progress) {
+    if (call.has_failed) {
+      return;
+    }
+    if (progress == User::CallProgress::connected) {
+      if (++call.connected_count == 2) {
+        totals_.latency.add_sample(runtime::read_boot_clock() - call.dial_time);
+        call.caller.hang_up();
+      }
+    } else if (progress == User::CallProgress::failed || call.connected_count != 2) {
+      call.has_failed = true;
+      --open_call_count_;
+    } else if (++call.ended_count == 2) {
+      ++totals_.succeeded_count;
+      --open_call_count_;
+      idle_callers_.push_back(&call.caller);
+      idle_callees_.push_back(&call.callee);
+    }
+  }
+
+  const Options& options_;
+  UserGroup group_;
+  crypto::SecureRandom random_;
+  std::vector<User*> idle_callers_;
+  std::vector<User*> idle_callees_;
+  std::size_t open_call_count_ = 0;
+  Totals totals_;
+};
+
+}  // namespace
+
+Totals generate_calls(const Options& options) { return CallLoad(options).generate_load(); }
+
+}  // namespace cedarline::bench

@@ -1,0 +1,141 @@
+#include "user.hpp"
+
+#include <fmt/format.h>
+
+#include "config/network_file.hpp"
+#include "harness/workload/population.hpp"
+
+namespace cedarline::bench {
+namespace {
+
+constexpr Duration sign_in_interval = 5ms;
+constexpr Duration attach_timeout = 60s;
+/// For standby attachments, list reads and presence records, which are no part of a call.
+constexpr Duration settle_time = 5s;
+
+}  // namespace
+
+User::User(runtime::EventLoop& loop, const overlay::PeerConfig& config, std::uint32_t ip,
+           std::uint32_t account)
+    : loop_(loop),
+      config_(config),
+      name_(harness::format_user_name(account)),
+      transport_(loop, {.address = {ip, 0}, .accepts_tcp = false}) {
+  restart_peer();
+  submit_command(
+      {.kind = CommandKind::sign_in, .user = name_, .password = harness::format_password(account)});
+}
+
+void User::restart_peer() {
+  driver_.reset();
+  peer_.emplace(config_, overlay::Environment{*this, random_, crypto::get_sodium_suite(),
+                                              state_store_, *this, *this});
+  peer_->start(runtime::read_boot_clock());
+  driver_.emplace(loop_, *peer_, &transport_);
+}
+
+void User::place_call(User& callee) {
+  call_id_ = callee.call_id_ = CallId{1 + random_.draw_below(std::uint64_t{1} << 52)};
+  other_user_ = callee.name_;
+  callee.other_user_ = name_;
+  submit_command({.kind = CommandKind::call, .user = callee.name_, .call_id = call_id_});
+}
+
+void User::hang_up() { submit_command({.kind = CommandKind::hang_up, .call_id = call_id_}); }
+
+void User::send_audio(ByteView frame) {
+  peer_->send_audio(runtime::read_boot_clock(), call_id_, frame);
+  driver_->update_timer();
+}
+
+void User::submit_command(Command command) {
+  peer_->handle_command(runtime::read_boot_clock(), CommandId{++command_count_},
+                        std::move(command));
+  driver_->update_timer();
+}
+
+void User::report_progress(CallProgress progress) {
+  if (on_call_progress) {
+    loop_.post(std::bind_front(on_call_progress, progress));
+  }
+}
+
+void User::check_call(CallId call_id) const {
+  if (call_id != call_id_) {
+    throw std::runtime_error(fmt::format("{} expected call_id {}, found {}", name_,
+                                         to_underlying(call_id_), to_underlying(call_id)));
+  }
+}
+
+// A peer that gets a late answer falls back to TCP, but only UDP is compared.
+void User::send(const Endpoint& destination, ByteView datagram) {
+  if (destination.protocol == Protocol::udp) {
+    transport_.send(destination, datagram);
+  }
+}
+
+void User::handle_reply(CommandId, const Reply& reply) {
+  if (reply.error) {
+    fmt::print(stderr, "{}: {}\n", name_, reply.error->message);
+    report_progress(CallProgress::failed);
+  }
+}
+
+void User::handle_event(const Event& event) {
+  if (event.kind == EventKind::call_ended) {
+    check_call(event.call_id);
+    const bool is_hung_up =
+        event.reason == CallEndReason::hung_up || event.reason == CallEndReason::remote_hung_up;
+    report_progress(is_hung_up ? CallProgress::ended : CallProgress::failed);
+  }
+  if (event.kind != EventKind::ringing && event.kind != EventKind::call_connected) {
+    return;
+  }
+  check_call(event.call_id);
+  if (event.user != other_user_) {
+    throw std::runtime_error(
+        fmt::format("{} expected a call with {}, found {}", name_, other_user_, event.user));
+  }
+  if (event.kind == EventKind::ringing) {
+    loop_.post([this] { submit_command({.kind = CommandKind::answer, .call_id = call_id_}); });
+  } else {
+    report_progress(CallProgress::connected);
+  }
+}
+
+void User::handle_audio(CallId call_id, std::uint32_t, ByteView frame) {
+  check_call(call_id);
+  loop_.post([this, bytes = to_bytes(frame)] { on_audio(bytes); });
+}
+
+// The imported accounts have Argon2id's minimum cost, so a hash needs no thread.
+void User::hash_password(std::string password, const crypto::Salt& salt,
+                         const crypto::PasswordCost& cost, Callback callback) {
+  loop_.post([this, callback = std::move(callback),
+              hash = crypto::get_sodium_suite().hash_password(password, salt, cost)] {
+    callback(runtime::read_boot_clock(), hash);
+    driver_->update_timer();
+  });
+}
+
+UserGroup::UserGroup(const Options& options, bool allows_direct_media)
+    : config{.network = config::load_network_file(options.network_file),
+             .supernode = {.mode = SupernodeMode::never},
+             .allows_direct_media = allows_direct_media} {
+  for (std::uint32_t index = 0; index < options.user_count; ++index) {
+    users.emplace_back(loop, config, options.first_ip + index, options.first_account + index);
+    loop.run_for(sign_in_interval);
+  }
+  const auto count_unattached_users = [&] {
+    return std::ranges::count_if(
+        users, [](const User& user) { return user.get_status().supernodes.empty(); });
+  };
+  if (!wait_until(loop, attach_timeout, [&] { return count_unattached_users() == 0; })) {
+    throw std::runtime_error(fmt::format("{} of {} users have no supernode after {} s",
+                                         count_unattached_users(), users.size(),
+                                         to_seconds(attach_timeout)));
+  }
+  loop.run_for(settle_time);
+}
+
+}  // namespace cedarline::bench

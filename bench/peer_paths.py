@@ -1,0 +1,146 @@
+"""Measures Kamailio, coturn and a bare UDP echo. All loads but the overload are closed loops."""
+
+import csv
+import shutil
+import subprocess
+import time
+
+from bench.testbed import (ACCOUNT_COUNT, BENCH_LOAD, LOAD_CORES, OVERLOAD_RATE, PACKETS_IN_FLIGHT,
+                           PEER_FILES, REPLY_DEADLINE, START_TIMEOUT, Command, Figures, Testbed,
+                           wait_until)
+
+SERVER_PORT = 5060
+CALLER_PORT = 5070
+# The Contact header in register.xml names it.
+CALLEE_PORT = 5080
+CALLEES_PER_GENERATOR = 1000
+TURN_ALLOCATION_COUNT = 200
+# A server binds its port before it starts its workers.
+WORKER_START_SECONDS = 1.0
+
+
+def wait_for_port(ip: str, port: int) -> None:
+    command = ["ss", "--no-header", "--listening", "--tcp", "--udp", "src", f"{ip}:{port}"]
+    wait_until(lambda: subprocess.check_output(command), f"a server on {ip}:{port}")
+
+
+def start_server(testbed: Testbed, name: str, command: Command) -> None:
+    testbed.start_server(name, command)
+    wait_for_port(testbed.server_ip, SERVER_PORT)
+    time.sleep(WORKER_START_SECONDS)
+
+
+def start_kamailio(testbed: Testbed, protocol: str, *options: str) -> None:
+    # Kamailio finds its certificate relative to this file.
+    config_file = shutil.copy(PEER_FILES / "kamailio.cfg", testbed.directory)
+    start_server(testbed, "kamailio", [
+        "/usr/sbin/kamailio", "-f", config_file, "-DD", "-E", "-m", 2048, "-M", 32, "-x", "tlsf",
+        "-X", "tlsf", "-Y", testbed.directory, "-w", testbed.directory,
+        "-A", f"LISTEN_ADDRESS={protocol}:{testbed.server_ip}:{SERVER_PORT}", *options])
+
+
+def get_sipp_ip(testbed: Testbed, index: int) -> str:
+    return f"{testbed.subnet}.1.{index + 1}"
+
+
+def make_sipp_command(testbed: Testbed, scenario: str, index: int, port: int) -> Command:
+    ip = get_sipp_ip(testbed, index)
+    return ["sipp", "-sf", PEER_FILES / f"{scenario}.xml", "-i", ip, "-p", port, "-bind_local",
+            "-mi", ip, "-mp", 2 * port + 10000, "-ci", ip, "-cp", port + 1000, "-nostdin",
+            "-buff_size", 4 << 20, "-default_behaviors", "none"]
+
+
+def make_client_command(testbed: Testbed, scenario: str, index: int, user_count: int) -> Command:
+    user = f"g{index}u%d"
+    users_file = testbed.directory / f"users{index}.csv"
+    users_file.write_text(f"SEQUENTIAL,PRINTF={user_count}\n"
+                          f"{user};[authentication username={user} password=secret]\n")
+    return [*make_sipp_command(testbed, scenario, index, CALLER_PORT), "-inf", users_file,
+            "-recv_timeout", 32000, f"{testbed.server_ip}:{SERVER_PORT}"]
+
+
+def read_tables(testbed: Testbed, pattern: str) -> list[list[dict[str, str]]]:
+    return [list(csv.DictReader(path.read_text().splitlines(), delimiter=";"))
+            for path in testbed.directory.glob(pattern)]
+
+
+def measure_sipp(testbed: Testbed, commands: list[Command], drain_seconds: float = 0) -> Figures:
+    """SIPp counts an operation as successful only if it got every response of its scenario."""
+    def generate_load() -> Figures:
+        generators = [testbed.start_process(LOAD_CORES, [
+            *command, "-trace_rtt", "-rtt_freq", 50, "-trace_stat", "-stf", f"totals{index}.csv"])
+            for index, command in enumerate(commands)]
+        time.sleep(testbed.seconds + drain_seconds)
+        for generator in generators:
+            generator.terminate()
+        for generator in generators:
+            generator.wait(START_TIMEOUT)
+        rows = [table[-1] for table in read_tables(testbed, "totals*.csv")]
+        return {"offered": sum(int(row["OutgoingCall(C)"]) for row in rows),
+                "succeeded": sum(int(row["SuccessfulCall(C)"]) for row in rows)}
+
+    figures = testbed.measure_load(generate_load)
+    latencies_ms = sorted(float(row["response_time_ms"])
+                          for table in read_tables(testbed, "*_rtt.csv") for row in table)
+    answered_count = sum(latency <= 1000 * REPLY_DEADLINE for latency in latencies_ms)
+    return {**figures, "p99_ms": latencies_ms[len(latencies_ms) * 99 // 100],
+            "answered_within_5s": answered_count / figures["offered"]}
+
+
+def measure_udp_register(testbed: Testbed) -> Figures:
+    start_kamailio(testbed, "udp")
+    count = min(len(LOAD_CORES), 8)
+    return measure_sipp(testbed, [
+        [*make_client_command(testbed, "register", index, ACCOUNT_COUNT // count),
+         "-users", 128 // count] for index in range(count)])
+
+
+def measure_register_overload(testbed: Testbed) -> Figures:
+    start_kamailio(testbed, "udp")
+    count = len(LOAD_CORES)
+    rate = OVERLOAD_RATE // count
+    operation_count = int(rate * testbed.seconds)
+    return measure_sipp(testbed, [
+        [*make_client_command(testbed, "register", index, ACCOUNT_COUNT // count),
+         "-r", rate, "-l", operation_count, "-m", operation_count] for index in range(count)],
+        REPLY_DEADLINE)
+
+
+def measure_tls_register(testbed: Testbed) -> Figures:
+    testbed.run_command("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes "
+                        "-subj /CN=localhost -keyout key.pem -out certificate.pem".split())
+    start_kamailio(testbed, "tls", "-A", "WITH_TLS")
+    return testbed.measure_bench_load(["sip-tls", f"--server={testbed.server_ip}:{SERVER_PORT}"],
+                                      users=4000, in_flight=32)
+
+
+def measure_invite(testbed: Testbed) -> Figures:
+    start_kamailio(testbed, "udp")
+    count = max(len(LOAD_CORES) // 3, 1)
+    for index in range(count):
+        testbed.run_command([
+            *make_client_command(testbed, "register", index, CALLEES_PER_GENERATOR),
+            "-m", CALLEES_PER_GENERATOR, "-r", 20000, "-l", 20])
+        testbed.start_process(LOAD_CORES, make_sipp_command(testbed, "callee", index, CALLEE_PORT))
+        wait_for_port(get_sipp_ip(testbed, index), CALLEE_PORT)
+    return measure_sipp(testbed, [
+        [*make_client_command(testbed, "caller", index, CALLEES_PER_GENERATOR),
+         "-users", 48 // count] for index in range(count)])
+
+
+def measure_packets(testbed: Testbed, generator: str) -> Figures:
+    return testbed.measure_bench_load([generator, f"--server={testbed.server_ip}:{SERVER_PORT}"],
+                                      users=2 * TURN_ALLOCATION_COUNT, in_flight=PACKETS_IN_FLIGHT)
+
+
+def measure_turn_relay(testbed: Testbed) -> Figures:
+    start_server(testbed, "coturn", [
+        "turnserver", "-c", PEER_FILES / "turnserver.conf", f"--listening-port={SERVER_PORT}",
+        f"--listening-ip={testbed.server_ip}", f"--relay-ip={testbed.server_ip}"])
+    return measure_packets(testbed, "turn")
+
+
+def measure_udp_echo(testbed: Testbed) -> Figures:
+    start_server(testbed, "echo", [
+        BENCH_LOAD, "echo-server", f"--server={testbed.server_ip}:{SERVER_PORT}"])
+    return measure_packets(testbed, "echo")

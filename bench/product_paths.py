@@ -1,0 +1,106 @@
+"""Measures Cedarline. Three replicas, their etcd members and all supernodes share one core."""
+
+import json
+import subprocess
+
+from bench.testbed import (ACCOUNT_COUNT, CEDARLINE, GENERATOR_COUNT, OVERLOAD_RATE,
+                           PACKETS_IN_FLIGHT, Figures, Testbed, sum_results, wait_until)
+
+REPLICA_COUNT = 3
+NETWORK_OPTION = "--network=network.toml"
+
+# The open loops keep the core busy without overloading it.
+RESUME_RATE = 30_000
+PASSWORD_SIGN_IN_RATE = 3000
+# A generator runs both ends of each call, with their public-key operations.
+CALL_RATE = 500 * GENERATOR_COUNT
+COLD_CALL_RATE = 100
+# A supernode resolves at most 200 lookups a second, and normally has 200 primary clients.
+CALL_SUPERNODE_COUNT = max(3 * GENERATOR_COUNT, 4)
+CALL_USER_COUNT = 200 * CALL_SUPERNODE_COUNT
+# A relay forwards at most 266 packets a second from one user, which must not be the limit.
+RELAY_USER_COUNT = 1200
+
+
+def wait_for_status(testbed: Testbed, supernode_count: int) -> None:
+    def is_ready() -> bool:
+        status = json.loads(subprocess.run([CEDARLINE, "status", NETWORK_OPTION, "--json"],
+                                           cwd=testbed.directory, stdout=subprocess.PIPE).stdout)
+        return bool(status["serving_replicas"] == REPLICA_COUNT
+                    and status["pool"]["supernodes"] == supernode_count)
+
+    wait_until(is_ready, f"{REPLICA_COUNT} replicas and {supernode_count} supernodes")
+
+
+def start_directory(testbed: Testbed) -> None:
+    indexes = range(REPLICA_COUNT)
+    configs = [f"--config=replica-{index}/replica.toml" for index in indexes]
+    testbed.run_command([CEDARLINE, "init", "--dir=.", "--password-passes=1",
+                         "--password-memory-kib=8", "--replica",
+                         *(f"{testbed.subnet}.0.{index + 1}:7400" for index in indexes)])
+    # The peers do no presence work, so the contact lists are as short as possible.
+    testbed.run_command([CEDARLINE, "load-import", f"--accounts={ACCOUNT_COUNT}",
+                         "--contacts-mean=1", *configs])
+    for config in configs:
+        testbed.start_server("replicas", [CEDARLINE, "directory", config])
+    wait_for_status(testbed, 0)
+
+
+def start_network(testbed: Testbed, supernode_count: int, *options: str) -> None:
+    start_directory(testbed)
+    for index in range(supernode_count):
+        account_file = testbed.directory / f"supernode{index}.toml"
+        account_file.touch(0o600)
+        account_file.write_text(f'user = "supernode{index}"\npassword = "secret"\n')
+        testbed.start_server("supernodes", [
+            CEDARLINE, "peer", NETWORK_OPTION, f"--state-dir=supernode{index}",
+            f"--listen={testbed.subnet}.{index + 1}.1:7500", f"--account-file={account_file}",
+            "--supernode=always", "--supernode-uplink-kbps=10000000", *options])
+    wait_for_status(testbed, supernode_count)
+
+
+def measure_sign_ins(testbed: Testbed, kind: str, rate: int) -> Figures:
+    def summarize(results: list[Figures]) -> Figures:
+        counts = results[0][kind]
+        return {**sum_results([counts]), "refused": counts["refused"],
+                "skipped": results[0]["skipped"],
+                "answered_within_5s": counts["answered_within_5s"]}
+
+    start_directory(testbed)
+    return testbed.measure_generators([[
+        CEDARLINE, "load", NETWORK_OPTION, f"--accounts={ACCOUNT_COUNT}",
+        f"--users={ACCOUNT_COUNT}", f"--sign-ins={rate}", f"--threads={GENERATOR_COUNT}",
+        f"--password-share={int(kind == 'password_sign_in')}", "--wait-for-start"]], summarize)
+
+
+def measure_resume(testbed: Testbed) -> Figures:
+    return measure_sign_ins(testbed, "resume", RESUME_RATE)
+
+
+def measure_resume_overload(testbed: Testbed) -> Figures:
+    return measure_sign_ins(testbed, "resume", OVERLOAD_RATE)
+
+
+def measure_password_sign_in(testbed: Testbed) -> Figures:
+    return measure_sign_ins(testbed, "password_sign_in", PASSWORD_SIGN_IN_RATE)
+
+
+def measure_warm_calls(testbed: Testbed) -> Figures:
+    start_network(testbed, CALL_SUPERNODE_COUNT)
+    return testbed.measure_bench_load(["calls", NETWORK_OPTION], users=CALL_USER_COUNT,
+                                      rate=CALL_RATE)
+
+
+def measure_cold_calls(testbed: Testbed) -> Figures:
+    start_network(testbed, CALL_SUPERNODE_COUNT)
+    return testbed.measure_bench_load(["calls", NETWORK_OPTION, "--restart-caller"],
+                                      users=CALL_USER_COUNT, rate=COLD_CALL_RATE)
+
+
+def measure_relay(testbed: Testbed) -> Figures:
+    start_network(testbed, 1, f"--supernode-capacity={4 * RELAY_USER_COUNT}")
+    figures = testbed.measure_bench_load(["relay", NETWORK_OPTION], users=RELAY_USER_COUNT,
+                                         in_flight=PACKETS_IN_FLIGHT)
+    # The directory takes no part in a connected call.
+    cpu_seconds = figures["cpu_seconds"]["supernodes"]
+    return {**figures, "cpu_us_per_operation": 1e6 * cpu_seconds / figures["succeeded"]}
