@@ -115,7 +115,8 @@ void HistoryReader::decode_batch() {
       } else if (!header_) {
         header_ = parse_header(*line);
       } else {
-        batch_.push_back(parser_.parse_line(*line));
+        batch_.push_back(parser_.parse_line(*line, previous_time_));
+        previous_time_ = batch_.back().time;
       }
     }
   } catch (const InputError& error) {

@@ -36,6 +36,7 @@ class HistoryReader {
   RecordParser& parser_;
   std::unique_ptr<LineReader> lines_;
   std::uint64_t line_count_ = 0;
+  Duration previous_time_{};
   std::optional<HistoryHeader> header_;
   std::vector<Record> batch_;
   std::size_t batch_index_ = 0;

@@ -90,6 +90,8 @@ TEST_F(HistoryFiles, CorrectsClocksOnceAndStopsTheDevicesOfALostHost) {
   EXPECT_EQ(records[0].time, 1s);
   EXPECT_EQ(std::get<record::Started>(records[0].body).host, 1);
   EXPECT_EQ(records[1].device, 10);
+  EXPECT_EQ(records[1].time, 2s);
+  EXPECT_EQ(records[4].time, 9s);
   EXPECT_EQ(records[3].device, 11);
   EXPECT_EQ(std::get<record::Stopped>(records[3].body).cause, StopCause::host_lost);
 }
