@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/failure_domain.hpp"
 #include "directory/core/location_hint.hpp"
 #include "wire/protobuf.hpp"
 
@@ -21,11 +22,6 @@ constexpr std::size_t draw_count = 2 * sample_size_max;
 
 std::uint16_t saturate_count(std::uint32_t count) {
   return static_cast<std::uint16_t>(std::min<std::uint32_t>(count, UINT16_MAX));
-}
-
-bool has_failure_domain(const AddressSample& sample, const Address& address) {
-  return std::ranges::any_of(
-      sample, [&](const Address& other) { return other.ip >> 16 == address.ip >> 16; });
 }
 
 }  // namespace
@@ -105,7 +101,7 @@ AddressSample SupernodePool::sample_supernodes(Random& random) const {
   AddressSample sample;
   for (const auto& addresses : draws_by_rank) {
     for (const Address& address : addresses) {
-      if (sample.size() < attachments_max && !has_failure_domain(sample, address)) {
+      if (sample.size() < attachments_max && !shares_failure_domain(sample, address)) {
         sample.push_back(address);
       }
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/failure_domain.hpp"
 #include "protocol/attachment/protocol.hpp"
 
 namespace cedarline::peer {
@@ -9,9 +10,6 @@ namespace {
 
 constexpr std::uint8_t format_version = 1;
 constexpr Duration store_interval = 5min;
-
-/// Hosts in one /16 tend to share a provider, and so its outages.
-constexpr std::uint32_t get_failure_domain(const Address& address) { return address.ip >> 16; }
 
 bool contains_address(std::span<const Address> addresses, const Address& address) {
   return std::ranges::find(addresses, address) != addresses.end();
@@ -76,8 +74,7 @@ std::optional<Address> SupernodeCache::select_supernode(TimePoint now,
     if (entry.retry_time > now || contains_address(held, entry.address)) {
       continue;
     }
-    if (!prefers_new_domain ||
-        std::ranges::count(held, get_failure_domain(entry.address), get_failure_domain) == 0) {
+    if (!prefers_new_domain || !shares_failure_domain(held, entry.address)) {
       return entry.address;
     }
     fallback = fallback.value_or(entry.address);
