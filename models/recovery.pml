@@ -31,7 +31,7 @@ typedef Disk {
 Disk disk[N];
 Disk copy;
 byte copy_owner = NONE;
-byte harmed = NONE;
+byte faulty = NONE;
 
 mtype role[N] = VOTER;
 byte cluster_id[N];
@@ -132,7 +132,7 @@ inline admit_learner(learner, i, j) {
   :: assign_disk(disk[learner], disk[i].generation, disk[i].position, disk[i].writes);
      cluster_id[learner] = cluster_id[i];
      role[learner] = VOTER;
-     harmed = (harmed == learner -> NONE : harmed)
+     faulty = (faulty == learner -> NONE : faulty)
   :: stop_count < STOPS_MAX ->
      stop_count++;
      assign_disk(disk[learner], 0, 0, 0);
@@ -162,8 +162,8 @@ end:
        assign_disk(copy, disk[self].generation, disk[self].position, disk[self].writes)
      }
   :: atomic {
-       role[self] == STOPPED && (harmed == NONE || harmed == self) ->
-       harmed = self;
+       role[self] == STOPPED && (faulty == NONE || faulty == self) ->
+       faulty = self;
        if
        :: assign_disk(disk[self], 0, 0, 0)
        :: copy_owner == self -> assign_disk(disk[self], copy.generation, copy.position, copy.writes)
@@ -198,7 +198,7 @@ end:
 #ifndef UNFENCED
        assign_disk(disk[self], plan_generation[self], 0, seed_writes[plan_source[self]]);
        cluster_id[self] = plan_id[self];
-       harmed = (harmed == self -> NONE : harmed)
+       faulty = (faulty == self -> NONE : faulty)
 #endif
      }
 #ifdef UNGUARDED

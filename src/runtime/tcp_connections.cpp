@@ -86,7 +86,7 @@ void TcpConnections::accept_connections() {
     if (const auto previous = connections_.find(remote); previous != connections_.end()) {
       close_connection(*previous->second);
     }
-    if (make_room_for(remote.address.ip)) {
+    if (acquire_slot(remote.address.ip)) {
       add_connection(remote, std::move(socket));
     }
   }
@@ -95,7 +95,7 @@ void TcpConnections::accept_connections() {
 
 // At the limit, a newcomer displaces a connection of a host that holds clearly more than its own
 // does, so one host cannot occupy the whole table.
-bool TcpConnections::make_room_for(std::uint32_t remote_ip) {
+bool TcpConnections::acquire_slot(std::uint32_t remote_ip) {
   const auto count_connections = [this](std::uint32_t ip) {
     const auto entry = accepted_by_ip_.find(ip);
     return entry == accepted_by_ip_.end() ? 0 : entry->second.size();

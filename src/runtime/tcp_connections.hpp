@@ -25,7 +25,7 @@ class TcpConnections {
 
   void wait_for_connections();
   void accept_connections();
-  bool make_room_for(std::uint32_t remote_ip);
+  bool acquire_slot(std::uint32_t remote_ip);
   Connection* dial_connection(const Address& remote);
   Connection& add_connection(const Endpoint& remote, Descriptor socket);
   void read_stream(Connection& connection);

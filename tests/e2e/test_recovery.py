@@ -55,33 +55,33 @@ FAULTS: dict[str, Fault] = {"intact": Replica.stop_process, **DISK_LOSSES, **FIL
 
 
 @pytest.mark.parametrize("fault", DISK_LOSSES)
-def test_harmed_and_lagging_replicas_wait_for_the_paused_one(cluster: Cluster, fault: str) -> None:
+def test_faulty_and_lagging_replicas_wait_for_the_paused_one(cluster: Cluster, fault: str) -> None:
     """Unguarded etcd loses acknowledged writes in this sequence."""
-    leader, harmed, lagging = cluster.list_leader_first()
-    harmed.copy_disk()
+    leader, faulty, lagging = cluster.list_leader_first()
+    faulty.copy_disk()
     lagging.stop_process()
     cluster.write_contacts(leader)
     leader.signal_group(signal.SIGSTOP)
-    FAULTS[fault](harmed)
-    harmed.start_process()
+    FAULTS[fault](faulty)
+    faulty.start_process()
     lagging.start_process()
-    cluster.check_unavailable([harmed, lagging])
+    cluster.check_unavailable([faulty, lagging])
     leader.signal_group(signal.SIGCONT)
-    wait_until_serving([harmed, lagging])
+    wait_until_serving([faulty, lagging])
     cluster.check_durability()
 
 
 @pytest.mark.parametrize("fault", DISK_LOSSES)
-def test_harmed_replica_does_not_elect_a_running_lagging_one(cluster: Cluster, fault: str) -> None:
-    leader, harmed, lagging = cluster.list_leader_first()
-    harmed.copy_disk()
+def test_faulty_replica_does_not_elect_a_running_lagging_one(cluster: Cluster, fault: str) -> None:
+    leader, faulty, lagging = cluster.list_leader_first()
+    faulty.copy_disk()
     cluster.isolate_replicas([lagging])
     cluster.write_contacts(leader)
-    kill_replicas([leader, harmed])
-    FAULTS[fault](harmed)
+    kill_replicas([leader, faulty])
+    FAULTS[fault](faulty)
     cluster.isolate_replicas([])
-    harmed.start_process()
-    cluster.check_unavailable([harmed, lagging])
+    faulty.start_process()
+    cluster.check_unavailable([faulty, lagging])
     leader.start_process()
     cluster.check_durability()
 
@@ -100,14 +100,14 @@ def test_leader_rejoins_the_running_generation(cluster: Cluster, fault: str) -> 
 
 
 @pytest.mark.parametrize("fault", FAULTS)
-def test_all_replicas_crash_and_one_disk_is_harmed(cluster: Cluster, fault: str) -> None:
-    """The harmed replica is 0, which is the seed's source if the logs are equally long."""
-    harmed, _, lagging = cluster.replicas
-    harmed.copy_disk()
+def test_all_replicas_crash_and_one_disk_is_faulty(cluster: Cluster, fault: str) -> None:
+    """The faulty replica is 0, which is the seed's source if the logs are equally long."""
+    faulty, _, lagging = cluster.replicas
+    faulty.copy_disk()
     lagging.stop_process()
-    cluster.write_contacts(harmed)
+    cluster.write_contacts(faulty)
     kill_replicas(cluster.replicas)
-    FAULTS[fault](harmed)
+    FAULTS[fault](faulty)
     start_replicas(cluster.replicas)
     cluster.check_durability()
 
@@ -243,12 +243,12 @@ def test_faults_during_recovery(cluster: Cluster) -> None:
         replica.copy_disk()
     for _ in range(3):
         cluster.write_contacts(generator.choice(cluster.replicas))
-        harmed = generator.sample(cluster.replicas, len(cluster.replicas) // 2)
+        faulty = generator.sample(cluster.replicas, len(cluster.replicas) // 2)
         for _ in range(6):
-            victims = generator.sample(cluster.replicas, generator.randint(1, len(harmed) * 2 + 1))
+            victims = generator.sample(cluster.replicas, generator.randint(1, len(faulty) * 2 + 1))
             kill_replicas(victims)
             for replica in victims:
-                if replica in harmed:
+                if replica in faulty:
                     generator.choice(list(DISK_LOSSES.values()))(replica)
                 replica.start_process()
             time.sleep(generator.uniform(0.1, 1.0))

@@ -1,4 +1,4 @@
-"""Faults of the nodes of `cedarline up`. At most a minority of disks is harmed at a time."""
+"""Faults of the nodes of `cedarline up`. At most a minority of disks is faulty at a time."""
 
 import contextlib
 import random
@@ -59,8 +59,8 @@ class FaultInjector(contextlib.ExitStack):
         faults = [self._kill_minority, self._kill_all_replicas, self._kill_etcd, self._pause_etcd,
                   self._pause_supervisors, self._pause_replicas, self._kill_supernodes,
                   self._pause_supernodes, self._interrupt_recovery, self._restart_up,
-                  self._harm_minority, self._harm_minority, self._harm_minority_in_outage,
-                  self._harm_minority_in_outage]
+                  self._fail_minority, self._fail_minority, self._fail_minority_in_outage,
+                  self._fail_minority_in_outage]
         end_time = read_clock() + duration
         while True:
             for inject_fault in self._random.sample(faults, len(faults)):
@@ -97,12 +97,12 @@ class FaultInjector(contextlib.ExitStack):
         signal_processes([tree[0] for tree in trees], signal.SIGKILL)
         wait_until(lambda: all(has_exited(process) for tree in trees for process in tree))
 
-    def _restart_nodes(self, nodes: list[Message], harmed_replicas: list[Message]) -> None:
+    def _restart_nodes(self, nodes: list[Message], faulty_replicas: list[Message]) -> None:
         self._kill_nodes(nodes)
-        for replica in harmed_replicas:
-            harm_disk = self._random.choice([self._wipe_disk, self._roll_back_disk,
+        for replica in faulty_replicas:
+            disk_fault = self._random.choice([self._wipe_disk, self._roll_back_disk,
                                              self._truncate_files, self._corrupt_files])
-            self._run_logged(harm_disk, Path(replica["data_dir"]))
+            self._run_logged(disk_fault, Path(replica["data_dir"]))
         self._wait_during_fault()
         for node in nodes:
             self.network.restart_node(node)
@@ -142,15 +142,15 @@ class FaultInjector(contextlib.ExitStack):
         self._pause_processes([list_process_tree(node)[0]
                                for node in self._choose_subset(self.network.supernodes)])
 
-    def _harm_minority(self) -> None:
+    def _fail_minority(self) -> None:
         minority = self._choose_minority()
         self._restart_nodes(minority, minority)
 
-    def _harm_minority_in_outage(self) -> None:
+    def _fail_minority_in_outage(self) -> None:
         self._restart_nodes(self.network.replicas, self._choose_minority())
 
     def _interrupt_recovery(self) -> None:
-        self._random.choice([self._harm_minority, self._harm_minority_in_outage])()
+        self._random.choice([self._fail_minority, self._fail_minority_in_outage])()
         time.sleep(self._random.uniform(0.05, 0.8))
         self._restart_nodes(self._choose_subset(self.network.replicas), [])
 

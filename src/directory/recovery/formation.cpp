@@ -26,11 +26,11 @@ auto rank_offer(const Offer* offer) {
 
 /// Returns why the offers may lack an acknowledged write, if they show it.
 std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t majority_size) {
-  const auto harmed_count = std::ranges::count_if(offers, [](const Offer* offer) {
+  const auto faulty_count = std::ranges::count_if(offers, [](const Offer* offer) {
     return !offer->has_generation() || offer->is_log_damaged();
   });
-  if (harmed_count >= majority_size) {
-    return fmt::format("{} of {} disks are empty or damaged", harmed_count, offers.size());
+  if (faulty_count >= majority_size) {
+    return fmt::format("{} of {} disks are empty or damaged", faulty_count, offers.size());
   }
   const bool has_log = std::ranges::any_of(
       offers, [](const Offer* offer) { return offer->has_log() || offer->is_log_outdated(); });

@@ -90,16 +90,16 @@ void VerdictRules::handle_run_record(const record::DirectoryFaultChanged& change
   auto faults = state_.get_directory_faults();
   faults.emplace(change.replica, change.fault);
   std::set<std::uint8_t> faulted_replicas;
-  std::set<std::uint8_t> harmed_disks;
+  std::set<std::uint8_t> faulty_disks;
   for (const auto& [replica, fault] : faults) {
     faulted_replicas.insert(replica);
     if (fault == DirectoryFault::wipe_disk || fault == DirectoryFault::restore_old_disk) {
-      harmed_disks.insert(replica);
+      faulty_disks.insert(replica);
     }
   }
   const std::size_t minority_max = (state_.get_scenario().directory.replicas - 1) / 2;
   has_faulted_majority_ |= faulted_replicas.size() > minority_max;
-  has_harmed_disk_majority_ |= harmed_disks.size() > minority_max;
+  has_faulty_disk_majority_ |= faulty_disks.size() > minority_max;
 }
 
 bool VerdictRules::is_in_scope(std::string_view promise_id) const {
@@ -109,7 +109,7 @@ bool VerdictRules::is_in_scope(std::string_view promise_id) const {
   }
   if (promise_id == "durability" || promise_id == "single_session" ||
       promise_id == "no_stale_ring") {
-    return !has_harmed_disk_majority_;
+    return !has_faulty_disk_majority_;
   }
   return !has_faulted_majority_ && !state_.has_lost_host() &&
          std::ranges::all_of(state_.get_scenario().events, is_within_storm_scope);

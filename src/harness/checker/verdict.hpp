@@ -35,7 +35,7 @@ class VerdictRules : public Analyzer {
   std::uint32_t lag_max_ms_ = 0;
   std::uint32_t whole_run_lag_max_ms_ = 0;
   bool has_faulted_majority_ = false;
-  bool has_harmed_disk_majority_ = false;
+  bool has_faulty_disk_majority_ = false;
 };
 
 }  // namespace cedarline::harness::checker

@@ -13,7 +13,7 @@
 namespace cedarline::harness {
 namespace {
 
-/// A harmed disk counts as harmed until its replica has caught up.
+/// A faulty disk counts as faulty until its replica has caught up.
 constexpr Duration disk_recovery_margin = 10s;
 
 class ScheduleGenerator {
@@ -158,10 +158,11 @@ class ScheduleGenerator {
     auto fault = static_cast<DirectoryFault>(random_.draw_below(enum_names<DirectoryFault>.size()));
     const auto target =
         static_cast<DirectoryTarget>(random_.draw_below(enum_names<DirectoryTarget>.size()));
-    const bool harms_disk =
+    const bool is_disk_fault =
         fault == DirectoryFault::wipe_disk || fault == DirectoryFault::restore_old_disk;
-    if (harms_disk && (target == DirectoryTarget::all ||
-                       !try_reserve_disk_fault({time_, time_ + duration + disk_recovery_margin}))) {
+    if (is_disk_fault &&
+        (target == DirectoryTarget::all ||
+         !try_reserve_disk_fault({time_, time_ + duration + disk_recovery_margin}))) {
       fault = DirectoryFault::kill;
     }
     event.insert("fault", get_enum_name(fault));

@@ -12,7 +12,7 @@ struct DrawOptions {
 };
 
 /// Returns `base` with the given seed, no expectations, and in place of its events a schedule drawn
-/// from the seed that has every kind of fault. It harms at most a minority of disks at a time.
+/// from the seed that has every kind of fault. At most a minority of disks is faulty at a time.
 Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed, DrawOptions options = {});
 
 }  // namespace cedarline::harness

@@ -76,7 +76,7 @@ TEST_F(FormationTest, IsUnanimousOnlyOnTheSameOffers) {
   EXPECT_FALSE(is_plan_unanimous(*plan_formation(view), view));
 }
 
-TEST_F(FormationTest, HarmedMajorityNeedsEveryReplicasOverride) {
+TEST_F(FormationTest, FaultyMajorityNeedsEveryReplicasOverride) {
   get_offer(0).Clear();
   EXPECT_TRUE(plan_formation(view));
   get_offer(1).clear_log();

@@ -112,7 +112,7 @@ TEST_F(VerdictRules, StormPromisesAreJudgedOnlyInTheirScope) {
   EXPECT_TRUE(get_promise("durability").is_judged);
 }
 
-TEST_F(VerdictRules, SafetyIsJudgedUnlessAMajorityOfDisksIsHarmedAtOnce) {
+TEST_F(VerdictRules, SafetyIsJudgedUnlessAMajorityOfDisksIsFaultyAtOnce) {
   add_record(1s, no_device, record::DirectoryFaultChanged{0, DirectoryFault::wipe_disk, true});
   add_record(9s, no_device, record::DirectoryFaultChanged{1, DirectoryFault::wipe_disk, true});
   EXPECT_FALSE(get_promise("durability").is_judged);

@@ -36,7 +36,7 @@ struct PresenceForgeryTest : testing::Test, PresenceNetwork {
     return batch;
   }
 
-  void send_as_stranger(const Request& request) {
+  void send_as_attacker(const Request& request) {
     stranger->send_request(pool[0], link::Channel::presence_index,
                            wire::serialize_message(request));
     network.run_for(presence_lag_max);
@@ -48,7 +48,7 @@ struct PresenceForgeryTest : testing::Test, PresenceNetwork {
 TEST_F(PresenceForgeryTest, GroupRejectsForgedRecords) {
   Request request;
   request.set_gossip(std::string(as_string_view(make_forged_batch())));
-  send_as_stranger(request);
+  send_as_attacker(request);
   EXPECT_EQ(supernodes[0].drops.unauthenticated, 2);
   devices[1].run_command({.kind = CommandKind::set_presence, .presence = Presence::away});
   EXPECT_TRUE(devices[0].wait_until_shown("bob", Presence::away, 2s));
@@ -76,7 +76,7 @@ TEST_F(PresenceForgeryTest, ForgedTicketReplacesNoSession) {
   supernodes[0].port.send_request(network.now, supernodes[0].find_client(ticket.claims.user)->link,
                                   link::Channel::presence_client, wire::serialize_message(request),
                                   1s, {});
-  send_as_stranger(request);
+  send_as_attacker(request);
   EXPECT_EQ(devices[1].drops.unauthenticated, 1);
   EXPECT_TRUE(devices[1].seen_sessions.empty());
   EXPECT_NE(supernodes[0].find_client(ticket.claims.user), nullptr);
@@ -86,7 +86,7 @@ TEST_F(PresenceForgeryTest, OnlyANamedSupernodeReportsADetachment) {
   Request request;
   presence::VersionListWriter(*request.mutable_detachments())
       .append_version(devices[1].ticket.claims.user, {Epoch{1}});
-  send_as_stranger(request);
+  send_as_attacker(request);
   EXPECT_EQ(devices[0].event_counts["bob"], 1);
 }
 
@@ -97,7 +97,7 @@ TEST_F(PresenceForgeryTest, OnlyAMemberGossipsADetachment) {
   presence::append_update(batch, record, record.version);
   Request request;
   request.set_gossip(batch.data(), batch.size());
-  send_as_stranger(request);
+  send_as_attacker(request);
   EXPECT_GT(supernodes[0].drops.unauthenticated, 0);
   EXPECT_EQ(devices[0].event_counts["bob"], 1);
 }
@@ -105,7 +105,7 @@ TEST_F(PresenceForgeryTest, OnlyAMemberGossipsADetachment) {
 TEST_F(PresenceForgeryTest, MalformedRequestIsCounted) {
   Request request;
   request.set_gossip("truncated");
-  send_as_stranger(request);
+  send_as_attacker(request);
   EXPECT_GT(supernodes[0].drops.malformed, 0);
 }
 
