@@ -118,10 +118,14 @@ TEST_F(ServiceTest, AdmissionsArePacedByTheUplink) {
   config.supernode.uplink_kbps = 400;
   Machine& supernode = *add_supernodes(1).front();
   add_clients(60);
-  network.run_for(1s);
-  // A burst of 20, and 10 more each second.
-  EXPECT_THAT(get_clients_of(supernode).size(), testing::AllOf(testing::Ge(20U), testing::Le(30U)));
-  network.run_for(30s);
+  // A burst of 20, and at most 10 more each second.
+  network.run_for(test::AttachmentPeer::directory_rtt + 4 * network.one_way_delay);
+  EXPECT_EQ(get_clients_of(supernode).size(), 20U);
+  for (std::size_t second = 1; second <= 3; ++second) {
+    network.run_for(1s);
+    EXPECT_LE(get_clients_of(supernode).size(), 20 + 10 * second);
+  }
+  network.run_for(27s);
   EXPECT_EQ(count_peers_without_primary(), 0U);
 }
 

@@ -207,6 +207,61 @@ TEST_F(PresenceClientTest, SubscriptionFollowsThePrimary) {
   EXPECT_TRUE(ann.wait_until_shown("bob", away, 2s));
 }
 
+TEST_F(PresenceClientTest, LateCopyOfAMissingReportLeavesTheContactOnline) {
+  PresenceDevice& ann = add_device("ann", {0, 1});
+  add_device("bob", {2});
+  ASSERT_TRUE(ann.wait_until_shown("bob", online, 5s));
+  // The new primary reports bob's record as missing until it has loaded it.
+  std::swap(ann.attachments[0], ann.attachments[1]);
+  ann.client.handle_change(network.now, overlay::Change::attachments_changed);
+  std::vector<Packet> delayed;
+  network.filter = [&](Packet& packet) {
+    if (packet.source == ann.attachments[0] && packet.destination.address == ann.host.address) {
+      delayed.push_back(packet);
+      return false;
+    }
+    return true;
+  };
+  ASSERT_TRUE(network.run_until([&] { return !delayed.empty(); }, 2s));
+  network.run_for(10ms);
+  network.filter = nullptr;
+  network.run_for(3s);
+  for (const Packet& packet : delayed) {
+    network.send_packet(packet);
+  }
+  EXPECT_FALSE(ann.wait_until_shown("bob", offline, presence_lag_max));
+}
+
+TEST_F(PresenceClientTest, UserOn100000ListsCostsOneCopyForEachSupernode) {
+  for (int index = 0; index < 100'000; ++index) {
+    accounts["user" + std::to_string(index)].contacts.insert("star");
+  }
+  constexpr std::size_t watcher_count = 500;
+  for (std::size_t index = 0; index < watcher_count; ++index) {
+    link_accounts("star", "user" + std::to_string(index));
+    add_device("user" + std::to_string(index));
+  }
+  PresenceDevice& star = add_device("star");
+  network.run_for(15s);
+  std::size_t index_byte_count = 0;
+  network.filter = [&](Packet& packet) {
+    if (std::ranges::count(pool, packet.source) > 0 &&
+        std::ranges::count(pool, packet.destination.address) > 0) {
+      index_byte_count += packet.datagram.size();
+    }
+    return true;
+  };
+  network.run_for(4s);
+  const std::size_t idle_byte_count = std::exchange(index_byte_count, 0);
+  star.run_command({.kind = CommandKind::set_presence, .presence = away});
+  network.run_for(4s);
+  // A copy for each watcher would add over 60,000 bytes.
+  EXPECT_LT(index_byte_count, idle_byte_count + 1000 * pool.size());
+  for (std::size_t index = 0; index < watcher_count; ++index) {
+    EXPECT_EQ(devices[index].shown_presence["star"], away);
+  }
+}
+
 TEST_F(PresenceClientTest, IdleClientHasNoTimer) {
   PresenceDevice& ann = add_device("ann");
   add_device("bob");
