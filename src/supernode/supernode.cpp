@@ -22,6 +22,8 @@ constexpr double directory_partner_share = 0.25;
 constexpr Duration pool_silence_timeout = 7s;
 /// The same, for a peer that has neither an attachment nor news of any supernode.
 constexpr Duration first_answer_timeout = 1500ms;
+/// A later answer of the directory may only mean that this peer's own network has returned.
+constexpr Duration mass_failure_answer_timeout = 700ms;
 constexpr std::uint32_t pool_silence_unanswered_count = 3;
 /// About 10 s of unanswered gossip. While the directory answers, a mass failure is the likelier
 /// cause, and the count is that of 20 s, after which its sample lists only survivors.
@@ -99,6 +101,8 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
   } else if (change == shutdown_requested) {
     is_shutting_down_ = true;
     election_.get_uptime_tracker().finish_run(now);
+  } else if (change == attachments_silent && role_ == Role::candidate) {
+    mass_failure_deadline_ = now + mass_failure_answer_timeout;
   }
   // Roles change only in ticks, because a broadcast may come from a component of the service.
   if (change != attachments_changed) {
@@ -240,7 +244,8 @@ void Supernode::report_role(TimePoint now) {
       gossip_.get_view().count_live_entries() == 0 &&
       (reachability_.is_reachable() || reporter_.get_sample().supernodes.empty());
   reporter_.report_if_due(now, report,
-                          is_searching || (!is_operator_run() && reachability_.is_round_due(now)));
+                          is_searching || now < mass_failure_deadline_ ||
+                              (!is_operator_run() && reachability_.is_round_due(now)));
 }
 
 void Supernode::handle_sample(TimePoint now) {
@@ -268,6 +273,10 @@ void Supernode::handle_sample(TimePoint now) {
     partners.insert(partners.end(), attached.begin(), attached.end());
     std::erase(partners, sample.observed_address);
     reachability_.start_round(now, std::move(partners), contacted);
+  }
+  if (now < std::exchange(mass_failure_deadline_, TimePoint::min()) && !service_ && may_serve() &&
+      reachability_.is_reachable() && election_.evaluate_mass_failure(now)) {
+    start_serving(now);
   }
 }
 

@@ -74,6 +74,8 @@ class Supernode final : public overlay::Component, private link::Handler {
   TimePoint gossip_time_ = TimePoint::min();
   /// When a supernode last answered, or the search for one began.
   TimePoint observation_time_;
+  /// A directory answer before this time shows that the silent attachments are dead.
+  TimePoint mass_failure_deadline_ = TimePoint::min();
   TimePoint drain_deadline_ = no_deadline;
   Role role_ = Role::client;
   bool is_shutting_down_ = false;

@@ -65,6 +65,30 @@ TEST_F(ElectionTest, ColdStartGrowsThePoolToTheDemandAndASurplusShrinksIt) {
   }
 }
 
+TEST_F(ElectionTest, CandidatesReplaceALostPoolWithin4Seconds) {
+  config.supernode.capacity = 400;
+  const Machines supernodes = add_supernodes(4);
+  const Machines candidates = add_stable_peers(60);
+  network.run_for(30s);
+  ASSERT_EQ(count_promoted(candidates), 0);
+  for (Machine* supernode : supernodes) {
+    supernode->peer.reset();
+  }
+  network.run_for(4s);
+  EXPECT_THAT(count_promoted(candidates), testing::AllOf(testing::Ge(3), testing::Le(20)));
+}
+
+TEST_F(ElectionTest, OutageOfItsOwnNetworkPromotesNoCandidate) {
+  config.supernode.capacity = 400;
+  add_supernodes(4);
+  const Machines candidates = add_stable_peers(30);
+  network.run_for(30s);
+  is_cut_off = [&](const Address& address) { return address >= candidates.front()->host.address; };
+  network.filter = [&](Packet& packet) { return !is_cut_off(packet.source); };
+  network.run_for(30s);
+  EXPECT_EQ(count_promoted(candidates), 0);
+}
+
 TEST_F(ElectionTest, RefillsThePoolWhileTheDirectoryIsDown) {
   add_stable_peers(30);
   add_clients(40);

@@ -147,6 +147,19 @@ void Attachments::update_attachments(TimePoint now) {
   deadline_ =
       std::min({deadline_, forwarding_check_.poll_timeout(), directory_fallback_.poll_timeout()});
   publish_attachments(now);
+  publish_silence(now);
+}
+
+void Attachments::publish_silence(TimePoint now) {
+  const auto is_silent = [](const Attachment& entry) {
+    return entry.is_confirmed() && entry.is_overdue;
+  };
+  if (entries_.count_entries(&Attachment::is_healthy) > 0) {
+    unanswered_attempt_count_ = 0;
+    is_silent_ = false;
+  } else if (entries_.count_entries(is_silent) > 1 && !std::exchange(is_silent_, true)) {
+    context_.broadcast.handle_change(now, overlay::Change::attachments_silent);
+  }
 }
 
 void Attachments::mark_overdue_requests(TimePoint now) {
@@ -162,6 +175,13 @@ void Attachments::mark_overdue_requests(TimePoint now) {
     entry.is_overdue = true;
     if (entry.is_confirmed()) {
       probe_attachments(now);
+    } else if (context_.config.policy.jittered_backoff &&
+               entries_.count_entries(&Attachment::is_healthy) == 0 &&
+               unanswered_attempt_count_ < SupernodeCache::entries_max) {
+      // An attempt at a dead supernode loads nobody, so the first pass over the cache is not paced.
+      ++unanswered_attempt_count_;
+      search_attempt_count_ -= search_attempt_count_ > 0 ? 1 : 0;
+      next_search_time_ = now;
     }
   }
 }

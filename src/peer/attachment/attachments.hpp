@@ -46,6 +46,7 @@ class Attachments final : public overlay::Component,
   TimePoint search_supernodes(TimePoint now);
   Duration draw_search_delay();
   void publish_attachments(TimePoint now);
+  void publish_silence(TimePoint now);
   std::size_t get_target_count() const;
 
   void send_attach(TimePoint now, Attachment& entry);
@@ -79,6 +80,9 @@ class Attachments final : public overlay::Component,
   std::uint32_t request_count_ = 0;
   /// Since the last admission or loss.
   std::uint8_t search_attempt_count_ = 0;
+  /// Unanswered attempts since the client last had a healthy attachment.
+  std::uint8_t unanswered_attempt_count_ = 0;
+  bool is_silent_ = false;
   bool is_active_ = false;
   bool has_primary_ = false;
 };

@@ -221,7 +221,7 @@ bool CallManager::admit_incoming_call(TimePoint now, const Address& router) {
 // Broadcasts can arrive from within an update, so they only end calls; the next update sends.
 void CallManager::handle_change(TimePoint now, overlay::Change change) {
   using enum overlay::Change;
-  if (change == started) {
+  if (change == started || change == attachments_silent) {
     return;
   }
   is_shutting_down_ |= change == shutdown_requested;

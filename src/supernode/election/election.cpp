@@ -20,6 +20,10 @@ constexpr double own_demand_min = 0.1;
 /// until someone is found, so the first wave is a few percent of any number of candidates.
 constexpr double empty_pool_promotion_rate = 0.015;
 constexpr Duration empty_pool_doubling_time = 2s;
+/// If a share f of the pool fails at once, f^3 of the candidates lose all three attachments, about
+/// 10 s before the gossiped load shows it. Five candidates for each supernode then replace a whole
+/// pool.
+constexpr double mass_failure_promotion_probability = 0.2;
 
 // The reliability threshold
 
@@ -121,6 +125,10 @@ bool Election::evaluate_empty_pool(TimePoint now) {
                                                             to_seconds(empty_pool_doubling_time));
   empty_pool_duration_ += elapsed;
   return random_.draw_bernoulli(rate * to_seconds(elapsed));
+}
+
+bool Election::evaluate_mass_failure(TimePoint now) {
+  return is_qualified(now) && random_.draw_bernoulli(mass_failure_promotion_probability);
 }
 
 bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size) {

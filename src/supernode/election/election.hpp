@@ -33,6 +33,8 @@ class Election {
   bool evaluate_observation(TimePoint now, const PoolObservation& observation,
                             std::size_t pool_size);
   bool evaluate_empty_pool(TimePoint now);
+  /// All of this peer's own attachments have failed together.
+  bool evaluate_mass_failure(TimePoint now);
   /// `waiting_load` is that of the clients that remember this peer as a supernode and ask it.
   bool evaluate_own_demand(TimePoint now, double waiting_load, Duration elapsed);
 
