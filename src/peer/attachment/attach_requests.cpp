@@ -60,7 +60,7 @@ void Attachments::fill_request(TimePoint now, const Attachment& entry,
       }
     }
   }
-  if (now >= next_referral_time_ || !has_primary_ ||
+  if (now >= next_referral_time_ || !has_primary_ || !cache_.is_full() ||
       entries_.count_entries(&Attachment::is_healthy) < get_target_count()) {
     request.set_needs_referrals(true);
     next_referral_time_ = now + referral_interval;

@@ -12,6 +12,8 @@ constexpr int fetch_backoff_exponent_max = 3;
 constexpr Duration fetch_postponement_max = 30s;
 /// Lets attaches that began together finish, so that one update names them all.
 constexpr Duration hint_update_delay = 150ms;
+/// Matters only if every supernode of the new hint fails too.
+constexpr Duration hint_update_interval = 3s;
 constexpr Duration failed_request_delay = 2s;
 
 }  // namespace
@@ -105,8 +107,7 @@ void DirectoryFallback::send_request(TimePoint now) {
           handle_result_(now, {});
           return;
         }
-        // By then the index names the attachments, so one change costs at most one update.
-        earliest_request_time_ = held.empty() ? now : now + index_convergence_time;
+        earliest_request_time_ = held.empty() ? now : now + hint_update_interval;
         set_location_hint(held, sample->supernodes);
         handle_result_(now, sample->supernodes);
       });

@@ -16,6 +16,8 @@ class SupernodeCache {
 
   explicit SupernodeCache(overlay::StateStore& store);
 
+  bool is_full() const { return entries_.size() == entries_max; }
+
   /// Moves `addresses` to the front, in their order. An entry keeps its retry time.
   void add_supernodes(TimePoint now, std::span<const Address> addresses);
 
