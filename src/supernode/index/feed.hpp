@@ -34,6 +34,7 @@ class Feed {
   void set_link(StreamId stream, link::LinkId link);
   void close_stream(StreamId stream);
   bool has_subscriber(UserId user) const;
+  std::size_t get_stream_count() const { return subscribers_.size(); }
 
   /// Queues an update for each subscriber of `user`.
   void mark_changed(UserId user, const Version& previous_version);

@@ -165,6 +165,9 @@ void GroupSessions::send_poll(TimePoint now, Session& session) {
                  if (current.subscription.has_changes()) {
                    current.poll_time = time;
                  }
+                 if (response.is_overloaded()) {
+                   current.expiry = time;
+                 }
                  membership_.handle_summary(time, current.member, current.group, response);
                });
 }

@@ -21,6 +21,8 @@ constexpr Rate failure_ping_rate{.units_per_second = 20, .burst_units = 2 * fail
 constexpr Duration mature_member_age = 30s;
 /// A mature member is selected at most this many times as often as an even share.
 constexpr int selection_draw_count = 3;
+/// Few enough that their whole subscriptions are sent in a few seconds.
+constexpr double stream_limit_min = 48;
 /// Until then the view is incomplete, so it does not limit the depth.
 constexpr Duration join_duration = 5s;
 /// Outlasts a short partition, which would otherwise merge groups only to split them again.
@@ -206,6 +208,16 @@ void Membership::replace_roster(TimePoint now, Group group, const std::vector<Le
 void Membership::write_summary(pb::Response& response) const {
   response.set_depth(depth_);
   response.set_roster_digest(compute_digest(get_own_group()));
+}
+
+// A new supernode polls the first member of each group that it learns of, so in a growing pool the
+// oldest member of a group can collect most pollers.
+double Membership::compute_shedding_probability(std::size_t stream_count) const {
+  const auto group_size = std::ranges::distance(get_range(members_, get_own_group()));
+  const double even_share = static_cast<double>(members_.size()) / static_cast<double>(group_size);
+  const double limit = std::max(selection_draw_count * even_share, stream_limit_min);
+  // Half of the excess, because the stream of a poller that has left is counted until it expires.
+  return (1 - limit / std::max(static_cast<double>(stream_count), limit)) / 2;
 }
 
 void Membership::handle_summary(TimePoint now, Lease member, Group group,

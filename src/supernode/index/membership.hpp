@@ -26,6 +26,9 @@ class Membership {
 
   /// Adds the depth and the digest of the own group's roster to the response to a poll.
   void write_summary(pb::Response& response) const;
+  /// Returns the probability with which a member that serves `stream_count` pollers answers a poll
+  /// with `is_overloaded`.
+  double compute_shedding_probability(std::size_t stream_count) const;
   /// Reads the summary that `member` returned to a poll for `group`.
   void handle_summary(TimePoint now, Lease member, Group group, const pb::Response& response);
 

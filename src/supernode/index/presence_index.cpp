@@ -45,6 +45,9 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
       case Request::kSubscribe: {
         Response response = replica.get_feed().handle_subscribe(now, link, request.subscribe());
         membership.write_summary(response);
+        const double probability =
+            membership.compute_shedding_probability(replica.get_feed().get_stream_count());
+        response.set_is_overloaded(probability > 0 && context.random.draw_bernoulli(probability));
         return response;
       }
       case Request::kUpdates:
