@@ -7,6 +7,11 @@ namespace {
 constexpr Rate open_rate{.units_per_second = 1000, .burst_units = 1000};
 /// Later hellos go over both UDP and TCP.
 constexpr std::uint8_t single_protocol_hello_count = 2;
+/// While UDP works to other nodes, a silent responder is most likely dead or overloaded, and a TCP
+/// connection would only add to its load.
+constexpr std::uint8_t confirmed_udp_hello_count = 8;
+/// Longer than the keepalive interval of an attached client.
+constexpr Duration udp_confirmation_lifetime = 10s;
 /// Keeps concurrent transmissions on one link from each sending a hello.
 constexpr Duration hello_interval_min = 100ms;
 constexpr Duration sweep_interval = 15s;
@@ -112,19 +117,23 @@ bool Connections::prepare_to_send(TimePoint now, Link& link) {
 }
 
 void Connections::send_hello(TimePoint now, Link& link) {
+  const bool postpones_fallback =
+      dependencies_.preferred_protocol == Protocol::udp && is_udp_confirmed(now);
+  const bool uses_both_protocols =
+      link.hello_count >=
+      (postpones_fallback ? confirmed_udp_hello_count : single_protocol_hello_count);
   wire::Writer hello;
   write_prefix(hello, DatagramType::hello, link.connection_id);
   hello.pad_to(cookie_datagram_size);
   for (const Protocol protocol : {Protocol::udp, Protocol::tcp}) {
-    if (protocol == dependencies_.preferred_protocol ||
-        link.hello_count >= single_protocol_hello_count) {
+    if (protocol == dependencies_.preferred_protocol || uses_both_protocols) {
       dependencies_.transport.send({link.remote.address, protocol}, hello.get_view());
     }
   }
   if (link.hello_count == 0) {
     link.hello_time = now;
   }
-  link.hello_count = std::min<std::uint8_t>(link.hello_count + 1, single_protocol_hello_count);
+  link.hello_count = std::min<std::uint8_t>(link.hello_count + 1, confirmed_udp_hello_count);
   link.send_time = now;
 }
 
@@ -253,6 +262,9 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
   if (link == nullptr || source.address != link->remote.address) {
     ++dependencies_.drops.unauthenticated;
     return;
+  }
+  if (source.protocol == Protocol::udp) {
+    udp_confirmation_expiry_ = now + udp_confirmation_lifetime;
   }
   using enum Link::State;
   if (type == DatagramType::cookie && link->state == awaiting_cookie) {

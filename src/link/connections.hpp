@@ -86,6 +86,8 @@ class Connections {
   Link* find_link(LinkId id);
   bool has_link_to(const Address& address) const { return initiated_by_address_.contains(address); }
 
+  bool is_udp_confirmed(TimePoint now) const { return now < udp_confirmation_expiry_; }
+
   /// Returns whether send_frame may be called. If not, advances the handshake.
   bool prepare_to_send(TimePoint now, Link& link);
   void send_frame(TimePoint now, Link& link, ByteView frame,
@@ -143,6 +145,7 @@ class Connections {
   RateLimiter tcp_hello_limiter_;
   float hello_rate_ = 10'000;
   TimePoint next_sweep_time_;
+  TimePoint udp_confirmation_expiry_;
 };
 
 }  // namespace cedarline::link

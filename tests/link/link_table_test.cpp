@@ -121,6 +121,18 @@ TEST_F(LinkTest, FallsBackToTcpWhereUdpIsBlocked) {
   EXPECT_EQ(server->last_source.protocol, Protocol::tcp_accepted);
 }
 
+TEST_F(LinkTest, SilentResponderDrawsNoTcpConnectionWhileUdpWorks) {
+  ASSERT_TRUE(exchange_request("text"));
+  capture_packets();
+  client.port.send_request(network.now, client.port.connect(network.now, third_party_address),
+                           server_channel, {}, 4s, {});
+  network.run_for(4s);
+  ASSERT_GT(packets.size(), 3U);
+  for (const Packet& packet : packets) {
+    EXPECT_EQ(packet.destination.protocol, Protocol::udp);
+  }
+}
+
 TEST_F(LinkTest, FollowsTheInitiatorToANewAddress) {
   ASSERT_TRUE(exchange_request("before"));
   client_host.address = third_party_address;

@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include "link/link_table.hpp"
+
 namespace cedarline::peer {
 namespace {
 
@@ -121,9 +123,12 @@ void SignalSender::send_signal(Schedule& schedule, Duration interval,
                                                   .cookie = route.cookie,
                                                   .user = user_,
                                                   .payload = payload});
+    const bool is_protocol_confirmed =
+        route.has_answered || (route.endpoint.protocol == Protocol::udp &&
+                               context_.peer.links.is_udp_confirmed(schedule.now));
     context_.send_to_supernode(
         route.endpoint, datagram.get_view(),
-        route.has_answered ? Duration{} : schedule.now - route.first_send_time);
+        is_protocol_confirmed ? Duration{} : schedule.now - route.first_send_time);
   }
 }
 
