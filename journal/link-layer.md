@@ -41,3 +41,18 @@ no link or call key.
 The plan was for a caller to open links to the callee's three supernodes. That is a round trip more
 and about 510 µs of supernode CPU for each call, so invites travel outside links, authenticated end to
 end.
+
+## The TCP fallback was an amplifier
+
+At first the third `hello`, and any invite unanswered for 800 ms, also went over TCP. In a cold start
+almost every address is silent, so clients whose UDP worked opened a connection to each. The fallback
+now waits while any responder has answered over UDP in the last 10 s. One `storm` run each of
+`cold-start` with 10,000 clients, seed 3:
+
+| | TCP connections in the worst 16 s | `time_to_callable_p95` | Peak CPU of all peers |
+|---|---|---|---|
+| Always fall back | 221,000 | 13.1 s | 7.9 cores |
+| Not while UDP works | 35,000 | 10.8 s | 7.9 cores |
+
+The second build also had a change to promotion, so the shorter time is not this change's alone. The
+guess that the connections caused the CPU peak was wrong.
