@@ -1,22 +1,23 @@
-"""Measures Cedarline. Three replicas, their etcd members and all supernodes share one core."""
+"""Measures Cedarline. The replicas, their etcd members and the supernodes share SERVER_CORES."""
 
 import json
 import subprocess
 
 from bench.testbed import (ACCOUNT_COUNT, CEDARLINE, GENERATOR_COUNT, OVERLOAD_RATE,
-                           PACKETS_IN_FLIGHT, Figures, Testbed, sum_results, wait_until)
+                           PACKETS_IN_FLIGHT, REPLICA_COUNT, SERVER_CORES, Figures, Testbed,
+                           sum_results, wait_until)
 
-REPLICA_COUNT = 3
 NETWORK_OPTION = "--network=network.toml"
 
-# The open loops keep the core busy without overloading it.
-RESUME_RATE = 30_000
-PASSWORD_SIGN_IN_RATE = 3000
-# A generator runs both ends of each call, with their public-key operations.
-CALL_RATE = 500 * GENERATOR_COUNT
-COLD_CALL_RATE = 100
+# The open loops keep the server cores busy without overloading them. The log costs about the same
+# at any rate, so one core has far less than a third of the capacity of three.
+HAS_ONE_CORE = len(SERVER_CORES) == 1
+RESUME_RATE = 12_000 if HAS_ONE_CORE else 75_000
+PASSWORD_SIGN_IN_RATE = 3000 if HAS_ONE_CORE else 12_000
+CALL_RATE = 400 if HAS_ONE_CORE else 2000
+COLD_CALL_RATE = 50 if HAS_ONE_CORE else 150
 # A supernode resolves at most 200 lookups a second, and normally has 200 primary clients.
-CALL_SUPERNODE_COUNT = max(3 * GENERATOR_COUNT, 4)
+CALL_SUPERNODE_COUNT = 4 * len(SERVER_CORES)
 CALL_USER_COUNT = 200 * CALL_SUPERNODE_COUNT
 # A relay forwards at most 266 packets a second from one user, which must not be the limit.
 RELAY_USER_COUNT = 1200
@@ -32,7 +33,7 @@ def wait_for_status(testbed: Testbed, supernode_count: int) -> None:
     wait_until(is_ready, f"{REPLICA_COUNT} replicas and {supernode_count} supernodes")
 
 
-def start_directory(testbed: Testbed) -> None:
+def start_directory(testbed: Testbed, core_count: int = REPLICA_COUNT) -> None:
     indexes = range(REPLICA_COUNT)
     configs = [f"--config=replica-{index}/replica.toml" for index in indexes]
     testbed.run_command([CEDARLINE, "init", "--dir=.", "--password-passes=1",
@@ -41,8 +42,8 @@ def start_directory(testbed: Testbed) -> None:
     # The peers do no presence work, so the contact lists are as short as possible.
     testbed.run_command([CEDARLINE, "load-import", f"--accounts={ACCOUNT_COUNT}",
                          "--contacts-mean=1", *configs])
-    for config in configs:
-        testbed.start_server("replicas", [CEDARLINE, "directory", config])
+    for index, config in enumerate(configs):
+        testbed.start_server("replicas", [CEDARLINE, "directory", config], index % core_count)
     wait_for_status(testbed, 0)
 
 
@@ -55,7 +56,7 @@ def start_network(testbed: Testbed, supernode_count: int, *options: str) -> None
         testbed.start_server("supernodes", [
             CEDARLINE, "peer", NETWORK_OPTION, f"--state-dir=supernode{index}",
             f"--listen={testbed.subnet}.{index + 1}.1:7500", f"--account-file={account_file}",
-            "--supernode=always", "--supernode-uplink-kbps=10000000", *options])
+            "--supernode=always", "--supernode-uplink-kbps=10000000", *options], index)
     wait_for_status(testbed, supernode_count)
 
 
@@ -66,7 +67,6 @@ def measure_sign_ins(testbed: Testbed, kind: str, rate: int) -> Figures:
                 "skipped": results[0]["skipped"],
                 "answered_within_5s": counts["answered_within_5s"]}
 
-    start_directory(testbed)
     return testbed.measure_generators([[
         CEDARLINE, "load", NETWORK_OPTION, f"--accounts={ACCOUNT_COUNT}",
         f"--users={ACCOUNT_COUNT}", f"--sign-ins={rate}", f"--threads={GENERATOR_COUNT}",
@@ -74,14 +74,17 @@ def measure_sign_ins(testbed: Testbed, kind: str, rate: int) -> Figures:
 
 
 def measure_resume(testbed: Testbed) -> Figures:
+    start_directory(testbed)
     return measure_sign_ins(testbed, "resume", RESUME_RATE)
 
 
 def measure_resume_overload(testbed: Testbed) -> Figures:
+    start_directory(testbed, core_count=1)
     return measure_sign_ins(testbed, "resume", OVERLOAD_RATE)
 
 
 def measure_password_sign_in(testbed: Testbed) -> Figures:
+    start_directory(testbed)
     return measure_sign_ins(testbed, "password_sign_in", PASSWORD_SIGN_IN_RATE)
 
 

@@ -1,4 +1,4 @@
-"""Process control and CPU accounting. Every server runs on one core, and the load on the others."""
+"""Process control and CPU accounting. Each server is pinned to one core; the load has others."""
 
 import contextlib
 import json
@@ -23,11 +23,13 @@ PEER_FILES = REPOSITORY / "bench/peers"
 CEDARLINE = Path(os.environ.get("CEDARLINE", REPOSITORY / "build/release/bin/cedarline")).resolve()
 BENCH_LOAD = REPOSITORY / "build/release/bin/bench_load"
 
+REPLICA_COUNT = 3
 # SIPp needs this many cores to offer OVERLOAD_RATE.
 LOAD_CORE_COUNT_MAX = 12
 CORES = sorted(os.sched_getaffinity(0))
-SERVER_CORES = CORES[:1]
-LOAD_CORES = CORES[1:][-LOAD_CORE_COUNT_MAX:] or CORES
+# Where the machine allows it, each replica has a core, as each peer's single worker does.
+SERVER_CORES = CORES[:REPLICA_COUNT if len(CORES) >= 8 else 1]
+LOAD_CORES = CORES[len(SERVER_CORES):][-LOAD_CORE_COUNT_MAX:] or CORES
 # 1, 2 or 4, so that users and packets divide evenly.
 GENERATOR_COUNT = max(count for count in (1, 2, 4) if count <= len(LOAD_CORES))
 
@@ -96,9 +98,10 @@ class Testbed(contextlib.ExitStack):
     def run_command(self, command: Command) -> None:
         check_exit_status(self.start_process(LOAD_CORES, command))
 
-    def start_server(self, name: str, command: Command) -> None:
+    def start_server(self, name: str, command: Command, core_index: int = 0) -> None:
         """Start a process whose CPU time counts, under `name`."""
-        self._servers.append((name, self.start_process(SERVER_CORES, command)))
+        core = SERVER_CORES[core_index % len(SERVER_CORES)]
+        self._servers.append((name, self.start_process([core], command)))
 
     def read_cpu_seconds(self) -> dict[str, float]:
         totals: dict[str, float] = {}

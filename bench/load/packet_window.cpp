@@ -7,6 +7,12 @@
 #include <fmt/format.h>
 
 namespace cedarline::bench {
+namespace {
+
+/// An older packet no longer counts as in flight, so that losses do not shrink the window.
+constexpr Duration loss_timeout = 100ms;
+
+}  // namespace
 
 PacketWindow::PacketWindow(const Options& options, std::size_t payload_size, Sender sender)
     : options_(options), sender_(std::move(sender)), payload_(payload_size) {}
@@ -17,9 +23,22 @@ Totals PacketWindow::generate_load(runtime::EventLoop& loop) {
   while (totals_.offered_count < options_.in_flight_count) {
     send_packet();
   }
-  wait_until(loop, options_.duration + 500ms,
-             [this] { return totals_.succeeded_count == totals_.offered_count; });
+  wait_until(loop, options_.duration + loss_timeout, [this] {
+    replace_overdue_packets(runtime::read_boot_clock());
+    return totals_.succeeded_count == totals_.offered_count;
+  });
   return totals_;
+}
+
+void PacketWindow::replace_overdue_packets(TimePoint now) {
+  for (; now < end_time_ && first_open_number_ < send_times_.size(); ++first_open_number_) {
+    if (const TimePoint send_time = send_times_[first_open_number_]; send_time != no_deadline) {
+      if (now - send_time < loss_timeout) {
+        return;
+      }
+      send_packet();
+    }
+  }
 }
 
 ByteView PacketWindow::make_payload(std::uint64_t packet_number) {
@@ -46,7 +65,7 @@ void PacketWindow::receive_packet(std::uint32_t sender_index, ByteView payload) 
   const TimePoint now = runtime::read_boot_clock();
   totals_.latency.add_sample(now - std::exchange(send_times_[packet_number], no_deadline));
   ++totals_.succeeded_count;
-  if (now < end_time_) {
+  if (now < end_time_ && packet_number >= first_open_number_) {
     send_packet();
   }
 }

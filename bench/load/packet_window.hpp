@@ -24,6 +24,7 @@ class PacketWindow {
 
  private:
   void send_packet();
+  void replace_overdue_packets(TimePoint now);
   ByteView make_payload(std::uint64_t packet_number);
 
   const Options& options_;
@@ -31,6 +32,8 @@ class PacketWindow {
   Bytes payload_;
   /// By packet number; no_deadline once the packet has arrived.
   std::deque<TimePoint> send_times_;
+  /// The packets before this one have arrived or have been replaced.
+  std::uint64_t first_open_number_ = 0;
   TimePoint end_time_;
   Totals totals_;
 };

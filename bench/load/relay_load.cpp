@@ -32,6 +32,8 @@ Totals generate_relayed_audio(const Options& options) {
     throw std::runtime_error(
         fmt::format("only {} of {} users connected", connected_count, options.user_count));
   }
+  // A call can connect through the call router, before its ends have joined the relay.
+  group.loop.run_for(2s);
   return window.generate_load(group.loop);
 }
 

@@ -24,8 +24,7 @@ def test_packet_generator_gets_its_packets_back() -> None:
     assert figures["succeeded"] > testbed.PACKETS_IN_FLIGHT
 
 
-def test_call_generator_completes_its_calls(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(testbed, "SERVER_CORES", testbed.CORES)
+def test_call_generator_completes_its_calls() -> None:
     with testbed.Testbed(seconds=2) as run:
         product_paths.start_network(run, supernode_count=2)
         figures = run.measure_bench_load(["calls", product_paths.NETWORK_OPTION],
