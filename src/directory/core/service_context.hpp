@@ -31,7 +31,11 @@ struct ServiceContext {
     proposer.add_request(now, {}, front_end_index, std::move(pending));
   }
 
-  /// For a caller that does not hold the state's lock.
+  /// These two are for a caller that does not hold the state's lock.
+  std::uint32_t count_supernodes() const {
+    const auto lock = state.lock_for_reading();
+    return state.get_pool().get_supernode_count();
+  }
   AddressSample sample_supernodes() const {
     const auto lock = state.lock_for_reading();
     return state.get_pool().sample_supernodes(sampling_random);

@@ -194,6 +194,7 @@ void SignInService::answer_sign_ins(TimePoint now, std::vector<PendingSignIn> si
     claims.push_back(
         {row.user, Epoch{row.epoch}, sign_in->keys.exchange_key, sign_in->keys.signing_key});
   }
+  const std::uint32_t supernode_count = context_.count_supernodes();
   const auto tickets = context_.authority.issue_tickets(context_.secure_random, claims);
   for (std::size_t index = 0; index < granted.size(); ++index) {
     const auto& [sign_in, row] = granted[index];
@@ -201,7 +202,7 @@ void SignInService::answer_sign_ins(TimePoint now, std::vector<PendingSignIn> si
         .ticket = tickets[index],
         .session = {row.session_id, context_.authority.derive_session_secret(sign_in->session)},
         .list_version = row.list_version,
-        .supernode_count = context_.state.get_pool().get_supernode_count(),
+        .supernode_count = supernode_count,
         .supernodes = decode_hint(row.hint)};
     extend_sample(grant.supernodes, sign_in->supernodes);
     if (const auto id = sign_in->new_device_id) {
