@@ -225,6 +225,13 @@ TEST_F(MediaTest, ResumesAfterAPartition) {
   expect_gaps_below(8500ms);
 }
 
+TEST_F(MediaTest, CallContinuesWhenEveryAttachmentFallsSilent) {
+  connect_call();
+  caller.manager.handle_change(network.now, overlay::Change::attachments_silent);
+  stream_audio(3s);
+  expect_gaps_below(100ms);
+}
+
 TEST_F(MediaTest, EndsWhenTheOtherEndIsGone) {
   connect_call();
   callee.host.node = nullptr;

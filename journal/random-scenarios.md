@@ -1,0 +1,90 @@
+# The overlay under scenarios that it was not tuned to
+
+## Problem
+
+The shipped scenarios share one NAT mix, link and uplink, and the overlay passed them. Drawing those at
+random too showed congestion collapse, slow recovery of orphans and one wrong presence result.
+
+```sh
+cedarline simulate scenarios/random-faults.toml --random-faults 50 --random-settings --keep-reports \
+  --seed 1 --out out    # add --storms-only for the storms
+```
+
+Everything here is simulated, in virtual time, with one run per figure. "Mixed" scenarios have about 13
+events of every kind in 90 s. "Storms" have one restart of 10-30% of the clients and 20-70% of the
+supernodes, and minority directory faults; all seven promises are judged in them. The draw gives the
+eligible peers five times the slots and uplink of the steady state.
+
+| Batch | Failed calls | Median run | Dropped calls | Overload exits | Runs that break a judged promise |
+|---|---|---|---|---|---|
+| Mixed, seeds 1-50, before | 1,877 of 16,282 (11.5%) | 6.0% | 63 | 35 | 0 |
+| Mixed, seeds 101-150, at 36b27b9 | 1,119 of 16,749 (6.7%) | 3.1% | 27 | 0 | 0 |
+| Storms, seeds 1001-1030, before | 162 of 7,817 (2.07%) | 0 | 3 | 26 | 9 of 30 |
+| Storms, seeds 2001-2050, at 36b27b9 | 33 of 12,621 (0.26%) | 0 | 1 | 0 | 1 of 50 |
+
+No run was invalid. A call cannot ring without a directory majority. By an estimate from the event times
+(dialled in an outage or up to 4 s before it), that explains 488 of the first row's failures and 416 of
+the second's.
+
+## The worst five
+
+| Seed | Cause | Failed before | After | Of those after, in an outage |
+|---|---|---|---|---|
+| 14 | Uplinks of 1,338 kbit/s, 69% of the supernodes lost, then a 4.7-fold call surge: 116,000 uplink drops | 78 of 133 | 29 of 128 | 7 |
+| 29 | 93% of the peers restart, the whole directory pauses for 8 s, and 35% have 1.2 s of extra delay. An empty pool cannot restart without the directory. Not improved. | 56 of 107 | 55 of 107 | 40 |
+| 19 | 72% of the supernodes die in 0.7 s; the orphans fill the three survivors' uplinks | 101 of 319 | 28 of 339 | 11 |
+| 36 | 89% of the clients restart and the pool survives. Their attaches fill every uplink for 30 s: 363,000 drops | 362 of 1,199 | 33 of 1,159 | 12 |
+| 10 | The whole pool dies, and most of its replacement 15 s later | 76 of 280 | 42 of 279 | 17 |
+
+While an uplink queue exceeded 200 ms, relayed packets, attach responses and routed signals were the
+largest parts of what was sent. Each component kept its own limit, and their sum was too high.
+
+## Changes
+
+Each row includes those above it. "Half" is 4,000 clients with default settings and 10 calls per user-hour
+(about 530 calls), of which 30%, and half of the supernodes, restart within 1 s. "Small" is storm seed 1029
+(1,632 kbit/s, about 285 calls). One call is 0.2-0.35%, so smaller differences than about 1% are noise.
+
+| Change | Half: failed | Orphan p99 | Presence max | Amplification | Small: failed | Presence max |
+|---|---|---|---|---|---|---|
+| None | 1.5% | 11.0 s | 32 s | 1.24 | 10.5% | never shown |
+| One uplink scheduler, weights 8:4:1 | 1.1% | 11.9 s | 49 s | 1.33 | 3.2% | never shown |
+| Staggered keepalives, NAT mapping test, standbys beyond the quota for uncallable clients (not measured apart) | 0.6% | 8.9 s | 34 s | 1.31 | 1.4% | 92 s |
+| Weights 4:3:3; the index may use idle uplink, up to 2,500 kbit/s | 0.2% | 9.1 s | 20 s | 1.26 | 1.7% | 53 s |
+| Silent attachments are given up at the first replacement | 0.4% | 6.5 s | 20 s | 1.36 | 1.4% | 45 s |
+| Referrals while there is no primary, rounds in presence batches, a longer warm-up | 1.1% | 8.0 s | 25 s | 1.88 | 6.2% | 45 s |
+| Promotion on the loss of all own attachments; an unpaced pass over the cache | 0.9% | 8.1 s | 26 s | 1.90 | 2.1% | 39 s |
+| Referrals until the cache is full; a hint update each 3 s, not 10 s | 0.4% | 6.2 s | 20 s | 2.08 | | |
+
+- **Near-strict priority was the wrong guess.** At 8:4:1 presence lagged more than with no scheduler.
+  Presence carries a promise too, so it keeps a share.
+- **A wrong result.** In storm seed 1028 a client showed three contacts as offline for good, 25 s after it
+  changed its primary. A late copy of the batch that reports records as missing, arriving after the records,
+  has that effect; `LateCopyOfAMissingReportLeavesTheContactOnline` fails without the fix.
+- **The harness had a part.** Most `presence_lag` violations that were examined began at time 0: the
+  backlog of the warm-up's cold start had not cleared. The warm-up now follows the uplink and the list
+  length, so the "after" figures for small uplinks start from a better state than the "before" ones.
+
+| Other runs | Before | After |
+|---|---|---|
+| `sharp-storm`, 3,000 clients, 120 s, 600 kbit/s: failed calls, presence max | 2.8%, 147 s | 0 of 171, 41 s |
+| The same at 1,200 kbit/s with 24 calls of 20 s per user-hour | 4.5%, 104 s | 0 of 1,754, 25 s |
+| "Half", but 80% of all peers restart in 2 s: failed calls | 10.0% | 0.2% |
+| "Half", but half of the clients rebind | 0.8% | 0.2% |
+| "Half", but 30%, and 40% of the supernodes, are suspended | 0.9% | 0 |
+| `cascade`, 20,000 clients: orphan p99 | 7.1 s (supernode-congestion.md) | 3.6 s (120 s of it) |
+
+## Costs
+
+An idle client wakes twice as often, for the same traffic. Orphans update their hints sooner, which raises
+`directory_amplification` in very sharp storms. A supernode's control traffic peaks higher in a storm.
+
+## Left to do
+
+- Storm seed 2045 breaks `call_continuity` once: 69% of the supernodes restart in 9 s, 9% of the eligible
+  peers forward nothing, loss is 3.6%, and one relayed call is silent for 11.7 s. The likely cause, not
+  confirmed: a supernode that forwards nothing is lightly loaded, so it is often recommended, and a client
+  that holds only such a one takes itself for callable.
+- The worst fresh mixed runs (111, 135, 131, 105, 127; 19-26%) all have uplinks under 1,700 kbit/s and an
+  event that hits over 85% of the supernodes, or of one region's. Admission is paced by the uplink, and
+  the pool then takes 20-40 s to refill.
