@@ -71,7 +71,8 @@ class Testbed(contextlib.ExitStack):
         self.seconds = seconds
         # /var/tmp is on a disk, so a replica's fsync is real.
         self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
-        self.subnet = f"127.{1 + secrets.randbelow(254)}"
+        # The end-to-end tests use 127.1.0.0/16.
+        self.subnet = f"127.{2 + secrets.randbelow(253)}"
         self.server_ip = f"{self.subnet}.0.1"
         self._servers: list[tuple[str, Process]] = []
         self._log = self.enter_context(open(self.directory / "output.log", "a"))
