@@ -59,3 +59,6 @@ before the storm, with 5 contacts per user.
 
 The harness now makes that switch itself. A risk that we have not seen occur: after a short warm-up
 some supernodes are still at capacity, and under the naive policy one more arrival would make them quit.
+As a control, `cascade` without its event was simulated under the naive preset (20,000 clients, 60 s):
+0 of 161 calls failed and no supernode quit. So the storm causes the collapse, not the switch. The
+switch does favour the naive policy: it inherits a pool that the default policy elected and balanced.
