@@ -12,8 +12,8 @@ NETWORK_OPTION = "--network=network.toml"
 # The open loops keep the server cores busy without overloading them. The log costs about the same
 # at any rate, so one core has far less than a third of the capacity of three.
 HAS_ONE_CORE = len(SERVER_CORES) == 1
-RESUME_RATE = 12_000 if HAS_ONE_CORE else 75_000
-PASSWORD_SIGN_IN_RATE = 3000 if HAS_ONE_CORE else 12_000
+RESUME_RATE = 12_000 if HAS_ONE_CORE else 110_000
+PASSWORD_SIGN_IN_RATE = 3000 if HAS_ONE_CORE else 14_000
 CALL_RATE = 400 if HAS_ONE_CORE else 2000
 COLD_CALL_RATE = 50 if HAS_ONE_CORE else 150
 # A supernode resolves at most 200 lookups a second, and normally has 200 primary clients.

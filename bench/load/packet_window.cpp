@@ -14,16 +14,17 @@ constexpr Duration loss_timeout = 100ms;
 
 }  // namespace
 
-PacketWindow::PacketWindow(const Options& options, std::size_t payload_size, Sender sender)
-    : options_(options), sender_(std::move(sender)), payload_(payload_size) {}
+PacketWindow::PacketWindow(runtime::EventLoop& loop, const Options& options,
+                           std::size_t payload_size, Sender sender)
+    : loop_(loop), options_(options), sender_(std::move(sender)), payload_(payload_size) {}
 
-Totals PacketWindow::generate_load(runtime::EventLoop& loop) {
-  wait_for_start(loop);
+Totals PacketWindow::generate_load() {
+  wait_for_start(loop_);
   end_time_ = runtime::read_boot_clock() + options_.duration;
   while (totals_.offered_count < options_.in_flight_count) {
     send_packet();
   }
-  wait_until(loop, options_.duration + loss_timeout, [this] {
+  wait_until(loop_, options_.duration + loss_timeout, [this] {
     replace_overdue_packets(runtime::read_boot_clock());
     return totals_.succeeded_count == totals_.offered_count;
   });
@@ -66,7 +67,7 @@ void PacketWindow::receive_packet(std::uint32_t sender_index, ByteView payload) 
   totals_.latency.add_sample(now - std::exchange(send_times_[packet_number], no_deadline));
   ++totals_.succeeded_count;
   if (now < end_time_ && packet_number >= first_open_number_) {
-    send_packet();
+    loop_.post([this] { send_packet(); });
   }
 }
 

@@ -11,7 +11,7 @@ Totals generate_relayed_audio(const Options& options) {
   constexpr Duration dial_interval = 2ms;
   UserGroup group(options, false);
   PacketWindow window(
-      options, relayed_packet_size - frame_overhead,
+      group.loop, options, relayed_packet_size - frame_overhead,
       [&](std::uint32_t index, ByteView frame) { group.users[index].send_audio(frame); });
   std::uint32_t connected_count = 0;
   for (std::uint32_t index = 0; index < options.user_count; ++index) {
@@ -34,7 +34,7 @@ Totals generate_relayed_audio(const Options& options) {
   }
   // A call can connect through the call router, before its ends have joined the relay.
   group.loop.run_for(2s);
-  return window.generate_load(group.loop);
+  return window.generate_load();
 }
 
 }  // namespace cedarline::bench

@@ -89,10 +89,11 @@ Totals generate_turn_packets(const Options& options) {
   std::vector<Endpoint> destinations(options.user_count, group.server);
   Bytes channel_data = encode_big_endian({make_word(channel_number, relayed_packet_size)});
   channel_data.resize(channel_header_size + relayed_packet_size);
-  PacketWindow window(options, relayed_packet_size, [&](std::uint32_t index, ByteView payload) {
-    std::ranges::copy(payload, channel_data.begin() + channel_header_size);
-    group.sockets[index].send(destinations[index], index % 2 == 0 ? channel_data : payload);
-  });
+  PacketWindow window(
+      group.loop, options, relayed_packet_size, [&](std::uint32_t index, ByteView payload) {
+        std::ranges::copy(payload, channel_data.begin() + channel_header_size);
+        group.sockets[index].send(destinations[index], index % 2 == 0 ? channel_data : payload);
+      });
   for (std::uint32_t index = 0; index < options.user_count; index += 2) {
     SocketTransport& client = group.sockets[index];
     SocketTransport& peer = group.sockets.at(index + 1);
@@ -112,21 +113,22 @@ Totals generate_turn_packets(const Options& options) {
       window.receive_packet(index + 1, bytes.subspan(std::min(bytes.size(), channel_header_size)));
     });
   }
-  return window.generate_load(group.loop);
+  return window.generate_load();
 }
 
 Totals generate_echo_packets(const Options& options) {
   SocketGroup group(options);
-  PacketWindow window(options, relayed_packet_size, [&](std::uint32_t index, ByteView payload) {
-    group.sockets[index].send(group.server, payload);
-  });
+  PacketWindow window(group.loop, options, relayed_packet_size,
+                      [&](std::uint32_t index, ByteView payload) {
+                        group.sockets[index].send(group.server, payload);
+                      });
   for (std::uint32_t index = 0; index < options.user_count; ++index) {
     group.sockets[index].set_receiver(
         [&window, index](TimePoint, const ReceivedDatagram& datagram) {
           window.receive_packet(index, datagram.bytes);
         });
   }
-  return window.generate_load(group.loop);
+  return window.generate_load();
 }
 
 }  // namespace cedarline::bench

@@ -70,7 +70,9 @@ void User::check_call(CallId call_id) const {
 // A peer that gets a late answer falls back to TCP, but only UDP is compared.
 void User::send(const Endpoint& destination, ByteView datagram) {
   if (destination.protocol == Protocol::udp) {
-    transport_.send(destination, datagram);
+    // Deferred, so that encryption does not space out the packets of a burst.
+    loop_.post(
+        [this, destination, bytes = to_bytes(datagram)] { transport_.send(destination, bytes); });
   }
 }
 
@@ -105,7 +107,7 @@ void User::handle_event(const Event& event) {
 
 void User::handle_audio(CallId call_id, std::uint32_t, ByteView frame) {
   check_call(call_id);
-  loop_.post([this, bytes = to_bytes(frame)] { on_audio(bytes); });
+  on_audio(frame);
 }
 
 // The imported accounts have Argon2id's minimum cost, so a hash needs no thread.

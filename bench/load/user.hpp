@@ -27,8 +27,9 @@ class User final : overlay::Observer, overlay::PasswordHasher, Transport {
   void send_audio(ByteView frame);
   Status get_status() const { return peer_->get_status(); }
 
-  /// Neither runs inside the peer. `ended` means that one end hung up.
+  /// `ended` means that one end hung up.
   std::function<void(CallProgress)> on_call_progress;
+  /// It runs inside the peer, so it must not call into it.
   std::function<void(ByteView frame)> on_audio;
 
  private:
