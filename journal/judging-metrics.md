@@ -74,7 +74,7 @@ gave 8,596 records:
 | Encoding | Size |
 |---|---|
 | JSON objects, zstd level 3 | 88 KiB |
-| JSON objects, level 19 (chosen for a host's merged history) | 63 KiB |
+| JSON objects, level 19 (first choice; see `many-machines.md`) | 63 KiB |
 | Positional arrays with time differences, level 19 | 52 KiB |
 
 Arrays save 16%, but a line could no longer be understood or found with `grep` by itself, and that

@@ -1,0 +1,74 @@
+# Faults on separate machines
+
+The figures that still hold are in `docs/many-machines.md`.
+
+## The problem
+
+On one machine, SIGKILL keeps the page cache, and a "partition" points a replica at a closed port, so
+TCP fails at once. Neither tests fsync, silent packet loss or a link that works one way.
+
+## How the harness meets such faults
+
+| Need | Options | Choice |
+|---|---|---|
+| A replica's machine fails | Let `swarm` restart its replicas; or let the operator run them | The operator's, because that also tests the documented procedures |
+| A client machine fails | Leave it lost; or rejoin | Rejoin. For a lost machine the checker relaxes three safety promises and does not judge the other three, and no peer ever reads a disk that lost power |
+| Rejoining needs each user's memory (passwords, call numbers) | Rebuild it from the history; or map the worker table to a file | The file: one copy of a small struct per input |
+| Measuring the outage | `peer --json` with one writer; or `load` | `load`: 500 writes a second resolve a gap to about 20 ms |
+
+## What it found
+
+**A healed partition cost a replica up to 10 s more.** After 4 s of silence, etcd's streams sat in
+TCP's retransmission back-off until etcd's own 5 s timeouts replaced them. The cluster served, but with
+less redundancy. The forwarder now closes a connection that has been silent for 1 s if its replica
+does not answer either. Both conditions are needed: a busy replica can miss a status poll while its
+streams work. Time until the former leader served again, with the same sequence of faults:
+
+| Leader's partition | Before (e8bc677) | After (4f0add5) |
+|---|---|---|
+| Cannot receive | median 6.0 s, worst 9.9 s of 6 | 1.0 s, 1.1 s of 12 |
+| Both ways | 5.8 s, 8.1 s of 3 | 1.3 s, 1.4 s of 6 |
+| Cannot send | 3.3 s, 3.5 s of 2 | 2.8 s, 2.9 s of 6 |
+
+The last row hardly moved, and its cause was not found.
+
+**A leader that cannot receive is the worst case**, as expected of Raft: its heartbeats keep the
+followers from campaigning until it steps down or TCP stops sending. It adds about 0.22 s to the
+median outage. The worst of 12 left 0.18 s of the 1 s goal; by estimate, a split vote on top (0.3 s or
+more) would exceed it. The election timeout stayed at 300 ms, since a shorter one risks needless
+elections on busy machines; that trade was not measured.
+
+**A device that starts while it is cut off returns slowly.** On ten machines, three probed devices
+started during a 40 s partition of their machine and were callable 11, 20 and 26 s after it healed:
+they were in the sign-in back-off, of up to 30 s. Those three alone broke `time_to_callable`. The
+back-off protects a directory that is down, but a device that reaches no supernode either could learn
+cheaply from one when its own link is back. Not done.
+
+**etcd logs a warning for each request that its caller gave up on**, about 3,900 lines in the run of
+the five replicas. Not fixed.
+
+## Mistakes
+
+- The first run gave `load` the upper half of the accounts, but a scenario's users are spread over all
+  of them. The two workloads replaced each other's sessions, and `load` rightly reported wrong answers.
+  `--concurrent-scenario` replaced the range.
+- To hit the leader from a fixed schedule, leadership was handed back to one replica between faults.
+  A hand-over drops proposals, and a fault during one shows as a follower's fault with a 0.30 s outage.
+- Time differences were written but not summed when read. The test looked only at the first record;
+  the ten-machine run was the first to fail.
+
+## Size of a machine's history
+
+A fifth of the devices of a simulated `patch-morning` with 1,500 clients, sampled as 29,100 clients
+are (7,933 records, zstd level 19):
+
+| Times | Size |
+|---|---|
+| Absolute | 54.4 KiB |
+| Absolute, with a 2 MiB window | 53.7 KiB |
+| Differences (chosen) | 49.4 KiB |
+| Absolute, in milliseconds | 47.1 KiB |
+| Differences in milliseconds | 41.6 KiB |
+
+Milliseconds would make some ordered operations of one machine look concurrent, and so weaken the
+checks. The merged history keeps absolute times, for `grep`.
