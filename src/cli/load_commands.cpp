@@ -41,17 +41,21 @@ void add_load_import_command(CLI::App& app) {
   command.add_option("--config", *configs, "The replica.toml of a replica to load; repeatable")
       ->type_name("PATH")
       ->required();
-  CLI::App& source = *command.add_option_group("Accounts")->require_option(1);
-  add_account_count_option(source, settings.accounts);
-  CLI::Option* const scenario_option = source.add_option_function<std::string>(
-      "--scenario",
-      [scenario](const std::string& path) { *scenario = harness::load_scenario(path, {}); },
-      "A scenario whose accounts `swarm` will use");
+  const auto scenario_file = std::make_shared<std::string>();
+  CLI::Option* const scenario_option = command.add_option(
+      "--scenario", *scenario_file, "A scenario whose accounts `swarm` will use");
+  CLI::Option* const accounts_option =
+      add_account_count_option(command, settings.accounts)->excludes(scenario_option);
   command.add_option("--contacts-mean", settings.contacts_mean, "The mean size of a contact list")
       ->check(CLI::Range(1.0, 500.0))
       ->excludes(scenario_option)
       ->capture_default_str();
   command.callback([=] {
+    if (!scenario_option->empty()) {
+      *scenario = harness::load_scenario(*scenario_file, {});
+    } else if (accounts_option->empty()) {
+      throw CLI::RequiredError("--accounts or --scenario");
+    }
     const harness::Population population(*scenario);
     std::atomic<std::uint64_t> contact_count = 0;
     directory::import_accounts(std::vector<std::filesystem::path>(configs->begin(), configs->end()),
@@ -76,13 +80,9 @@ void add_load_command(CLI::App& app) {
       ->type_name("PATH")
       ->required();
   add_account_count_option(command, options->account_count)->required();
-  command.add_option_function<std::string>(
-      "--concurrent-scenario",
-      [options](const std::string& path) {
-        options->concurrent_population =
-            std::make_shared<harness::Population>(harness::load_scenario(path, {}));
-      },
-      "Leave out the users of this scenario, which `swarm` runs at the same time");
+  const auto scenario_file = std::make_shared<std::string>();
+  command.add_option("--concurrent-scenario", *scenario_file,
+                     "Leave out the users of this scenario, which `swarm` runs at the same time");
   command.add_option("--users", options->user_count, "How many accounts sign in")->required();
   const auto add_rate_option = [&](const char* name, double& rate, const char* description) {
     command.add_option(name, rate, description)->check(CLI::Range(0.0, rate_max));
@@ -106,6 +106,10 @@ void add_load_command(CLI::App& app) {
                    "After the enrolment, wait for a line on standard input");
   command.callback([=] {
     options->network = config::load_network_file(*network_file);
+    if (!scenario_file->empty()) {
+      options->concurrent_population =
+          std::make_shared<harness::Population>(harness::load_scenario(*scenario_file, {}));
+    }
     if (!harness::run_directory_load(*options, std::cout)) {
       throw CLI::RuntimeError(1);
     }
