@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <string>
 
@@ -12,7 +13,7 @@ namespace cedarline::test {
 class MemoryKeyValueStore final : public directory::KeyValueStore {
  public:
   std::optional<Bytes> get_value(ByteView key) override {
-    ++read_count;
+    ++std::atomic_ref(read_count);
     const auto match = values.find(std::string(as_string_view(key)));
     return match == values.end() ? std::nullopt : std::optional(match->second);
   }
