@@ -45,6 +45,17 @@ TEST_F(TimeToCallable, KillWithinThirtySecondsIsCountedApart) {
 
 using OrphanRecovery = HistoryFixture;
 
+TEST_F(OrphanRecovery, ProbeFromAnEarlyClockIsNotAboutAnEarlierDeath) {
+  use_two_hosts();
+  add_record(-10s, 20, record::Started{.user = 20, .has_state = true, .host = 1});
+  add_record(-5s, 1, record::PrimaryChanged{3});
+  add_record(10s, 3, record::Stopped{});
+  add_record(14s, 1, record::PrimaryChanged{20});
+  add_ring(50s - 10ms, 0, {CallId{1}, 1, CallPurpose::orphan_probe}, 510ms);
+  add_record(50s, 20, record::Stopped{});
+  expect_metric("orphan_recovery_p99", 0.5, 1);
+}
+
 TEST_F(OrphanRecovery, RunsFromTheDeathOfThePrimary) {
   add_record(-5s, 1, record::PrimaryChanged{3});
   add_record(-5s, 2, record::PrimaryChanged{3});

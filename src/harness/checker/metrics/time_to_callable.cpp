@@ -12,14 +12,16 @@ void TimeToCallable::handle_time() {
   probes_.remove_expired(state_.get_time(), [](CallId, const Probe&) {});
 }
 
-void TimeToCallable::handle_record(const Device& /*device*/, const record::CallDialed& dial) {
+void TimeToCallable::handle_record(const Device& device, const record::CallDialed& dial) {
   if (dial.purpose != purpose_ || !state_.is_observing()) {
     return;
   }
   ++probe_count_;
   probes_.get_or_add(dial.call, state_.get_time()) = {dial.user, state_.get_time()};
   if (const User* user = state_.find_user(dial.user)) {
-    open_sample(*user->current);
+    const Device* primary = state_.find_device(user->current->primary.supernode);
+    open_sample(*user->current,
+                primary != nullptr ? state_.get_clock_error(device, *primary) : Duration{});
   }
 }
 
@@ -32,6 +34,7 @@ void TimeToCallable::handle_record(const Device& device, const record::DialRepli
   const Duration margin = state_.get_clock_error(device, *user->current);
   const Duration start = std::max(probe->dialed_at - margin, user->current->started_at);
   if (occupancy_.was_busy(*user->current, start, state_.get_time())) {
+    open_sample(*user->current);
     close_sample(*user->current, true);
   }
 }
@@ -54,7 +57,7 @@ void TimeToCallable::handle_status(const Device& device, DeviceStatus /*previous
   }
 }
 
-void TimeToCallable::open_sample(const Device& device) {
+void TimeToCallable::open_sample(const Device& device, Duration clock_error) {
   const Sample sample = purpose_ == CallPurpose::start_probe
                             ? Sample{device.started_at, device.reachable_time_at_start}
                             : Sample{device.orphaned_at, device.reachable_time_at_orphaning};
@@ -63,8 +66,10 @@ void TimeToCallable::open_sample(const Device& device) {
     return;
   }
   Sample& latest = samples_[device.index];
-  if (!latest.is_open && latest.start_time < sample.start_time) {
+  if ((!latest.is_open || sample.start_time < latest.restart_deadline) &&
+      latest.start_time < sample.start_time) {
     latest = sample;
+    latest.restart_deadline = state_.get_time() + clock_error;
     latest.conditions = get_directory_conditions(state_);
     latest.is_open = true;
   }

@@ -29,6 +29,8 @@ class TimeToCallable : public Analyzer {
     /// When the process started, or its primary supernode died.
     Duration start_time = infinite_past;
     Duration start_reachable_time{};
+    /// A death before this time may be the one that the opening probe was about.
+    Duration restart_deadline = infinite_past;
     Conditions conditions = 0;
     bool is_open = false;
   };
@@ -38,7 +40,7 @@ class TimeToCallable : public Analyzer {
     Duration dialed_at{};
   };
 
-  void open_sample(const Device& device);
+  void open_sample(const Device& device, Duration clock_error = {});
   void close_sample(const Device& device, bool is_callable);
   /// Names the step that took most of the time.
   const char* classify_delay(const Device& device, Duration start_time) const;
