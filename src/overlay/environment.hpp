@@ -27,8 +27,8 @@ class StateStore {
   virtual ~StateStore() = default;
   virtual std::optional<Bytes> load_record(StateKey key) = 0;
 
-  /// Replaces the record atomically, and returns false if it could not. StateKey::session is
-  /// durable on return; a power loss may leave an older version of the others.
+  /// Replaces the record atomically, and returns false if it could not. StateKey::session and
+  /// presence are durable on return; a power loss may leave an older version of the others.
   virtual bool store_record(StateKey key, ByteView record) = 0;
 };
 

@@ -44,8 +44,9 @@ bool FileStateStore::store_record(overlay::StateKey key, ByteView record) {
   std::string contents(as_string_view(record));
   contents += as_string_view(compute_digest(record));
   try {
-    write_file_atomically(directory_ / file_names[to_underlying(key)], contents,
-                          {.is_durable = key == overlay::StateKey::session});
+    write_file_atomically(
+        directory_ / file_names[to_underlying(key)], contents,
+        {.is_durable = key == overlay::StateKey::session || key == overlay::StateKey::presence});
   } catch (const std::system_error&) {
     return false;
   }
