@@ -24,9 +24,10 @@ bool has_user_argument(CommandKind kind) {
 
 std::unique_ptr<link::UplinkScheduler> create_uplink(const overlay::PeerConfig& config,
                                                      Transport& transport) {
-  return config.supernode.mode == overlay::SupernodeMode::never
-             ? nullptr
-             : std::make_unique<link::UplinkScheduler>(transport, config.supernode.uplink_kbps);
+  if (config.supernode.mode == overlay::SupernodeMode::never) {
+    return nullptr;
+  }
+  return std::make_unique<link::UplinkScheduler>(transport, config.supernode.uplink_kbps);
 }
 
 }  // namespace
