@@ -183,7 +183,8 @@ TimePoint PresenceIndex::poll_timeout() const {
 PresenceIndex::Statistics PresenceIndex::get_statistics() const {
   return {.group_count = std::size_t{1} << components_->membership.get_depth(),
           .supernode_count = components_->membership.get_member_count(),
-          .record_count = components_->replica.get_record_count()};
+          .record_count = components_->replica.get_record_count(),
+          .poller_count = components_->replica.get_feed().get_stream_count()};
 }
 
 }  // namespace cedarline::supernode

@@ -13,6 +13,7 @@ class PresenceIndex final : public overlay::SupernodeComponent {
     std::size_t group_count = 0;
     std::size_t supernode_count = 0;  ///< In this supernode's view, itself included.
     std::size_t record_count = 0;     ///< Stored as a member of its group.
+    std::size_t poller_count = 0;
   };
 
   PresenceIndex(overlay::Context& context, overlay::SupernodeHost& host);

@@ -68,6 +68,13 @@ TEST(PresenceGroupTest, GroupCountFollowsThePool) {
   }
 }
 
+TEST_F(PresenceIndexTest, PollersLeaveTheMemberThatAllDiscoveredFirst) {
+  add_supernodes(200);
+  std::ranges::fill(pool, Address(pool.back()));
+  network.run_for(120s);
+  EXPECT_LE(supernodes.back().index.get_statistics().poller_count, 60);
+}
+
 TEST_F(PresenceIndexTest, OneSupernodeServesEveryone) {
   add_supernodes(1);
   add_users(8);
