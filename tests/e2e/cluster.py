@@ -68,6 +68,9 @@ class Replica:
         child_pids = self.list_child_pids()
         self.process.send_signal(signal_number)
         status = self.process.wait(RECOVERY_TIMEOUT)
+        # A child that was stopped before it set its parent-death signal exits once it runs.
+        with contextlib.suppress(ProcessLookupError):
+            self.signal_group(signal.SIGCONT)
         self.process = None
         wait_until(lambda: not any(map(is_running, child_pids)))
         return status
