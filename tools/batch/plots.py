@@ -87,13 +87,14 @@ def draw_heat_maps(group: Group, results: Results) -> Figure:
         axes = figure.add_subplot(panel_row_count, min(2, len(group.heat_maps)), panel_index)
         cells = [sorted(list_values(reports, metric))[-1:] for reports in results.values()]
         limit = max((cell[0] for cell in cells if cell and 0 < cell[0] < math.inf), default=1)
+        norm = PowerNorm(0.5, min([limit, *(cell[0] for cell in cells if cell)]), limit)
         grid = [[math.nan] * len(column_values) for _ in row_values]
         for index, (cell, reports) in enumerate(zip(cells, results.values())):
             row, column = divmod(index, len(column_values))
             grid[row][column] = min(cell[0], limit) if cell else math.nan
             axes.text(column, row, format_range(cell, get_unit(reports, metric)), ha="center",
-                      va="center", color="white" if grid[row][column] > limit / 2 else "black")
-        axes.imshow(grid, cmap="OrRd", norm=PowerNorm(0.5, 0, limit), aspect="auto", origin="lower")
+                      va="center", color="white" if norm(grid[row][column]) > 0.7 else "black")
+        axes.imshow(grid, cmap="OrRd", norm=norm, aspect="auto", origin="lower")
         axes.set_xticks(range(len(column_values)), column_values)
         axes.set_yticks(range(len(row_values)), row_values)
         axes.set(title=metric, xlabel=column_key, ylabel=row_key)
