@@ -1,4 +1,4 @@
-"""Runs Cedarline and its peers alternately on the same core. docs/performance.md has the method."""
+"""Runs Cedarline and its peers alternately on the same cores; see docs/performance.md."""
 
 import argparse
 import json

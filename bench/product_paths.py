@@ -9,8 +9,8 @@ from bench.testbed import (ACCOUNT_COUNT, CEDARLINE, GENERATOR_COUNT, OVERLOAD_R
 
 NETWORK_OPTION = "--network=network.toml"
 
-# The open loops keep the server cores busy without overloading them. The log costs about the same
-# at any rate, so one core has far less than a third of the capacity of three.
+# The open loops are near the capacity of the server cores. The log costs about the same at any
+# rate, so one core has far less than a third of the capacity of three.
 HAS_ONE_CORE = len(SERVER_CORES) == 1
 RESUME_RATE = 12_000 if HAS_ONE_CORE else 110_000
 PASSWORD_SIGN_IN_RATE = 3000 if HAS_ONE_CORE else 14_000

@@ -24,7 +24,7 @@ CEDARLINE = Path(os.environ.get("CEDARLINE", REPOSITORY / "build/release/bin/ced
 BENCH_LOAD = REPOSITORY / "build/release/bin/bench_load"
 
 REPLICA_COUNT = 3
-# SIPp needs this many cores to offer OVERLOAD_RATE.
+# Enough for SIPp to offer OVERLOAD_RATE, with retransmissions, and read every response.
 LOAD_CORE_COUNT_MAX = 12
 CORES = sorted(os.sched_getaffinity(0))
 # Where the machine allows it, each replica has a core, as each peer's single worker does.

@@ -23,7 +23,7 @@ socket.
 **A wrong guess.** Batching the sends was expected to matter, and gains 0 to 5%. What a batch really
 saves is the wake-up, about 2.5 µs: `epoll_wait`, a `recvmmsg` that ends on an empty queue, and the
 `epoll_ctl` with which Asio re-arms each wait. A level-triggered epoll set of our own would remove
-the last; it has not been tried.
+the last, which is [under 2% of the CPU time](peer-benchmark.md).
 
 **Decided without measurement.**
 

@@ -8,10 +8,10 @@ namespace cedarline::bench {
 void run_echo_server(const Address& address) {
   constexpr std::size_t batch_size = 64;
   const runtime::Descriptor server(socket(AF_INET, SOCK_DGRAM, 0));
-  runtime::set_socket_option(server, SOL_SOCKET, SO_RCVBUF, 1 << 20);
-  if (!runtime::bind_socket(server, address)) {
+  if (!server.is_open() || !runtime::bind_socket(server, address)) {
     runtime::throw_system_error("cannot bind UDP address " + to_string(address));
   }
+  runtime::set_socket_option(server, SOL_SOCKET, SO_RCVBUF, 1 << 20);
   std::array<ByteArray<relayed_packet_size>, batch_size> payloads{};
   std::array<sockaddr_in, batch_size> sources{};
   std::array<iovec, batch_size> segments{};

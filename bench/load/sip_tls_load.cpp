@@ -67,6 +67,9 @@ std::string exchange_messages(SSL& connection, const std::string& request) {
 
 runtime::Descriptor connect_stream(std::uint32_t source_ip, const Address& server) {
   runtime::Descriptor stream(socket(AF_INET, SOCK_STREAM, 0));
+  if (!stream.is_open()) {
+    runtime::throw_system_error("cannot open a TCP socket");
+  }
   const timeval timeout{.tv_sec = 5};
   setsockopt(stream.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout));
   setsockopt(stream.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof(timeout));

@@ -1,0 +1,89 @@
+# The comparison with Kamailio and coturn
+
+**Problem.** The targets are ratios of CPU time to Kamailio and coturn. coturn alone measured between
+7.8 and 17.0 µs per packet on machines of one kind, depending on the machine and the load cores, so
+only alternating runs can be compared. [docs/performance.md](../docs/performance.md) has the results.
+
+"Idle" below is an otherwise idle 32-core AMD EPYC virtual machine. Profiles (`perf record -g`) are from
+a shared one at a load average of 45-150, so only their shares mean anything. **No product code changed
+in this work:** the gaps that are large need a protocol change, and those that need none are small.
+
+## Where the servers run
+
+Single runs of 4-5 s on idle machines.
+
+| Layout | Resumes offered per second | Granted | µs per resume |
+|---|---|---|---|
+| Three replicas on one core | 12,000 | 100% | 82 |
+| | 30,000 | 42% | 78 |
+| | 50,000 | 38% | 54 |
+| A core for each replica | 50,000 | 100% | 35 |
+| | 90,000 | 100% | 26 |
+| | 130,000 | 94% | 22 |
+
+The first version put every server on one core. There the log's fixed cost takes most of the core, and
+2,000 calls a second collapsed (33% succeeded). A core for each replica is how the directory is
+deployed, and loads it as fully as Kamailio's worker. It also gives the better ratio, so the document
+states both.
+
+## Faults of the benchmark itself
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| The relay took 14 µs, a third of it in TCP system calls | Peers on a stalled machine had fallen back to TCP | The generator sends only UDP |
+| The relay carried 1,386 packets a second | The closed loop lost its 200 packets at the start and never replaced them | Wait 2 s after connecting; replace a packet after 100 ms |
+| 1,200 peers did not finish attaching | The generator was saturated in libsodium, apparently verifying presence records | One contact per account |
+| With one load core the relay took 8.7 µs and coturn 7.8 | Encryption spaced out the packets, so the relay woke for each | Every generator sends in bursts: 7.0 and 8.8 µs (single runs, on two machines) |
+
+## Relay: 7.1 µs, 1.3 times the roofline
+
+The kernel has 93% of the profile: `sendmmsg` 78%, which on loopback includes the delivery, `recvmmsg`
+10.5% and `epoll_wait` 3.3%. Cedarline's own code has 5.3%.
+
+| Idea | Most that it can gain, from the profile | Decision |
+|---|---|---|
+| An epoll set of our own, without Asio's `epoll_ctl` for each wait | 0.8% of the relay, 0.9% of a supernode's call setup, 1.8% of a storm of 4,000 clients | Not built. This was the first guess at the largest gap, and wrong |
+| Forbid fragmentation, so that the kernel draws no IP id | 3.7% | Not built: a path with a small MTU would lose large datagrams |
+| UDP segmentation offload | Nothing: it needs consecutive packets for one destination | Not built |
+
+## Call setup: 1,065 µs, 7.3 times the roofline
+
+Datagrams per call, counted at the clients over 1,213 calls:
+
+| Kind | To servers | From servers |
+|---|---|---|
+| Permit | 1.0 | 1.0 |
+| Invite and its reply | 1.0 | 1.0 |
+| Link messages: lookup, routed signal, reservations, releases, keepalives | 5.6 | 4.6 |
+| State, probes and binds on the two relays | 19.1 | 19.1 |
+
+Kamailio receives 6 and sends 7. The roofline of 146 µs is above the target of 87 µs, so no
+implementation of this protocol meets the target. The two verified relays are what keeps a call alive
+when a supernode dies; Kamailio's call sets up no relay.
+
+| Part of the median run | µs | Cause |
+|---|---|---|
+| Supernodes | 538 | 21 µs per datagram, not 5.6. Each supernode sees only 4,000 a second, so batches are small and most datagrams pay for a wake-up. The kernel has 67% of the profile, libsodium 4%, and no function of Cedarline over 1.3% |
+| etcd | 319 | Permits go through the log, whose cost is per entry and not per permit |
+| Replicas | 208 | The same |
+
+| `batch_interval_ms`, three runs each, alternating, idle | µs per call | p99 of a call | µs per resume | p99 of a resume |
+|---|---|---|---|---|
+| 15, the default | 1,156, 1,065, 1,006 | 72, 29, 58 ms | 25.4, 27.1, 22.9 | 133, 76, 85 ms |
+| 50 | 806, 848, 739 | 63, 66, 60 ms | 24.7, 21.6, 21.2 | 215, 138, 130 ms |
+
+By itself the longer interval saves 24% of a call and 15% of a resume. It reaches neither target and
+delays every ring and sign-in, so the benchmark uses the default.
+
+Left to try, all of them protocol changes: permits from a leader lease instead of the log (up to
+527 µs), and state on one relay instead of both (an estimated 10 datagrams, 200 µs).
+
+## Sign-ins
+
+A resume takes 25.4 µs, 2.3 times its estimated roofline: 19.0 in the replicas and 6.4 in etcd. The
+target is 18.5 µs. A password sign-in takes 165 µs, twice its roofline: 125 in the replicas and 39 in
+etcd.
+
+Under overload on one core, a request costs 14 µs on average, so 72,000 a second leave time to grant
+only 5,000. `sendmmsg` and `recvmmsg` have 41% of that profile and libsodium 9%. Dropping requests
+would raise the goodput, and break the promise of an answer within 5 s.
