@@ -62,3 +62,19 @@ for 100 s. `cascade` at 3,000 clients for 120 s with 10% silently dropping super
 |---|---|---|
 | The first attachment, for good | 15, 0, 0 | 78.2, 33.3, 34.2 s |
 | The current primary | 0, 0, 0 | 45.3, 38.4, 36.1 s |
+
+## One member with every poller
+
+A shortened `patch-morning` at 300,000 clients broke `presence_lag`: 3 of 6,431 samples took 60 to
+61 s. One supernode sent 1,300 kbit/s for 200 s, from the warm-up until those contacts appeared. A
+traced repeat showed that the split to 64 groups had left it alone in its group, so all 613 other
+supernodes polled it. When the group had nine members it still had 756 of 991 pollers, because a
+session lasts 3 to 10 minutes.
+
+The first guess was a different skew: a new supernode keeps the first member that it learns of. That
+is smaller. In a pool of 835, one of a group's eight members had 413 pollers.
+
+A member now sheds the pollers beyond three times its even share, whatever the cause. In the pool of
+835 the busiest member then had 319, in a group of seven. The run at 300,000 was not repeated with
+this change. In it, 99% of the 10 s samples of control traffic were under 263 kbit/s, and nine other
+supernodes passed 500 kbit/s for 10 or 20 s, at most 830; those were not traced.

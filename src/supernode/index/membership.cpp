@@ -210,8 +210,8 @@ void Membership::write_summary(pb::Response& response) const {
   response.set_roster_digest(compute_digest(get_own_group()));
 }
 
-// A new supernode polls the first member of each group that it learns of, so in a growing pool the
-// oldest member of a group can collect most pollers.
+// In a growing pool one member can collect most pollers of its group: a split may leave it alone
+// for a while, and a new supernode polls the first member that it learns of.
 double Membership::compute_shedding_probability(std::size_t stream_count) const {
   const auto group_size = std::ranges::distance(get_range(members_, get_own_group()));
   const double even_share = static_cast<double>(members_.size()) / static_cast<double>(group_size);
