@@ -49,7 +49,7 @@ context switches. Three runs each; only values within one row are comparable.
 
 | Change | Idle, % of a core | Per entry | Kept |
 |---|---|---|---|
-| etcd's `GOMAXPROCS` 32, 2, 1 | 28, 24, 18 | 7.1, 6.5, 5.2 ms | No: one thread would share heartbeats with snapshots |
+| etcd's `GOMAXPROCS` 32, 2, 1 | 28, 24, 18 | 7.1, 6.5, 5.2 ms | 2: one thread would share heartbeats with snapshots |
 | Status polls half as often (not run side by side) | 17 to 14 | No gain | No: the median rejoin rose from 0.5 to 1.2 s, partly from load |
 | One completion queue for gRPC's callback API | 9.0 to 8.2 | 3.2 to 3.1 ms | Yes, for 15 fewer threads |
 

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Imports accounts into local replicas, and measures them under `cedarline load`.
 
-Arguments that are not listed here go to `cedarline load`. docs/directory-performance.md has
-examples, and describes the output.
+Arguments that are not listed here go to `cedarline load`. docs/directory-load.md describes
+the output, and docs/directory-performance.md has examples.
 """
 
 import argparse

@@ -1,0 +1,83 @@
+# The directory's cost, threads and size
+
+Measured with `tools/measure_directory.py` on 8 cores of a busy AMD EPYC virtual machine. A comparison
+is of one run each unless it lists more. docs/directory-performance.md has the current figures.
+
+## Rooflines
+
+The floor of a resume on three replicas, estimated from microbenchmarks, against a profile at 60,000 a
+second with 20 ms between entries and one core for each replica:
+
+| Part | Floor (µs) | Profile (µs) |
+|---|---|---|
+| One UDP receive and send | 7 | 10, with the wake-up of the generator |
+| Two AEAD operations, four hashes, 1/64 of a signature | 4 | 4.2 |
+| Six cache misses, admission and encoding | 1 | 4.5, before prefetching |
+| 132 stored bytes, three times | 0.5 | 1.3 in RocksDB, plus the kernel's share |
+| 47 log bytes, replicated | 1 | 13 in etcd, and about 4 in gRPC |
+| Sum, with the remainder | 13.5 | 42 |
+
+A password sign-in has a floor of about 110 µs: one X25519 operation (68), two exchanges of datagrams,
+and a read and three writes of the store. It takes 252 µs, within the target of 485. A refusal has a
+floor of 8.5 µs and takes about 12.
+
+A resume misses its target of 20 µs: it takes 38. The gap is the log. We expected a hot spot in etcd,
+and found a flat profile: a third in system calls, and no function of its own above 4%. Reaching 20 µs
+at this rate would need about 30 entries a second in all, which excludes a p99 of 50 ms. Not tried:
+AES-GCM (an estimated 1.5 µs), and dropping TLS on etcd's Unix socket.
+
+## Changes
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Entries 10 and 20 ms apart instead of 5 (40,000 resumes/s) | 103 µs | 86 and 57 µs | 15 ms |
+| etcd's `GOMAXPROCS` 2 and 1 instead of 8 (same load, etcd alone) | 63 µs | 55 and 48 µs | 2; one thread would share heartbeats with snapshots |
+| `GOGC=400`; a backend commit each 500 ms | 48 µs | 46; 47 µs | No |
+| Prefetching an entry's rows (`sign_in_benchmark`, 256 per entry, run concurrently) | 9.1, 9.4, 9.9 µs | 4.9, 5.4, 5.7 µs | Yes |
+| When saturated, no cookie for a resume and 60 ms between entries (72,000/s on one core; measured with the three rows kept above) | 21% timed out | None | Yes |
+| A cache of the X25519 result for the second password request | Two operations | One; not timed by itself | Yes |
+| libargon2 for small hashes, whose `mmap` calls in libsodium serialized the import (100,000 accounts) | 8.0 s | 1.7 s | Yes |
+| Merging the import by key partition | Twice the store on disk | A sixteenth more, by design | Yes |
+| Verifying table files instead of iterating over keys (40M accounts) | Over 150 s of a core, under load | 6.6 s | Yes |
+
+All together, alternating with the first version at 60,000 resumes a second on three cores: 110, 77
+and 78 µs with 57%, 40% and 41% refused before; 38, 44 and 38 µs with 0%, 16% and 0% refused after.
+
+We guessed that a shorter interval would shorten the tail. With 40M accounts and 40,000 sign-ins a
+second, a resume's p99 was 35 ms at 15 ms, 44 ms at 8 ms and 68 ms at 4 ms: the entries took the cores.
+
+Nothing lowered the cost at 40 commands a second: 0.67 core before, 0.68 after, 0.70 with
+`GOMAXPROCS=1` and 0.66 with a backend commit each second. Half of it remains with no commands, and
+it is spread over the wake-ups of many threads. Slower heartbeats would lengthen failover. Answering
+reads through etcd's read index, and delaying role reports, were not tried.
+
+## Threads
+
+| Option | Verdict |
+|---|---|
+| Independent front ends | Not built: N times the log entries, and N times every rate limit |
+| Workers for cryptography around one thread with all state | Not built: store reads stay serial |
+| Front ends that share the proposer, admission and limits under mutexes, and the state under a reader-writer lock | Chosen: 16.9, 15.2 and 15.0 µs per resume with 1, 2 and 4 threads |
+
+The end-to-end tests passed with a data race in them: a grant read the pool's size outside the lock.
+`FrontEndThreadsTest` found it at once when compiled with `-fsanitize=thread`.
+
+## Contact lists
+
+We suspected that copying each contact's whole account would matter, since popular contacts have
+2,000 entries. In a profile at 40M accounts, the leading symbol was RocksDB's index seek, at about ten
+times the copy of the lists. The number of reads matters, not their size, so the format stays. One
+list costs as much as 60 resumes; clients avoid most reads by storing their list. Reads from a cold
+disk were not measured.
+
+## The 30-minute run
+
+It met the bounds on import, memory, rebuild and log size, and lost nothing. It missed the latency
+bound, on a machine that was too busy to say by how much the directory itself would.
+
+At 817 s, all three members lost their leader repeatedly for 12 s. Disk latency was not being recorded.
+A compaction started during that outage, and one coincided with each of the two other bad intervals
+that we examined (780 s and 850 s). Replicas apply the same log, so they compact at the same moment:
+together they wrote 300-700 MB/s to the one disk, against 45 MB/s otherwise. Separate disks would not
+stagger that, so a quorum may not hide it there either. The next thing to try is RocksDB's auto-tuned
+rate limiter; it has not been measured.
