@@ -5,7 +5,7 @@ namespace {
 
 /// The interval is half of the elapsed time, within these bounds. A caller retries until its
 /// deadline, so some dial is in progress at every moment.
-constexpr Duration dial_interval_min = 1500ms;
+constexpr Duration dial_interval_min = 500ms;
 constexpr Duration dial_interval_max = 4s;
 static_assert(dial_interval_max < command_timeout);
 /// After a ring, the time that the prober gets to report its success.
