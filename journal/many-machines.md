@@ -72,3 +72,19 @@ are (7,933 records, zstd level 19):
 
 Milliseconds would make some ordered operations of one machine look concurrent, and so weaken the
 checks. The merged history keeps absolute times, for `grep`.
+
+The estimate was too low: on 100 machines the median was 69 KiB. The sample had no supernode or process
+records. That run also watched 29,561 presence pairs.
+
+## The run on 100 machines
+
+- **An acknowledged `set_presence` was lost.** A peer chose `busy`, lost power 22 s later, and returned
+  as `online`. The record is now synced. With two real peers set to `invisible` on a machine that then
+  lost power, the old build returned `online` and the new one `invisible`.
+- **Orphan samples of 130 s and 83 s were the checker's.** Each probe was timed 7 or 8 ms before the
+  death that caused it, on another clock, and was matched to an earlier death. Fixed.
+- **A start sample of 386 s is the checker's too.** A replaced first device returned and asked for a
+  probe, which was matched to the unprobed start of the user's second device. Not fixed.
+- **Single cores were too few.** Ten machines had lagged by at most 0.33 s, which was a poor guide. On
+  one of the lagging machines, the tunnel's processes had used about twice the CPU time of the peers.
+  The sixfold rise in control traffic during the partition was not traced.
