@@ -79,5 +79,6 @@ At 817 s, all three members lost their leader repeatedly for 12 s. Disk latency 
 A compaction started during that outage, and one coincided with each of the two other bad intervals
 that we examined (780 s and 850 s). Replicas apply the same log, so they compact at the same moment:
 together they wrote 300-700 MB/s to the one disk, against 45 MB/s otherwise. Separate disks would not
-stagger that, so a quorum may not hide it there either. The next thing to try is RocksDB's auto-tuned
-rate limiter; it has not been measured.
+stagger that, so a quorum may not hide it there either. RocksDB's auto-tuned rate limiter, with four
+write buffers, was inconclusive and is not kept: over 120 s with 1M users, the p99 of each 10 s had a
+median of 58 ms (41-84) with it, and 63 ms (35-123) without.
