@@ -45,7 +45,7 @@ or a power loss that drops unsynced writes. The register rule is necessary for l
 
 ## Findings
 
-Probes by hand found all of these; the random runs found no wrong answer.
+One-off probes found all of these; the random runs found no wrong answer.
 
 | Finding and evidence | Fix | Test |
 |---|---|---|
@@ -59,11 +59,16 @@ Probes by hand found all of these; the random runs found no wrong answer.
 Two reported defects were gone already: a hashing timeout says 1,000 ms, and 3,000 pipelined
 `add_contact` all succeed in 2.9 s.
 
-Also checked by hand, with no finding: the keys of `report.json`; exit statuses for about 50 good and
+Also checked once, with no finding: the keys of `report.json`; exit statuses for about 50 good and
 bad command lines; identical histories for one seed; each event kind and directory fault in `simulate`
 and `storm`; restarting all replicas at once without waiting; a `data_dir` copied or deleted while in use.
 Of 29 ways to save a scenario, 22 gave the same metrics, 6 were refused with the line, and the empty
 file began the default scenario.
+
+## Repeat after the last fixes
+
+`make audit` (seed 1) at 8e1b2cc, on four cores of its own: no violation of any rule, and none of
+81,054 replies late. That does not explain the first item below; it suggests that it needs contention.
 
 ## Open
 
