@@ -58,3 +58,13 @@ We suspected Abseil's deadlock detection; its top symbol had 0.4% of the samples
 ## Log size
 
 Over 90 s and 13,500 entries, etcd's database had 49-123 kB in use, and its file stopped at 152 kB.
+
+## A learner that outlived every voter
+
+`test_faults_during_recovery[5]` hung once on two cores. Four replicas had restarted while the fifth
+was a learner, and they waited for its offer. It never made one: its log shows no further step after
+its promotion failed. A learner does not campaign, so it goes on naming its dead leader, and the
+watchdog took any named leader for a healthy cluster. The service would have stayed down until that
+replica was restarted. The watchdog now believes a leader only while some voter has one too.
+`MemberWatchdogTest.StopsALearnerThatStillNamesItsDeadLeader` holds the case; the real-process test
+reaches it only by timing.

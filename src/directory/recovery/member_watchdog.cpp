@@ -46,7 +46,9 @@ std::optional<std::string_view> MemberWatchdog::find_stop_reason(
       are_all_present = false;
     }
   }
-  if (own.has_leader() || is_any_forming || (!are_all_present && active_voters.empty())) {
+  // A learner never campaigns, so it names its last leader even when no voter is left.
+  const bool has_live_leader = own.has_leader() && !active_voters.empty();
+  if (has_live_leader || is_any_forming || (!are_all_present && active_voters.empty())) {
     stall_deadline_ = no_deadline;
     return std::nullopt;
   }

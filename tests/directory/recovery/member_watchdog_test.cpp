@@ -42,6 +42,16 @@ TEST_F(MemberWatchdogTest, StopsOnceAMajorityCannotVote) {
   EXPECT_TRUE(should_stop_after(0s));
 }
 
+TEST_F(MemberWatchdogTest, StopsALearnerThatStillNamesItsDeadLeader) {
+  get_member(view, 0).set_role(ROLE_LEARNER);
+  get_member(view, 0).set_has_leader(true);
+  get_member(view, 1).set_has_leader(true);
+  EXPECT_FALSE(should_stop_after(1h));
+  get_member(view, 1).Clear();
+  get_member(view, 2).Clear();
+  EXPECT_TRUE(should_stop_after(0s));
+}
+
 TEST_F(MemberWatchdogTest, WaitsForSlowFounders) {
   for (const std::uint32_t index : {1, 2}) {
     get_member(view, index).set_role(ROLE_FORMING);
