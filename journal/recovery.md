@@ -68,3 +68,12 @@ watchdog took any named leader for a healthy cluster. The service would have sta
 replica was restarted. The watchdog now believes a leader only while some voter has one too.
 `MemberWatchdogTest.StopsALearnerThatStillNamesItsDeadLeader` holds the case; the real-process test
 reaches it only by timing.
+
+## A plan that only one replica saw as unanimous
+
+`test_state_transfer_is_cut_part_way[source]` hung once. By its logs, one replica began a formation and
+waited for the source's seed, while the other two waited for that replica's offer. The inferred cause: the
+third replica changed its offer, and so left the plan, before the source had seen unanimity. The waiting
+replica watched only the source, which still held the plan. It now also gives up when the source has not
+started and the plan is no longer unanimous. No test forces this interleaving yet. The spin model found
+neither this hang nor the previous one, and neither lost data.
