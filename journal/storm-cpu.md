@@ -19,6 +19,7 @@ not read as the whole record.
 | An 8-core machine for each run, at 21b550c | 5 `faults` | All passed |
 | The same | 3 each of the five 20,000-client scenarios | One `flaky-pool` passed; 14 were invalid, with 4 to 25 s of lag |
 | Two runs at a time on 26 cores, with staggered peaks | `sharp-storm`, `cascade`, `retry-flood`, `cold-start` | Three passed, at 6.6 to 7.7 cores on average. `cold-start` met its expectations but was invalid: 1.5 s of lag and two late dial replies. |
+| One run on 30 cores | `cold-start`, the same seed | Passed |
 
 ## What it showed
 
