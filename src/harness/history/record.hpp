@@ -201,6 +201,8 @@ struct CallDialed {
   CallPurpose purpose{};
   /// Both ends send audio for the whole call, and record AudioGap and AudioSummary.
   bool is_media_sampled = false;
+  /// Of a probe: the device that asked for it, which need not hold the user's session.
+  std::optional<DeviceIndex> probed_device;
 };
 
 /// The reply to the `call` command.

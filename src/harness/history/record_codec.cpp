@@ -27,10 +27,10 @@ void append_integer(Integer value, std::string& output) {
   output.append(digits.data(), digits.size());
 }
 
-/// A false flag and an absent error are left out.
+/// A false flag and an absent value are left out.
 template <typename Value>
 void append_field(std::string_view key, const Value& value, std::string& output) {
-  if constexpr (std::is_same_v<Value, std::optional<ErrorCode>>) {
+  if constexpr (requires { value.has_value(); }) {
     if (value) {
       append_field(key, *value, output);
     }
@@ -67,7 +67,7 @@ bool has_field(simdjson::dom::object object, std::string_view key) {
 
 template <typename Value>
 void read_field(simdjson::dom::object object, std::string_view key, Value& value) {
-  if constexpr (std::is_same_v<Value, std::optional<ErrorCode>>) {
+  if constexpr (requires { value.has_value(); }) {
     if (has_field(object, key)) {
       read_field(object, key, value.emplace());
     }

@@ -131,7 +131,8 @@ template <>
 inline constexpr auto schema<CallDialed> =
     Schema("call_dialed", Field("call", &CallDialed::call), Field("user", &CallDialed::user),
            Field("purpose", &CallDialed::purpose),
-           Field("is_media_sampled", &CallDialed::is_media_sampled));
+           Field("is_media_sampled", &CallDialed::is_media_sampled),
+           Field("probed_device", &CallDialed::probed_device));
 
 template <>
 inline constexpr auto schema<DialReplied> =

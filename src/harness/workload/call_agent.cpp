@@ -176,7 +176,9 @@ void CallAgent::dial_user(UserIndex user, const host_message::ProbeRequest& requ
                                       .is_caller = true,
                                       .probe = request,
                                       .hang_up_time = device_.get_time() + ring_timeout});
-  device_.add_record(record::CallDialed{id, user, request.purpose, is_media_sampled});
+  device_.add_record(
+      record::CallDialed{id, user, request.purpose, is_media_sampled,
+                         type == CallType::probe ? std::optional(request.target) : std::nullopt});
   device_.send_command(CommandId{dial_command_flag | to_underlying(id)},
                        {.kind = CommandKind::call, .user = format_user_name(user), .call_id = id});
 }

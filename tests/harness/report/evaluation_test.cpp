@@ -43,7 +43,7 @@ TEST_F(Reports, ExitStatusAndSummaryFollowTheVerdict) {
 
 TEST_F(Reports, JsonHasMetricsSamplesAndPromises) {
   add_restart(10s, 1);
-  add_refused_call(10s, 0, {CallId{1}, 1, CallPurpose::start_probe});
+  add_refused_call(10s, 0, {CallId{1}, 1, CallPurpose::start_probe, false, 1});
   add_ring(20s, 2, {CallId{2}, 3}, 250ms);
   evaluate_stream("run");
   const auto report = load_report_json(get_path("run"));

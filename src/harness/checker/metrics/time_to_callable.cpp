@@ -17,31 +17,33 @@ void TimeToCallable::handle_record(const Device& device, const record::CallDiale
     return;
   }
   ++probe_count_;
-  probes_.get_or_add(dial.call, state_.get_time()) = {dial.user, state_.get_time()};
-  if (const User* user = state_.find_user(dial.user)) {
-    const Device* primary = state_.find_device(user->current->primary.supernode);
-    open_sample(*user->current,
+  const DeviceIndex target_index = dial.probed_device.value_or(no_device);
+  probes_.get_or_add(dial.call, state_.get_time()) = {target_index, state_.get_time()};
+  if (const Device* target = state_.find_device(target_index)) {
+    const Device* primary = state_.find_device(target->primary.supernode);
+    open_sample(*target,
                 primary != nullptr ? state_.get_clock_error(device, *primary) : Duration{});
   }
 }
 
 void TimeToCallable::handle_record(const Device& device, const record::DialReplied& reply) {
   const Probe* probe = probes_.find_call(reply.call);
-  const User* user = probe == nullptr ? nullptr : state_.find_user(probe->user);
-  if (user == nullptr || reply.error != ErrorCode::busy) {
+  const Device* target = probe == nullptr ? nullptr : state_.find_device(probe->target);
+  if (target == nullptr || reply.error != ErrorCode::busy) {
     return;
   }
-  const Duration margin = state_.get_clock_error(device, *user->current);
-  const Duration start = std::max(probe->dialed_at - margin, user->current->started_at);
-  if (occupancy_.was_busy(*user->current, start, state_.get_time())) {
-    open_sample(*user->current);
-    close_sample(*user->current, true);
+  const Duration margin = state_.get_clock_error(device, *target);
+  const Duration start = std::max(probe->dialed_at - margin, target->started_at);
+  if (occupancy_.was_busy(*target, start, state_.get_time())) {
+    open_sample(*target);
+    close_sample(*target, true);
   }
 }
 
 void TimeToCallable::handle_record(const Device& device, const record::Ringing& ringing) {
   // The first probe may be dialled just before the start or death that it is about.
-  if (probes_.find_call(ringing.call) != nullptr) {
+  if (const Probe* probe = probes_.find_call(ringing.call);
+      probe != nullptr && probe->target == device.index) {
     open_sample(device);
   }
   close_sample(device, true);

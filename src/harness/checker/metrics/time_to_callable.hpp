@@ -36,7 +36,7 @@ class TimeToCallable : public Analyzer {
   };
 
   struct Probe {
-    UserIndex user = 0;
+    DeviceIndex target = no_device;
     Duration dialed_at{};
   };
 
