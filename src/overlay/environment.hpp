@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -21,6 +22,8 @@ namespace cedarline::overlay {
 enum class StateKey : std::uint8_t { session, contacts, presence, supernode_cache, uptime_history };
 inline constexpr std::size_t state_key_count = to_underlying(StateKey::uptime_history) + 1;
 
+using SharedBytes = std::shared_ptr<const Bytes>;
+
 /// The peer's state directory.
 class StateStore {
  public:
@@ -30,6 +33,16 @@ class StateStore {
   /// Replaces the record atomically, and returns false if it could not. StateKey::session and
   /// presence are durable on return; a power loss may leave an older version of the others.
   virtual bool store_record(StateKey key, ByteView record) = 0;
+
+  /// The same for a record that the caller keeps in memory, which a store in memory need not copy.
+  /// Returns null if the record is missing.
+  virtual SharedBytes load_shared_record(StateKey key) {
+    std::optional<Bytes> record = load_record(key);
+    return record ? std::make_shared<const Bytes>(std::move(*record)) : nullptr;
+  }
+  virtual bool store_shared_record(StateKey key, const SharedBytes& record) {
+    return store_record(key, *record);
+  }
 };
 
 /// Runs Argon2id off the peer's thread.
