@@ -7,21 +7,19 @@
 #include "base/result.hpp"
 #include "directory/replica/key_file.hpp"
 #include "directory/replica/monitoring_server.hpp"
-#include "directory/replica/store_supervisor.hpp"
+#include "directory/replica/system_store_io.hpp"
 #include "directory/supervisor/control_server.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/member_supervisor.hpp"
 #include "directory/supervisor/peer_forwarder.hpp"
+#include "directory/supervisor/system_member_io.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/event_loop.hpp"
 #include "runtime/files.hpp"
-#include "runtime/thread_sleep.hpp"
 
 namespace cedarline::directory {
 namespace {
 
-constexpr Duration failure_backoff_min = 50ms;
-constexpr Duration failure_backoff_max = 1s;
 constexpr Duration maintenance_interval = 100ms;
 
 SupervisorOptions make_supervisor_options(const ReplicaConfig& config) {
@@ -53,8 +51,10 @@ class Replica {
         control_server_(state_),
         forwarder_(state_),
         monitoring_server_(config.health_listen_address, state_, service_),
-        member_supervisor_(state_),
-        store_supervisor_(state_, service_),
+        member_io_(create_system_member_io(state_)),
+        member_supervisor_(state_, *member_io_, state_.options.log_retention_size),
+        store_io_(state_, service_),
+        store_supervisor_(state_, store_io_),
         maintenance_timer_(loop, [this](TimePoint now) { run_maintenance(now); }) {
     service_.config.store(config);
     state_.data_directory.clean_up();
@@ -99,17 +99,10 @@ class Replica {
                                       std::function<void(const std::stop_token&)> task) {
     return std::jthread(
         [this, failure_event, task = std::move(task)](const std::stop_token& stop_token) {
-          for (Duration delay{}; runtime::sleep_unless_stopped(stop_token, delay);) {
-            try {
-              task(stop_token);
-              delay = state_poll_interval;
-            } catch (const InputError&) {
-              loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });
-              return;
-            } catch (const std::exception& error) {
-              log_failure(failure_event, error.what());
-              delay = std::clamp(2 * delay, failure_backoff_min, failure_backoff_max);
-            }
+          try {
+            state_.repeat_task(failure_event, task, stop_token);
+          } catch (const InputError&) {
+            loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });
           }
         });
   }
@@ -133,7 +126,9 @@ class Replica {
   ControlServer control_server_;
   PeerForwarder forwarder_;
   MonitoringServer monitoring_server_;
+  std::unique_ptr<MemberIo> member_io_;
   MemberSupervisor member_supervisor_;
+  SystemStoreIo store_io_;
   StoreSupervisor store_supervisor_;
   ReplicaHealth logged_health_;
   runtime::Timer maintenance_timer_;

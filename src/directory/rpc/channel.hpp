@@ -26,6 +26,13 @@ class RpcError : public std::runtime_error {
   grpc::StatusCode code_;
 };
 
+/// Fails a call to a service with FAILED_PRECONDITION unless `condition` holds.
+inline void require_condition(bool condition, const char* message) {
+  if (!condition) {
+    throw RpcError({grpc::FAILED_PRECONDITION, message});
+  }
+}
+
 /// The server at `target` must present the certificate of replica `replica_index`.
 std::shared_ptr<grpc::Channel> create_channel(const std::string& target, const TlsFiles& tls_files,
                                               std::uint32_t replica_index);

@@ -6,6 +6,7 @@
 #include "base/result.hpp"
 #include "crypto/secure_random.hpp"
 #include "directory/supervisor/event_log.hpp"
+#include "directory/supervisor/founder.hpp"
 #include "directory/supervisor/sponsor.hpp"
 #include "runtime/clock.hpp"
 
@@ -14,6 +15,7 @@ namespace {
 
 using grpc::ServerContext;
 using grpc::Status;
+using rpc::require_condition;
 
 template <typename Handler>
 Status run_handler(const Handler& handler) {
@@ -27,41 +29,24 @@ Status run_handler(const Handler& handler) {
   }
 }
 
-void require_condition(bool condition, const char* message) {
-  if (!condition) {
-    throw rpc::RpcError({grpc::FAILED_PRECONDITION, message});
-  }
-}
-
 class ControlService final : public rpc::ControlV1::Service {
  public:
   explicit ControlService(ReplicaState& state) : state_(state) {}
 
   Status GetStatus(ServerContext*, const rpc::Empty*, recovery::ReplicaStatus* response) override {
-    *response->mutable_member() = state_.member_status.load();
-    *response->mutable_store() = state_.store_status.load();
+    *response = state_.get_own_status();
     return Status::OK;
   }
 
   Status AdmitLearner(ServerContext* context, const rpc::AdmitRequest* request,
                       rpc::AdmitResponse* response) override {
     return run_handler([&] {
-      const recovery::ClusterView view = state_.get_view();
-      require_condition(request->replica_index() < view.get_replica_count() &&
-                            request->replica_index() != view.own_index,
-                        "replica_index does not name another replica");
-      const auto member = get_voting_member();
-      *response =
-          admit_learner(*member->client, view, *request, [&] { return context->IsCancelled(); });
-      require_condition(response->has_learner(), "the learner was removed again");
-      *response->mutable_generation() = member->generation;
+      *response = admit_learner(state_, *request, [&] { return context->IsCancelled(); });
     });
   }
 
   Status PromoteLearner(ServerContext*, const rpc::PromoteRequest* request, rpc::Empty*) override {
-    return run_handler([&] {
-      promote_learner(*get_voting_member()->client, state_.options.peer_addresses.size(), *request);
-    });
+    return run_handler([&] { promote_learner(state_, *request); });
   }
 
   Status ExportCheckpoint(ServerContext*, const rpc::Empty*, rpc::Manifest* response) override {
@@ -81,10 +66,7 @@ class ControlService final : public rpc::ControlV1::Service {
 
   Status ExportSeed(ServerContext*, const rpc::SeedRequest* request,
                     rpc::Manifest* response) override {
-    if (rpc::Manifest manifest = state_.seed_manifest.load();
-        manifest.generation().id() == request->generation_id()) {
-      *response = std::move(manifest);
-    }
+    *response = find_seed_manifest(state_, *request);
     return Status::OK;
   }
 
@@ -110,12 +92,6 @@ class ControlService final : public rpc::ControlV1::Service {
   }
 
  private:
-  std::shared_ptr<VotingMember> get_voting_member() const {
-    auto member = state_.voting_member.load();
-    require_condition(member != nullptr, "the replica is not a voter");
-    return member;
-  }
-
   ReplicaState& state_;
 };
 

@@ -8,12 +8,10 @@ namespace {
 
 void write_line(spdlog::level::level_enum level, std::string_view event,
                 const nlohmann::ordered_json& fields) {
-  static spdlog::logger logger = [] {
-    spdlog::logger result("replica", std::make_shared<spdlog::sinks::stderr_sink_mt>());
-    result.set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",%v)",
-                       spdlog::pattern_time_type::utc);
-    return result;
-  }();
+  spdlog::logger& logger = get_event_logger();
+  if (!logger.should_log(level)) {
+    return;
+  }
   nlohmann::ordered_json object{{"event", event}};
   if (fields.is_object()) {
     object.update(fields);
@@ -24,6 +22,16 @@ void write_line(spdlog::level::level_enum level, std::string_view event,
 }
 
 }  // namespace
+
+spdlog::logger& get_event_logger() {
+  static spdlog::logger logger = [] {
+    spdlog::logger result("replica", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+    result.set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",%v)",
+                       spdlog::pattern_time_type::utc);
+    return result;
+  }();
+  return logger;
+}
 
 void log_event(std::string_view event, const nlohmann::ordered_json& fields) {
   write_line(spdlog::level::info, event, fields);

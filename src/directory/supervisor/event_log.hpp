@@ -3,9 +3,12 @@
 
 #include <string_view>
 
+#include <spdlog/fwd.h>
 #include <nlohmann/json.hpp>
 
 namespace cedarline::directory {
+
+spdlog::logger& get_event_logger();
 
 void log_event(std::string_view event, const nlohmann::ordered_json& fields = {});
 void log_failure(std::string_view event, std::string_view cause);

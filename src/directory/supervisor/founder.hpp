@@ -1,7 +1,7 @@
 #pragma once
 
 #include "directory/recovery/formation.hpp"
-#include "directory/supervisor/replica_state.hpp"
+#include "directory/supervisor/member_io.hpp"
 
 namespace cedarline::directory {
 
@@ -14,9 +14,11 @@ class OutdatedLogError : public std::runtime_error {
 /// Replaces this replica's log with the seed of a unanimous plan, which it builds or downloads.
 /// The previous log is untouched if it throws. A source may throw etcd::DamagedLogError and
 /// OutdatedLogError.
-recovery::Generation install_generation(ReplicaState& state, const recovery::FormationPlan& plan,
-                                        const std::stop_token& stop_token);
+MemberStart install_generation(SupervisorState& state, MemberIo& io,
+                               const recovery::FormationPlan& plan,
+                               const std::stop_token& stop_token);
 
-std::vector<recovery::MemberAddress> list_founder_addresses(const recovery::FormationPlan& plan);
+/// Returns an empty manifest unless this replica has built the requested seed.
+rpc::Manifest find_seed_manifest(const SupervisorState& state, const rpc::SeedRequest& request);
 
 }  // namespace cedarline::directory

@@ -4,7 +4,6 @@
 
 #include "directory/etcd/wal.hpp"
 #include "directory/supervisor/event_log.hpp"
-#include "runtime/thread_sleep.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -26,7 +25,7 @@ void LogFollower::follow_log(const std::stop_token& stop_token) {
         log_failure("log_read_failed", error.what());
       }
     }
-    if (!runtime::sleep_unless_stopped(stop_token, state_poll_interval)) {
+    if (!state_.sleep_unless_stopped(stop_token, state_poll_interval)) {
       return;
     }
   }
@@ -36,7 +35,7 @@ void LogFollower::follow_member(VotingMember& member, const std::stop_token& sto
   if (!recovery::is_prefix_of(position_, member.generation)) {
     return;
   }
-  etcd::Client& client = *member.client;
+  etcd::MemberClient& client = *member.client;
   const std::uint64_t base = member.generation.revision_base();
   if (position_.generation_id() != member.generation.id()) {
     position_.set_generation_id(member.generation.id());

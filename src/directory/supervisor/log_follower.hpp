@@ -1,6 +1,6 @@
 #pragma once
 
-#include "directory/supervisor/replica_state.hpp"
+#include "directory/supervisor/supervisor_state.hpp"
 
 namespace cedarline::directory {
 
@@ -18,7 +18,7 @@ class LogFollower {
     virtual void set_caught_up(bool is_caught_up) = 0;
   };
 
-  LogFollower(ReplicaState& state, recovery::StorePosition position, Sink& sink)
+  LogFollower(SupervisorState& state, recovery::StorePosition position, Sink& sink)
       : state_(state), position_(std::move(position)), sink_(sink) {}
 
   /// Returns when it is stopped, or when the store has to be replaced by a checkpoint.
@@ -28,7 +28,7 @@ class LogFollower {
   void follow_member(VotingMember& member, const std::stop_token& stop_token);
   void deliver_batch(etcd::EntryBatch batch, std::uint64_t revision_base);
 
-  ReplicaState& state_;
+  SupervisorState& state_;
   recovery::StorePosition position_;
   Sink& sink_;
 };

@@ -3,11 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
-#include "directory/etcd/wal.hpp"
 #include "directory/recovery/member_watchdog.hpp"
 #include "directory/recovery/trimming.hpp"
 #include "directory/supervisor/event_log.hpp"
-#include "runtime/clock.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -20,21 +18,14 @@ constexpr Duration proposal_retry_interval = 5600ms;
 
 /// A member answers only once it has applied its own start-up proposal. If that arrives inside the
 /// learner's first snapshot, the learner waits out proposal_retry_interval.
-bool has_missed_own_proposal(etcd::MemberProcess& learner, const std::filesystem::path& log_path) {
-  const TimePoint deadline = runtime::read_boot_clock() + proposal_retry_interval / 2;
-  while (runtime::read_boot_clock() < deadline && !learner.wait_for_exit(state_poll_interval)) {
-    if (etcd::read_last_position(log_path).value_or(etcd::RaftPosition()).index > 0) {
+bool has_missed_own_proposal(const SupervisorState& state, MemberIo& io, RunningMember& learner) {
+  const TimePoint deadline = state.read_clock() + proposal_retry_interval / 2;
+  while (state.read_clock() < deadline && !learner.wait_for_exit(state_poll_interval)) {
+    if (io.read_log_position().value_or(etcd::RaftPosition()).index > 0) {
       return !learner.get_client()->query_status(status_timeout);
     }
   }
   return false;
-}
-
-std::unique_ptr<etcd::MemberProcess> start_process(const ReplicaState& state,
-                                                   const MemberStart& start) {
-  return etcd::MemberProcess::start_clustered(state.host, state.data_directory.get_log_path(),
-                                              state.options.peer_listen_address, start.slot,
-                                              start.members);
 }
 
 }  // namespace
@@ -57,17 +48,16 @@ void MemberSupervisor::run_member(const std::stop_token& stop_token) {
   });
   log_event("member_started", {{"generation", start->generation.number()},
                                {"is_learner", start->learner_id.has_value()}});
-  auto process = start_process(state_, *start);
-  if (start->learner_id &&
-      has_missed_own_proposal(*process, state_.data_directory.get_log_path())) {
+  auto process = io_.start_member(*start);
+  if (start->learner_id && has_missed_own_proposal(state_, io_, *process)) {
     // Its promotion has not been requested, so no vote or commit depends on its disk.
     process.reset();
-    process = start_process(state_, *start);
+    process = io_.start_member(*start);
   }
   log_event("member_stopped", {{"reason", watch_member(*process, *start, stop_token)}});
 }
 
-std::string MemberSupervisor::watch_member(etcd::MemberProcess& process, const MemberStart& start,
+std::string MemberSupervisor::watch_member(RunningMember& process, const MemberStart& start,
                                            const std::stop_token& stop_token) {
   const auto member = std::make_shared<VotingMember>();
   member->client = process.get_client();
@@ -80,7 +70,7 @@ std::string MemberSupervisor::watch_member(etcd::MemberProcess& process, const M
     const bool is_active = status && status->leader_id != 0 && !status->is_learner;
     state_.set_polling_urgent(!is_active);
 
-    const TimePoint now = runtime::read_boot_clock();
+    const TimePoint now = state_.read_clock();
     const recovery::ClusterView view = state_.get_view();
     if (const auto reason = watchdog.find_stop_reason(
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {
@@ -140,9 +130,7 @@ void MemberSupervisor::request_promotion(const recovery::ClusterView& view) {
   rpc::PromoteRequest request;
   request.set_replica_index(view.own_index);
   request.set_member_id(view.get_own_status().member().member_id());
-  state_.get_peer(voters.front())
-      .get_client()
-      ->call_method(&ControlClient::Stub::PromoteLearner, request);
+  io_.request_promotion(voters.front(), request);
 }
 
 void MemberSupervisor::maintain_log(const VotingMember& member, const recovery::ClusterView& view) {
@@ -153,7 +141,7 @@ void MemberSupervisor::maintain_log(const VotingMember& member, const recovery::
     const auto voter_count =
         std::ranges::count(member.client->list_members(), false, &recovery::Member::is_learner);
     const std::uint64_t revision =
-        recovery::choose_trim_revision(view, voter_count, state_.options.log_retention_size);
+        recovery::choose_trim_revision(view, voter_count, log_retention_size_);
     // etcd keeps the revision that it is told to compact to.
     if (revision > base + member.client->find_trimmed_revision(known_trimmed_revision - base) + 1) {
       member.client->trim_log(revision - base);

@@ -7,20 +7,24 @@ namespace cedarline::directory {
 /// Runs the replica's etcd members, one after the other, on the calling thread.
 class MemberSupervisor {
  public:
-  explicit MemberSupervisor(ReplicaState& state) : state_(state), guard_(state) {}
+  /// The log is kept for absent replicas while it is smaller than `log_retention_size` bytes.
+  MemberSupervisor(SupervisorState& state, MemberIo& io, std::uint64_t log_retention_size)
+      : state_(state), io_(io), log_retention_size_(log_retention_size), guard_(state, io) {}
 
   /// Starts one member through the guard. Returns or throws once that member has been stopped.
   void run_member(const std::stop_token& stop_token);
 
  private:
   /// Returns why the member has to stop.
-  std::string watch_member(etcd::MemberProcess& process, const MemberStart& start,
+  std::string watch_member(RunningMember& process, const MemberStart& start,
                            const std::stop_token& stop_token);
   void publish_status(const etcd::Status& etcd_status, const std::shared_ptr<VotingMember>& member);
   void request_promotion(const recovery::ClusterView& view);
   void maintain_log(const VotingMember& member, const recovery::ClusterView& view);
 
-  ReplicaState& state_;
+  SupervisorState& state_;
+  MemberIo& io_;
+  std::uint64_t log_retention_size_;
   StartGuard guard_;
 };
 

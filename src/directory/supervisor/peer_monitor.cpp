@@ -7,12 +7,6 @@
 namespace cedarline::directory {
 namespace {
 
-constexpr Duration poll_interval = 200ms;
-constexpr Duration urgent_poll_interval = 20ms;
-constexpr Duration poll_timeout = 1s;
-/// Discards what this replica knew before it was paused.
-constexpr Duration sample_lifetime = 3s;
-static_assert(2 * poll_timeout + poll_interval < sample_lifetime);
 /// After a partition, TCP's retransmission back-off can keep a connection silent for minutes.
 constexpr int failures_per_connection_max = 3;
 

@@ -11,6 +11,13 @@ namespace cedarline::directory {
 /// Polls one other replica's status on a thread of its own. Thread-safe.
 class PeerMonitor {
  public:
+  static constexpr Duration poll_interval = 200ms;
+  static constexpr Duration urgent_poll_interval = 20ms;
+  static constexpr Duration poll_timeout = 1s;
+  /// Discards what this replica knew before it was paused.
+  static constexpr Duration sample_lifetime = 3s;
+  static_assert(2 * poll_timeout + poll_interval < sample_lifetime);
+
   PeerMonitor(std::uint32_t replica_index, const Address& address, rpc::TlsFiles tls_files);
 
   Address get_address() const { return address_.load(); }

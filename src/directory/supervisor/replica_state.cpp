@@ -1,5 +1,8 @@
 #include "directory/supervisor/replica_state.hpp"
 
+#include "runtime/clock.hpp"
+#include "runtime/thread_sleep.hpp"
+
 namespace cedarline::directory {
 
 ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
@@ -14,19 +17,22 @@ ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
   }
 }
 
-recovery::ClusterView ReplicaState::get_view() const {
+TimePoint ReplicaState::read_clock() const { return runtime::read_boot_clock(); }
+
+bool ReplicaState::sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
+  return runtime::sleep_unless_stopped(stop_token, duration);
+}
+
+recovery::ClusterView ReplicaState::get_peer_view() const {
   recovery::ClusterView view{.own_index = options.replica_index};
   view.statuses.resize(options.peer_addresses.size());
   for (const auto& [index, peer] : peers_) {
     view.statuses[index] = peer->get_status();
   }
-  recovery::ReplicaStatus& own_status = view.statuses[view.own_index].emplace();
-  *own_status.mutable_member() = member_status.load();
-  *own_status.mutable_store() = store_status.load();
   return view;
 }
 
-void ReplicaState::set_polling_urgent(bool is_urgent) const {
+void ReplicaState::set_polling_urgent(bool is_urgent) {
   for (const auto& [index, peer] : peers_) {
     peer->set_urgent(is_urgent);
   }

@@ -7,7 +7,7 @@ namespace {
 constexpr int steps_max = 16;
 
 struct MembershipSnapshot {
-  explicit MembershipSnapshot(etcd::Client& client)
+  explicit MembershipSnapshot(etcd::MemberClient& client)
       : claim(client.read_removal_claim()), membership{client.list_members(), claim.member_id} {}
 
   etcd::RemovalClaim claim;
@@ -15,7 +15,7 @@ struct MembershipSnapshot {
 };
 
 /// Returns false if `step` is no part of a removal.
-bool run_removal_step(etcd::Client& client, const MembershipSnapshot& snapshot,
+bool run_removal_step(etcd::MemberClient& client, const MembershipSnapshot& snapshot,
                       const recovery::AdmissionStep& step) {
   if (const auto* claim = std::get_if<recovery::ClaimRemoval>(&step)) {
     client.claim_removal(snapshot.claim, claim->member_id);
@@ -41,11 +41,22 @@ rpc::AdmitResponse describe_members(const std::vector<recovery::Member>& members
   return response;
 }
 
+std::shared_ptr<VotingMember> get_voting_member(const SupervisorState& state) {
+  auto member = state.voting_member.load();
+  rpc::require_condition(member != nullptr, "the replica is not a voter");
+  return member;
+}
+
 }  // namespace
 
-rpc::AdmitResponse admit_learner(etcd::Client& client, const recovery::ClusterView& view,
-                                 const rpc::AdmitRequest& request,
+rpc::AdmitResponse admit_learner(const SupervisorState& state, const rpc::AdmitRequest& request,
                                  const std::function<bool()>& is_cancelled) {
+  const recovery::ClusterView view = state.get_view();
+  rpc::require_condition(request.replica_index() < view.get_replica_count() &&
+                             request.replica_index() != view.own_index,
+                         "replica_index does not name another replica");
+  const auto member = get_voting_member(state);
+  etcd::MemberClient& client = *member->client;
   for (int step_count = 0; step_count < steps_max; ++step_count) {
     const MembershipSnapshot snapshot(client);
     if (is_cancelled()) {
@@ -54,7 +65,10 @@ rpc::AdmitResponse admit_learner(etcd::Client& client, const recovery::ClusterVi
     const recovery::AdmissionStep step = recovery::plan_admission_step(
         snapshot.membership, view, request.replica_index(), request.may_evict_learner());
     if (const auto* addition = std::get_if<recovery::AddLearner>(&step)) {
-      return describe_members(client.add_learner(addition->address), addition->address);
+      auto response = describe_members(client.add_learner(addition->address), addition->address);
+      rpc::require_condition(response.has_learner(), "the learner was removed again");
+      *response.mutable_generation() = member->generation;
+      return response;
     }
     if (!run_removal_step(client, snapshot, step)) {
       break;
@@ -63,8 +77,10 @@ rpc::AdmitResponse admit_learner(etcd::Client& client, const recovery::ClusterVi
   throw rpc::RpcError({grpc::ABORTED, "another replica is joining"});
 }
 
-void promote_learner(etcd::Client& client, std::uint32_t replica_count,
-                     const rpc::PromoteRequest& request) {
+void promote_learner(const SupervisorState& state, const rpc::PromoteRequest& request) {
+  const std::uint32_t replica_count = state.get_view().get_replica_count();
+  const auto member = get_voting_member(state);
+  etcd::MemberClient& client = *member->client;
   client.promote_learner(request.member_id());
   for (int step_count = 0; step_count < steps_max; ++step_count) {
     const MembershipSnapshot snapshot(client);

@@ -1,11 +1,7 @@
 #include "directory/supervisor/start_guard.hpp"
 
-#include "crypto/secure_random.hpp"
-#include "directory/etcd/wal.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/founder.hpp"
-#include "runtime/clock.hpp"
-#include "runtime/thread_sleep.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -38,14 +34,13 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
       is_log_outdated_ = false;
       return start;
     }
-  } while (runtime::sleep_unless_stopped(stop_token, state_poll_interval));
+  } while (state_.sleep_unless_stopped(stop_token, state_poll_interval));
   return std::nullopt;
 }
 
 recovery::Offer StartGuard::inspect_disk() const {
   recovery::Offer offer;
-  const std::filesystem::path log_path = state_.data_directory.get_log_path();
-  const auto generation = read_generation(log_path);
+  const auto generation = io_.read_log_generation();
   if (!generation) {
     return offer;
   }
@@ -56,7 +51,7 @@ recovery::Offer StartGuard::inspect_disk() const {
     return offer;
   }
   try {
-    if (const auto last = etcd::read_last_position(log_path)) {
+    if (const auto last = io_.read_log_position()) {
       if (const auto position = recovery::rank_log(*generation, last->term, last->index)) {
         *offer.mutable_log() = *position;
       }
@@ -71,7 +66,7 @@ recovery::Offer StartGuard::inspect_disk() const {
 // A nonce identifies one offer, so any change makes a new offer, for which no plan is accepted.
 void StartGuard::refresh_offer(recovery::Offer& offer) {
   const std::string previous_offer = offer.SerializeAsString();
-  offer.set_is_disk_full(state_.data_directory.is_full());
+  offer.set_is_disk_full(io_.is_disk_full());
   offer.clear_store();
   if (const recovery::StoreStatus store = state_.store_status.load(); store.has_position()) {
     *offer.mutable_store() = store.position();
@@ -82,7 +77,7 @@ void StartGuard::refresh_offer(recovery::Offer& offer) {
   if (offer.nonce() != 0 && offer.SerializeAsString() == previous_offer) {
     return;
   }
-  offer.set_nonce(crypto::SecureRandom()());
+  offer.set_nonce(io_.draw_nonce());
   accepted_plan_.reset();
   state_.member_status.modify([&](recovery::MemberStatus& status) {
     *status.mutable_offer() = offer;
@@ -101,7 +96,7 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
   if (!accepted_plan_ || !recovery::is_plan_unanimous(*accepted_plan_, state_.get_view())) {
     return std::nullopt;
   }
-  if (state_.data_directory.is_full()) {
+  if (io_.is_disk_full()) {
     set_activity(disk_full_activity);
     return std::nullopt;
   }
@@ -116,9 +111,7 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
                                   {"term", plan.source_offer.log().term()},
                                   {"index", plan.source_offer.log().index()}});
   try {
-    return MemberStart{.generation = install_generation(state_, plan, stop_token),
-                       .members = list_founder_addresses(plan),
-                       .is_forced = plan.source_offer.has_operator_override()};
+    return install_generation(state_, io_, plan, stop_token);
   } catch (const etcd::DamagedLogError&) {
     ++damage_report_count_;
     throw;
@@ -130,7 +123,7 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
 
 std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView& view,
                                                      std::uint32_t sponsor_index) {
-  if (state_.data_directory.is_full()) {
+  if (io_.is_disk_full()) {
     set_activity(disk_full_activity);
     return std::nullopt;
   }
@@ -140,7 +133,7 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
     return std::nullopt;
   }
   set_activity("joining the running cluster");
-  const TimePoint now = runtime::read_boot_clock();
+  const TimePoint now = state_.read_clock();
   eviction_time_ = std::min(eviction_time_, now + learner_eviction_delay);
   rpc::AdmitRequest request;
   request.set_replica_index(view.own_index);
@@ -150,9 +143,7 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
   }
   rpc::AdmitResponse response;
   try {
-    response = state_.get_peer(sponsor_index)
-                   .get_client()
-                   ->call_method(&ControlClient::Stub::AdmitLearner, request);
+    response = io_.request_admission(sponsor_index, request);
   } catch (const rpc::RpcError& error) {
     if (error.get_code() != grpc::ABORTED) {
       log_failure("admission_failed", error.what());
@@ -165,9 +156,7 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
   // now is the previous log redundant.
   state_.member_status.store({});
   response.mutable_generation()->clear_seed_position();
-  const std::filesystem::path log_path = state_.data_directory.reset_scratch_path("log");
-  write_generation(log_path, response.generation());
-  install_directory(log_path, state_.data_directory.get_log_path());
+  io_.install_empty_log(response.generation());
 
   MemberStart start{.generation = response.generation(),
                     .members = {{view.own_index, response.learner().slot()}},

@@ -1,25 +1,15 @@
 #pragma once
 
 #include "directory/recovery/formation.hpp"
-#include "directory/supervisor/replica_state.hpp"
+#include "directory/supervisor/member_io.hpp"
 
 namespace cedarline::directory {
-
-/// A new etcd member, whose files are in place.
-struct MemberStart {
-  recovery::Generation generation;
-  std::vector<recovery::MemberAddress> members;
-  std::uint32_t slot = 0;
-  /// Absent for a founder, which votes from its start.
-  std::optional<std::uint64_t> learner_id;
-  bool is_forced = false;
-};
 
 /// The only way to a running member. A disk may have been rolled back, so no voter ever starts
 /// again: each start is that of a new learner, or of a founder of a new generation.
 class StartGuard {
  public:
-  explicit StartGuard(ReplicaState& state) : state_(state) {}
+  StartGuard(SupervisorState& state, MemberIo& io) : state_(state), io_(io) {}
 
   /// Call it while no member runs. Returns nothing if it is stopped, and throws if a step fails.
   std::optional<MemberStart> wait_for_start(const std::stop_token& stop_token);
@@ -32,7 +22,8 @@ class StartGuard {
                                            std::uint32_t sponsor_index);
   void set_activity(const std::string& activity);
 
-  ReplicaState& state_;
+  SupervisorState& state_;
+  MemberIo& io_;
   std::optional<recovery::FormationPlan> accepted_plan_;
   std::uint32_t admission_failure_count_ = 0;
   TimePoint eviction_time_ = no_deadline;

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <stop_token>
+
+#include "base/bytes.hpp"
+#include "directory/recovery/admission.hpp"
+#include "directory/rpc/channel.hpp"
+
+namespace cedarline::directory::etcd {
+
+struct Status {
+  std::uint64_t member_id = 0;
+  std::uint64_t leader_id = 0;
+  std::uint64_t log_size = 0;
+  bool is_learner = false;
+};
+
+/// Revisions in this file are etcd's. The log is the history of one key, so compaction trims it.
+struct Entry {
+  std::uint64_t revision = 0;
+  std::string data;
+
+  /// Returns nothing unless the entry is a loss marker.
+  std::optional<std::uint32_t> get_loss_time() const;
+};
+
+/// The entries up to `last_revision`. A revision that holds a removal claim has no entry.
+struct EntryBatch {
+  std::vector<Entry> entries;
+  std::uint64_t last_revision = 0;
+};
+
+struct RemovalClaim {
+  std::uint64_t member_id = 0;
+  std::uint64_t revision = 0;
+};
+
+/// The revision of an etcd cluster before its first write.
+inline constexpr std::uint64_t empty_revision = 1;
+
+/// A thread-safe connection to the local member. Each method but append_entry blocks, and throws
+/// rpc::RpcError. Reading a corrupt entry throws DamagedLogError.
+class MemberClient {
+ public:
+  virtual ~MemberClient() = default;
+
+  /// Returns nothing if the member does not answer within `timeout`. A member first answers when
+  /// it has applied an entry that it proposed itself, and so every entry from before its start.
+  virtual std::optional<Status> query_status(Duration timeout) = 0;
+
+  virtual void append_entry(ByteView entry) = 0;
+  /// Linearizable.
+  virtual std::uint64_t read_last_revision() = 0;
+  /// Returns the lowest revision, from `lower_bound` on, whose successors can all be read.
+  virtual std::uint64_t find_trimmed_revision(std::uint64_t lower_bound) = 0;
+  /// Returns the first entries in (`after_revision`, `last_revision`], or nothing if trimmed.
+  virtual std::optional<EntryBatch> read_entries(std::uint64_t after_revision,
+                                                 std::uint64_t last_revision) = 0;
+  /// Delivers consecutive batches until `stop_token` is set or the stream ends.
+  virtual void watch_entries(std::uint64_t after_revision, const std::stop_token& stop_token,
+                             const std::function<void(EntryBatch)>& deliver_batch) = 0;
+  virtual void trim_log(std::uint64_t revision) = 0;
+
+  /// Linearizable, so a later list_members shows every change from before this call.
+  virtual RemovalClaim read_removal_claim() = 0;
+  /// Does nothing if the claim has changed since `previous` was read.
+  virtual void claim_removal(const RemovalClaim& previous, std::uint64_t member_id) = 0;
+  virtual std::vector<recovery::Member> list_members() = 0;
+  /// Returns the members, the learner among them.
+  virtual std::vector<recovery::Member> add_learner(const recovery::MemberAddress& address) = 0;
+  virtual void promote_learner(std::uint64_t member_id) = 0;
+  virtual void remove_member(std::uint64_t member_id) = 0;
+};
+
+}  // namespace cedarline::directory::etcd

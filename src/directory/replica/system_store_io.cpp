@@ -1,0 +1,46 @@
+#include "directory/replica/system_store_io.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "directory/replica/client_service.hpp"
+
+namespace cedarline::directory {
+
+namespace fs = std::filesystem;
+
+bool SystemStoreIo::has_store() { return fs::exists(state_.data_directory.get_store_path()); }
+
+void SystemStoreIo::serve_from_store(const OpenCallback& report_open,
+                                     const std::stop_token& stop_token) {
+  const ReplicaConfig config = service_.config.load();
+  const auto store =
+      std::make_shared<RocksStore>(state_.data_directory.get_store_path(),
+                                   std::size_t{config.cache_mib} << 20, config.thread_count);
+  state_.store.store(store);
+  report_open(store->sync_position());
+  serve_clients(state_, service_, *store, stop_token);
+}
+
+void SystemStoreIo::download_store(std::uint32_t source_index, const std::stop_token& stop_token) {
+  const DataDirectory& data_directory = state_.data_directory;
+  const fs::path download_path = data_directory.reset_scratch_path("store");
+  const absl::Cleanup remove_download = [&] {
+    std::error_code ignored;
+    fs::remove_all(download_path, ignored);
+  };
+  const auto prepare_space = [&](std::uint64_t size) {
+    if (data_directory.get_free_space() < size + free_space_min) {
+      fs::remove_all(data_directory.get_store_path());
+    }
+  };
+  state_.get_peer(source_index)
+      .get_client()
+      ->download_checkpoint(
+          download_path,
+          {.bytes_per_second = service_.config.load().get_transfer_bytes_per_second(),
+           .stop_token = stop_token},
+          prepare_space);
+  install_directory(download_path, data_directory.get_store_path());
+}
+
+}  // namespace cedarline::directory

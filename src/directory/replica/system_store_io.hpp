@@ -1,0 +1,24 @@
+#pragma once
+
+#include "directory/replica/service_state.hpp"
+#include "directory/supervisor/replica_state.hpp"
+#include "directory/supervisor/store_supervisor.hpp"
+
+namespace cedarline::directory {
+
+/// The StoreIo of a replica process: RocksDB, the client service and gRPC.
+class SystemStoreIo final : public StoreIo {
+ public:
+  SystemStoreIo(ReplicaState& state, ServiceState& service) : state_(state), service_(service) {}
+
+  bool has_store() override;
+  void serve_from_store(const OpenCallback& report_open,
+                        const std::stop_token& stop_token) override;
+  void download_store(std::uint32_t source_index, const std::stop_token& stop_token) override;
+
+ private:
+  ReplicaState& state_;
+  ServiceState& service_;
+};
+
+}  // namespace cedarline::directory

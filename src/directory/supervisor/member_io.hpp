@@ -1,0 +1,62 @@
+#pragma once
+
+#include "directory/etcd/wal.hpp"
+#include "directory/supervisor/supervisor_state.hpp"
+
+namespace cedarline::directory {
+
+/// A new etcd member, whose files are in place.
+struct MemberStart {
+  recovery::Generation generation;
+  std::vector<recovery::MemberAddress> members;
+  std::uint32_t slot = 0;
+  /// Absent for a founder, which votes from its start.
+  std::optional<std::uint64_t> learner_id;
+  bool is_forced = false;
+};
+
+/// Destroying it kills the member.
+class RunningMember {
+ public:
+  virtual ~RunningMember() = default;
+  virtual std::shared_ptr<etcd::MemberClient> get_client() const = 0;
+  virtual std::optional<int> wait_for_exit(Duration timeout) = 0;
+};
+
+/// The disk, processes and remote calls of MemberSupervisor. Each method blocks, and may throw.
+class MemberIo {
+ public:
+  virtual ~MemberIo() = default;
+
+  virtual std::uint64_t draw_nonce() = 0;
+  virtual std::unique_ptr<RunningMember> start_member(const MemberStart& start) = 0;
+
+  virtual bool is_disk_full() = 0;
+  virtual std::optional<recovery::Generation> read_log_generation() = 0;
+  /// Returns nothing if there is no write-ahead log. Throws etcd::DamagedLogError.
+  virtual std::optional<etcd::RaftPosition> read_log_position() = 0;
+  /// Atomically replaces the log with that of a learner before its start.
+  virtual void install_empty_log(const recovery::Generation& generation) = 0;
+
+  /// Makes the seed from the own log, and returns that log's last etcd revision. Throws
+  /// etcd::DamagedLogError.
+  virtual std::uint64_t build_seed(const recovery::Offer& offer,
+                                   const std::stop_token& stop_token) = 0;
+  /// The export outlasts discard_seed.
+  virtual rpc::Manifest export_seed(std::uint64_t generation_id) = 0;
+  virtual void download_seed(std::uint32_t source_index, const rpc::Manifest& manifest,
+                             const std::stop_token& stop_token) = 0;
+  /// Atomically replaces the log with the seed that was built or downloaded.
+  virtual void install_seed(const MemberStart& start) = 0;
+  virtual void discard_seed() noexcept = 0;
+
+  // Calls to another replica's control service.
+  virtual rpc::Manifest request_seed(std::uint32_t source_index,
+                                     const rpc::SeedRequest& request) = 0;
+  virtual rpc::AdmitResponse request_admission(std::uint32_t sponsor_index,
+                                               const rpc::AdmitRequest& request) = 0;
+  virtual void request_promotion(std::uint32_t sponsor_index,
+                                 const rpc::PromoteRequest& request) = 0;
+};
+
+}  // namespace cedarline::directory

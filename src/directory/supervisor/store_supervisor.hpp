@@ -1,0 +1,43 @@
+#pragma once
+
+#include "directory/supervisor/supervisor_state.hpp"
+
+namespace cedarline::directory {
+
+/// The disk and remote calls of StoreSupervisor. Each method blocks, and may throw.
+class StoreIo {
+ public:
+  /// Takes the durable position of the store that was opened.
+  using OpenCallback = std::function<void(const recovery::StorePosition&)>;
+
+  virtual ~StoreIo() = default;
+  virtual bool has_store() = 0;
+  /// Opens the store, and serves clients until its LogFollower returns. Throws CorruptStoreError.
+  virtual void serve_from_store(const OpenCallback& report_open,
+                                const std::stop_token& stop_token) = 0;
+  /// Atomically replaces the store with a verified checkpoint of replica `source_index`.
+  virtual void download_store(std::uint32_t source_index, const std::stop_token& stop_token) = 0;
+};
+
+/// Keeps a store that can follow the log, and serves clients from it, on the calling thread.
+class StoreSupervisor {
+ public:
+  StoreSupervisor(SupervisorState& state, StoreIo& io) : state_(state), io_(io) {}
+
+  /// Serves from the store for as long as possible, then replaces it. Throws if a step fails.
+  void run_store(const std::stop_token& stop_token);
+
+ private:
+  enum class Integrity : std::uint8_t { unknown, verified, corrupt };
+
+  void replace_store(const std::stop_token& stop_token);
+  void report_open_store(const recovery::StorePosition& position);
+  void report_no_store();
+
+  SupervisorState& state_;
+  StoreIo& io_;
+  Integrity integrity_ = Integrity::unknown;
+  std::uint32_t download_count_ = 0;
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,43 @@
+#include "directory/supervisor/supervisor_state.hpp"
+
+#include "base/result.hpp"
+#include "directory/supervisor/event_log.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr Duration failure_backoff_min = 50ms;
+constexpr Duration failure_backoff_max = 1s;
+
+}  // namespace
+
+recovery::ReplicaStatus SupervisorState::get_own_status() const {
+  recovery::ReplicaStatus status;
+  *status.mutable_member() = member_status.load();
+  *status.mutable_store() = store_status.load();
+  return status;
+}
+
+recovery::ClusterView SupervisorState::get_view() const {
+  recovery::ClusterView view = get_peer_view();
+  view.statuses[view.own_index] = get_own_status();
+  return view;
+}
+
+void SupervisorState::repeat_task(const char* failure_event,
+                                  const std::function<void(const std::stop_token&)>& task,
+                                  const std::stop_token& stop_token) {
+  for (Duration delay{}; sleep_unless_stopped(stop_token, delay);) {
+    try {
+      task(stop_token);
+      delay = state_poll_interval;
+    } catch (const InputError&) {
+      throw;
+    } catch (const std::exception& error) {
+      log_failure(failure_event, error.what());
+      delay = std::clamp(2 * delay, failure_backoff_min, failure_backoff_max);
+    }
+  }
+}
+
+}  // namespace cedarline::directory

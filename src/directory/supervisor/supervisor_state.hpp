@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "directory/etcd/member_client.hpp"
+#include "directory/rpc/control.pb.h"
+#include "directory/supervisor/guarded.hpp"
+
+namespace cedarline::directory {
+
+/// How often a thread that waits for another one checks the shared state.
+inline constexpr Duration state_poll_interval = 10ms;
+
+/// The local etcd member, while it is a voter.
+struct VotingMember {
+  std::shared_ptr<etcd::MemberClient> client;
+  recovery::Generation generation;
+  /// Set by a reader that found a corrupt entry. The member is then replaced.
+  std::atomic<bool> is_damaged = false;
+};
+
+/// What the threads of the recovery protocol share. They do I/O only through this class, MemberIo
+/// and StoreIo, so that a test can run them in simulated time.
+class SupervisorState {
+ public:
+  virtual ~SupervisorState() = default;
+
+  virtual TimePoint read_clock() const = 0;
+  /// Returns false, at once, if a stop is requested.
+  virtual bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) = 0;
+  /// While recovery waits for the other replicas, they are polled much more often.
+  virtual void set_polling_urgent(bool is_urgent) = 0;
+
+  recovery::ReplicaStatus get_own_status() const;
+  recovery::ClusterView get_view() const;
+
+  /// Runs `task` again whenever it ends, until a stop is requested. Only InputError propagates.
+  void repeat_task(const char* failure_event,
+                   const std::function<void(const std::stop_token&)>& task,
+                   const std::stop_token& stop_token);
+
+  // Written by MemberSupervisor.
+  Guarded<recovery::MemberStatus> member_status;
+  Guarded<std::shared_ptr<VotingMember>> voting_member;
+  Guarded<rpc::Manifest> seed_manifest;
+
+  /// Written by the owner of the store.
+  Guarded<recovery::StoreStatus> store_status;
+
+  /// Set by the operator's command, and cleared when there is a leader.
+  Guarded<std::optional<recovery::Override>> operator_override;
+
+ private:
+  /// Returns the view without the own status.
+  virtual recovery::ClusterView get_peer_view() const = 0;
+};
+
+}  // namespace cedarline::directory
