@@ -10,16 +10,25 @@ namespace cedarline::harness {
 class MemoryStateStore final : public overlay::StateStore {
  public:
   std::optional<Bytes> load_record(overlay::StateKey key) override {
-    return records_[to_underlying(key)];
+    const overlay::SharedBytes& record = records_[to_underlying(key)];
+    return record ? std::optional(*record) : std::nullopt;
   }
 
   bool store_record(overlay::StateKey key, ByteView record) override {
-    records_[to_underlying(key)] = to_bytes(record);
+    return store_shared_record(key, std::make_shared<const Bytes>(to_bytes(record)));
+  }
+
+  overlay::SharedBytes load_shared_record(overlay::StateKey key) override {
+    return records_[to_underlying(key)];
+  }
+
+  bool store_shared_record(overlay::StateKey key, const overlay::SharedBytes& record) override {
+    records_[to_underlying(key)] = record;
     return true;
   }
 
  private:
-  std::array<std::optional<Bytes>, overlay::state_key_count> records_;
+  std::array<overlay::SharedBytes, overlay::state_key_count> records_;
 };
 
 }  // namespace cedarline::harness
