@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
+#include <fmt/ostream.h>
 
 namespace cedarline::config {
 
@@ -26,6 +27,11 @@ void Cursor::throw_error(std::string_view cause) const {
   }
   throw InputError(
       fmt::format("{}:{}: {}: {}", path, node->source().begin.line, dotted_key, cause));
+}
+
+void Cursor::throw_type_error(std::string_view expected) const {
+  throw_error(
+      fmt::format("expected {}, found a value of type {}", expected, fmt::streamed(node->type())));
 }
 
 const toml::table& get_absent_table() {

@@ -13,6 +13,9 @@ struct Document::State {
   toml::table root;
   /// The values of the keys that have been looked up.
   absl::flat_hash_set<const toml::node*> known_nodes;
+  std::optional<std::uint64_t> range_seed;
+  /// A "dotted.key=value" for each range that has been drawn.
+  std::vector<std::string> drawn_assignments;
 };
 
 /// A node of a document, with what an error says about it.
@@ -23,6 +26,16 @@ struct Cursor {
 
   std::shared_ptr<const Cursor> make_child(std::string_view key, const toml::node& child) const;
   [[noreturn]] void throw_error(std::string_view cause) const;
+  [[noreturn]] void throw_type_error(std::string_view expected) const;
+
+  template <typename Type>
+  const auto& get_typed_node(std::string_view expected) const {
+    const auto* typed_node = node->as<Type>();
+    if (typed_node == nullptr) {
+      throw_type_error(expected);
+    }
+    return *typed_node;
+  }
 };
 
 /// Stands for every table that a document omits.

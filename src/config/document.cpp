@@ -75,6 +75,26 @@ toml::node& insert_child(toml::node& parent, const std::string& key, const toml:
   return (*array)[index];
 }
 
+void assign_value(toml::table& root, std::string_view assignment) {
+  const std::size_t separator = assignment.find('=');
+  const std::string dotted_key = trim_text(assignment.substr(0, separator));
+  const std::vector<std::string> keys = absl::StrSplit(dotted_key, '.');
+  if (separator == std::string_view::npos || std::ranges::any_of(keys, &std::string::empty)) {
+    throw InputError(fmt::format("--set: expected dotted.key=value, found {:?}", assignment));
+  }
+  const toml::table empty_table;
+  const toml::array empty_array;
+  toml::node* parent = &root;
+  for (std::size_t index = 0; index + 1 < keys.size(); ++index) {
+    const bool is_array = std::ranges::all_of(keys[index + 1], absl::ascii_isdigit);
+    const toml::node& container =
+        is_array ? static_cast<const toml::node&>(empty_array) : empty_table;
+    parent = &insert_child(*parent, keys[index], container, false, dotted_key);
+  }
+  const toml::table parsed = parse_override_value(trim_text(assignment.substr(separator + 1)));
+  insert_child(*parent, keys.back(), parsed.at("value"), true, dotted_key);
+}
+
 void reject_unknown_children(const std::shared_ptr<const Cursor>& cursor) {
   if (const toml::array* array = cursor->node->as_array()) {
     for (std::size_t index = 0; index < array->size(); ++index) {
@@ -129,32 +149,22 @@ Document Document::parse_text(std::string_view text, const std::filesystem::path
 
 void Document::apply_override(std::string_view assignment) {
   check_key_depth(assignment, "--set");
-  const std::size_t separator = assignment.find('=');
-  const std::string dotted_key = trim_text(assignment.substr(0, separator));
-  const std::vector<std::string> keys = absl::StrSplit(dotted_key, '.');
-  if (separator == std::string_view::npos || std::ranges::any_of(keys, &std::string::empty)) {
-    throw InputError(fmt::format("--set: expected dotted.key=value, found {:?}", assignment));
-  }
-  const toml::table empty_table;
-  const toml::array empty_array;
-  toml::node* parent = &state_->root;
-  for (std::size_t index = 0; index + 1 < keys.size(); ++index) {
-    const bool is_array = std::ranges::all_of(keys[index + 1], absl::ascii_isdigit);
-    const toml::node& container =
-        is_array ? static_cast<const toml::node&>(empty_array) : empty_table;
-    parent = &insert_child(*parent, keys[index], container, false, dotted_key);
-  }
-  const toml::table parsed = parse_override_value(trim_text(assignment.substr(separator + 1)));
-  insert_child(*parent, keys.back(), parsed.at("value"), true, dotted_key);
+  assign_value(state_->root, assignment);
 }
+
+void Document::enable_range_draws(std::uint64_t seed) { state_->range_seed = seed; }
 
 Table Document::get_root() const { return Table(make_root_cursor(state_)); }
 
 void Document::reject_unknown_keys() const { reject_unknown_children(make_root_cursor(state_)); }
 
 std::string Document::format_text() const {
+  toml::table root = state_->root;
+  for (const std::string& assignment : state_->drawn_assignments) {
+    assign_value(root, assignment);
+  }
   std::ostringstream text;
-  text << state_->root << '\n';
+  text << root << '\n';
   return text.str();
 }
 

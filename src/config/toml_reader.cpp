@@ -1,11 +1,9 @@
 #include "config/toml_reader.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <fmt/ostream.h>
 #include <sodium.h>
 
 #include "config/cursor.hpp"
@@ -16,16 +14,6 @@ namespace {
 
 /// Keys that differ in at most this many characters are taken for misspellings of each other.
 constexpr std::size_t misspelling_distance_max = 2;
-
-template <typename Type>
-const auto& get_typed_node(const Cursor& cursor, std::string_view expected) {
-  const auto* node = cursor.node->as<Type>();
-  if (node == nullptr) {
-    cursor.throw_error(fmt::format("expected {}, found a value of type {}", expected,
-                                   fmt::streamed(cursor.node->type())));
-  }
-  return *node;
-}
 
 bool is_misspelling(std::string actual, std::string expected) {
   absl::AsciiStrToLower(&actual);
@@ -42,44 +30,12 @@ bool Value::is_array() const { return cursor_->node->is_array(); }
 
 bool Value::is_string() const { return cursor_->node->is_string(); }
 
-bool Value::to_bool() const { return *get_typed_node<bool>(*cursor_, "true or false"); }
-
-std::int64_t Value::to_integer(std::int64_t min, std::int64_t max) const {
-  const std::int64_t value = *get_typed_node<std::int64_t>(*cursor_, "an integer");
-  if (value < min || value > max) {
-    throw_error(fmt::format("expected an integer from {} to {}, found {}", min, max, value));
-  }
-  return value;
-}
-
-double Value::to_number(double min, double max) const {
-  const auto* integer = cursor_->node->as_integer();
-  const double value = integer != nullptr ? static_cast<double>(**integer)
-                                          : *get_typed_node<double>(*cursor_, "a number");
-  if (std::isnan(value) || value < min || value > max) {
-    throw_error(fmt::format("expected a number from {} to {}, found {}", min, max, value));
-  }
-  return value;
-}
+bool Value::to_bool() const { return *cursor_->get_typed_node<bool>("true or false"); }
 
 std::string Value::to_text() const { return trim_text(to_verbatim_text()); }
 
 std::string Value::to_verbatim_text() const {
-  return *get_typed_node<std::string>(*cursor_, "a string");
-}
-
-Duration Value::to_duration(Duration min, Duration max) const {
-  constexpr std::string_view expected = R"(a duration such as "40ms", "90s", "20m" or "4h")";
-  const std::string& text = *get_typed_node<std::string>(*cursor_, expected);
-  const std::optional<Duration> value = parse_duration(text);
-  if (!value) {
-    throw_error(fmt::format("expected {}, found {:?}", expected, text));
-  }
-  if (*value < min || *value > max) {
-    throw_error(fmt::format("expected a duration from {} to {}, found {:?}", format_duration(min),
-                            format_duration(max), text));
-  }
-  return *value;
+  return *cursor_->get_typed_node<std::string>("a string");
 }
 
 Address Value::to_address() const {
@@ -99,7 +55,7 @@ std::filesystem::path Value::to_path() const {
 }
 
 std::vector<Value> Value::to_array(std::size_t size_min, std::size_t size_max) const {
-  const toml::array& array = get_typed_node<toml::array>(*cursor_, "an array");
+  const toml::array& array = cursor_->get_typed_node<toml::array>("an array");
   if (array.size() < size_min || array.size() > size_max) {
     throw_error(
         fmt::format("expected {} to {} elements, found {}", size_min, size_max, array.size()));
@@ -112,7 +68,7 @@ std::vector<Value> Value::to_array(std::size_t size_min, std::size_t size_max) c
 }
 
 Table Value::to_table() const {
-  get_typed_node<toml::table>(*cursor_, "a table");
+  cursor_->get_typed_node<toml::table>("a table");
   return Table(cursor_);
 }
 

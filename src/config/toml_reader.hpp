@@ -20,6 +20,7 @@
 #include "base/bytes.hpp"
 #include "base/enum_names.hpp"
 #include "base/result.hpp"
+#include "config/range.hpp"
 
 namespace cedarline::config {
 
@@ -37,6 +38,7 @@ class Value {
   bool is_string() const;
 
   bool to_bool() const;
+  /// Accepts a whole number in floating-point notation too, such as 2e4.
   std::int64_t to_integer(std::int64_t min, std::int64_t max) const;
   /// Accepts an integer too.
   double to_number(double min, double max) const;
@@ -44,6 +46,9 @@ class Value {
   std::string to_text() const;
   std::string to_verbatim_text() const;
   Duration to_duration(Duration min, Duration max) const;
+  /// `[low, high]`, or one value for both.
+  template <typename Scalar>
+  Range<Scalar> to_range(Scalar min, Scalar max) const;
   /// "host:port", where the host is an IPv4 address or a name, which is resolved now.
   Address to_address() const;
   /// A relative path is relative to the directory of the file.
@@ -101,6 +106,13 @@ class Table {
       output = static_cast<Integer>(value->to_integer(min, max));
     }
   }
+  template <typename Scalar>
+  void read_range(std::string_view key, Range<Scalar>& output, std::type_identity_t<Scalar> min,
+                  std::type_identity_t<Scalar> max) const {
+    if (const auto value = find_value(key)) {
+      output = value->to_range(min, max);
+    }
+  }
 
   [[noreturn]] void throw_error(std::string_view cause) const;
 
@@ -120,10 +132,14 @@ class Document {
   /// indexes an array, or appends if it is the array's size. A value that is not TOML is a string.
   void apply_override(std::string_view assignment);
 
+  /// From now on, a range in place of one integer, number or duration gives a uniform draw, which
+  /// depends only on `seed` and the key.
+  void enable_range_draws(std::uint64_t seed);
+
   Table get_root() const;
   void reject_unknown_keys() const;
 
-  /// The document as TOML, with its overrides.
+  /// The document as TOML, with its overrides, and with each drawn value in place of its range.
   std::string format_text() const;
 
  private:

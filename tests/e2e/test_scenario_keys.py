@@ -24,6 +24,7 @@ event.3.fraction=0.5 event.3.duration=9s event.3.loss=0.5 event.3.extra_delay=20
 event.4.fraction=0.8 event.6.multiplier=9.0 event.6.duration=20s
 event.8.fault=kill event.8.target=all event.8.duration=4s
 event.13.region=1 event.13.repeat=1 event.13.lose_state=false
+supernode.capacity=[30,60] supernode.uplink_kbps=[1000,5000] event.0.window=[3s,5s]
 """.split()
 
 

@@ -4,7 +4,6 @@
 
 #include "base/variant.hpp"
 #include "config/policy_table.hpp"
-#include "config/values.hpp"
 #include "harness/scenario/limits.hpp"
 
 namespace cedarline::harness {
@@ -19,8 +18,8 @@ class ActionReader {
   void operator()(RestartEvent& event) const {
     event.victims = read_victims_with_supernodes();
     table_.read_duration("window", event.window, 0s, limits::duration_max);
-    event.downtime = read_range("downtime");
-    table_.read_integer("repeat", event.repeat, 1, limits::repeat_max);
+    event.downtime = read_duration("downtime");
+    table_.read_range("repeat", event.repeat, 1, limits::repeat_max);
     table_.read_bool("graceful", event.graceful);
     bool loses_state = false;
     table_.read_bool("lose_state", loses_state);
@@ -34,12 +33,12 @@ class ActionReader {
 
   void operator()(SuspendEvent& event) const {
     event.victims = read_victims_with_supernodes();
-    event.duration = read_range("duration");
+    event.duration = read_duration("duration");
   }
 
   void operator()(PartitionEvent& event) const {
     event.victims = read_victims();
-    event.duration = read_range("duration");
+    event.duration = read_duration("duration");
     table_.read_bool("one_way", event.one_way);
     if (const auto scope = table_.find_value("from")) {
       event.from = scope->to_enum<PartitionScope>();
@@ -48,19 +47,17 @@ class ActionReader {
 
   void operator()(DegradeEvent& event) const {
     event.victims = read_victims();
-    event.duration = read_range("duration");
-    table_.read_number("loss", event.loss, 0, 1);
-    if (const auto delay = table_.find_value("extra_delay")) {
-      event.extra_delay = read_duration_range(*delay, 0s, limits::link_delay_max);
-    }
+    event.duration = read_duration("duration");
+    table_.read_range("loss", event.loss, 0, 1);
+    table_.read_range("extra_delay", event.extra_delay, 0s, limits::link_delay_max);
   }
 
   void operator()(RebindEvent& event) const { event.victims = read_victims(); }
 
   void operator()(ClockJumpEvent& event) const {
     event.victims = read_victims();
-    event.offset = read_duration_range(table_.get_value("offset"), -limits::clock_offset_max,
-                                       limits::clock_offset_max);
+    event.offset = table_.get_value("offset").to_range<Duration>(-limits::clock_offset_max,
+                                                                 limits::clock_offset_max);
   }
 
   void operator()(CallSurgeEvent& event) const {
@@ -86,8 +83,8 @@ class ActionReader {
   }
 
  private:
-  DurationRange read_range(std::string_view key) const {
-    return read_duration_range(table_.get_value(key), 0s, limits::duration_max);
+  DurationRange read_duration(std::string_view key) const {
+    return table_.get_value(key).to_range<Duration>(0s, limits::duration_max);
   }
 
   std::optional<std::uint32_t> read_region() const {
@@ -115,21 +112,6 @@ class ActionReader {
 };
 
 }  // namespace
-
-DurationRange read_duration_range(const config::Value& value, Duration min, Duration max) {
-  if (!value.is_array()) {
-    const Duration duration = value.to_duration(min, max);
-    return {duration, duration};
-  }
-  const auto bounds = value.to_array(2, 2);
-  const DurationRange range{bounds[0].to_duration(min, max), bounds[1].to_duration(min, max)};
-  if (range.min > range.max) {
-    value.throw_error(fmt::format("the range's minimum {} exceeds its maximum {}",
-                                  config::format_duration(range.min),
-                                  config::format_duration(range.max)));
-  }
-  return range;
-}
 
 ScenarioEvent read_event(const config::Table& table, const Scenario& scenario) {
   ScenarioEvent event{

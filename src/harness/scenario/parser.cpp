@@ -40,10 +40,11 @@ void read_population(const Table& table, PopulationSettings& population) {
 }
 
 /// Leaves `low` and `spread` unchanged if the key is absent.
-void read_duration_spread(const Table& table, std::string_view key, Duration& low, Duration& spread,
-                          DurationRange bounds) {
+template <typename Scalar>
+void read_spread(const Table& table, std::string_view key, Scalar& low, Scalar& spread,
+                 const std::type_identity_t<Range<Scalar>>& bounds) {
   if (const auto value = table.find_value(key)) {
-    const DurationRange range = read_duration_range(*value, bounds.min, bounds.max);
+    const Range<Scalar> range = value->to_range(bounds.min, bounds.max);
     low = range.min;
     spread = range.max - range.min;
   }
@@ -54,23 +55,18 @@ void read_nat(const Table& table, Scenario& scenario) {
   table.read_number("cone", scenario.nat.cone, 0, 1);
   table.read_number("symmetric", scenario.nat.symmetric, 0, 1);
   table.read_number("udp_blocked", scenario.nat.udp_blocked, 0, 1);
-  read_duration_spread(table, "mapping_timeout", scenario.link.mapping_timeout,
-                       scenario.link.mapping_timeout_spread, {1s, limits::duration_max});
+  read_spread(table, "mapping_timeout", scenario.link.mapping_timeout,
+              scenario.link.mapping_timeout_spread, {1s, limits::duration_max});
 }
 
 void read_link(const Table& table, LinkParameters& link) {
   if (const auto rtt = table.find_value("rtt")) {
-    const DurationRange range = read_duration_range(*rtt, 0s, limits::link_delay_max);
+    const DurationRange range = rtt->to_range<Duration>(0s, limits::link_delay_max);
     link.rtt_min = range.min;
     link.rtt_max = range.max;
   }
-  read_duration_spread(table, "jitter", link.jitter, link.jitter_spread,
-                       {0s, limits::link_delay_max});
-  if (const auto loss = table.find_value("loss")) {
-    const auto bounds = loss->is_array() ? loss->to_array(2, 2) : std::vector{*loss};
-    link.loss = bounds.front().to_number(0, 1);
-    link.loss_spread = bounds.back().to_number(link.loss, 1) - link.loss;
-  }
+  read_spread(table, "jitter", link.jitter, link.jitter_spread, {0s, limits::link_delay_max});
+  read_spread(table, "loss", link.loss, link.loss_spread, {0, 1});
   table.read_number("loss_burst_mean", link.loss_burst_mean, 0, limits::loss_burst_mean_max);
 }
 
@@ -87,20 +83,24 @@ void read_traffic(const Table& table, TrafficSettings& traffic) {
   table.read_number("activity_zipf", traffic.activity_zipf, 0, limits::zipf_exponent_max);
 }
 
-/// Reads everything that has a default. An absent key keeps its value in `scenario`.
-void read_settings(const Table& root, Scenario& scenario) {
+/// Reads the settings that take no range. An absent key keeps its value in `scenario`.
+void read_exact_settings(const Table& root, Scenario& scenario) {
   root.read_text("name", scenario.name);
   root.read_integer("seed", scenario.seed, 0, std::numeric_limits<std::int64_t>::max());
+  root.get_table("directory")
+      .read_integer("replicas", scenario.directory.replicas, 1, config::replicas_max);
+}
+
+/// Reads everything else that has a default.
+void read_settings(const Table& root, Scenario& scenario) {
   root.read_duration("duration", scenario.duration, 1s, limits::duration_max);
   read_population(root.get_table("population"), scenario.population);
   read_nat(root.get_table("nat"), scenario);
   read_link(root.get_table("link"), scenario.link);
   const Table supernode = root.get_table("supernode");
-  supernode.read_integer("capacity", scenario.supernode.capacity, 1,
-                         limits::supernode_capacity_max);
-  supernode.read_integer("uplink_kbps", scenario.supernode.uplink_kbps, 1, limits::uplink_kbps_max);
+  supernode.read_range("capacity", scenario.supernode.capacity, 1, limits::supernode_capacity_max);
+  supernode.read_range("uplink_kbps", scenario.supernode.uplink_kbps, 1, limits::uplink_kbps_max);
   const Table directory = root.get_table("directory");
-  directory.read_integer("replicas", scenario.directory.replicas, 1, config::replicas_max);
   directory.read_integer("threads", scenario.directory.threads, 1, limits::threads_max);
   directory.read_integer("sign_in_capacity", scenario.directory.sign_in_capacity, 0,
                          limits::sign_in_capacity_max);
@@ -191,14 +191,17 @@ Scenario read_scenario(config::Document document, const std::vector<std::string>
   }
   Scenario scenario;
   const auto defaults = config::Document::parse_text(default_scenario_text, "patch-morning.toml");
+  read_exact_settings(defaults.get_root(), scenario);
   read_settings(defaults.get_root(), scenario);
 
   const Table root = document.get_root();
+  read_exact_settings(root, scenario);
+  scenario.expectations = read_expectations(root.get_table("expect"));
+  document.enable_range_draws(scenario.seed);
   read_settings(root, scenario);
   const bool is_shortened = std::ranges::any_of(
       overrides, [](const std::string& assignment) { return assignment.starts_with("duration"); });
   const std::vector<std::size_t> omitted_events = read_events(root, is_shortened, scenario);
-  scenario.expectations = read_expectations(root.get_table("expect"));
   document.reject_unknown_keys();
   validate_settings(root, scenario);
   scenario.resolved_toml =

@@ -10,16 +10,13 @@
 #include "base/enum_names.hpp"
 #include "base/policy.hpp"
 #include "base/time.hpp"
+#include "config/range.hpp"
 #include "harness/emulator/link_parameters.hpp"
 
 namespace cedarline::harness {
 
-/// A uniform range. A single value in the file gives min == max.
-struct DurationRange {
-  Duration min{};
-  Duration max{};
-  bool operator==(const DurationRange&) const = default;
-};
+using config::Range;
+using DurationRange = Range<Duration>;
 
 struct PopulationSettings {
   std::uint32_t accounts = 0;
@@ -45,9 +42,10 @@ struct NatShares {
   double udp_blocked = 0;
 };
 
+/// Both are drawn once for each host.
 struct SupernodeSettings {
-  std::uint32_t capacity = 0;
-  std::uint32_t uplink_kbps = 0;
+  Range<std::int64_t> capacity;
+  Range<std::int64_t> uplink_kbps;
 };
 
 struct DirectorySettings {
@@ -78,14 +76,14 @@ struct Victims {
   std::optional<std::uint32_t> region;
 };
 
-// Each DurationRange of an event is drawn once for each victim.
+// Each Range of an event is drawn once for each victim.
 
 struct RestartEvent {
   Victims victims;
   Duration window{};
   DurationRange downtime;
   /// Total reboots of each victim, with at most 30 s up between them.
-  std::uint32_t repeat = 1;
+  Range<std::int64_t> repeat{1, 1};
   bool graceful = false;
   /// `lose_state = true` is parsed as 1.
   double lose_state_fraction = 0;
@@ -109,7 +107,7 @@ struct PartitionEvent {
 struct DegradeEvent {
   Victims victims;
   DurationRange duration;
-  double loss = 0;
+  Range<double> loss;
   DurationRange extra_delay;
 };
 

@@ -20,6 +20,30 @@ const overlay::PeerConfig& get_shared_config(const Workload& workload, const Hos
   return profile.is_eligible ? workload.eligible_config : workload.ineligible_config;
 }
 
+std::uint32_t draw_host_setting(const Scenario& scenario, Stream stream, DeviceIndex host,
+                                const Range<std::int64_t>& range) {
+  SeededRandom random(hash_integers(scenario.seed, stream, host));
+  return static_cast<std::uint32_t>(draw_in_range(random, range));
+}
+
+std::uint32_t draw_uplink_kbps(const Scenario& scenario, DeviceIndex host) {
+  return draw_host_setting(scenario, Stream::uplink, host, scenario.supernode.uplink_kbps);
+}
+
+/// Returns null if the host can use `shared_config` for the whole run, which saves memory.
+std::unique_ptr<overlay::PeerConfig> make_host_config(const Scenario& scenario, DeviceIndex host,
+                                                      const overlay::PeerConfig& shared_config) {
+  const auto& [capacity, uplink_kbps] = scenario.supernode;
+  if (!changes_policy(scenario) && capacity.min == capacity.max &&
+      uplink_kbps.min == uplink_kbps.max) {
+    return nullptr;
+  }
+  auto config = std::make_unique<overlay::PeerConfig>(shared_config);
+  config->supernode.capacity = draw_host_setting(scenario, Stream::capacity, host, capacity);
+  config->supernode.uplink_kbps = draw_uplink_kbps(scenario, host);
+  return config;
+}
+
 }  // namespace
 
 Device::Device(const Workload& workload, DeviceIndex index, HostPlatform& platform,
@@ -30,10 +54,8 @@ Device::Device(const Workload& workload, DeviceIndex index, HostPlatform& platfo
       profile_(workload.population.get_profile(index)),
       state_(state),
       link_(workload.link_environment, platform, hash_integers(index, state.boot_count),
-            platform.get_public_ip(), profile_.nat, workload.scenario.supernode.uplink_kbps) {
-  if (changes_policy(workload.scenario)) {
-    config_ = std::make_unique<overlay::PeerConfig>(get_shared_config(workload, profile_));
-  }
+            platform.get_public_ip(), profile_.nat, draw_uplink_kbps(workload.scenario, index)) {
+  config_ = make_host_config(workload.scenario, index, get_shared_config(workload, profile_));
 }
 
 UserIndex Device::get_created_user() const {

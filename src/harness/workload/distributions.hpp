@@ -77,6 +77,8 @@ enum class Stream : std::uint8_t {
   account_action,
   contact_choice,
   prober,
+  capacity,
+  uplink,
 };
 
 }  // namespace cedarline::harness

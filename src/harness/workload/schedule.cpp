@@ -18,10 +18,6 @@ constexpr DurationRange victim_query_lead{500ms, 1s};
 /// The share of the online peers that serve, at the pool's target load.
 constexpr double expected_supernode_share = 1.0 / 200;
 
-Duration draw_in_range(Random& random, const DurationRange& range) {
-  return random.draw_duration(range.min, range.max);
-}
-
 const Victims* find_victims(const ScenarioEvent& event) {
   return std::visit(
       [](const auto& action) -> const Victims* {
@@ -156,7 +152,8 @@ class ScheduleBuilder {
   void add_actions(TimePoint time, const RestartEvent& event, Random& random) {
     time += random.draw_duration({}, event.window);
     const bool loses_state = random.draw_bernoulli(event.lose_state_fraction);
-    for (std::uint32_t count = 0; count < event.repeat && time < workload_.measurement_end;
+    const std::int64_t repeat_count = draw_in_range(random, event.repeat);
+    for (std::int64_t count = 0; count < repeat_count && time < workload_.measurement_end;
          ++count) {
       add_stop(time, StopCause::restart, event.graceful);
       time += draw_in_range(random, event.downtime);
@@ -235,8 +232,9 @@ Impairment get_impairment(const Workload& workload, DeviceIndex host, TimePoint 
     if (partition != nullptr && elapsed < draw_in_range(random, partition->duration)) {
       add_partition(impairment, *partition);
     } else if (degrade != nullptr && elapsed < draw_in_range(random, degrade->duration)) {
-      impairment.extra_loss = 1 - (1 - impairment.extra_loss) * (1 - degrade->loss);
       impairment.extra_delay += draw_in_range(random, degrade->extra_delay);
+      impairment.extra_loss =
+          1 - (1 - impairment.extra_loss) * (1 - draw_in_range(random, degrade->loss));
     }
   }
   return impairment;

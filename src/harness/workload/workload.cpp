@@ -37,11 +37,12 @@ Scenario defer_policy(Scenario scenario, Duration warm_up) {
 overlay::PeerConfig make_peer_config(const Scenario& scenario,
                                      const overlay::NetworkConfig& network,
                                      overlay::SupernodeMode mode) {
-  return {.network = network,
-          .supernode = {.mode = mode,
-                        .capacity = scenario.supernode.capacity,
-                        .uplink_kbps = scenario.supernode.uplink_kbps},
-          .policy = scenario.policy};
+  return {
+      .network = network,
+      .supernode = {.mode = mode,
+                    .capacity = static_cast<std::uint32_t>(scenario.supernode.capacity.min),
+                    .uplink_kbps = static_cast<std::uint32_t>(scenario.supernode.uplink_kbps.min)},
+      .policy = scenario.policy};
 }
 
 }  // namespace
@@ -53,7 +54,7 @@ WorkloadOptions get_default_options(const Scenario& scenario) {
                                        to_seconds(1h);
   const double warm_up_seconds = std::round(std::max(
       0.7 * std::sqrt(online), cold_start_kbits_per_contact * scenario.population.contacts_mean /
-                                   scenario.supernode.uplink_kbps));
+                                   static_cast<double>(scenario.supernode.uplink_kbps.min)));
   return {.warm_up =
               from_seconds(std::clamp(warm_up_seconds, warm_up_seconds_min, warm_up_seconds_max)),
           .media_sample_fraction = concurrent_sampled_calls_max /
