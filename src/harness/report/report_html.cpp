@@ -12,6 +12,8 @@ constexpr const char* style_sheet =
 #include "embedded/report.css.inc"
     ;
 constexpr const char* script =
+#include "embedded/charts.js.inc"
+#include "embedded/elements.js.inc"
 #include "embedded/report.js.inc"
     ;
 
