@@ -1,9 +1,10 @@
 #include "directory/etcd/member_process.hpp"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
 
-#include <thread>
-
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "directory/etcd/peer_url.hpp"
@@ -19,34 +20,35 @@ constexpr auto heartbeat_interval = 30ms;
 /// A follower campaigns after one to two times this.
 constexpr auto election_timeout = 300ms;
 /// etcd keeps this many entries in memory, plus 5,000 for slow followers.
-constexpr int snapshot_interval_entries = 5000;
-/// More only add wake-ups, and one would share heartbeats with snapshots.
-constexpr unsigned go_thread_count_max = 2;
+constexpr int snapshot_interval_entries = 2000;
+/// A commit of the database costs two syncs, and the WAL already makes its entries durable.
+constexpr auto backend_commit_interval = 500ms;
+/// How late the kernel may end etcd's sleeps. Go's monitor thread asks to wake every 20 us while
+/// the process is busy, which takes a fifth of etcd's CPU time (journal/log-cost.md).
+constexpr Duration timer_slack = 2ms;
+static_assert(10 * timer_slack < heartbeat_interval);
 constexpr Duration socket_creation_timeout = 1s;
 
 std::vector<std::string> make_common_command(const Host& host, const fs::path& data_directory) {
   const rpc::TlsFiles& tls_files = host.get_tls_files();
-  std::vector<std::string> command{
-      "etcd", "--data-dir=" + data_directory.string(),
-      fmt::format("--listen-client-urls=unixs://{}", client_socket_name),
-      fmt::format("--advertise-client-urls=unixs://{}", client_socket_name),
-      fmt::format("--heartbeat-interval={}", heartbeat_interval.count()),
-      fmt::format("--election-timeout={}", election_timeout.count()),
-      fmt::format("--snapshot-count={}", snapshot_interval_entries),
-      fmt::format("--quota-backend-bytes={}", quota_size), "--pre-vote=true", "--max-wals=2",
-      "--max-snapshots=2", "--experimental-backend-bbolt-freelist-type=map",
-      // The check refuses a learner while any voter is down. plan_admission_step replaces it.
-      "--strict-reconfig-check=false",
-      // Certificates name replicas, not addresses. The chain of trust is still verified.
-      "--experimental-peer-skip-client-san-verification=true", "--enable-grpc-gateway=false",
-      "--logger=zap", "--log-level=error", "--log-outputs=stderr"};
-  for (const char* prefix : {"--", "--peer-"}) {
-    command.push_back(fmt::format("{}client-cert-auth=true", prefix));
-    command.push_back(fmt::format("{}trusted-ca-file={}", prefix, tls_files.authority.string()));
-    command.push_back(fmt::format("{}cert-file={}", prefix, tls_files.certificate.string()));
-    command.push_back(fmt::format("{}key-file={}", prefix, tls_files.private_key.string()));
-  }
-  return command;
+  return {"etcd", "--data-dir=" + data_directory.string(),
+          // Like the private key, the socket is protected by its directory's mode.
+          fmt::format("--listen-client-urls=unix://{}", client_socket_name),
+          fmt::format("--advertise-client-urls=unix://{}", client_socket_name),
+          fmt::format("--heartbeat-interval={}", heartbeat_interval.count()),
+          fmt::format("--election-timeout={}", election_timeout.count()),
+          fmt::format("--snapshot-count={}", snapshot_interval_entries),
+          fmt::format("--backend-batch-interval={}ms", backend_commit_interval.count()),
+          fmt::format("--quota-backend-bytes={}", quota_size), "--pre-vote=true", "--max-wals=2",
+          "--max-snapshots=2", "--experimental-backend-bbolt-freelist-type=map",
+          // The check refuses a learner while any voter is down. plan_admission_step replaces it.
+          "--strict-reconfig-check=false",
+          // Certificates name replicas, not addresses. The chain of trust is still verified.
+          "--experimental-peer-skip-client-san-verification=true", "--enable-grpc-gateway=false",
+          "--logger=zap", "--log-level=error", "--log-outputs=stderr",
+          "--peer-client-cert-auth=true", "--peer-trusted-ca-file=" + tls_files.authority.string(),
+          "--peer-cert-file=" + tls_files.certificate.string(),
+          "--peer-key-file=" + tls_files.private_key.string()};
 }
 
 }  // namespace
@@ -56,7 +58,8 @@ Host::Host(std::uint32_t replica_index, fs::path socket_directory, rpc::TlsFiles
       socket_directory_(std::move(socket_directory)),
       socket_directory_descriptor_(open(socket_directory_.c_str(), O_DIRECTORY | O_CLOEXEC)),
       tls_files_(std::move(tls_files)) {
-  if (!socket_directory_descriptor_.is_open()) {
+  if (!socket_directory_descriptor_.is_open() ||
+      fchmod(socket_directory_descriptor_.get(), S_IRWXU) != 0) {
     runtime::throw_system_error(socket_directory_.string());
   }
 }
@@ -71,8 +74,8 @@ runtime::ProcessOptions Host::make_process_options(const std::vector<std::string
   runtime::ProcessOptions options{
       .command = {"env", "--ignore-environment", "--ignore-signal=HUP",
                   "--chdir=" + socket_directory_.string(),
-                  fmt::format("GOMAXPROCS={}", std::clamp(std::thread::hardware_concurrency(), 1U,
-                                                          go_thread_count_max)),
+                  // More threads only add wake-ups.
+                  "GOMAXPROCS=1",
                   fmt::format("PATH={}", search_path != nullptr ? search_path : "/usr/bin")}};
   options.command.insert(options.command.end(), command.begin(), command.end());
   return options;
@@ -120,14 +123,16 @@ MemberProcess::MemberProcess(const Host& host, const fs::path& data_directory,
   fs::remove(socket_path);
   std::vector<std::string> command = make_common_command(host, data_directory);
   command.insert(command.end(), flags.begin(), flags.end());
+  // The child inherits this thread's slack. 0 restores the default.
+  prctl(PR_SET_TIMERSLACK, timer_slack.count());
+  const absl::Cleanup restore_slack = [] { prctl(PR_SET_TIMERSLACK, 0L); };
   process_.emplace(host.make_process_options(command));
   // Dialling before the socket exists would cost one reconnection back-off.
   const TimePoint deadline = runtime::read_boot_clock() + socket_creation_timeout;
   while (!fs::exists(socket_path) && runtime::read_boot_clock() < deadline &&
          !process_->wait_for_exit(2ms)) {
   }
-  client_ = std::make_shared<Client>(
-      rpc::create_channel("unix:" + socket_path, host.get_tls_files(), host.get_replica_index()));
+  client_ = std::make_shared<Client>(rpc::create_local_channel(socket_path));
 }
 
 }  // namespace cedarline::directory::etcd

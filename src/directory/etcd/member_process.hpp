@@ -12,7 +12,7 @@ namespace cedarline::directory::etcd {
 /// What every etcd process of one replica shares.
 class Host {
  public:
-  /// `socket_directory` exists.
+  /// `socket_directory` exists. Its mode is set to 0700.
   Host(std::uint32_t replica_index, std::filesystem::path socket_directory,
        rpc::TlsFiles tls_files);
 

@@ -11,6 +11,7 @@ namespace {
 /// gRPC's minimum. Its default grows to two minutes, which would delay a returning replica.
 constexpr int reconnect_backoff_ms = 100;
 constexpr int connect_timeout_ms = 3000;
+constexpr int local_window_size = 4 << 20;
 
 std::string read_pem_file(const std::filesystem::path& path) {
   auto contents = runtime::read_file(path);
@@ -20,12 +21,8 @@ std::string read_pem_file(const std::filesystem::path& path) {
   return std::move(*contents);
 }
 
-}  // namespace
-
-std::shared_ptr<grpc::Channel> create_channel(const std::string& target, const TlsFiles& tls_files,
-                                              std::uint32_t replica_index) {
+grpc::ChannelArguments make_channel_arguments() {
   grpc::ChannelArguments arguments;
-  arguments.SetSslTargetNameOverride(get_replica_name(replica_index));
   // A watch response holds up to 1,000 log entries.
   arguments.SetMaxReceiveMessageSize(-1);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, reconnect_backoff_ms);
@@ -34,6 +31,24 @@ std::shared_ptr<grpc::Channel> create_channel(const std::string& target, const T
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  return arguments;
+}
+
+}  // namespace
+
+std::shared_ptr<grpc::Channel> create_local_channel(const std::string& socket_path) {
+  grpc::ChannelArguments arguments = make_channel_arguments();
+  // A fixed window saves the pings that would size it.
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
+  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, local_window_size);
+  return grpc::CreateCustomChannel("unix:" + socket_path, grpc::InsecureChannelCredentials(),
+                                   arguments);
+}
+
+std::shared_ptr<grpc::Channel> create_channel(const std::string& target, const TlsFiles& tls_files,
+                                              std::uint32_t replica_index) {
+  grpc::ChannelArguments arguments = make_channel_arguments();
+  arguments.SetSslTargetNameOverride(get_replica_name(replica_index));
   const auto credentials =
       grpc::SslCredentials({.pem_root_certs = read_pem_file(tls_files.authority),
                             .pem_private_key = read_pem_file(tls_files.private_key),

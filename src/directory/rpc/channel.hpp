@@ -37,6 +37,9 @@ inline void require_condition(bool condition, const char* message) {
 std::shared_ptr<grpc::Channel> create_channel(const std::string& target, const TlsFiles& tls_files,
                                               std::uint32_t replica_index);
 
+/// To a Unix socket, without TLS.
+std::shared_ptr<grpc::Channel> create_local_channel(const std::string& socket_path);
+
 std::shared_ptr<grpc::ServerCredentials> create_server_credentials(const TlsFiles& tls_files);
 
 /// Sets the deadline on the monotonic clock.
