@@ -1,6 +1,6 @@
-// A log entry is the format version, an EntryHeader and any number of commands, each of which
-// starts with its CommandType. Every command carries a condition that its own effect makes false,
-// so a duplicate changes nothing.
+// A log entry is one or more batches. A batch is the format version, a BatchHeader, the size of its
+// commands and the commands, each of which starts with its CommandType. Every command carries a
+// condition that its own effect makes false, so a duplicate changes nothing.
 #pragma once
 
 #include "directory/core/location_hint.hpp"
@@ -12,7 +12,7 @@ namespace cedarline::directory {
 /// An idle replica proposes an empty entry this often.
 inline constexpr Duration heartbeat_interval = 1s;
 
-struct EntryHeader {
+struct BatchHeader {
   /// Random for each front end and each start of it.
   std::uint64_t proposer_id = 0;
   /// The proposer's estimate of the log clock (ReplicatedState::get_log_time).

@@ -26,6 +26,8 @@ constexpr Duration batch_lifetime = 3s;
 /// range resumes service in under 1 s.
 constexpr Duration repeat_timeout_min = 100ms;
 constexpr Duration repeat_timeout_max = 300ms;
+/// The replica that concatenates batches may be what lost one, so it is avoided this long.
+constexpr Duration direct_append_duration = 2s;
 
 }  // namespace
 
@@ -39,8 +41,16 @@ Proposer::Proposer(TimePoint now, const DirectoryConfig& config, std::uint64_t p
       last_append_time_(now - heartbeat_interval) {}
 
 void Proposer::open_batch(TimePoint now) {
-  waiting_.push_back(
-      {.creation_time = now, .requests = RequestsByFrontEnd(config_.front_end_count)});
+  Batch batch{.creation_time = now,
+              .due_time = now,
+              .requests = RequestsByFrontEnd(config_.front_end_count)};
+  if (batch_interval_ > 0s &&
+      std::max(last_append_time_, last_entry_time_) + batch_interval_ > now) {
+    const Duration log_time = state_.get_log_time(now);
+    batch.tick = (log_time / batch_interval_ + 1) * batch_interval_;
+    batch.due_time += *batch.tick - log_time;
+  }
+  waiting_.push_back(std::move(batch));
 }
 
 Proposer::Batch& Proposer::add_command(TimePoint now, ByteView command) {
@@ -55,12 +65,17 @@ Proposer::Batch& Proposer::add_command(TimePoint now, ByteView command) {
   return waiting_.back();
 }
 
-RequestsByFrontEnd Proposer::complete_entry(TimePoint now, const EntryHeader& header) {
+RequestsByFrontEnd Proposer::complete_entry(TimePoint now, std::span<const BatchHeader> headers) {
   const std::scoped_lock lock(mutex_);
   ++statistics_.applied_entry_count;
-  const auto batch = std::ranges::find(in_flight_, header.sequence,
+  last_entry_time_ = now;
+  const auto header = std::ranges::find(headers, proposer_id_, &BatchHeader::proposer_id);
+  if (header == headers.end()) {
+    return {};
+  }
+  const auto batch = std::ranges::find(in_flight_, header->sequence,
                                        [](const Batch& other) { return other.header.sequence; });
-  if (header.proposer_id != proposer_id_ || batch == in_flight_.end()) {
+  if (batch == in_flight_.end()) {
     return {};
   }
   last_commit_time_ = now;
@@ -77,7 +92,7 @@ Duration Proposer::get_queue_delay(TimePoint now) const {
   if (!is_committing || waiting_.empty()) {
     return {};
   }
-  return std::max(now - waiting_.front().creation_time - batch_interval_, Duration{});
+  return std::max(now - waiting_.front().due_time, Duration{});
 }
 
 bool Proposer::has_recent_commit(TimePoint now) const {
@@ -91,16 +106,20 @@ DirectoryStatistics Proposer::get_statistics() const {
 }
 
 void Proposer::handle_timeout(TimePoint now, bool is_saturated) {
-  for (Bytes& entry : collect_due_entries(now, is_saturated)) {
-    log_.append_entry(std::move(entry));
+  for (auto& [bytes, tick] : collect_due_entries(now, is_saturated)) {
+    if (tick) {
+      log_.append_scheduled_entry(std::move(bytes), *tick);
+    } else {
+      log_.append_entry(std::move(bytes));
+    }
   }
 }
 
-std::vector<Bytes> Proposer::collect_due_entries(TimePoint now, bool is_saturated) {
+std::vector<Proposer::DueEntry> Proposer::collect_due_entries(TimePoint now, bool is_saturated) {
   const std::scoped_lock lock(mutex_);
   batch_interval_ =
       std::max<Duration>(config_.batch_interval, is_saturated ? saturated_batch_interval : 0ms);
-  std::vector<Bytes> entries;
+  std::vector<DueEntry> entries;
   for (std::deque<Batch>* batches : {&in_flight_, &waiting_}) {
     while (!batches->empty() && now - batches->front().creation_time > batch_lifetime) {
       statistics_.expired_request_count += batches->front().request_count;
@@ -110,7 +129,8 @@ std::vector<Bytes> Proposer::collect_due_entries(TimePoint now, bool is_saturate
   for (Batch& batch : in_flight_) {
     if (batch.repeat_time <= now) {
       ++statistics_.repeated_entry_count;
-      entries.push_back(prepare_entry(now, batch));
+      last_repeat_time_ = now;
+      entries.push_back({prepare_entry(now, batch), std::nullopt});
     }
   }
   while (get_next_append_time() <= now) {
@@ -126,7 +146,8 @@ std::vector<Bytes> Proposer::collect_due_entries(TimePoint now, bool is_saturate
     batch.first_append_time = now;
     last_append_time_ = now;
     ++statistics_.proposed_entry_count;
-    entries.push_back(prepare_entry(now, batch));
+    const bool is_direct = now < last_repeat_time_ + direct_append_duration || now < batch.due_time;
+    entries.push_back({prepare_entry(now, batch), is_direct ? std::nullopt : batch.tick});
   }
   publish_state();
   return entries;
@@ -139,8 +160,7 @@ TimePoint Proposer::get_next_append_time() const {
   if (in_flight_.size() >= in_flight_count_max) {
     return no_deadline;
   }
-  return std::max(waiting_.back().creation_time,
-                  last_append_time_ + (waiting_.size() > 1 ? Duration{} : batch_interval_));
+  return waiting_.size() > 1 ? waiting_.back().creation_time : waiting_.back().due_time;
 }
 
 void Proposer::publish_state() {
@@ -156,8 +176,9 @@ Bytes Proposer::prepare_entry(TimePoint now, Batch& batch) {
   batch.repeat_time = now + std::clamp(2 * commit_latency_.get_retransmit_timeout(),
                                        repeat_timeout_min, repeat_timeout_max);
   Bytes entry;
-  entry.reserve(1 + sizeof(EntryHeader) + batch.commands.size());
-  append_values(entry, format_version, batch.header);
+  entry.reserve(1 + sizeof(BatchHeader) + sizeof(std::uint32_t) + batch.commands.size());
+  append_values(entry, format_version, batch.header,
+                static_cast<std::uint32_t>(batch.commands.size()));
   append_elements(entry, batch.commands);
   return entry;
 }

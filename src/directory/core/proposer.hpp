@@ -56,7 +56,8 @@ using RequestsByFrontEnd = std::vector<PendingRequests>;
 
 /// Gathers commands into log entries, and proposes each until it is applied or too old. A read
 /// joins an entry without a command: the entry's return proves that the state is current.
-/// Thread-safe.
+/// While the log is busy, all replicas propose at the same ticks of the log clock, so that their
+/// batches can share an entry. Thread-safe.
 class Proposer {
  public:
   Proposer(TimePoint now, const DirectoryConfig& config, std::uint64_t proposer_id,
@@ -73,8 +74,9 @@ class Proposer {
     add_command(now, command).requests[front_end_index].add_request(std::move(pending));
   }
 
-  /// Returns the requests that waited for the applied entry, if it is this proposer's.
-  RequestsByFrontEnd complete_entry(TimePoint now, const EntryHeader& header);
+  /// Returns the requests that waited for the applied entry, which holds at most one batch of this
+  /// proposer.
+  RequestsByFrontEnd complete_entry(TimePoint now, std::span<const BatchHeader> headers);
 
   /// Returns how long commands wait because the log is slower than their arrival. A log that
   /// commits nothing is not overloaded but without a leader, so that gives 0.
@@ -89,18 +91,26 @@ class Proposer {
  private:
   struct Batch {
     TimePoint creation_time;
+    TimePoint due_time;
+    /// `due_time` in log time, if the batch waits for a multiple of the batch interval.
+    std::optional<Duration> tick;
     TimePoint first_append_time;
     TimePoint repeat_time;
-    EntryHeader header;
+    BatchHeader header;
     Bytes commands;
     RequestsByFrontEnd requests;
     std::size_t request_count = 0;
   };
 
+  struct DueEntry {
+    Bytes bytes;
+    std::optional<Duration> tick;
+  };
+
   TimePoint get_next_append_time() const;
   void open_batch(TimePoint now);
   Batch& add_command(TimePoint now, ByteView command);
-  std::vector<Bytes> collect_due_entries(TimePoint now, bool is_saturated);
+  std::vector<DueEntry> collect_due_entries(TimePoint now, bool is_saturated);
   Bytes prepare_entry(TimePoint now, Batch& batch);
   void publish_state();
 
@@ -121,6 +131,9 @@ class Proposer {
   Duration batch_interval_ = config_.batch_interval;
   TimePoint last_append_time_;
   TimePoint last_commit_time_ = TimePoint::min();
+  /// Of any proposer.
+  TimePoint last_entry_time_ = TimePoint::min();
+  TimePoint last_repeat_time_ = TimePoint::min();
   RttEstimator commit_latency_;
 };
 

@@ -34,8 +34,7 @@ bool is_condition_met(const SessionRow& row, const SignInCommand& command) {
              : row.generation == command.condition;
 }
 
-std::vector<UserId> list_sign_in_users(wire::Reader commands) {
-  std::vector<UserId> users;
+void collect_sign_in_users(wire::Reader commands, std::vector<UserId>& users) {
   while (commands.is_valid() && commands.get_remaining_size() > 0) {
     if (const auto type = commands.read<CommandType>(); type == CommandType::protobuf) {
       read_protobuf_command(commands);
@@ -43,7 +42,6 @@ std::vector<UserId> list_sign_in_users(wire::Reader commands) {
       users.push_back(read_sign_in_command(commands, type).user);
     }
   }
-  return users;
 }
 
 }  // namespace
@@ -78,13 +76,32 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
   }
 }
 
-EntryHeader ReplicatedState::apply_entry(TimePoint now, Revision revision, ByteView entry) {
-  wire::Reader reader = open_versioned_value(entry, "a log entry");
-  const auto header = reader.read<EntryHeader>();
+std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision revision,
+                                                      ByteView entry) {
+  std::vector<BatchHeader> headers;
+  std::vector<wire::Reader> commands;
+  std::vector<UserId> users;
+  do {
+    wire::Reader reader = open_versioned_value(entry, "a log entry");
+    headers.push_back(reader.read<BatchHeader>());
+    commands.emplace_back(reader.read_bytes(reader.read<std::uint32_t>()));
+    CEDARLINE_CHECK(reader.is_valid());
+    collect_sign_in_users(commands.back(), users);
+    entry = reader.read_remaining();
+  } while (!entry.empty());
   // This is the only thread that writes, so it may read without the lock.
-  sessions_.prefetch_rows(list_sign_in_users(reader));
+  sessions_.prefetch_rows(users);
   const std::scoped_lock lock(mutex_);
-  advance_clocks(now, header);
+  for (std::size_t index = 0; index < headers.size(); ++index) {
+    advance_clocks(now, headers[index]);
+    apply_commands(now, commands[index]);
+  }
+  sessions_.persist_changes();
+  store_.commit_revision(revision);
+  return headers;
+}
+
+void ReplicatedState::apply_commands(TimePoint now, wire::Reader reader) {
   // Skipping a command that other replicas apply would diverge from them, so a bad one is fatal.
   while (reader.get_remaining_size() > 0) {
     const auto type = reader.read<CommandType>();
@@ -98,12 +115,9 @@ EntryHeader ReplicatedState::apply_entry(TimePoint now, Revision revision, ByteV
     }
   }
   CEDARLINE_CHECK(reader.is_valid());
-  sessions_.persist_changes();
-  store_.commit_revision(revision);
-  return header;
 }
 
-void ReplicatedState::advance_clocks(TimePoint now, const EntryHeader& header) {
+void ReplicatedState::advance_clocks(TimePoint now, const BatchHeader& header) {
   const Duration entry_time = std::max(last_entry_time_, Duration(header.log_time_ns));
   const Duration elapsed = std::min(entry_time - last_entry_time_, entry_gap_max);
   last_entry_time_ = entry_time;

@@ -21,8 +21,8 @@ class ReplicatedState {
   ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_index,
                   std::uint32_t replica_count);
 
-  /// Excludes readers, so that they see only whole entries.
-  EntryHeader apply_entry(TimePoint now, Revision revision, ByteView entry);
+  /// Excludes readers, so that they see only whole entries. Returns the header of each batch.
+  std::vector<BatchHeader> apply_entry(TimePoint now, Revision revision, ByteView entry);
   /// Held around any other write to the store.
   [[nodiscard]] std::unique_lock<std::shared_mutex> lock_for_writing() {
     return std::unique_lock(mutex_);
@@ -48,7 +48,8 @@ class ReplicatedState {
   std::uint32_t get_live_replica_count() const { return live_replica_count_; }
 
  private:
-  void advance_clocks(TimePoint now, const EntryHeader& header);
+  void advance_clocks(TimePoint now, const BatchHeader& header);
+  void apply_commands(TimePoint now, wire::Reader reader);
   void apply_sign_in(const SignInCommand& command);
   void apply_command(TimePoint now, const proto::Command& command);
   void apply_account_creation(UserId user, const proto::AccountCreation& creation);

@@ -7,12 +7,14 @@
 #include <optional>
 
 #include "base/bytes.hpp"
+#include "base/time.hpp"
 
 namespace cedarline::directory {
 
 /// The position of an entry in the log. It rises strictly, with gaps; 0 precedes every entry.
 enum class Revision : std::uint64_t {};
 
+/// Before concatenation.
 inline constexpr std::size_t log_entry_size_max = std::size_t{256} * 1024;
 
 /// Every replica is given each committed entry once, in revision order, through
@@ -24,6 +26,12 @@ class ReplicatedLog {
   /// Proposes an entry without blocking. It may be committed late, out of order, more than once or
   /// never; the proposer learns of a commit only by receiving the entry.
   virtual void append_entry(Bytes entry) = 0;
+
+  /// The same for an entry that was due at `tick`, in log time, as those of other replicas may be.
+  /// The log may concatenate them: the result is an entry too.
+  virtual void append_scheduled_entry(Bytes entry, Duration /*tick*/) {
+    append_entry(std::move(entry));
+  }
 };
 
 /// One replica's applied state. At every committed revision it holds the whole state, so a copy of

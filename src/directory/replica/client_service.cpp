@@ -4,6 +4,7 @@
 
 #include "directory/core/epoch_floor.hpp"
 #include "directory/replica/front_end_loop.hpp"
+#include "directory/supervisor/batch_router.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/log_follower.hpp"
 #include "runtime/clock.hpp"
@@ -85,6 +86,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   }
 
   void exchange_state(TimePoint now) {
+    router_.update_leader();
     const ReplicaConfig latest_config = service_.config.load();
     core_.admission.set_tier_capacity(latest_config.sign_in_capacity);
     DirectoryStatistics statistics = core_.proposer.get_statistics();
@@ -97,8 +99,14 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   }
 
   void append_entry(Bytes entry) override {
-    if (const auto member = state_.voting_member.load(); member && is_caught_up_) {
-      member->client->append_entry(entry);
+    if (is_caught_up_) {
+      state_.append_entry(entry);
+    }
+  }
+
+  void append_scheduled_entry(Bytes entry, Duration tick) override {
+    if (is_caught_up_) {
+      router_.route_batch(entry, tick);
     }
   }
 
@@ -149,6 +157,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   std::atomic<bool> is_caught_up_ = false;
   /// The follower has delivered a loss marker, after which this service applies nothing.
   bool has_ended_ = false;
+  BatchRouter router_{state_};
   DirectoryCore core_;
   std::deque<FrontEndLoop> front_ends_;
   runtime::EventLoop loop_;

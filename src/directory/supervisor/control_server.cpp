@@ -91,6 +91,14 @@ class ControlService final : public rpc::ControlV1::Service {
     });
   }
 
+  Status AppendBatches(ServerContext*, grpc::ServerReader<rpc::ScheduledBatch>* stream,
+                       rpc::Empty*) override {
+    for (rpc::ScheduledBatch batch; stream->Read(&batch);) {
+      state_.batch_combiner.add_batch(batch);
+    }
+    return Status::OK;
+  }
+
  private:
   ReplicaState& state_;
 };

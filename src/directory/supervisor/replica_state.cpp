@@ -38,4 +38,10 @@ void ReplicaState::set_polling_urgent(bool is_urgent) {
   }
 }
 
+void ReplicaState::append_entry(ByteView entry) const {
+  if (const auto member = voting_member.load()) {
+    member->client->append_entry(entry);
+  }
+}
+
 }  // namespace cedarline::directory

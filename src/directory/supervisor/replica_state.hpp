@@ -3,6 +3,7 @@
 #include "directory/disk/data_directory.hpp"
 #include "directory/etcd/member_process.hpp"
 #include "directory/store/rocks_store.hpp"
+#include "directory/supervisor/batch_combiner.hpp"
 #include "directory/supervisor/peer_monitor.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
 #include "directory/transfer/export_table.hpp"
@@ -31,6 +32,9 @@ class ReplicaState final : public SupervisorState {
   /// `replica_index` is not the own index.
   PeerMonitor& get_peer(std::uint32_t replica_index) const { return *peers_.at(replica_index); }
 
+  /// Does not block. The entry is dropped unless the local member is a voter.
+  void append_entry(ByteView entry) const;
+
   const SupervisorOptions options;
   const DataDirectory data_directory;
   const etcd::Host host;
@@ -38,6 +42,9 @@ class ReplicaState final : public SupervisorState {
 
   /// Written by the owner of the store.
   Guarded<std::weak_ptr<RocksStore>> store;
+
+  BatchCombiner batch_combiner{options.peer_addresses.size(),
+                               [this](ByteView entry) { append_entry(entry); }};
 
  private:
   recovery::ClusterView get_peer_view() const override;

@@ -22,6 +22,10 @@ class ControlClient {
     return rpc::call_method(stub_, method, request, timeout);
   }
 
+  auto open_batch_stream(grpc::ClientContext& context, rpc::Empty& response) {
+    return stub_.AppendBatches(&context, &response);
+  }
+
   void download_export(const rpc::Manifest& manifest, const std::filesystem::path& output_directory,
                        const DownloadOptions& options);
 
