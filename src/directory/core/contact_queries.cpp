@@ -1,5 +1,7 @@
 #include "directory/core/contact_queries.hpp"
 
+#include <ranges>
+
 #include "crypto/user_name.hpp"
 
 namespace cedarline::directory {
@@ -55,14 +57,23 @@ proto::Response ContactQueries::get_access(UserId contact) const {
 proto::Response ContactQueries::get_change_results(const proto::ListChanges& changes) const {
   proto::Response response;
   *response.mutable_own_access() = evaluate_access(user_, account_);
-  for (const proto::ListChange& change : changes.changes()) {
+  for (int index = 0; index < changes.changes_size(); ++index) {
+    const proto::ListChange& change = changes.changes(index);
     const UserId target = crypto::derive_user_id(change.user_name());
     const auto other_account = accounts_.find_account(change.user_name());
     proto::Access& access = *response.add_contacts();
-    const bool is_listed =
+    // The state is that after the last change, so the later removals are taken back.
+    bool is_listed =
         change.is_block_list() ? account_.has_blocked(target) : account_.has_contact(target);
-    const bool is_full = change.is_block_list() ? account_.blocked.size() >= blocked_users_max
-                                                : account_.contacts.size() >= contacts_max;
+    std::size_t list_size =
+        change.is_block_list() ? account_.blocked.size() : account_.contacts.size();
+    for (const proto::ListChange& later : changes.changes() | std::views::drop(index + 1)) {
+      if (later.is_removal() && later.is_block_list() == change.is_block_list()) {
+        is_listed |= later.user_name() == change.user_name();
+        ++list_size;
+      }
+    }
+    const bool is_full = list_size >= (change.is_block_list() ? blocked_users_max : contacts_max);
     if (!change.is_removal() && !(is_listed && other_account)) {
       access.set_error_code(to_underlying(other_account && is_full ? ErrorCode::limit_exceeded
                                                                    : ErrorCode::unknown_user));

@@ -13,10 +13,6 @@ namespace proto = directory::proto;
 
 constexpr std::size_t waiting_count_max = contacts_max + blocked_users_max;
 
-const std::string& get_changed_user(const proto::SessionRequest& request) {
-  return request.change_lists().changes(0).user_name();
-}
-
 }  // namespace
 
 void RequestQueue::add_request(TimePoint now, proto::SessionRequest request, TimePoint deadline,
@@ -69,13 +65,9 @@ void RequestQueue::handle_timeout(TimePoint now) {
 std::list<RequestQueue::Entry> RequestQueue::take_batch(TimePoint now) {
   std::list<Entry> batch;
   const auto can_join_batch = [&](const proto::SessionRequest& request) {
-    return batch.size() < directory::changes_per_write_max &&
-           std::ranges::all_of(
-               batch,
-               [&](const Entry& other) {
-                 return request.has_change_lists() && other.request.has_change_lists() &&
-                        get_changed_user(request) != get_changed_user(other.request);
-               });
+    return batch.empty() ||
+           (batch.size() < directory::changes_per_write_max && request.has_change_lists() &&
+            batch.front().request.has_change_lists());
   };
   while (!waiting_.empty() && waiting_.front().deadline > now &&
          can_join_batch(waiting_.front().request)) {

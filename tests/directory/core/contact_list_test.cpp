@@ -97,6 +97,36 @@ TEST_F(ContactListTest, PipelinedChangesAreBatchedAndKeepTheirOrder) {
   EXPECT_EQ(fetch_list(ann).value().contacts.size(), names.size() - 1);
 }
 
+TEST_F(ContactListTest, PipelinedChangesOfOneContactShareRequests) {
+  SessionDevice& ann = add_signed_in_device("ann");
+  network.one_way_delay = 100ms;
+  constexpr std::size_t change_count = 300;
+  std::size_t success_count = 0;
+  for (std::size_t index = 0; index < change_count; ++index) {
+    ann.get_session().change_list(
+        network.now, index % 2 == 0 ? CommandKind::remove_contact : CommandKind::add_contact, "bob",
+        [&](TimePoint, const auto& result) { success_count += result ? 1 : 0; });
+  }
+  EXPECT_EQ(fetch_list(ann).value().contacts.size(), 1);
+  EXPECT_EQ(success_count, change_count);
+}
+
+TEST_F(ContactListTest, AdditionToFullListIsRefusedAlthoughItsRequestThenRemovesAContact) {
+  const std::vector<std::string> names = import_accounts(contacts_max);
+  std::vector<UserId> users(names.size());
+  std::ranges::transform(names, users.begin(), crypto::derive_user_id);
+  cluster.import_account({.name = "ann", .contacts = users}, password);
+  SessionDevice& ann = add_signed_in_device("ann");
+  std::vector<ErrorCode> errors;
+  // The first is sent alone.
+  for (int count = 0; count < 2; ++count) {
+    ann.get_session().change_list(network.now, CommandKind::add_contact, "bob",
+        [&](TimePoint, const auto& result) { errors.push_back(result.error().code); });
+  }
+  EXPECT_TRUE(change_list(ann, CommandKind::remove_contact, names.front()));
+  EXPECT_EQ(errors, std::vector(2, ErrorCode::limit_exceeded));
+}
+
 TEST_F(ContactListTest, DelayedWriteWithUnknownOutcomeDoesNotUndoLaterOne) {
   SessionDevice& ann = add_signed_in_device("ann");
   std::vector<Packet> delayed;
