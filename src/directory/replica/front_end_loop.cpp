@@ -1,5 +1,7 @@
 #include "directory/replica/front_end_loop.hpp"
 
+#include <thread>
+
 #include "base/result.hpp"
 #include "runtime/files.hpp"
 
@@ -9,6 +11,9 @@ namespace {
 constexpr int socket_buffer_size = 8 << 20;
 /// For the whole replica. Leaves descriptors for the store under a limit of 20,000.
 constexpr std::size_t tcp_connections_max = 16'000;
+/// A wake-up costs as much CPU time as several requests, and a request waits for its batch anyway.
+/// So while datagrams arrive closer together than this, they are read only this often.
+constexpr Duration receive_interval = 2ms;
 
 runtime::SocketTransport bind_transport(runtime::EventLoop& loop, const ReplicaConfig& config) {
   try {
@@ -37,6 +42,23 @@ FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const Repli
     if (is_caught_up) {
       front_end_.set_queue_delay(now - datagram.arrival_time);
       driver_.handle_datagram(now, datagram.source, datagram.bytes);
+      schedule_sleep(datagram.arrival_time);
+    }
+  });
+}
+
+// The sleep follows the current batch of datagrams. With a backlog, its end has already passed.
+void FrontEndLoop::schedule_sleep(TimePoint arrival_time) {
+  if (arrival_time > std::exchange(last_arrival_time_, arrival_time) + receive_interval ||
+      std::exchange(is_sleep_scheduled_, true)) {
+    return;
+  }
+  loop_.post([this] {
+    is_sleep_scheduled_ = false;
+    if (posted_answer_count_ == 0) {
+      const TimePoint end_time =
+          std::min(last_arrival_time_ + receive_interval, front_end_.poll_timeout());
+      std::this_thread::sleep_for(end_time - runtime::read_boot_clock());
     }
   });
 }
@@ -47,9 +69,12 @@ void FrontEndLoop::run_until_stopped(const std::stop_token& stop_token) {
 }
 
 void FrontEndLoop::post_answers(PendingRequests requests) {
+  ++posted_answer_count_;
   loop_.post([this, requests = std::move(requests)]() mutable {
     front_end_.answer_requests(runtime::read_boot_clock(), std::move(requests));
     driver_.update_timer();
+    // After the transport has flushed the answers.
+    loop_.post([this] { --posted_answer_count_; });
   });
 }
 

@@ -28,6 +28,8 @@ class FrontEndLoop {
   DirectoryStatistics get_statistics() const { return statistics_.load(); }
 
  private:
+  void schedule_sleep(TimePoint arrival_time);
+
   Policy policy_;
   crypto::SecureRandom random_;
   runtime::EventLoop loop_;
@@ -35,6 +37,9 @@ class FrontEndLoop {
   FrontEnd front_end_;
   runtime::NodeDriver driver_;
   Guarded<DirectoryStatistics> statistics_;
+  TimePoint last_arrival_time_;
+  bool is_sleep_scheduled_ = false;
+  std::atomic<std::uint32_t> posted_answer_count_ = 0;
 };
 
 }  // namespace cedarline::directory
