@@ -10,8 +10,8 @@ namespace cedarline {
 /// because a spurious retransmission costs one datagram and a late one can fail a call.
 class RttEstimator {
  public:
-  void add_sample(Duration sample) {
-    sample = std::clamp<Duration>(sample, 1us, sample_max);
+  void add_sample(Duration rtt) {
+    const ShortDuration sample = std::clamp<Duration>(rtt, 1us, sample_max);
     if (!has_sample()) {
       smoothed_ = sample;
       deviation_ = sample / 8;
@@ -22,9 +22,9 @@ class RttEstimator {
   }
 
   bool has_sample() const { return smoothed_ != Duration{}; }
-  Duration get_rtt() const { return has_sample() ? smoothed_ : initial_rtt; }
+  Duration get_rtt() const { return has_sample() ? Duration(smoothed_) : initial_rtt; }
   Duration get_retransmit_timeout() const {
-    return get_rtt() + std::max(4 * deviation_, margin_min);
+    return get_rtt() + std::max(4 * Duration(deviation_), margin_min);
   }
 
  private:
@@ -33,8 +33,11 @@ class RttEstimator {
   /// Bounds the effect of a sample taken across a suspend.
   static constexpr Duration sample_max = 2s;
 
-  Duration smoothed_{};
-  Duration deviation_{};
+  using ShortDuration = std::chrono::duration<std::int32_t, Duration::period>;
+  static_assert(sample_max <= ShortDuration::max());
+
+  ShortDuration smoothed_{};
+  ShortDuration deviation_{};
 };
 
 }  // namespace cedarline

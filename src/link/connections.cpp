@@ -17,14 +17,6 @@ constexpr Duration hello_interval_min = 100ms;
 constexpr Duration sweep_interval = 15s;
 constexpr ByteArray<1> empty_frame{to_underlying(FrameType::empty)};
 
-template <typename Map>
-Link* find_or_null(const Map& map, const typename Map::key_type& key) {
-  const auto entry = map.find(key);
-  Link* link = entry == map.end() ? nullptr : entry->second;
-  prefetch_object(link);
-  return link;
-}
-
 }  // namespace
 
 Connections::Connections(const Dependencies& dependencies, Owner& owner)
@@ -34,37 +26,15 @@ Connections::Connections(const Dependencies& dependencies, Owner& owner)
 
 void Connections::set_ticket(const crypto::Ticket* ticket) {
   ticket_ = ticket;
-  for (const auto& [address, link] : initiated_by_address_) {
-    reset_link(*link);
-  }
+  links_.reset_initiated_links();
 }
 
 Link& Connections::connect(TimePoint now, const Address& address) {
-  Link*& link = initiated_by_address_[address];
-  if (link == nullptr) {
-    const LinkId id{++created_link_count_};
-    link = &(links_[id] = Link{.id = id,
-                               .is_initiator = true,
-                               .remote = {address},
-                               .receive_time = now,
-                               .send_time = now});
+  if (Link* link = links_.find_initiated_link(address)) {
+    return *link;
   }
-  recent_link_ = link;
-  prefetch_object(link);
-  return *link;
-}
-
-Link* Connections::find_link(LinkId id) {
-  if (recent_link_ != nullptr && recent_link_->id == id) {
-    return recent_link_;
-  }
-  const auto entry = links_.find(id);
-  return entry == links_.end() ? nullptr : &entry->second;
-}
-
-void Connections::reset_link(Link& link) {
-  initiated_.erase(link.connection_id);
-  link.state = Link::State::idle;
+  return links_.add_link(
+      {.remote = {address}, .is_initiator = true, .receive_time = now, .send_time = now});
 }
 
 void Connections::erase_idle_links(TimePoint now) {
@@ -72,19 +42,15 @@ void Connections::erase_idle_links(TimePoint now) {
     return;
   }
   next_sweep_time_ = now + sweep_interval;
-  recent_link_ = nullptr;
-  absl::erase_if(links_, [&](const auto& entry) {
-    const Link& link = entry.second;
+  links_.erase_links([&](const Link& link) {
     if (now - link.receive_time < link_idle_timeout ||
         (link.is_initiator && now - link.send_time < link_idle_timeout)) {
       return false;
     }
-    if (link.is_initiator) {
-      initiated_.erase(link.connection_id);
-      initiated_by_address_.erase(link.remote.address);
-    } else {
-      accepted_.erase(link.connection_id);
-      anonymous_link_count_ -= link.remote_session ? 0 : 1;
+    if (!link.is_initiator) {
+      path_challenges_.erase(link.id);
+      --accepted_link_count_;
+      anonymous_link_count_ -= link.has_remote_session ? 0 : 1;
     }
     return true;
   });
@@ -93,19 +59,16 @@ void Connections::erase_idle_links(TimePoint now) {
 void Connections::handle_unanswered_request(TimePoint now, Link& link) {
   if (link.is_initiator && link.state != Link::State::awaiting_cookie &&
       now - link.receive_time >= nat_timeout_min) {
-    reset_link(link);
+    links_.reset_link(link);
   }
 }
 
 bool Connections::prepare_to_send(TimePoint now, Link& link) {
   if (link.is_initiator && now - link.send_time >= link_idle_timeout - 1s) {
-    reset_link(link);  // The responder may have forgotten it.
+    links_.reset_link(link);  // The responder may have forgotten it.
   }
   if (link.state == Link::State::idle) {
-    link.state = Link::State::awaiting_cookie;
-    link.connection_id = ConnectionId{dependencies_.random()};
-    link.hello_count = 0;
-    initiated_[link.connection_id] = &link;
+    links_.start_handshake(link, ConnectionId{dependencies_.random()});
   }
   if (link.state != Link::State::awaiting_cookie) {
     return true;
@@ -129,9 +92,6 @@ void Connections::send_hello(TimePoint now, Link& link) {
     if (protocol == dependencies_.preferred_protocol || uses_both_protocols) {
       dependencies_.transport.send({link.remote.address, protocol}, hello.get_view());
     }
-  }
-  if (link.hello_count == 0) {
-    link.hello_time = now;
   }
   link.hello_count = std::min<std::uint8_t>(link.hello_count + 1, confirmed_udp_hello_count);
   link.send_time = now;
@@ -236,7 +196,7 @@ void Connections::handle_responder_datagram(TimePoint now, const Endpoint& sourc
   } else if (type == DatagramType::open) {
     handle_open(now, source, connection_id, reader);
   } else if (type == DatagramType::to_responder) {
-    Link* link = find_or_null(accepted_, connection_id);
+    Link* link = links_.find_accepted_link(connection_id);
     wire::Writer frame;
     if (link == nullptr) {
       ++dependencies_.drops.unauthenticated;
@@ -258,7 +218,7 @@ void Connections::handle_responder_datagram(TimePoint now, const Endpoint& sourc
 void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& source,
                                             DatagramType type, ConnectionId connection_id,
                                             wire::Reader& reader) {
-  Link* link = find_or_null(initiated_, connection_id);
+  Link* link = links_.find_initiated_link(connection_id);
   if (link == nullptr || source.address != link->remote.address) {
     ++dependencies_.drops.unauthenticated;
     return;
@@ -275,7 +235,7 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
     }
   } else if ((type == DatagramType::unknown_link && link->state == established) ||
              (type == DatagramType::cookie_rejected && link->state == opening)) {
-    reset_link(*link);
+    links_.reset_link(*link);
     prepare_to_send(now, *link);
   }
 }
@@ -290,7 +250,7 @@ void Connections::handle_cookie(TimePoint now, const Endpoint& source, Link& lin
   }
   // The first exchange over TCP includes the connection's own handshake.
   if (link.hello_count == 1 && source.protocol == Protocol::udp) {
-    link.rtt.add_sample(now - link.hello_time);
+    link.rtt.add_sample(now - link.send_time);
   }
   link.remote = source;
   link.state = Link::State::opening;
@@ -309,7 +269,7 @@ void Connections::handle_open(TimePoint now, const Endpoint& source, ConnectionI
     return;
   }
   wire::Writer frame;
-  Link* link = find_or_null(accepted_, connection_id);
+  Link* link = links_.find_accepted_link(connection_id);
   if (link == nullptr) {
     if (cookie != compute_cookie(now, source, connection_id) &&
         cookie != compute_cookie(now - link_cookie_period, source, connection_id)) {
@@ -317,7 +277,7 @@ void Connections::handle_open(TimePoint now, const Endpoint& source, ConnectionI
       send_notice(source, DatagramType::cookie_rejected, connection_id);
       return;
     }
-    if (accepted_.size() >= accepted_links_max ||
+    if (accepted_link_count_ >= accepted_links_max ||
         (!ticket && anonymous_link_count_ >= anonymous_links_max) ||
         !open_limiter_.try_consume(now, open_rate)) {
       return;
@@ -334,12 +294,13 @@ void Connections::handle_open(TimePoint now, const Endpoint& source, ConnectionI
       return;
     }
     if (ticket) {
+      candidate.has_remote_session = true;
       candidate.remote_session = SessionId{ticket->claims.user, ticket->claims.epoch};
     } else {
       ++anonymous_link_count_;
     }
-    candidate.id = LinkId{++created_link_count_};
-    link = accepted_[connection_id] = &(links_[candidate.id] = candidate);
+    ++accepted_link_count_;
+    link = &links_.add_link(candidate);
   } else if (!decrypt_packet(*link, reader, frame)) {
     return;
   }
@@ -368,7 +329,6 @@ bool Connections::decrypt_packet(Link& link, wire::Reader& packet, wire::Writer&
 }
 
 void Connections::handle_frame(TimePoint now, const Endpoint& source, Link& link, ByteView frame) {
-  recent_link_ = &link;
   link.receive_time = now;
   link.state = Link::State::established;
   // An unvalidated address is never sent more bytes than came from it.
@@ -384,22 +344,23 @@ void Connections::handle_frame(TimePoint now, const Endpoint& source, Link& link
                response.write(FrameType::path_response, reader.read<PathToken>()).get_view());
   } else if (type == FrameType::path_response) {
     // A wrong token ends the challenge too, so each token can be guessed once.
-    if (link.unvalidated_remote && reader.read<PathToken>() == link.path_token) {
-      link.remote = *link.unvalidated_remote;
+    if (const auto challenge = path_challenges_.extract(link.id);
+        challenge && reader.read<PathToken>() == challenge.mapped().token) {
+      link.remote = challenge.mapped().endpoint;
     }
-    link.unvalidated_remote.reset();
   } else if (type != FrameType::empty && !owner_.handle_frame(now, link, type, reader)) {
     ++dependencies_.drops.malformed;
   }
 }
 
 void Connections::challenge_path(const Endpoint& source, Link& link) {
-  if (link.unvalidated_remote != source) {
-    link.unvalidated_remote = source;
-    link.path_token = dependencies_.random.draw_bytes<sizeof(PathToken)>();
+  const auto [entry, is_new] = path_challenges_.try_emplace(link.id);
+  PathChallenge& challenge = entry->second;
+  if (is_new || challenge.endpoint != source) {
+    challenge = {source, dependencies_.random.draw_bytes<sizeof(PathToken)>()};
   }
   wire::Writer frame;
-  frame.write(FrameType::path_challenge, link.path_token);
+  frame.write(FrameType::path_challenge, challenge.token);
   wire::Writer datagram;
   write_prefix(datagram, DatagramType::to_initiator, link.connection_id);
   send_packet(link, source, datagram, frame.get_view(), TrafficClass::attachment);

@@ -4,20 +4,16 @@
 #include <optional>
 #include <span>
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include "base/node.hpp"
-#include "base/prefetch.hpp"
 #include "base/rate_limiter.hpp"
-#include "base/rtt_estimator.hpp"
-#include "crypto/replay_window.hpp"
 #include "crypto/ticket.hpp"
-#include "link/messages.hpp"
+#include "link/link_set.hpp"
 
 namespace cedarline::link {
 
-/// Accepted links cost about 300 bytes each. Past a limit, handshakes are dropped.
+/// Accepted links cost about 230 bytes each. Past a limit, handshakes are dropped.
 inline constexpr std::size_t accepted_links_max = 32'768;
 inline constexpr std::size_t anonymous_links_max = 4096;
 
@@ -31,35 +27,6 @@ struct Dependencies {
   const Protocol& preferred_protocol;
   DropCounters& drops;
   bool accepts_links = true;
-};
-
-struct Link {
-  enum class State : std::uint8_t {
-    idle,  ///< The next transmission starts a handshake.
-    awaiting_cookie,
-    opening,  ///< Has keys. Each packet repeats the credentials until one is answered.
-    established,
-  };
-
-  LinkId id{};
-  State state = State::idle;
-  bool is_initiator = false;
-  std::uint8_t hello_count = 0;
-  Endpoint remote;
-  ConnectionId connection_id{};
-  std::uint64_t cookie = 0;
-  crypto::Key send_key{};
-  crypto::Key receive_key{};
-  std::uint64_t sent_packet_count = 0;
-  crypto::ReplayWindow replay_window;
-  std::optional<SessionId> remote_session;
-  RttEstimator rtt;
-  TimePoint hello_time;
-  TimePoint receive_time;
-  TimePoint send_time;
-  /// The initiator's new endpoint, until it echoes path_token.
-  std::optional<Endpoint> unvalidated_remote;
-  PathToken path_token{};
 };
 
 class Connections {
@@ -83,8 +50,10 @@ class Connections {
 
   /// References to links stay valid until the next handle_datagram or erase_idle_links.
   Link& connect(TimePoint now, const Address& address);
-  Link* find_link(LinkId id);
-  bool has_link_to(const Address& address) const { return initiated_by_address_.contains(address); }
+  Link* find_link(LinkId id) { return links_.find_link(id); }
+  bool has_link_to(const Address& address) const {
+    return links_.find_initiated_link(address) != nullptr;
+  }
 
   bool is_udp_confirmed(TimePoint now) const { return now < udp_confirmation_expiry_; }
 
@@ -99,14 +68,15 @@ class Connections {
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
   void erase_idle_links(TimePoint now);
 
-  void prefetch_tables() const {
-    initiated_by_address_.prefetch(Address{});
-    initiated_.prefetch(ConnectionId{});
-    prefetch_object(recent_link_);
-  }
+  void prefetch_links() const { links_.prefetch_links(); }
 
  private:
-  void reset_link(Link& link);
+  /// An initiator's new endpoint, until it echoes the token.
+  struct PathChallenge {
+    Endpoint endpoint;
+    PathToken token{};
+  };
+
   void send_hello(TimePoint now, Link& link);
   void send_notice(const Endpoint& destination, DatagramType type, ConnectionId connection_id);
   void send_packet(Link& link, const Endpoint& destination, wire::Writer& datagram, ByteView frame,
@@ -131,13 +101,9 @@ class Connections {
   Owner& owner_;
   const crypto::Ticket* ticket_ = nullptr;
   crypto::ShortKey cookie_key_;
-  absl::node_hash_map<LinkId, Link> links_;
-  absl::flat_hash_map<Address, Link*> initiated_by_address_;
-  absl::flat_hash_map<ConnectionId, Link*> initiated_;
-  absl::flat_hash_map<ConnectionId, Link*> accepted_;
-  /// The link last connected or received on, which is nearly always the next one looked up.
-  Link* recent_link_ = nullptr;
-  std::uint32_t created_link_count_ = 0;
+  LinkSet links_;
+  absl::btree_map<LinkId, PathChallenge> path_challenges_;
+  std::uint32_t accepted_link_count_ = 0;
   std::uint32_t anonymous_link_count_ = 0;
   RateLimiter open_limiter_;
   /// Separate, so that forged UDP sources cannot keep a peer from connecting over TCP.

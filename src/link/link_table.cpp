@@ -125,7 +125,7 @@ bool LinkTable::handle_frame(TimePoint now, Link& link, FrameType type, wire::Re
     return false;
   }
   const Channel channel = type == FrameType::response ? Channel{} : frame.read<Channel>();
-  Message message{.link = link.id, .source = link.remote, .session = link.remote_session};
+  Message message{.link = link.id, .source = link.remote, .session = link.get_remote_session()};
   if (type != FrameType::message) {
     message.request =
         RequestHandle{link.id, frame.read<std::uint32_t>(), frame.read<std::uint8_t>()};
@@ -137,7 +137,7 @@ bool LinkTable::handle_frame(TimePoint now, Link& link, FrameType type, wire::Re
   }
   if (type == FrameType::response) {
     handle_response(now, link, *message.request, message.payload);
-  } else if (!link.is_initiator && !link.remote_session && channel != Channel::tunnel_server) {
+  } else if (!link.is_initiator && !link.has_remote_session && channel != Channel::tunnel_server) {
     ++drops_.unauthenticated;
   } else if (Handler* handler = handlers_[to_underlying(channel)]) {
     current_request_ = message.request ? &*message.request : nullptr;

@@ -37,9 +37,9 @@ class LinkTable final : public Node, private Connections::Owner {
     return timers_.empty() ? no_deadline : timers_.begin()->first;
   }
 
-  /// Starts to load the hash tables. A client's are so small that the key does not matter.
+  /// Starts to load a client's links and requests. Its table is so small that any key will do.
   void prefetch_tables() const {
-    connections_.prefetch_tables();
+    connections_.prefetch_links();
     transmissions_.prefetch(request_count_);
   }
 

@@ -125,6 +125,10 @@ void HostLink::erase_flows_expired_at(TimePoint time) {
       fabric_.close_mapping(mapping);
     }
   }
+  // A sign-in or a call opens several times as many flows as an idle client keeps.
+  if (flows_.size() <= attachments_max) {
+    flows_.shrink_to_fit();
+  }
 }
 
 void HostLink::close_mappings() { erase_flows_expired_at(no_deadline); }

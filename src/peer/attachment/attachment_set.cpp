@@ -6,8 +6,15 @@
 
 namespace cedarline::peer {
 
+// The set changes rarely, so it keeps no spare capacity.
+void AttachmentSet::add_entry(const Attachment& entry) {
+  entries_.reserve(entries_.size() + 1);
+  entries_.push_back(entry);
+}
+
 void AttachmentSet::erase_entry(Address address) {
   std::erase_if(entries_, [&](const Attachment& entry) { return entry.address == address; });
+  entries_.shrink_to_fit();
 }
 
 Attachment* AttachmentSet::find_entry(const Address& address) {

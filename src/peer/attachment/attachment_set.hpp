@@ -54,7 +54,7 @@ class AttachmentSet {
   bool is_full() const { return entries_.size() >= entries_max; }
 
   /// Adding and erasing invalidate pointers to entries.
-  void add_entry(const Attachment& entry) { entries_.push_back(entry); }
+  void add_entry(const Attachment& entry);
   void erase_entry(Address address);
   Attachment* find_entry(const Address& address);
 

@@ -40,7 +40,7 @@ class SupernodeCache {
 
  private:
   struct Entry {
-    Address address;
+    [[no_unique_address]] Address address;
     bool is_deferred = false;
     TimePoint retry_time = TimePoint::min();
   };

@@ -1,0 +1,89 @@
+// The state of a link, and the container that finds it.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
+#include "base/constants.hpp"
+#include "base/rtt_estimator.hpp"
+#include "crypto/replay_window.hpp"
+#include "crypto/suite.hpp"
+#include "link/messages.hpp"
+
+namespace cedarline::link {
+
+struct Link {
+  enum class State : std::uint8_t {
+    idle,  ///< The next transmission starts a handshake.
+    awaiting_cookie,
+    opening,  ///< Has keys. Each packet repeats the credentials until one is answered.
+    established,
+  };
+
+  std::optional<SessionId> get_remote_session() const {
+    return has_remote_session ? std::optional(remote_session) : std::nullopt;
+  }
+
+  LinkId id{};
+  [[no_unique_address]] Endpoint remote;
+  State state = State::idle;
+  std::uint8_t hello_count = 0;
+  bool is_initiator : 1 = false;
+  /// The initiator of this accepted link has presented a ticket.
+  bool has_remote_session : 1 = false;
+  ConnectionId connection_id{};
+  TimePoint receive_time;
+  TimePoint send_time;
+  RttEstimator rtt;
+  std::uint64_t cookie = 0;
+  std::uint64_t sent_packet_count = 0;
+  crypto::ReplayWindow replay_window;
+  crypto::Key send_key{};
+  crypto::Key receive_key{};
+  SessionId remote_session;
+};
+
+static_assert(sizeof(Link) <= 160, "a client has six link ends, and the next size class is 192");
+
+/// A peer's links. A client's few are searched linearly; hash tables exist only while there are
+/// many. A reference to a link is valid until the link is erased.
+class LinkSet {
+ public:
+  LinkSet();
+  ~LinkSet();
+
+  /// Assigns the id. An initiated link must be idle.
+  Link& add_link(const Link& link);
+  void erase_links(absl::FunctionRef<bool(const Link&)> predicate);
+
+  /// Takes an idle initiated link to Link::State::awaiting_cookie.
+  void start_handshake(Link& link, ConnectionId connection_id);
+  /// Makes an initiated link idle, so that its connection id no longer finds it.
+  void reset_link(Link& link);
+  void reset_initiated_links();
+
+  Link* find_link(LinkId id) const;
+  Link* find_initiated_link(const Address& address) const;
+  Link* find_initiated_link(ConnectionId connection_id) const;
+  Link* find_accepted_link(ConnectionId connection_id) const;
+
+  void prefetch_links() const;
+
+ private:
+  struct Indexes;
+
+  void index_link(Link& link);
+  /// Uses `index` if there are indexes, and otherwise `is_match`.
+  Link* search_links(auto index, const auto& key, const auto& is_match) const;
+
+  absl::InlinedVector<std::unique_ptr<Link>, attachments_max> links_;
+  std::unique_ptr<Indexes> indexes_;
+  /// The link last found, which is nearly always the next one looked up.
+  mutable Link* recent_link_ = nullptr;
+  std::uint32_t created_link_count_ = 0;
+};
+
+}  // namespace cedarline::link
