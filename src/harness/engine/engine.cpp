@@ -13,8 +13,10 @@
 namespace cedarline::harness {
 namespace {
 
-/// More shards than threads even out a shard that holds a busy actor.
-constexpr std::size_t shards_per_thread = 3;
+/// Threads idle for about half of a shard's time in each window, and each shard has a fixed cost.
+constexpr std::size_t shards_per_thread_min = 3;
+constexpr std::size_t shards_per_thread_max = 12;
+constexpr std::size_t actors_per_shard_min = 20'000;
 /// An actor whose timer is still due after this many calls at one instant never advances.
 constexpr int timeouts_per_instant_max = 100'000;
 constexpr ActorIndex timer_sender = UINT32_MAX;
@@ -52,6 +54,18 @@ struct CalendarEntry {
   std::vector<ActorIndex> timer_owners;
 };
 
+std::size_t count_shared_shards(ActorIndex actor_count, std::size_t thread_count) {
+  return thread_count * std::clamp(actor_count / actors_per_shard_min / thread_count,
+                                   thread_count == 1 ? 1 : shards_per_thread_min,
+                                   shards_per_thread_max);
+}
+
+Duration measure_real_time(const auto& step) {
+  const auto start_time = std::chrono::steady_clock::now();
+  step();
+  return std::chrono::steady_clock::now() - start_time;
+}
+
 }  // namespace
 
 /// The packets that one thread has sent: by the parity of the window, then by the receiving shard.
@@ -65,19 +79,19 @@ class alignas(cache_line_size) Engine::Shard {
 
   void create_actors(const ActorFactory& create_actor) {
     now_ = get_window_start();
-    for (std::size_t actor = index_; actor < engine_.actor_count_;
-         actor += engine_.shards_.size()) {
-      slots_.push_back({create_actor(static_cast<ActorIndex>(actor))});
-      schedule_timer(static_cast<ActorIndex>(actor),
-                     std::max(now_, slots_.back().actor->poll_timeout()));
-    }
+    visit_actors([&](ActorIndex actor) {
+      slots_.push_back({create_actor(actor)});
+      update_timer(actor);
+    });
+    slots_.shrink_to_fit();
   }
 
   void wake_actors() {
-    for (std::size_t actor = index_; actor < engine_.actor_count_;
-         actor += engine_.shards_.size()) {
-      schedule_timer(static_cast<ActorIndex>(actor), get_window_start());
-    }
+    visit_actors([&](ActorIndex actor) { schedule_timer(actor, get_window_start()); });
+  }
+
+  void update_timer(ActorIndex actor) {
+    schedule_timer(actor, std::max(get_window_start(), get_slot(actor).actor->poll_timeout()));
   }
 
   void run_window(Outboxes& outboxes) {
@@ -117,7 +131,9 @@ class alignas(cache_line_size) Engine::Shard {
         datagram);
   }
 
-  std::uint64_t get_event_count() const { return event_count_; }
+  /// Of the current window.
+  std::uint64_t event_count = 0;
+  Duration real_time{};
 
  private:
   struct Slot {
@@ -131,7 +147,22 @@ class alignas(cache_line_size) Engine::Shard {
     std::span<const QueuedEvent> events;
   };
 
-  Slot& get_slot(ActorIndex actor) { return slots_[actor / engine_.shards_.size()]; }
+  bool has_busy_actor() const { return index_ < engine_.busy_actor_count_; }
+
+  void visit_actors(const auto& visitor) const {
+    if (has_busy_actor()) {
+      visitor(engine_.first_busy_actor_ + index_);
+      return;
+    }
+    for (ActorIndex actor = index_ - engine_.busy_actor_count_; actor < engine_.first_busy_actor_;
+         actor += engine_.shared_shard_count_) {
+      visitor(actor);
+    }
+  }
+
+  Slot& get_slot(ActorIndex actor) {
+    return slots_[has_busy_actor() ? 0 : actor / engine_.shared_shard_count_];
+  }
   TimePoint get_window_start() const { return TimePoint(engine_.window_ * engine_.window_index_); }
   CalendarEntry& get_calendar_entry(TimePoint time) {
     return calendar_[time.time_since_epoch() / engine_.window_];
@@ -191,7 +222,7 @@ class alignas(cache_line_size) Engine::Shard {
       if (event.sender != timer_sender) {
         run_timers(index, timeout, event.time);
         now_ = event.time;
-        ++event_count_;
+        ++event_count;
         actor.handle_packet(now_, event.header, batch.get_payload(event));
         timeout = actor.poll_timeout();
       }
@@ -209,7 +240,7 @@ class alignas(cache_line_size) Engine::Shard {
                                            now_.time_since_epoch().count()));
       }
       now_ = std::max(now_, timeout);
-      ++event_count_;
+      ++event_count;
       Actor& actor = *get_slot(index).actor;
       actor.handle_timeout(now_);
       timeout = actor.poll_timeout();
@@ -226,12 +257,16 @@ class alignas(cache_line_size) Engine::Shard {
   /// Those of the current thread and window.
   std::span<EventBatch> outboxes_;
   TimePoint now_;
-  std::uint64_t event_count_ = 0;
 };
 
-Engine::Engine(ActorIndex actor_count, Duration window, std::size_t thread_count)
-    : actor_count_(actor_count), window_(window), outboxes_(thread_count) {
-  const std::size_t shard_count = thread_count == 1 ? 1 : thread_count * shards_per_thread;
+Engine::Engine(ActorIndex actor_count, Duration window, std::size_t thread_count,
+               ActorIndex busy_actor_count)
+    : first_busy_actor_(actor_count - busy_actor_count),
+      busy_actor_count_(busy_actor_count),
+      shared_shard_count_(count_shared_shards(actor_count, thread_count)),
+      window_(window),
+      outboxes_(thread_count) {
+  const std::size_t shard_count = busy_actor_count_ + shared_shard_count_;
   for (std::size_t index = 0; index < shard_count; ++index) {
     shards_.push_back(std::make_unique<Shard>(*this, index));
   }
@@ -247,14 +282,19 @@ void Engine::run(TimePoint start_time, const ActorFactory& create_actor,
   window_index_ = start_time.time_since_epoch() / window_;
   const std::int64_t first_window_index = window_index_;
   const auto run_shard = [&](std::size_t task_index, std::size_t thread_index) {
-    Shard& shard = *shards_[(actor_count_ - 1 + task_index) % shards_.size()];
+    Shard& shard = *shards_[task_index];
     if (window_index_ == first_window_index) {
       shard.create_actors(create_actor);
     }
-    shard.run_window(outboxes_[thread_index]);
+    shard.real_time = measure_real_time([&] { shard.run_window(outboxes_[thread_index]); });
   };
-  run_rounds(outboxes_.size(), shards_.size(), run_shard,
-             [&] { return finish_window(TimePoint(window_ * ++window_index_)); });
+  run_rounds(outboxes_.size(), shards_.size(), run_shard, [&] {
+    update_statistics();
+    bool has_next_window = false;
+    statistics_.serial_time += measure_real_time(
+        [&] { has_next_window = finish_window(TimePoint(window_ * ++window_index_)); });
+    return has_next_window;
+  });
 }
 
 void Engine::send_packet(ActorIndex sender, ActorIndex receiver, Duration delay,
@@ -268,12 +308,18 @@ void Engine::wake_all_actors() {
   }
 }
 
-std::uint64_t Engine::get_event_count() const {
-  std::uint64_t event_count = 0;
+void Engine::update_timer(ActorIndex actor) {
+  shards_[get_shard_index(actor)]->update_timer(actor);
+}
+
+void Engine::update_statistics() {
+  Duration slowest_shard_time{};
   for (const auto& shard : shards_) {
-    event_count += shard->get_event_count();
+    statistics_.event_count += std::exchange(shard->event_count, 0);
+    statistics_.shard_time += shard->real_time;
+    slowest_shard_time = std::max(slowest_shard_time, shard->real_time);
   }
-  return event_count;
+  statistics_.slowest_shard_time += slowest_shard_time;
 }
 
 }  // namespace cedarline::harness

@@ -33,6 +33,17 @@ class Actor {
   virtual void prefetch_state(int /*depth*/) const {}
 };
 
+/// The times are elapsed real time.
+struct EngineStatistics {
+  std::uint64_t event_count = 0;
+  /// Summed over all shards.
+  Duration shard_time{};
+  /// Summed over the slowest shard of each window. More threads do not shorten it.
+  Duration slowest_shard_time{};
+  /// Between windows.
+  Duration serial_time{};
+};
+
 class Engine {
  public:
   /// Called on several threads at once.
@@ -40,12 +51,13 @@ class Engine {
   /// Called while no actor runs, when all events before `window_end` are done. False ends the run.
   using WindowCallback = std::function<bool(TimePoint window_end)>;
 
-  /// `window` is also the least delay of a packet.
-  Engine(ActorIndex actor_count, Duration window, std::size_t thread_count);
+  /// `window` is also the least delay of a packet. Each of the last `busy_actor_count` actors has a
+  /// shard of its own, which starts first in each window.
+  Engine(ActorIndex actor_count, Duration window, std::size_t thread_count,
+         ActorIndex busy_actor_count = 0);
   ~Engine();
 
   /// Creates the actors and runs them from `start_time`. Rethrows an exception of any thread.
-  /// The shard of the last actor starts first in each window, so the busiest actor belongs there.
   void run(TimePoint start_time, const ActorFactory& create_actor,
            const WindowCallback& finish_window);
 
@@ -55,23 +67,35 @@ class Engine {
 
   /// Called between windows: every actor gets a timeout at the start of the next one.
   void wake_all_actors();
+  /// Called between windows, after a change to the result of the actor's poll_timeout.
+  void update_timer(ActorIndex actor);
 
   Duration get_window() const { return window_; }
   /// The actors of one shard never run at the same time.
   std::size_t get_shard_count() const { return shards_.size(); }
-  std::size_t get_shard_index(ActorIndex actor) const { return actor % shards_.size(); }
-  std::uint64_t get_event_count() const;
+  std::size_t get_shard_index(ActorIndex actor) const {
+    return actor >= first_busy_actor_ ? actor - first_busy_actor_
+                                      : busy_actor_count_ + actor % shared_shard_count_;
+  }
+  /// Called between windows.
+  const EngineStatistics& get_statistics() const { return statistics_; }
 
  private:
   class Shard;
   struct Outboxes;
 
-  ActorIndex actor_count_;
+  void update_statistics();
+
+  ActorIndex first_busy_actor_;
+  ActorIndex busy_actor_count_;
+  /// The shards of the other actors.
+  ActorIndex shared_shard_count_;
   Duration window_;
   /// By thread.
   std::vector<Outboxes> outboxes_;
   std::int64_t window_index_ = 0;
   std::vector<std::unique_ptr<Shard>> shards_;
+  EngineStatistics statistics_;
 };
 
 }  // namespace cedarline::harness

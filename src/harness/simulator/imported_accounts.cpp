@@ -1,37 +1,146 @@
 #include "harness/simulator/imported_accounts.hpp"
 
 #include <memory>
-#include <thread>
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
+#include "crypto/user_name.hpp"
+#include "directory/core/account.hpp"
+#include "directory/core/account_import.hpp"
 #include "harness/engine/model_suite.hpp"
-#include "harness/workload/imported_account.hpp"
+#include "harness/engine/round_scheduler.hpp"
 
 namespace cedarline::harness {
+namespace {
 
-SimulatedStore import_accounts(const Workload& workload, std::size_t thread_count) {
-  std::vector<std::pair<UserId, Bytes>> accounts(workload.scenario.population.accounts);
-  {
-    std::vector<std::jthread> workers;
-    workers.reserve(thread_count);
-    for (std::size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
-      workers.emplace_back([&, thread_index] {
-        for (std::size_t user = thread_index; user < accounts.size(); user += thread_count) {
-          auto [key, value] = directory::encode_imported_account(
-              make_imported_account(workload.population, get_model_suite(), user));
-          accounts[user] = {*directory::parse_account_key(key), std::move(value)};
-        }
-      });
+constexpr UserIndex users_per_chunk = 4096;
+/// A list of up to this size holds user indices, which take half the memory of ids and a cache miss
+/// each to read. Most reads are of longer lists, and most of the memory is in shorter ones.
+constexpr std::size_t indexed_contacts_max = 128;
+constexpr std::size_t words_per_id = sizeof(UserId) / sizeof(UserIndex);
+
+/// Stores the contact lists, which are slow to generate, and builds the rest of an account on each
+/// read.
+class ImportedAccounts {
+ public:
+  ImportedAccounts(const Workload& workload, std::size_t thread_count)
+      : population_(workload.population),
+        ids_(workload.scenario.population.accounts),
+        chunks_((ids_.size() + users_per_chunk - 1) / users_per_chunk),
+        users_(0, IdHash{{ids_}}, IdEquality{{ids_}}) {
+    for (const auto step : {&ImportedAccounts::derive_ids, &ImportedAccounts::generate_lists}) {
+      run_rounds(
+          thread_count, chunks_.size(),
+          [&](std::size_t chunk_index, std::size_t /*thread_index*/) {
+            const std::size_t first = chunk_index * users_per_chunk;
+            (this->*step)(first, std::min(first + users_per_chunk, ids_.size()));
+          },
+          [] { return false; });
+    }
+    users_.reserve(ids_.size());
+    for (UserIndex user = 0; user < ids_.size(); ++user) {
+      users_.insert(user);
     }
   }
-  auto values = std::make_shared<const absl::flat_hash_map<UserId, Bytes>>(
-      std::move_iterator(accounts.begin()), std::move_iterator(accounts.end()));
-  return SimulatedStore([values](ByteView key) -> std::optional<Bytes> {
-    const std::optional<UserId> user = directory::parse_account_key(key);
-    const auto entry = user ? values->find(*user) : values->end();
-    return entry == values->end() ? std::nullopt : std::optional(entry->second);
-  });
+
+  std::optional<Bytes> get_value(ByteView key) const {
+    const std::optional<UserId> id = directory::parse_account_key(key);
+    const auto user = id ? users_.find(*id) : users_.end();
+    if (user == users_.end()) {
+      return std::nullopt;
+    }
+    directory::Account account{.name = format_user_name(*user),
+                               .display_name = display_name_,
+                               .contacts = read_list(*user)};
+    if (population_.has_device(*user)) {
+      account.password_verifier = directory::derive_password_verifier(
+          get_model_suite(), account.name, format_password(*user), cheap_password_cost);
+    }
+    return directory::encode_account(account);
+  }
+
+ private:
+  struct Chunk {
+    /// In `words`: where each user's list starts, and the last one ends.
+    std::vector<std::uint32_t> offsets{0};
+    /// Each list is in order of id.
+    std::vector<UserIndex> words;
+  };
+
+  /// Lets a set of user indices be searched by id.
+  struct IdProjection {
+    using is_transparent = void;
+    UserId get_id(UserIndex user) const { return ids[user]; }
+    static UserId get_id(UserId id) { return id; }
+
+    std::span<const UserId> ids;
+  };
+  struct IdHash : IdProjection {
+    std::size_t operator()(auto user) const { return to_underlying(get_id(user)); }
+  };
+  struct IdEquality : IdProjection {
+    bool operator()(auto first, auto second) const { return get_id(first) == get_id(second); }
+  };
+
+  void derive_ids(UserIndex first, UserIndex end) {
+    for (UserIndex user = first; user < end; ++user) {
+      ids_[user] = crypto::derive_user_id(format_user_name(user));
+    }
+  }
+
+  void generate_lists(UserIndex first, UserIndex end) {
+    Chunk& chunk = chunks_[first / users_per_chunk];
+    for (UserIndex user = first; user < end; ++user) {
+      std::vector<UserIndex> list = population_.get_contact_graph().list_contacts(user);
+      if (!population_.has_device(user)) {
+        std::erase_if(list, [&](UserIndex contact) { return !population_.has_device(contact); });
+      }
+      std::ranges::sort(list, {}, [&](UserIndex contact) { return ids_[contact]; });
+      if (list.size() > indexed_contacts_max) {
+        const std::vector<UserId> ids = convert_to_ids(list);
+        list.resize(ids.size() * words_per_id);
+        std::memcpy(list.data(), ids.data(), std::span(ids).size_bytes());
+      }
+      chunk.words.insert(chunk.words.end(), list.begin(), list.end());
+      chunk.offsets.push_back(chunk.words.size());
+    }
+    chunk.offsets.shrink_to_fit();
+    chunk.words.shrink_to_fit();
+  }
+
+  std::vector<UserId> convert_to_ids(std::span<const UserIndex> users) const {
+    std::vector<UserId> ids(users.size());
+    std::ranges::transform(users, ids.begin(), [&](UserIndex user) { return ids_[user]; });
+    return ids;
+  }
+
+  std::vector<UserId> read_list(UserIndex user) const {
+    const Chunk& chunk = chunks_[user / users_per_chunk];
+    const std::span words(chunk.words.begin() + chunk.offsets[user % users_per_chunk],
+                          chunk.words.begin() + chunk.offsets[user % users_per_chunk + 1]);
+    if (words.size() <= indexed_contacts_max) {
+      return convert_to_ids(words);
+    }
+    std::vector<UserId> ids(words.size() / words_per_id);
+    std::memcpy(ids.data(), words.data(), words.size_bytes());
+    return ids;
+  }
+
+  const Population& population_;
+  std::string display_name_ = format_display_name();
+  /// By user index.
+  std::vector<UserId> ids_;
+  std::vector<Chunk> chunks_;
+  absl::flat_hash_set<UserIndex, IdHash, IdEquality> users_;
+};
+
+}  // namespace
+
+SimulatedStore import_accounts(const Workload& workload, std::size_t thread_count) {
+  return SimulatedStore(
+      [accounts = std::make_shared<const ImportedAccounts>(workload, thread_count)](ByteView key) {
+        return accounts->get_value(key);
+      });
 }
 
 }  // namespace cedarline::harness

@@ -63,8 +63,14 @@ void LogModel::set_connected(TimePoint now, std::size_t member_index, bool is_co
 const Bytes* LogModel::find_next_entry(std::size_t member_index,
                                        directory::Revision revision) const {
   return to_underlying(revision) < members_[member_index].received_count
-             ? &entries_[to_underlying(revision)]
+             ? &entries_.at(to_underlying(revision) - trimmed_count_)
              : nullptr;
+}
+
+void LogModel::trim_entries(directory::Revision revision) {
+  for (; trimmed_count_ < to_underlying(revision); ++trimmed_count_) {
+    entries_.pop_front();
+  }
 }
 
 void LogModel::elect_leader() {
@@ -107,7 +113,7 @@ void LogModel::handle_timeout(TimePoint now) {
   for (Member& member : members_) {
     if (member.receive_time <= now) {
       member.receive_time = no_deadline;
-      member.received_count = entries_.size();
+      member.received_count = trimmed_count_ + entries_.size();
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -24,6 +25,9 @@ class LogModel {
   /// Returns the entry after `revision` if the member has received it, or null. Its revision is one
   /// higher.
   const Bytes* find_next_entry(std::size_t member_index, directory::Revision revision) const;
+
+  /// Frees the entries up to `revision`, which no member will read again.
+  void trim_entries(directory::Revision revision);
 
   /// Returns the leader, or the previous one during an election.
   std::size_t get_leader_index() const { return leader_index_; }
@@ -52,7 +56,8 @@ class LogModel {
   SeededRandom random_;
   double fault_probability_;
   std::vector<Member> members_;
-  std::vector<Bytes> entries_;
+  std::size_t trimmed_count_ = 0;
+  std::deque<Bytes> entries_;
   /// By commit time.
   std::multimap<TimePoint, Proposal> proposals_;
   /// Buffered somewhere until the next change of connectivity or leader.

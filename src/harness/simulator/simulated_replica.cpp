@@ -10,6 +10,7 @@ namespace {
 // docs/simulator.md gives the source of each cost.
 constexpr Duration datagram_cpu_time = 15us;
 constexpr Duration password_sign_in_cpu_time = 90us;
+constexpr Duration store_read_cpu_time = 45us;
 constexpr Duration recovery_time_min = 1s;
 constexpr Duration recovery_time_max = 2s;
 constexpr std::size_t socket_queue_size_max = 4096;
@@ -25,8 +26,7 @@ SimulatedReplica::SimulatedReplica(TimePoint now, directory::DirectoryConfig con
       random_(hash_integers(scenario.seed, config_.replica_index, config_.replica_count)),
       clock_drift_((2 * random_.draw_fraction() - 1) * clock_drift_ppm_max * 1e-6),
       send_datagram_(std::move(send_datagram)),
-      store_(std::move(store)),
-      old_store_(store_) {
+      store_(std::move(store)) {
   start_directory(now);
 }
 
@@ -49,7 +49,16 @@ void SimulatedReplica::send(const Endpoint& destination, ByteView datagram) {
 }
 
 void SimulatedReplica::append_entry(Bytes entry) {
-  log_.propose_entry(now_, config_.replica_index, std::move(entry));
+  proposals_.emplace_back(now_, std::move(entry));
+}
+
+void SimulatedReplica::finish_window(TimePoint now) {
+  if (pause_count_ == 0 && recovery_end_time_ <= now) {
+    start_directory(now);
+  }
+  for (auto& [time, entry] : std::exchange(proposals_, {})) {
+    log_.propose_entry(time, config_.replica_index, std::move(entry));
+  }
 }
 
 void SimulatedReplica::start_directory(TimePoint now) {
@@ -79,15 +88,13 @@ void SimulatedReplica::serve_datagram(const QueuedDatagram& queued) {
 }
 
 void SimulatedReplica::run_due_work(TimePoint now) {
-  if (pause_count_ == 0 && recovery_end_time_ <= now) {
-    start_directory(now);
-  }
   if (pause_count_ > 0 || !directory_) {
     return;
   }
   now_ = now;
   const TimePoint local_time = to_local_time(now);
   const std::uint64_t previous_sign_in_count = directory_->get_statistics().password_sign_in_count;
+  const std::uint64_t previous_read_count = store_.get_read_count();
   while (const Bytes* entry = log_.find_next_entry(config_.replica_index, store_.get_revision())) {
     directory_->handle_log_entry(
         local_time, directory::Revision{to_underlying(store_.get_revision()) + 1}, *entry);
@@ -95,6 +102,7 @@ void SimulatedReplica::run_due_work(TimePoint now) {
   Duration cpu_time =
       password_sign_in_cpu_time *
       (directory_->get_statistics().password_sign_in_count - previous_sign_in_count);
+  cpu_time += store_read_cpu_time_ * (store_.get_read_count() - previous_read_count);
   if (!socket_queue_.empty() && cpu_idle_time_ <= now) {
     serve_datagram(socket_queue_.front());
     socket_queue_.pop_front();
@@ -107,11 +115,11 @@ void SimulatedReplica::run_due_work(TimePoint now) {
 }
 
 TimePoint SimulatedReplica::poll_timeout() const {
-  if (pause_count_ > 0) {
+  if (pause_count_ > 0 || !directory_) {
     return no_deadline;
   }
-  if (!directory_) {
-    return recovery_end_time_;
+  if (log_.find_next_entry(config_.replica_index, store_.get_revision()) != nullptr) {
+    return now_;
   }
   return std::min(to_true_time(directory_->poll_timeout()),
                   socket_queue_.empty() ? no_deadline : cpu_idle_time_);
@@ -127,10 +135,6 @@ void SimulatedReplica::begin_fault(TimePoint now, DirectoryFault fault) {
     recovery_end_time_ = no_deadline;
     directory_.reset();
     socket_queue_.clear();
-    // For a wiped disk, the old copy stands for the checkpoint that another replica sends.
-    if (fault != DirectoryFault::kill) {
-      store_ = old_store_;
-    }
     store_.revert_to_checkpoint();
   }
   update_connectivity(now);
@@ -150,7 +154,12 @@ void SimulatedReplica::end_fault(TimePoint now, DirectoryFault fault) {
 void SimulatedReplica::begin_measurement(double sign_in_capacity) {
   config_.sign_in_capacity = sign_in_capacity;
   directory_->set_sign_in_capacity(sign_in_capacity);
-  old_store_ = store_;
+  store_read_cpu_time_ = store_read_cpu_time;
+}
+
+void SimulatedReplica::replace_store(const SimulatedStore& store) {
+  store_ = store;
+  store_.revert_to_checkpoint();
 }
 
 }  // namespace cedarline::harness

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <deque>
 #include <optional>
 
@@ -20,15 +19,24 @@ class SimulatedReplica final : private Transport, private directory::ReplicatedL
                    LogModel& log, SimulatedStore store, Sender send_datagram);
 
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
-  /// Does all the work that is due: recovery, log entries, queued datagrams and timers.
+  /// Does all the work that is due: log entries, queued datagrams and timers.
   void run_due_work(TimePoint now);
   TimePoint poll_timeout() const;
+
+  // The remaining functions change the log or read another replica, so they run between windows.
+
+  /// Ends a recovery that is due, and passes the window's proposals to the log.
+  void finish_window(TimePoint now);
 
   /// Faults may overlap; each begin_fault has one end_fault.
   void begin_fault(TimePoint now, DirectoryFault fault);
   void end_fault(TimePoint now, DirectoryFault fault);
 
-  /// Applies the sign-in capacity, and keeps the copy of the disk that restore_old_disk restores.
+  const SimulatedStore& get_store() const { return store_; }
+  /// Gives a killed replica the last checkpoint of `store`.
+  void replace_store(const SimulatedStore& store);
+
+  /// Applies the sign-in capacity and the cost of store reads.
   void begin_measurement(double sign_in_capacity);
 
  private:
@@ -54,9 +62,11 @@ class SimulatedReplica final : private Transport, private directory::ReplicatedL
   double clock_drift_;
   Sender send_datagram_;
   SimulatedStore store_;
-  SimulatedStore old_store_;
   std::optional<directory::Directory> directory_;
   std::deque<QueuedDatagram> socket_queue_;
+  std::vector<std::pair<TimePoint, Bytes>> proposals_;
+  /// Zero in the warm-up, in which every client reads its contact list.
+  Duration store_read_cpu_time_{};
   TimePoint now_;
   TimePoint cpu_idle_time_;
   TimePoint recovery_end_time_ = no_deadline;

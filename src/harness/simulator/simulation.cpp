@@ -7,9 +7,9 @@
 
 #include "base/result.hpp"
 #include "harness/engine/model_suite.hpp"
-#include "harness/simulator/directory_actor.hpp"
 #include "harness/simulator/host_actor.hpp"
 #include "harness/simulator/imported_accounts.hpp"
+#include "harness/simulator/simulated_directory.hpp"
 
 namespace cedarline::harness {
 namespace {
@@ -40,9 +40,9 @@ class Simulation {
         keys_(directory::derive_directory_keys(
             get_model_suite(), SeededRandom(scenario.seed).draw_bytes<sizeof(crypto::Key)>())),
         workload_(scenario, options.workload, create_network_config(scenario, keys_), start_time),
-        engine_(workload_.population.get_host_count() + 1,
-                std::clamp(scenario.link.rtt_min / 2, window_min, window_max),
-                options.thread_count) {
+        engine_(workload_.population.get_host_count() + scenario.directory.replicas,
+                std::clamp(scenario.link.rtt_min / 2, window_min, window_max), options.thread_count,
+                scenario.directory.replicas) {
     const std::uint32_t region_count = scenario.population.regions;
     if (get_host_ip(workload_.population.get_host_count(), region_count - 1, region_count) >
         UINT32_MAX) {
@@ -53,15 +53,19 @@ class Simulation {
   }
 
   void run() {
-    const SimulatedStore imported_store = import_accounts(workload_, options_.thread_count);
+    SimulatedDirectory directory(start_time, world_, keys_,
+                                 import_accounts(workload_, options_.thread_count),
+                                 options_.log_fault_probability);
     const auto create_actor = [&](ActorIndex index) -> std::unique_ptr<Actor> {
-      if (index == world_.get_directory_actor()) {
-        return std::make_unique<DirectoryActor>(start_time, world_, keys_, imported_store,
-                                                options_.log_fault_probability);
+      if (index >= world_.get_replica_actor(0)) {
+        return directory.create_actor(index - world_.get_replica_actor(0));
       }
       return std::make_unique<HostActor>(world_, index);
     };
-    engine_.run(start_time, create_actor, [this](TimePoint now) { return finish_window(now); });
+    engine_.run(start_time, create_actor, [&](TimePoint now) {
+      directory.finish_window(now);
+      return finish_window(now);
+    });
   }
 
  private:
@@ -72,7 +76,7 @@ class Simulation {
       next_totals_time_ += totals_interval;
       sink_.add_record({time, no_device, collect_totals()});
       if (options_.report_progress) {
-        options_.report_progress({world_.phase, time, engine_.get_event_count()});
+        options_.report_progress({world_.phase, time, engine_.get_statistics().event_count});
       }
     }
     const bool is_any_host_busy =

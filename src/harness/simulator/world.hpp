@@ -19,10 +19,12 @@ struct alignas(64) ShardOutput final : RecordSink {
   std::int64_t busy_host_count = 0;
 };
 
-/// What the actors of one simulation share. Each host is the actor with its index, and the whole
-/// directory is the actor after them.
+/// What the actors of one simulation share. Each host is the actor with its index, and the
+/// replicas follow them.
 struct World {
-  ActorIndex get_directory_actor() const { return workload.population.get_host_count(); }
+  ActorIndex get_replica_actor(std::uint32_t replica_index) const {
+    return workload.population.get_host_count() + replica_index;
+  }
   ShardOutput& get_output(ActorIndex actor) { return outputs[engine.get_shard_index(actor)]; }
 
   DeviceIndex find_host(const Address& address) const {
@@ -32,10 +34,15 @@ struct World {
 
   void send_datagram(ActorIndex sender, const Address& source, const Endpoint& destination,
                      Duration delay, ByteView datagram) const {
-    const DeviceIndex host = find_host(destination.address);
-    engine.send_packet(sender, host == no_device ? get_directory_actor() : host, delay,
-                       {{source, reverse_protocol(destination.protocol)}, destination.address},
-                       datagram);
+    const std::uint32_t replica_index = destination.address.ip - first_replica_ip;
+    const ActorIndex receiver = replica_index < workload.scenario.directory.replicas
+                                    ? get_replica_actor(replica_index)
+                                    : find_host(destination.address);
+    if (receiver != no_device) {
+      engine.send_packet(sender, receiver, delay,
+                         {{source, reverse_protocol(destination.protocol)}, destination.address},
+                         datagram);
+    }
   }
 
   const Workload& workload;

@@ -94,13 +94,18 @@ UserIndex Population::get_user_at_rank(std::uint64_t popularity_rank) const {
   return static_cast<UserIndex>(popularity_rank * settings_.accounts / first_device_count_);
 }
 
-DeviceIndex Population::find_first_device(UserIndex user) const {
+std::optional<std::uint64_t> Population::find_popularity_rank(UserIndex user) const {
   const std::uint64_t rank =
       (std::uint64_t{user} * first_device_count_ + settings_.accounts - 1) / settings_.accounts;
   if (rank >= first_device_count_ || get_user_at_rank(rank) != user) {
-    return no_device;
+    return std::nullopt;
   }
-  return static_cast<DeviceIndex>(popularity_order_.map_backward(rank));
+  return rank;
+}
+
+DeviceIndex Population::find_first_device(UserIndex user) const {
+  const auto rank = find_popularity_rank(user);
+  return rank ? static_cast<DeviceIndex>(popularity_order_.map_backward(*rank)) : no_device;
 }
 
 std::uint32_t Population::get_activity_rank(UserIndex user) const {

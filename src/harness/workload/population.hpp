@@ -44,6 +44,7 @@ class Population {
   HostProfile get_profile(DeviceIndex host) const;
   const ContactGraph& get_contact_graph() const { return contact_graph_; }
 
+  bool has_device(UserIndex user) const { return find_popularity_rank(user).has_value(); }
   /// Returns no_device for an account that is never online.
   DeviceIndex find_first_device(UserIndex user) const;
   bool has_second_device(UserIndex user) const;
@@ -56,6 +57,8 @@ class Population {
 
  private:
   UserIndex get_user_at_rank(std::uint64_t popularity_rank) const;
+  /// Among the users with a device.
+  std::optional<std::uint64_t> find_popularity_rank(UserIndex user) const;
   std::uint32_t get_activity_rank(UserIndex user) const;
   NatClass get_nat_at_quantile(double quantile) const;
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "harness/simulator/simulated_replica.hpp"
+#include "harness/simulator/world.hpp"
+
+namespace cedarline::harness {
+
+/// The replicas, their log and the scenario's events on them. Each replica is an actor. All that
+/// they share changes only between windows, so they run in parallel.
+class SimulatedDirectory {
+ public:
+  SimulatedDirectory(TimePoint now, World& world, const directory::DirectoryKeys& keys,
+                     const SimulatedStore& imported_store, double log_fault_probability);
+
+  /// The directory outlives the actor's last input.
+  std::unique_ptr<Actor> create_actor(std::size_t replica_index);
+  void finish_window(TimePoint now);
+
+ private:
+  void begin_measurement();
+  void advance_log(TimePoint now);
+  void begin_fault(TimePoint now, std::uint32_t event_index);
+  void record_fault(TimePoint now, std::size_t replica_index, DirectoryFault fault, bool is_active);
+
+  World& world_;
+  Policy policy_;
+  LogModel log_;
+  std::deque<SimulatedReplica> replicas_;
+  /// By replica: the disks that restore_old_disk restores, if the scenario has that fault.
+  std::vector<SimulatedStore> old_stores_;
+  std::multimap<TimePoint, std::function<void(TimePoint now)>> actions_;
+};
+
+}  // namespace cedarline::harness
