@@ -173,6 +173,9 @@ class Cluster(contextlib.ExitStack):
         accounts_file.write_text("".join(
             json.dumps({"user": f"user{index}", "password": make_password(f"user{index}")}) + "\n"
             for index in range(account_count)))
+        self.import_file(accounts_file)
+
+    def import_file(self, accounts_file: Path) -> None:
         run_successfully("import", accounts_file,
                          *(f"--config={replica.config_file}" for replica in self.replicas))
 

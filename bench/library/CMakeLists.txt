@@ -1,0 +1,2 @@
+add_executable(bench_library main.cpp)
+target_link_libraries(bench_library PRIVATE cedarline_console)
