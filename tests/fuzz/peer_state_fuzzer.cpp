@@ -26,10 +26,11 @@ Bytes create_contact_cache() {
 }
 
 void start_with_contacts(const Bytes& record) {
-  // Later protobuf fields override or extend those of the valid cache.
+  // The input flips the bits of a valid cache, and extends it.
   static const Bytes valid_cache = create_contact_cache();
   Bytes cache = valid_cache;
-  cache.insert(cache.end(), record.begin(), record.end());
+  cache.resize(std::max(cache.size(), record.size()));
+  std::ranges::transform(record, cache, cache.begin(), std::bit_xor<std::uint8_t>());
   PresenceNetwork world;
   world.add_supernodes(1);
   world.link_accounts("ann", "bob");

@@ -20,176 +20,232 @@ constexpr Duration untagged_read_delay_max = 4s;
 
 }  // namespace
 
+void ContactBook::Observation::set_timers(const Timers& values) {
+  const bool is_set = std::min(values.absence_deadline, values.access_read_time) != no_deadline;
+  timers = is_set ? std::make_unique<Timers>(values) : nullptr;
+}
+
 void ContactBook::reset(TimePoint now, UserId owner) {
-  for (Contact& contact : contacts_) {
-    show_presence(now, contact, Presence::offline);
+  for (Observation& observation : observations_) {
+    show_presence(now, contacts_.find_contact(observation.user)->user_name, observation,
+                  Presence::offline);
   }
-  contacts_ = std::vector<Contact>();
+  observations_ = std::vector<Observation>();
+  contacts_ = {};
   owner_ = owner;
-  has_list_ = false;
-  list_version_ = 0;
-  change_tags_ = {};
-  own_key_ = {};
   timeout_ = no_deadline;
 }
 
+void ContactBook::load_cache() {
+  auto stored = ContactTable::from_buffer(
+      context_.state_store.load_shared_record(overlay::StateKey::contacts));
+  if (stored && stored->get_header().owner == owner_ && !has_list()) {
+    contacts_ = std::move(*stored);
+  }
+}
+
+void ContactBook::store_cache() const {
+  if (has_list()) {
+    // A failure costs one read of the list at the next start.
+    context_.state_store.store_shared_record(overlay::StateKey::contacts, contacts_.get_buffer());
+  }
+}
+
 void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
-  if (list.list_version < list_version_) {
+  if (list.list_version < get_list_version()) {
     return;
   }
-  has_list_ = true;
-  advance_list_version(list.list_version);
-  own_key_ = list.own_presence_key;
-  std::vector<Contact> old_contacts = std::exchange(contacts_, {});
-  contacts_.reserve(list.contacts.size());
-  for (overlay::ContactEntry& entry : list.contacts) {
-    contacts_.push_back({std::move(entry.user_name), entry.access});
-  }
-  std::ranges::sort(contacts_, {}, &Contact::get_user);
-  for (Contact& old_contact : old_contacts) {
-    Contact* contact = find_contact(old_contact.get_user());
-    if (contact == nullptr) {
-      show_presence(now, old_contact, Presence::offline);
-      continue;
+  for (overlay::ContactEntry& contact : list.contacts) {
+    const auto old_contact = contacts_.find_contact(contact.access.user);
+    if (old_contact && old_contact->access.list_version > contact.access.list_version) {
+      contact.access = old_contact->access;
     }
-    if (old_contact.access.list_version > contact->access.list_version) {
-      contact->access = old_contact.access;
-    }
-    contact->observation = std::move(old_contact.observation);
-    evaluate_contact(now, *contact);
   }
+  const ContactTable old_contacts = std::exchange(
+      contacts_,
+      {advance_header(list.list_version, list.own_presence_key), std::move(list.contacts)});
+  for (Observation& observation : observations_) {
+    if (auto contact = contacts_.find_contact(observation.user)) {
+      evaluate_contact(now, std::move(*contact), observation);
+    } else {
+      show_presence(now, old_contacts.find_contact(observation.user)->user_name, observation,
+                    Presence::offline);
+    }
+  }
+  std::erase_if(observations_, [this](const Observation& observation) {
+    return !contacts_.find_contact(observation.user);
+  });
 }
 
 void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::string& user_name,
                                const overlay::ListChangeResult& result) {
   const UserId user = crypto::derive_user_id(user_name);
-  advance_list_version(result.list_version);
-  change_tags_[0] = compute_change_tag(owner_, list_version_, user);
-  own_key_ = result.own_presence_key;
-  const auto position = std::ranges::lower_bound(contacts_, user, {}, &Contact::get_user);
-  const bool is_listed = find_contact(user) != nullptr;
-  if (kind == CommandKind::add_contact && !is_listed) {
-    contacts_.insert(position, {user_name, result.access})->access.user = user;
-  } else if (kind == CommandKind::remove_contact && is_listed) {
-    show_presence(now, *position, Presence::offline);
-    contacts_.erase(position);
+  ContactTable::Header header = advance_header(result.list_version, result.own_presence_key);
+  header.change_tags[0] = compute_change_tag(owner_, result.list_version, user);
+  std::optional<overlay::ContactEntry> contact = contacts_.find_contact(user);
+  if (kind == CommandKind::add_contact && !contact) {
+    contact = {user_name, result.access};
+  } else if (kind == CommandKind::remove_contact) {
+    contact.reset();
+    if (Observation* observation = find_observation(user)) {
+      show_presence(now, user_name, *observation, Presence::offline);
+      observations_.erase(observations_.begin() + (observation - observations_.data()));
+    }
   }
+  contacts_.update_contact(header, user, contact);
 }
 
-void ContactBook::advance_list_version(std::uint32_t list_version) {
-  const auto shift = std::min<std::ptrdiff_t>(list_version - list_version_, sizeof(ChangeTags));
-  std::shift_right(change_tags_.begin(), change_tags_.end(), shift);
-  std::fill_n(change_tags_.begin(), shift, 0);
-  list_version_ = list_version;
+ContactTable::Header ContactBook::advance_header(std::uint32_t list_version,
+                                                 const overlay::PresenceKey& own_key) const {
+  ChangeTags tags = get_change_tags();
+  const auto shift = std::min<std::ptrdiff_t>(list_version - get_list_version(), sizeof(tags));
+  std::shift_right(tags.begin(), tags.end(), shift);
+  std::fill_n(tags.begin(), shift, 0);
+  return {owner_, list_version, tags, own_key};
 }
 
 std::optional<Version> ContactBook::get_held_version(UserId user) const {
-  const Contact* contact = find_contact(user);
-  if (contact == nullptr) {
-    return std::nullopt;
+  if (const Observation* observation = find_observation(user)) {
+    return observation->get_timers().absence_deadline == no_deadline ? observation->get_version()
+                                                                     : Version{};
   }
-  const Observation* observation = contact->observation.get();
-  return observation != nullptr && observation->absence_deadline == no_deadline
-             ? observation->version
-             : Version{};
+  return contacts_.find_contact(user) ? std::optional(Version{}) : std::nullopt;
 }
 
 bool ContactBook::handle_update(TimePoint now, const Update& update) {
-  Contact* contact = find_contact(update.user);
-  if (contact == nullptr) {
+  std::optional<overlay::ContactEntry> contact = contacts_.find_contact(update.user);
+  Observation* observation = find_observation(update.user);
+  const Version held = observation != nullptr ? observation->get_version() : Version{};
+  if (!contact || update.record.version < held || (update.is_absence() && observation == nullptr)) {
     return true;
   }
-  Observation observation = contact->observation ? *contact->observation : Observation{};
-  const Record& record = update.record;
-  if (record.version < observation.version) {
-    return true;
-  }
+  TimePoint absence_deadline = no_deadline;
   if (update.is_absence()) {
     const Duration timeout =
         update.kind == UpdateKind::lapsed ? lapsed_record_timeout : missing_record_timeout;
-    observation.absence_deadline = std::min(observation.absence_deadline, now + timeout);
-  } else if (!is_applicable(update, observation.version)) {
+    absence_deadline = std::min(observation->get_timers().absence_deadline, now + timeout);
+  } else if (observation != nullptr && is_redundant(update, contact->access, *observation)) {
+    // The unverified version is not kept, so it cannot hide a later record.
+    observation->revision |= update.record.version.is_detached() ? 1U : 0U;
+    observation->has_ignored_record |= !update.record.version.has_same_body(held);
+  } else if (!is_applicable(update, held)) {
     return false;
-  } else if (!verify_update(context_, update, observation.signing_key)) {
+  } else if (observation = accept_record(update, observation); observation == nullptr) {
     ++context_.drops.unauthenticated;
     return true;
-  } else {
-    observation.version = record.version;
-    observation.absence_deadline = no_deadline;
-    if (update.kind >= UpdateKind::body) {
-      observation.body = record.body;
-    }
-    if (update.kind == UpdateKind::complete) {
-      observation.signing_key = record.ticket.claims.signing_key;
-    }
   }
-  contact->observation = std::make_unique<Observation>(observation);
-  evaluate_contact(now, *contact);
+  observation->set_timers({absence_deadline, observation->get_timers().access_read_time});
+  evaluate_contact(now, std::move(*contact), *observation);
   return true;
+}
+
+bool ContactBook::is_redundant(const Update& update, const overlay::ContactAccess& access,
+                               const Observation& observation) const {
+  const Version& version = update.record.version;
+  const Version held = observation.get_version();
+  if (version.has_same_body(held)) {
+    return true;
+  }
+  if (version.epoch != held.epoch || (held.is_detached() && !version.is_detached())) {
+    return false;
+  }
+  if (update.kind == UpdateKind::status) {
+    return observation.has_ignored_record;
+  }
+  const RecordContent& content = update.record.body;
+  const std::optional<overlay::PresenceKey>& key = access.presence_key;
+  return key && content.key_version == key->version &&
+         observation.content.key_version == key->version &&
+         decrypt_presence(context_.suite, *key, version, content) ==
+             decrypt_presence(context_.suite, *key, held, observation.content);
+}
+
+ContactBook::Observation* ContactBook::accept_record(Update update, Observation* held) {
+  const Record& record = update.record;
+  const bool is_new_epoch = held == nullptr || held->epoch != record.version.epoch;
+  const crypto::PublicKey key = is_new_epoch ? record.ticket.claims.signing_key : held->signing_key;
+  update.kind = is_new_epoch ? UpdateKind::complete : UpdateKind::body;
+  if (!verify_update(context_, update, key)) {
+    return nullptr;
+  }
+  Observation& observation = held != nullptr ? *held : insert_observation(update.user);
+  observation.epoch = record.version.epoch;
+  observation.revision = record.version.revision;
+  observation.content = record.body;
+  observation.signing_key = key;
+  observation.has_ignored_record = false;
+  return &observation;
 }
 
 std::vector<UserId> ContactBook::handle_timeout(TimePoint now) {
   timeout_ = no_deadline;
   std::vector<UserId> due_users;
-  for (Contact& contact : contacts_) {
-    evaluate_contact(now, contact);
-    if (contact.observation && contact.observation->access_read_time <= now) {
-      due_users.push_back(contact.get_user());
+  for (Observation& observation : observations_) {
+    if (observation.timers) {
+      evaluate_contact(now, *contacts_.find_contact(observation.user), observation);
+    }
+    if (observation.get_timers().access_read_time <= now) {
+      due_users.push_back(observation.user);
     }
   }
   std::ranges::sort(due_users, {}, [this](UserId user) {
-    return std::pair(find_contact(user)->observation->access_read_time, user);
+    return std::pair(find_observation(user)->timers->access_read_time, user);
   });
   return due_users;
 }
 
 std::uint32_t ContactBook::postpone_access_read(UserId user, TimePoint read_time) {
-  Observation& observation = *find_contact(user)->observation;
-  observation.access_read_time = read_time;
+  Observation& observation = *find_observation(user);
+  observation.set_timers({observation.get_timers().absence_deadline, read_time});
   timeout_ = std::min(timeout_, read_time);
-  return observation.body.list_version;
+  return observation.content.list_version;
 }
 
 void ContactBook::apply_access(TimePoint now, const overlay::ContactAccess& access) {
-  Contact* contact = find_contact(access.user);
-  if (contact != nullptr && access.list_version >= contact->access.list_version) {
-    contact->access = access;
-    evaluate_contact(now, *contact);
+  std::optional<overlay::ContactEntry> contact = contacts_.find_contact(access.user);
+  if (!contact || access.list_version < contact->access.list_version) {
+    return;
+  }
+  contact->access = access;
+  contacts_.update_contact(contacts_.get_header(), access.user, contact);
+  if (Observation* observation = find_observation(access.user)) {
+    evaluate_contact(now, std::move(*contact), *observation);
   }
 }
 
-void ContactBook::evaluate_contact(TimePoint now, Contact& contact) {
-  if (!contact.observation) {
-    return;
-  }
-  Observation& observation = *contact.observation;
-  const bool is_offline = observation.version.is_detached() || observation.absence_deadline <= now;
-  const std::optional<Duration> read_delay_max = get_access_read_delay(contact);
-  if (!read_delay_max) {
-    contact.access.list_version =
-        std::max(contact.access.list_version, observation.body.list_version);
+void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
+                                   Observation& observation) {
+  const Version version = observation.get_version();
+  const RecordContent& content = observation.content;
+  const std::optional<overlay::PresenceKey>& key = contact.access.presence_key;
+  Timers timers = observation.get_timers();
+  const bool is_offline = version.is_detached() || timers.absence_deadline <= now;
+  const std::optional<Duration> read_delay_max = get_access_read_delay(contact.access, content);
+  // The change tags cover only the last few versions of a list.
+  if (!read_delay_max && !key && content.list_version > contact.access.list_version) {
+    contact.access.list_version = content.list_version;
+    contacts_.update_contact(contacts_.get_header(), observation.user, contact);
   }
   if (!read_delay_max || is_offline) {
-    observation.access_read_time = no_deadline;
-  } else if (observation.access_read_time == no_deadline) {
-    observation.access_read_time = now + context_.random.draw_duration(1ms, *read_delay_max);
+    timers.access_read_time = no_deadline;
+  } else if (timers.access_read_time == no_deadline) {
+    timers.access_read_time = now + context_.random.draw_duration(1ms, *read_delay_max);
   }
-  for (const TimePoint time : {observation.access_read_time, observation.absence_deadline}) {
+  observation.set_timers(timers);
+  for (const TimePoint time : {timers.access_read_time, timers.absence_deadline}) {
     timeout_ = time > now ? std::min(timeout_, time) : timeout_;
   }
   // While the key versions differ, the new key or the new record is on its way.
-  const std::optional<overlay::PresenceKey>& key = contact.access.presence_key;
   if (is_offline || !key) {
-    show_presence(now, contact, Presence::offline);
-  } else if (key->version == observation.body.key_version) {
-    show_presence(now, contact,
-                  decrypt_presence(context_.suite, *key, observation.version, observation.body));
+    show_presence(now, contact.user_name, observation, Presence::offline);
+  } else if (key->version == content.key_version) {
+    show_presence(now, contact.user_name, observation,
+                  decrypt_presence(context_.suite, *key, version, content));
   }
 }
 
-std::optional<Duration> ContactBook::get_access_read_delay(const Contact& contact) const {
-  const RecordBody& body = contact.observation->body;
-  const overlay::ContactAccess& access = contact.access;
+std::optional<Duration> ContactBook::get_access_read_delay(const overlay::ContactAccess& access,
+                                                           const RecordContent& body) const {
   if (body.list_version <= access.list_version) {
     return std::nullopt;
   }
@@ -208,34 +264,35 @@ std::optional<Duration> ContactBook::get_access_read_delay(const Contact& contac
   return has_untagged_change ? std::optional(untagged_read_delay_max) : std::nullopt;
 }
 
-void ContactBook::show_presence(TimePoint now, Contact& contact, Presence presence) {
-  if (contact.observation &&
-      std::exchange(contact.observation->shown_presence, presence) != presence) {
+void ContactBook::show_presence(TimePoint now, const std::string& user_name,
+                                Observation& observation, Presence presence) {
+  if (std::exchange(observation.shown_presence, presence) != presence) {
     context_.emit_event(
-        now,
-        {.kind = EventKind::presence_changed, .user = contact.user_name, .presence = presence});
+        now, {.kind = EventKind::presence_changed, .user = user_name, .presence = presence});
   }
 }
 
-std::vector<UserId> ContactBook::list_users() const {
-  std::vector<UserId> users(contacts_.size());
-  std::ranges::transform(contacts_, users.begin(), &Contact::get_user);
-  return users;
-}
-
 Presence ContactBook::get_shown_presence(UserId user) const {
-  const Contact* contact = find_contact(user);
-  return contact != nullptr && contact->observation ? contact->observation->shown_presence
-                                                    : Presence::offline;
+  const Observation* observation = find_observation(user);
+  return observation != nullptr ? observation->shown_presence : Presence::offline;
 }
 
-const ContactBook::Contact* ContactBook::find_contact(UserId user) const {
-  const auto contact = std::ranges::lower_bound(contacts_, user, {}, &Contact::get_user);
-  return contact != contacts_.end() && contact->get_user() == user ? &*contact : nullptr;
+const ContactBook::Observation* ContactBook::find_observation(UserId user) const {
+  const auto entry = std::ranges::lower_bound(observations_, user, {}, &Observation::user);
+  return entry != observations_.end() && entry->user == user ? &*entry : nullptr;
 }
 
-ContactBook::Contact* ContactBook::find_contact(UserId user) {
-  return const_cast<Contact*>(std::as_const(*this).find_contact(user));
+ContactBook::Observation* ContactBook::find_observation(UserId user) {
+  return const_cast<Observation*>(std::as_const(*this).find_observation(user));
+}
+
+ContactBook::Observation& ContactBook::insert_observation(UserId user) {
+  // Doubling would leave a quarter of the memory unused.
+  if (observations_.size() == observations_.capacity()) {
+    observations_.reserve(observations_.size() + observations_.size() / 16 + 1);
+  }
+  return *observations_.insert(
+      std::ranges::lower_bound(observations_, user, {}, &Observation::user), {.user = user});
 }
 
 }  // namespace cedarline::presence

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "peer/presence/contact_table.hpp"
 #include "protocol/presence/update.hpp"
 
 namespace cedarline::presence {
@@ -21,8 +22,8 @@ class ContactBook {
   /// Requires that `result` is the only change since the list held.
   void apply_change(TimePoint now, CommandKind kind, const std::string& user_name,
                     const overlay::ListChangeResult& result);
-  /// Does nothing if the cache is missing, damaged or another user's.
-  void load_cache(TimePoint now);
+  /// Does nothing if a list is held, or if the cache is missing, damaged or another user's.
+  void load_cache();
   void store_cache() const;
 
   /// Returns the version of the contact's record to subscribe with; nothing for another user.
@@ -40,49 +41,61 @@ class ContactBook {
   void apply_access(TimePoint now, const overlay::ContactAccess& access);
 
   UserId get_owner() const { return owner_; }
-  bool has_list() const { return has_list_; }
-  std::uint32_t get_list_version() const { return list_version_; }
-  const ChangeTags& get_change_tags() const { return change_tags_; }
-  const overlay::PresenceKey& get_own_key() const { return own_key_; }
-  std::vector<UserId> list_users() const;
+  bool has_list() const { return contacts_.get_buffer() != nullptr; }
+  std::uint32_t get_list_version() const { return contacts_.get_header().list_version; }
+  ChangeTags get_change_tags() const { return contacts_.get_header().change_tags; }
+  overlay::PresenceKey get_own_key() const { return contacts_.get_header().own_key; }
+  std::vector<UserId> list_users() const { return contacts_.list_users(); }
   Presence get_shown_presence(UserId user) const;
 
  private:
-  /// A contact's latest verified record, without its signatures.
-  struct Observation {
-    Version version;
-    RecordBody body;
-    crypto::PublicKey signing_key{};
-    Presence shown_presence = Presence::offline;
+  struct Timers {
     TimePoint absence_deadline = no_deadline;
     TimePoint access_read_time = no_deadline;
   };
 
-  struct Contact {
-    std::string user_name;
-    overlay::ContactAccess access;
-    std::unique_ptr<Observation> observation;
+  /// A contact's latest verified record, without its leases and signatures.
+  struct Observation {
+    UserId user{};
+    Epoch epoch{};
+    std::uint32_t revision = 0;
+    RecordContent content;
+    crypto::PublicKey signing_key{};
+    Presence shown_presence = Presence::offline;
+    /// The server has sent a later record, which was ignored because it changes nothing.
+    bool has_ignored_record = false;
+    /// Null while neither timer is set.
+    std::unique_ptr<Timers> timers;
 
-    UserId get_user() const { return access.user; }
+    Version get_version() const { return {epoch, revision}; }
+    Timers get_timers() const { return timers ? *timers : Timers{}; }
+    void set_timers(const Timers& values);
   };
 
-  const Contact* find_contact(UserId user) const;
-  Contact* find_contact(UserId user);
-  void advance_list_version(std::uint32_t list_version);
+  const Observation* find_observation(UserId user) const;
+  Observation* find_observation(UserId user);
+  Observation& insert_observation(UserId user);
+  /// Returns the header of the list at `list_version`, with unknown tags for the new changes.
+  ContactTable::Header advance_header(std::uint32_t list_version,
+                                      const overlay::PresenceKey& own_key) const;
+  /// Returns whether `update` changes at most the detached bit, which no signature covers.
+  bool is_redundant(const Update& update, const overlay::ContactAccess& access,
+                    const Observation& observation) const;
+  /// Verifies `update`, and returns null if it is forged.
+  Observation* accept_record(Update update, Observation* held);
   /// Brings the shown presence and the timers into line with the record and the access.
-  void evaluate_contact(TimePoint now, Contact& contact);
+  void evaluate_contact(TimePoint now, overlay::ContactEntry contact, Observation& observation);
   /// Returns the longest delay before the access is read, or nothing if it cannot have changed.
-  std::optional<Duration> get_access_read_delay(const Contact& contact) const;
-  void show_presence(TimePoint now, Contact& contact, Presence presence);
+  std::optional<Duration> get_access_read_delay(const overlay::ContactAccess& access,
+                                                const RecordContent& body) const;
+  void show_presence(TimePoint now, const std::string& user_name, Observation& observation,
+                     Presence presence);
 
   overlay::Context& context_;
   UserId owner_{};
-  bool has_list_ = false;
-  std::uint32_t list_version_ = 0;
-  ChangeTags change_tags_{};
-  overlay::PresenceKey own_key_;
-  /// Sorted by user id.
-  std::vector<Contact> contacts_;
+  ContactTable contacts_;
+  /// Sorted by user. Only contacts have one, and most offline contacts have none.
+  std::vector<Observation> observations_;
   TimePoint timeout_ = no_deadline;
 };
 

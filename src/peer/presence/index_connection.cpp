@@ -5,8 +5,9 @@
 namespace cedarline::presence {
 namespace {
 
-/// How long an incomplete set of attachments waits for the rest, so that one record names them all.
-constexpr Duration attachment_wait = 700ms;
+/// How long a record waits for the remaining attachments and the presence key, so that it need not
+/// be published again at once.
+constexpr Duration incomplete_record_delay = 1s;
 /// A record that has not come back through the subscription by then is published again.
 constexpr Duration confirmation_timeout = 30s;
 static_assert(confirmation_timeout > gossip_delay_max + poll_cycle_max + request_timeout);
@@ -27,7 +28,8 @@ void IndexConnection::handle_attachments_changed(TimePoint now) {
   const std::size_t last_index =
       std::min<std::size_t>(context_.config.policy.standby_count, attachments_max - 1);
   if (leases.front() != Lease{}) {
-    schedule_send(leases[last_index] != Lease{} ? now : now + attachment_wait);
+    const bool is_complete = leases[last_index] != Lease{} && owner_.has_presence_key();
+    schedule_send(is_complete ? now : now + incomplete_record_delay);
   }
 }
 
@@ -77,6 +79,8 @@ void IndexConnection::mark_record_changed(TimePoint now) {
   state_.is_record_changed = true;
   if (state_.server != Lease{}) {
     schedule_send(now);
+  } else if (state_.version.revision == 0) {
+    handle_attachments_changed(now);
   }
 }
 
@@ -167,7 +171,8 @@ void IndexConnection::publish_record(TimePoint now, const crypto::Ticket& ticket
   state_.is_record_changed = false;
   state_.publication_time = now;
   state_.confirmation_deadline = now + confirmation_timeout * (1 << state_.unconfirmed_count);
-  Record record{.version = state_.version, .body = {.leases = leases}, .ticket = ticket};
+  Record record{.version = state_.version, .ticket = ticket};
+  record.body.leases = leases;
   owner_.fill_record_body(record.version, record.body);
   record.signature = sign_body(context_.suite, context_.keys.signing, record.get_user(),
                                record.version, record.body);

@@ -12,6 +12,7 @@ class IndexConnection {
   class Owner {
    public:
     virtual ~Owner() = default;
+    virtual bool has_presence_key() const = 0;
     /// Sets every field of `body` but the leases.
     virtual void fill_record_body(const Version& version, RecordBody& body) const = 0;
     virtual std::vector<UserId> list_watched_users() const = 0;

@@ -25,7 +25,7 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
   }
   flush_cache();
   book_.reset(now, user);
-  book_.load_cache(now);
+  book_.load_cache();
   if (book_.get_list_version() > session.list_version) {
     book_.reset(now, user);  // The directory has been restored from a backup.
   }

@@ -194,13 +194,19 @@ std::vector<link::SessionId> PresenceClient::handle_updates(
   return seen_sessions;
 }
 
+bool PresenceClient::has_presence_key() const {
+  const overlay::SessionInfo* session = directory_.get_session();
+  return session != nullptr && book_.has_list() &&
+         book_.get_list_version() >= session->list_version;
+}
+
 void PresenceClient::fill_record_body(const presence::Version& version,
                                       presence::RecordBody& body) const {
   body.list_version = book_.get_list_version();
   body.change_tags = book_.get_change_tags();
   // Until the list has been read the record only locates the user: the key is missing, or a removed
   // contact may hold it.
-  if (book_.has_list() && body.list_version >= directory_.get_session()->list_version) {
+  if (has_presence_key()) {
     presence::encrypt_presence(context_.suite, book_.get_own_key(), version, presence_, body);
   } else {
     body.key_version = presence::no_key_version;

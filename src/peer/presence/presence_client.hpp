@@ -34,6 +34,7 @@ class PresenceClient final : public overlay::Component,
 
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
+  bool has_presence_key() const override;
   void fill_record_body(const presence::Version& version,
                         presence::RecordBody& body) const override;
   std::vector<UserId> list_watched_users() const override;

@@ -53,7 +53,7 @@ void encrypt_presence(const crypto::Suite& suite, const overlay::PresenceKey& ke
 }
 
 Presence decrypt_presence(const crypto::Suite& suite, const overlay::PresenceKey& key,
-                          const Version& version, const RecordBody& body) {
+                          const Version& version, const RecordContent& body) {
   ByteArray<presence_plaintext_size> plaintext{};
   const bool is_valid =
       suite.decrypt_message(derive_epoch_key(suite, key, version.epoch), version.get_sequence(), {},

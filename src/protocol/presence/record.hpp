@@ -43,12 +43,18 @@ inline constexpr std::size_t presence_plaintext_size = 4;
 /// The key version of a record without a presence, which leaves the one shown unchanged.
 inline constexpr std::uint32_t no_key_version = UINT32_MAX;
 
-struct RecordBody {
-  std::array<Lease, attachments_max> leases{};  ///< Unused elements are 0.
+/// The part of a record that a watching client needs.
+struct RecordContent {
   std::uint32_t list_version = 0;
   ChangeTags change_tags{};
   std::uint32_t key_version = 0;
   ByteArray<presence_plaintext_size + crypto::aead_tag_size> encrypted_presence{};
+
+  bool operator==(const RecordContent&) const = default;
+};
+
+struct RecordBody : RecordContent {
+  std::array<Lease, attachments_max> leases{};  ///< Unused elements are 0.
 
   bool operator==(const RecordBody&) const = default;
 };
@@ -79,6 +85,6 @@ void encrypt_presence(const crypto::Suite& suite, const overlay::PresenceKey& ke
 
 /// Returns `offline` unless `key` decrypts a valid presence.
 Presence decrypt_presence(const crypto::Suite& suite, const overlay::PresenceKey& key,
-                          const Version& version, const RecordBody& body);
+                          const Version& version, const RecordContent& body);
 
 }  // namespace cedarline::presence

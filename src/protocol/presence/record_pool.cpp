@@ -2,24 +2,23 @@
 
 namespace cedarline::presence {
 
-SharedRecord RecordPool::intern_record(const Record& record) {
-  const std::uint64_t hash =
-      hash_integers(record.get_user(), record.version.epoch, record.version.revision);
-  Shard& shard = shards_[hash % shard_count];
-  const std::scoped_lock lock(shard.mutex);
-  if (shard.records.size() >= shard.sweep_size) {
-    absl::erase_if(shard.records, [](const auto& entry) { return entry.second.use_count() == 1; });
-    shard.sweep_size = shard.records.size() * 5 / 4 + 1;
+std::uint32_t compute_roster_digest(std::span<const Lease> leases) {
+  std::uint64_t digest = 0;
+  for (const Lease lease : leases) {
+    digest ^= mix_bits(to_underlying(lease));
   }
-  SharedRecord& interned = shard.records[hash];
-  if (!interned || *interned != record) {
-    interned = std::make_shared<const Record>(record);
-  }
-  return interned;
+  return static_cast<std::uint32_t>(digest);
 }
 
 SharedRecord share_record(RecordPool* pool, const Record& record) {
-  return pool != nullptr ? pool->intern_record(record) : std::make_shared<const Record>(record);
+  const std::uint64_t hash =
+      hash_integers(record.get_user(), record.version.epoch, record.version.revision);
+  return pool != nullptr ? pool->records.intern_value(hash, record) : SharedRecord(record);
+}
+
+SharedRoster share_roster(RecordPool* pool, std::vector<Lease> leases) {
+  const Roster roster{compute_roster_digest(leases), std::move(leases)};
+  return pool != nullptr ? pool->rosters.intern_value(roster.digest, roster) : SharedRoster(roster);
 }
 
 }  // namespace cedarline::presence

@@ -1,39 +1,33 @@
 #pragma once
 
-#include <memory>
-#include <mutex>
-#include <vector>
-
-#include <absl/container/flat_hash_map.h>
-
+#include "protocol/presence/intern_pool.hpp"
 #include "protocol/presence/record.hpp"
 
 namespace cedarline::presence {
 
-using SharedRecord = std::shared_ptr<const Record>;
+/// The live leases of one group.
+struct Roster {
+  std::uint32_t digest = 0;
+  std::vector<Lease> leases;
 
-/// Interns records, so that the supernodes of one process store equal records once. A caller gets
-/// back only the value that it supplied, so no information passes between callers. Thread-safe.
-class RecordPool {
- public:
-  SharedRecord intern_record(const Record& record);
-
- private:
-  /// Enough that two of 256 threads rarely need the same mutex.
-  static constexpr std::size_t shard_count = 1024;
-
-  struct alignas(64) Shard {
-    std::mutex mutex;
-    /// By the hash of the user and the version.
-    absl::flat_hash_map<std::uint64_t, SharedRecord> records;
-    /// At this size, the records that only the pool holds are erased.
-    std::size_t sweep_size = 0;
-  };
-
-  std::vector<Shard> shards_ = std::vector<Shard>(shard_count);
+  bool operator==(const Roster&) const = default;
 };
 
-/// Returns an immutable copy of `record`, interned in `pool` unless that is null.
+using SharedRecord = Shared<Record>;
+using SharedRoster = Shared<Roster>;
+
+/// Lets the supernodes of one process store equal records and equal rosters once.
+class RecordPool {
+ public:
+  InternPool<Record> records;
+  InternPool<Roster> rosters;
+};
+
+/// The exclusive or of the leases' hashes, so adding and removing a lease change it equally.
+std::uint32_t compute_roster_digest(std::span<const Lease> leases);
+
+/// Each returns an immutable copy, interned in `pool` unless that is null.
 SharedRecord share_record(RecordPool* pool, const Record& record);
+SharedRoster share_roster(RecordPool* pool, std::vector<Lease> leases);
 
 }  // namespace cedarline::presence

@@ -140,10 +140,13 @@ pb::Response ClientService::handle_subscribe(TimePoint now, Client& client, link
   return feed_.handle_subscribe(now, link, request);
 }
 
-void ClientService::handle_user_subscribed(TimePoint now, UserId user) {
-  if (watches_.add_user(user)) {
-    sessions_.mark_watch_changed(now, user);
-  }
+void ClientService::handle_user_added(TimePoint now, UserId user) {
+  sessions_.mark_watch_changed(now, user);
+}
+
+void ClientService::handle_user_removed(TimePoint /*now*/, UserId user) {
+  watches_.erase_record(user);
+  sessions_.mark_watch_removed(user);
 }
 
 void ClientService::handle_stream_failed(TimePoint now, StreamId stream) {
@@ -191,18 +194,9 @@ void ClientService::run_maintenance(TimePoint now) {
   }
   if (now >= lease_check_time_) {
     lease_check_time_ = now + lease_check_interval;
-    mark_watches_changed(now, watches_.check_records(now, membership_.take_ended_leases()));
-  }
-}
-
-void ClientService::collect_garbage(TimePoint now) {
-  feed_.collect_garbage(now);
-  mark_watches_changed(now, watches_.erase_unwatched());
-}
-
-void ClientService::mark_watches_changed(TimePoint now, const std::vector<UserId>& users) {
-  for (const UserId user : users) {
-    sessions_.mark_watch_changed(now, user);
+    for (const UserId user : watches_.check_records(now, membership_.take_ended_leases())) {
+      sessions_.mark_watch_changed(now, user);
+    }
   }
 }
 

@@ -23,7 +23,6 @@ class ClientService final : private Feed::Owner {
   void handle_newer_ticket(TimePoint now, const std::string& encoded_ticket);
 
   void run_maintenance(TimePoint now);
-  void collect_garbage(TimePoint now);
 
   Feed& get_feed() { return feed_; }
   GroupSessions& get_sessions() { return sessions_; }
@@ -44,14 +43,14 @@ class ClientService final : private Feed::Owner {
   bool is_lapsed(UserId user, const Version& version) const override {
     return watches_.is_lapsed(user, version);
   }
-  void handle_user_subscribed(TimePoint now, UserId user) override;
+  void handle_user_added(TimePoint now, UserId user) override;
+  void handle_user_removed(TimePoint now, UserId user) override;
   void handle_stream_failed(TimePoint now, StreamId stream) override;
 
   void send_greeting(TimePoint now, UserId user, const Client& client);
   bool handle_publication(TimePoint now, const link::SessionId& session, ByteView batch);
   pb::Response handle_subscribe(TimePoint now, Client& client, link::LinkId link,
                                 const pb::Subscribe& request);
-  void mark_watches_changed(TimePoint now, const std::vector<UserId>& users);
 
   overlay::Context& context_;
   overlay::SupernodeHost& host_;

@@ -5,7 +5,8 @@ namespace {
 
 /// A member expects one stream for each group, and a supernode one for each client.
 constexpr std::size_t streams_max = 16'384;
-/// Thirty times the mean, in about 6 MiB.
+static_assert(2 * streams_max <= UINT16_MAX);
+/// Thirty times the mean, in about 4 MiB.
 constexpr std::size_t subscriptions_max = 300'000;
 constexpr Duration stream_idle_timeout = 3 * poll_cycle_max;
 
@@ -14,43 +15,73 @@ constexpr Duration stream_idle_timeout = 3 * poll_cycle_max;
 pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link,
                                     const pb::Subscribe& request) {
   const StreamId stream{request.stream_id()};
-  if (request.sequence() == 0 && stream != StreamId{} && !subscriber_ids_.contains(stream) &&
-      subscribers_.size() < streams_max) {
-    subscriber_ids_[stream] = ++last_subscriber_id_;
-    subscribers_[last_subscriber_id_].stream = stream;
+  if (request.sequence() == 0 && stream != StreamId{} && !indexes_.contains(stream) &&
+      indexes_.size() < streams_max) {
+    open_stream(now, stream);
   }
-  const auto entry = subscriber_ids_.find(stream);
-  if (entry == subscriber_ids_.end() || !apply_changes(now, entry->second, request)) {
+  const auto entry = indexes_.find(stream);
+  if (entry == indexes_.end() || !apply_changes(now, entry->second, request)) {
     close_stream(stream);
     return make_refusal();
   }
-  Subscriber& subscriber = subscribers_.at(entry->second);
+  Subscriber& subscriber = subscribers_[entry->second];
   subscriber.link = link;
   subscriber.request_time = now;
   subscriber.is_released = !subscriber.updates.is_empty();
-  schedule_subscriber(entry->second, subscriber);
+  schedule_subscriber(entry->second);
   return {};
 }
 
-bool Feed::apply_changes(TimePoint now, SubscriberId id, const pb::Subscribe& request) {
-  Subscriber& subscriber = subscribers_.at(id);
+void Feed::open_stream(TimePoint now, StreamId stream) {
+  if (closed_indexes_.size() >= streams_max) {
+    erase_closed_subscriptions(now);
+  }
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(static_cast<SubscriberIndex>(subscribers_.size()));
+    subscribers_.emplace_back();
+  }
+  indexes_[stream] = free_indexes_.back();
+  subscribers_[free_indexes_.back()].stream = stream;
+  free_indexes_.pop_back();
+}
+
+bool Feed::apply_changes(TimePoint now, SubscriberIndex index, const pb::Subscribe& request) {
+  Subscriber& subscriber = subscribers_[index];
   if (request.sequence() != subscriber.next_sequence) {
     return request.sequence() < subscriber.next_sequence;  // A retransmission.
   }
   ++subscriber.next_sequence;
-  for (const std::uint64_t user : request.removed()) {
-    subscriber.user_count -= subscriptions_.erase({UserId{user}, id});
-    subscriber.updates.erase_user(UserId{user});
+  const auto is_own = [index](const SubscriptionEntry& entry) { return entry.subscriber == index; };
+  for (const std::uint64_t field : request.removed()) {
+    const UserId user{field};
+    if (subscriptions_.erase_entry(user, is_own)) {
+      --subscriber.user_count;
+      subscriber.updates.erase_user(user);
+      if (!has_subscriber(user)) {
+        owner_.handle_user_removed(now, user);
+      }
+    }
   }
   for (const auto& [user, version] : read_versions(request.added())) {
     if (subscriber.user_count >= options_.stream_users_max ||
         subscriptions_.size() >= subscriptions_max) {
       return false;
     }
-    subscriber.user_count += subscriptions_.emplace(user, id).second ? 1 : 0;
-    owner_.handle_user_subscribed(now, user);
+    const auto entries = subscriptions_.find_entries(user);
+    const bool is_new_user = entries.empty();
+    if (std::ranges::none_of(entries, is_own)) {
+      subscriptions_.insert_entry({user, index});
+      ++subscriber.user_count;
+    }
+    if (is_new_user) {
+      owner_.handle_user_added(now, user);
+    }
+    const bool is_current = get_version(owner_.find_record(user)) == version;
+    if (!is_current) {
+      owner_.prepare_record(now, user);
+    }
     subscriber.updates.erase_user(user);
-    if (get_version(owner_.find_record(user)) != version) {
+    if (!is_current) {
       subscriber.updates.mark_changed(user, version);
     }
   }
@@ -58,43 +89,45 @@ bool Feed::apply_changes(TimePoint now, SubscriberId id, const pb::Subscribe& re
 }
 
 void Feed::set_link(StreamId stream, link::LinkId link) {
-  if (const auto entry = subscriber_ids_.find(stream); entry != subscriber_ids_.end()) {
-    subscribers_.at(entry->second).link = link;
+  if (const auto entry = indexes_.find(stream); entry != indexes_.end()) {
+    subscribers_[entry->second].link = link;
   }
 }
 
 void Feed::close_stream(StreamId stream) {
-  if (const auto entry = subscriber_ids_.extract(stream)) {
-    subscribers_.erase(entry.mapped());
-    has_closed_streams_ = true;
+  if (const auto entry = indexes_.extract(stream)) {
+    Subscriber& subscriber = subscribers_[entry.mapped()];
+    subscriber = {.generation = static_cast<std::uint16_t>(subscriber.generation + 1)};
+    closed_indexes_.push_back(entry.mapped());
   }
 }
 
-bool Feed::has_subscriber(UserId user) const {
-  const auto entry = subscriptions_.lower_bound({user, 0});
-  return entry != subscriptions_.end() && entry->first == user;
+std::size_t Feed::count_streams_active_since(TimePoint time) const {
+  return std::ranges::count_if(subscribers_, [time](const Subscriber& subscriber) {
+    return subscriber.stream != StreamId{} && subscriber.request_time >= time;
+  });
 }
 
 void Feed::mark_changed(UserId user, const Version& previous_version) {
-  for (auto entry = subscriptions_.lower_bound({user, 0});
-       entry != subscriptions_.end() && entry->first == user; ++entry) {
-    if (Subscriber* subscriber = find_subscriber(entry->second)) {
-      subscriber->updates.mark_changed(user, previous_version);
-      schedule_subscriber(entry->second, *subscriber);
+  for (const SubscriptionEntry& entry : subscriptions_.find_entries(user)) {
+    if (Subscriber& subscriber = subscribers_[entry.subscriber]; subscriber.stream != StreamId{}) {
+      subscriber.updates.mark_changed(user, previous_version);
+      schedule_subscriber(entry.subscriber);
     }
   }
 }
 
 Feed::Subscriber* Feed::find_subscriber(SubscriberId id) {
-  const auto entry = subscribers_.find(id);
-  return entry == subscribers_.end() ? nullptr : &entry->second;
+  Subscriber& subscriber = subscribers_[id.index];
+  return subscriber.generation == id.generation ? &subscriber : nullptr;
 }
 
-void Feed::schedule_subscriber(SubscriberId id, Subscriber& subscriber) {
+void Feed::schedule_subscriber(SubscriberIndex index) {
+  Subscriber& subscriber = subscribers_[index];
   if (!subscriber.is_queued && (subscriber.is_released || !options_.is_polled) &&
       subscriber.updates.can_send()) {
     subscriber.is_queued = true;
-    ready_subscribers_.push_back(id);
+    ready_subscribers_.push_back({index, subscriber.generation});
   }
 }
 
@@ -122,7 +155,7 @@ bool Feed::send_next(TimePoint now) {
                             });
   }
   subscriber->is_released = !subscriber->updates.is_empty();
-  schedule_subscriber(id, *subscriber);
+  schedule_subscriber(id.index);
   return true;
 }
 
@@ -138,22 +171,37 @@ void Feed::handle_batch_response(TimePoint now, SubscriberId id, const pb::Respo
     return;
   }
   subscriber->updates.acknowledge_batch();
-  schedule_subscriber(id, *subscriber);
+  schedule_subscriber(id.index);
 }
 
 void Feed::collect_garbage(TimePoint now) {
-  std::vector<StreamId> expired_streams;
-  for (const auto& [id, subscriber] : subscribers_) {
+  for (const Subscriber& subscriber : subscribers_) {
     if (options_.is_polled && now - subscriber.request_time > stream_idle_timeout) {
-      expired_streams.push_back(subscriber.stream);
+      close_stream(subscriber.stream);
     }
   }
-  for (const StreamId stream : expired_streams) {
-    close_stream(stream);
+  if (!closed_indexes_.empty()) {
+    erase_closed_subscriptions(now);
   }
-  if (std::exchange(has_closed_streams_, false)) {
-    absl::erase_if(subscriptions_,
-                   [this](const auto& entry) { return !subscribers_.contains(entry.second); });
+}
+
+void Feed::erase_closed_subscriptions(TimePoint now) {
+  std::vector<bool> is_closed(subscribers_.size());
+  for (const SubscriberIndex index : std::exchange(closed_indexes_, {})) {
+    is_closed[index] = true;
+    free_indexes_.push_back(index);
+  }
+  std::vector<UserId> users;
+  subscriptions_.erase_entries_if([&](const SubscriptionEntry& entry) -> bool {
+    if (is_closed[entry.subscriber] && (users.empty() || users.back() != entry.user)) {
+      users.push_back(entry.user);
+    }
+    return is_closed[entry.subscriber];
+  });
+  for (const UserId user : users) {
+    if (!has_subscriber(user)) {
+      owner_.handle_user_removed(now, user);
+    }
   }
 }
 

@@ -2,10 +2,12 @@
 
 #include <deque>
 
-#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
+#include "protocol/presence/unaligned.hpp"
 #include "supernode/index/messenger.hpp"
 #include "supernode/index/update_stream.hpp"
+#include "supernode/index/user_table.hpp"
 
 namespace cedarline::presence {
 
@@ -14,8 +16,11 @@ class Feed {
  public:
   class Owner : public RecordSource {
    public:
-    /// Called before find_record for each user that a subscriber adds.
-    virtual void handle_user_subscribed(TimePoint /*now*/, UserId /*user*/) {}
+    /// `user` has gained its first subscriber, or lost its last.
+    virtual void handle_user_added(TimePoint /*now*/, UserId /*user*/) {}
+    virtual void handle_user_removed(TimePoint /*now*/, UserId /*user*/) {}
+    /// The record of `user` is about to be queued for a new subscriber.
+    virtual void prepare_record(TimePoint /*now*/, UserId /*user*/) {}
     /// The subscriber did not accept its updates, and its stream has been closed.
     virtual void handle_stream_failed(TimePoint /*now*/, StreamId /*stream*/) {}
   };
@@ -33,8 +38,11 @@ class Feed {
   pb::Response handle_subscribe(TimePoint now, link::LinkId link, const pb::Subscribe& request);
   void set_link(StreamId stream, link::LinkId link);
   void close_stream(StreamId stream);
-  bool has_subscriber(UserId user) const;
-  std::size_t get_stream_count() const { return subscribers_.size(); }
+  /// These two count a closed stream until collect_garbage.
+  bool has_subscriber(UserId user) const { return subscriptions_.find_entry(user) != nullptr; }
+  std::vector<UserId> list_users(Group group) const { return subscriptions_.list_users(group); }
+  std::size_t get_stream_count() const { return indexes_.size(); }
+  std::size_t count_streams_active_since(TimePoint time) const;
 
   /// Queues an update for each subscriber of `user`.
   void mark_changed(UserId user, const Version& previous_version);
@@ -46,11 +54,23 @@ class Feed {
   void collect_garbage(TimePoint now);
 
  private:
-  /// Never reused, unlike a StreamId, which the subscriber chooses.
-  using SubscriberId = std::uint32_t;
+  /// Into subscribers_.
+  using SubscriberIndex = std::uint16_t;
+
+  /// Identifies a subscriber even after its index has been reused.
+  struct SubscriberId {
+    SubscriberIndex index = 0;
+    std::uint16_t generation = 0;
+  };
+
+  struct SubscriptionEntry {
+    Unaligned<UserId> user;
+    Unaligned<SubscriberIndex> subscriber;
+  };
 
   struct Subscriber {
-    StreamId stream{};
+    StreamId stream{};  ///< 0 once closed.
+    std::uint16_t generation = 0;
     link::LinkId link{};
     std::uint32_t next_sequence = 0;
     std::uint32_t user_count = 0;
@@ -61,19 +81,22 @@ class Feed {
   };
 
   Subscriber* find_subscriber(SubscriberId id);
-  bool apply_changes(TimePoint now, SubscriberId id, const pb::Subscribe& request);
-  void schedule_subscriber(SubscriberId id, Subscriber& subscriber);
+  bool apply_changes(TimePoint now, SubscriberIndex index, const pb::Subscribe& request);
+  void schedule_subscriber(SubscriberIndex index);
+  void open_stream(TimePoint now, StreamId stream);
+  void erase_closed_subscriptions(TimePoint now);
   void handle_batch_response(TimePoint now, SubscriberId id, const pb::Response* response);
 
   Messenger& messenger_;
   Owner& owner_;
   Options options_;
-  absl::flat_hash_map<SubscriberId, Subscriber> subscribers_;
-  absl::flat_hash_map<StreamId, SubscriberId> subscriber_ids_;
-  absl::btree_set<std::pair<UserId, SubscriberId>> subscriptions_;
+  std::deque<Subscriber> subscribers_;
+  absl::flat_hash_map<StreamId, SubscriberIndex> indexes_;
+  /// A closed index becomes free once its subscriptions have been erased.
+  std::vector<SubscriberIndex> closed_indexes_;
+  std::vector<SubscriberIndex> free_indexes_;
+  UserTable<SubscriptionEntry> subscriptions_;
   std::deque<SubscriberId> ready_subscribers_;
-  SubscriberId last_subscriber_id_ = 0;
-  bool has_closed_streams_ = false;
 };
 
 }  // namespace cedarline::presence

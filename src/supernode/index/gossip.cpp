@@ -66,31 +66,48 @@ void Gossip::spread_record(UserId user, const Address& source) {
   }
 }
 
-// The pass only fills up the next offer, so it delays a change by at most that offer.
-void Gossip::continue_pass(TimePoint now, Neighbor& neighbor) {
-  const auto& users = records_.get_users();
-  while (neighbor.pass_offset &&
-         neighbor.stream.get_unoffered_count() < ReplicationStream::full_offer_size) {
-    auto entry = users.lower_bound(UserId{neighbor.pass_start + *neighbor.pass_offset});
-    if (entry == users.end()) {
-      entry = users.begin();
-    }
-    const Position next_offset = users.empty() ? 0 : get_position(*entry) - neighbor.pass_start + 1;
-    if (next_offset <= *neighbor.pass_offset) {
-      neighbor.pass_offset.reset();
-      return;
-    }
-    neighbor.pass_offset = next_offset;
-    if (membership_.is_hosted(now, *entry)) {
-      neighbor.stream.queue_offer(*entry);
+void Gossip::restart_passes() {
+  for (Neighbor& neighbor : neighbors_) {
+    neighbor.pass_start += std::exchange(neighbor.pass_offset, 0).value_or(0);
+  }
+}
+
+bool Gossip::continue_passes(TimePoint now) {
+  bool has_progressed = false;
+  for (Neighbor& neighbor : neighbors_) {
+    while (continue_pass(now, neighbor)) {
+      has_progressed = true;
     }
   }
+  return has_progressed;
+}
+
+// The pass only fills up the next offer, so it delays a change by at most that offer.
+bool Gossip::continue_pass(TimePoint now, Neighbor& neighbor) {
+  const auto has_room = [&] {
+    return neighbor.stream.get_unoffered_count() < ReplicationStream::full_offer_size;
+  };
+  if (!neighbor.pass_offset || !has_room()) {
+    return false;
+  }
+  const Position first = neighbor.pass_start + *neighbor.pass_offset;
+  Position last = first < neighbor.pass_start ? neighbor.pass_start - 1 : UINT64_MAX;
+  records_.visit_entries(UserId{first}, [&](const RecordEntry& entry) {
+    const UserId user = entry.user;
+    if (get_position(user) <= last && membership_.is_hosted(now, user)) {
+      neighbor.stream.queue_offer(user);
+      last = has_room() ? last : get_position(user);
+    }
+    return get_position(user) < last;
+  });
+  const Position next_offset = last + 1 - neighbor.pass_start;
+  neighbor.pass_offset = next_offset == 0 ? std::nullopt : std::optional(next_offset);
+  return true;
 }
 
 bool Gossip::send_next(TimePoint now) {
   for (std::size_t count = 0; count < neighbors_.size(); ++count) {
     Neighbor& neighbor = neighbors_[++turn_ % neighbors_.size()];
-    continue_pass(now, neighbor);
     if (neighbor.stream.get_ready_time() > now) {
       continue;
     }

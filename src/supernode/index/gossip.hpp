@@ -22,6 +22,11 @@ class Gossip {
   /// Offers the record of `user` to every neighbor but `source`.
   void spread_record(UserId user, const Address& source);
 
+  /// Offers the whole table to every neighbor again.
+  void restart_passes();
+  /// Queues the next part of each unfinished pass. Returns false if there was nothing to queue.
+  bool continue_passes(TimePoint now);
+
   /// Serves the next neighbor in turn with one request. Returns false if none is ready.
   bool send_next(TimePoint now);
 
@@ -38,7 +43,7 @@ class Gossip {
 
   bool has_neighbor(const Address& address) const;
   void add_neighbor(Lease lease);
-  void continue_pass(TimePoint now, Neighbor& neighbor);
+  bool continue_pass(TimePoint now, Neighbor& neighbor);
   void handle_response(TimePoint now, std::uint64_t id, bool is_offer,
                        const pb::Response* response);
 

@@ -17,6 +17,8 @@ using Position = std::uint64_t;
 /// Suits a pool of up to 1.8 million supernodes.
 inline constexpr std::uint32_t depth_max = 11;
 
+inline constexpr Duration garbage_collection_interval = 30s;
+
 /// A user id is already a hash.
 constexpr Position get_position(UserId user) { return to_underlying(user); }
 /// A bijection, so two addresses never share a position.

@@ -10,8 +10,21 @@ constexpr std::size_t requested_records_max = 10'000;
 constexpr Duration requested_record_timeout = request_timeout;
 /// At two signatures a record, about a quarter of a core.
 constexpr Rate verification_rate{.units_per_second = 2000, .burst_units = 1000};
+/// Detects a flood of forged records that nobody watches.
+constexpr double spot_check_probability = 1.0 / 64;
+constexpr Duration alert_duration = 10min;
+/// An alert goes to every member. The repair pass covers the forgeries beyond this rate.
+constexpr Rate alert_rate{.units_per_second = 0.5, .burst_units = 4};
+
 /// Long enough for every member and subscriber to have seen the record's final state.
 constexpr Duration unused_record_timeout = 2 * presence_lag_max;
+/// A sweep reads every record, so a large table is swept less often.
+constexpr Duration sweep_interval_per_record = 8ms;
+
+/// A member is loading until no offer has had this many unknown users for loading_idle_timeout.
+constexpr std::size_t loading_offer_size_min = ReplicationStream::full_offer_size / 4;
+constexpr Duration loading_idle_timeout = 8s;
+constexpr Duration loading_duration_max = 3min;
 
 bool names_supernode(const Record& record, const Address& address) {
   return std::ranges::any_of(record.body.leases,
@@ -20,16 +33,44 @@ bool names_supernode(const Record& record, const Address& address) {
 
 }  // namespace
 
-GroupReplica::GroupReplica(overlay::Context& context, Messenger& messenger, Membership& membership)
+GroupReplica::GroupReplica(TimePoint now, overlay::Context& context, Messenger& messenger,
+                           Membership& membership)
     : context_(context),
       messenger_(messenger),
       membership_(membership),
-      records_(context.record_pool),
-      gossip_(context.random, messenger, membership, records_),
+      store_(context),
+      gossip_(context.random, messenger, membership, store_.get_records()),
       feed_(messenger, *this,
             {.destination = link::Channel::presence_index,
              .is_polled = true,
-             .stream_users_max = stream_users_max}) {}
+             .stream_users_max = stream_users_max}),
+      start_time_(now),
+      loading_end_time_(now + loading_idle_timeout),
+      sweep_time_(now) {}
+
+pb::Response GroupReplica::handle_poll(TimePoint now, link::LinkId link,
+                                       const pb::Subscribe& request) {
+  pb::Response response;
+  if (now < loading_end_time_ && request.requires_loaded_member()) {
+    response.set_is_loading(true);
+  } else {
+    response = feed_.handle_subscribe(now, link, request);
+    response.set_is_overloaded(should_shed_poller(now));
+  }
+  membership_.write_summary(request.roster_digest(), response);
+  return response;
+}
+
+bool GroupReplica::should_shed_poller(TimePoint now) {
+  // Counting the streams of pollers that have left would make every member shed without end.
+  if (now >= poller_count_time_) {
+    const Duration cycle = get_poll_cycle(membership_.get_depth());
+    poller_count_time_ = now + cycle / 2;
+    shedding_probability_ =
+        membership_.compute_shedding_probability(feed_.count_streams_active_since(now - cycle));
+  }
+  return shedding_probability_ > 0 && context_.random.draw_bernoulli(shedding_probability_);
+}
 
 pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
                                         const pb::VersionList& offer) {
@@ -42,10 +83,10 @@ pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
   const std::vector<UserVersion> offered = read_versions(offer);
   std::vector<UserId> users(offered.size());
   std::ranges::transform(offered, users.begin(), &UserVersion::user);
-  records_.prefetch_records(users);
+  const std::vector<Version> held_versions = store_.get_records().list_versions(users);
   for (std::uint32_t index = 0; index < offered.size(); ++index) {
     const auto& [user, version] = offered[index];
-    const Version held = get_version(find_record(user));
+    const Version held = resolve_conflict(now, offered[index], held_versions[index]);
     if (version <= held) {
       continue;
     }
@@ -60,66 +101,125 @@ pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
     response.add_held_epochs(to_underlying(held.epoch));
     response.add_held_revisions(held.revision);
   }
+  if (now < loading_end_time_ &&
+      std::cmp_greater_equal(std::ranges::count(held_versions, Version{}),
+                             loading_offer_size_min)) {
+    loading_end_time_ = std::min(now + loading_idle_timeout, start_time_ + loading_duration_max);
+  }
   return response;
+}
+
+Version GroupReplica::resolve_conflict(TimePoint now, const UserVersion& offered,
+                                       const Version& held) {
+  // Every neighbor offers the held version, so that is suspect only after an alert.
+  const bool is_conflict =
+      now < alert_end_time_ || (offered.version < held && !offered.version.has_same_body(held));
+  return is_conflict ? get_version(find_verified_record(now, offered.user)) : held;
 }
 
 bool GroupReplica::handle_batch(TimePoint now, const Address& sender, ByteView batch,
                                 bool is_publication) {
-  auto updates = parse_updates(batch);
+  const auto updates = parse_updates(batch);
   if (!updates) {
     ++context_.drops.malformed;
     return false;
   }
-  for (Update& update : *updates) {
-    const Record* held = find_record(update.user);
-    if (update.record.version <= get_version(held) || !is_applicable(update, get_version(held)) ||
-        (held == nullptr && get_record_count() >= records_max)) {
+  const bool is_gossip = !is_publication && membership_.is_in_own_group(sender);
+  for (const Update& update : *updates) {
+    const Version& version = update.record.version;
+    const Version held = is_gossip ? resolve_conflict(now, {update.user, version},
+                                                      get_version(find_record(update.user)))
+                                   : get_version(find_verified_record(now, update.user));
+    if (version <= held || !is_applicable(update, held) ||
+        (held == Version{} && get_record_count() >= records_max)) {
       continue;
     }
     // The detached bit is unsigned, so it is taken only from a member of the group.
-    if (update.record.version.is_detached() &&
-        (is_publication || !membership_.is_in_own_group(sender))) {
+    if (version.is_detached() && !is_gossip) {
       ++context_.drops.unauthenticated;
       return false;
     }
-    const bool is_new_epoch = update.record.version.epoch != get_version(held).epoch;
-    if (!is_new_epoch) {
-      update.kind = std::min(update.kind, UpdateKind::body);  // The held ticket is verified.
-    }
-    if (update.kind != UpdateKind::status &&
-        !verification_limiter_.try_consume(now, verification_rate)) {
+    const bool needs_verification = update.kind != UpdateKind::status &&
+                                    !(is_gossip && may_defer_verification(now, update.user));
+    if (needs_verification && !verification_limiter_.try_consume(now, verification_rate)) {
       return false;
     }
-    const Record record = apply_update(update, held);
-    if (!verify_update(context_, update, record.ticket.claims.signing_key)) {
-      ++context_.drops.unauthenticated;
-      continue;
+    RecordEntry entry = store_.build_entry(update);
+    if (!needs_verification || store_.verify_entry(entry)) {
+      if (is_publication) {
+        notify_replaced_session(now, entry.record->ticket);
+      }
+      // A publisher that is also a neighbor does not yet have the record in its replica.
+      store_entry(now, std::move(entry), is_publication ? Address{} : sender);
+    } else if (is_gossip) {
+      report_forgery(now, update.user);
     }
-    if (is_publication && is_new_epoch && held != nullptr && !held->version.is_detached()) {
-      notify_replaced_session(now, *held, record.ticket);
-    }
-    // A publisher that is also a neighbor does not yet have the record in its replica.
-    store_record(now, record, is_publication ? Address{} : sender);
   }
   return true;
+}
+
+bool GroupReplica::may_defer_verification(TimePoint now, UserId user) {
+  // Unverified records must not fill the table.
+  return now >= alert_end_time_ && get_record_count() < records_max / 2 &&
+         store_.can_defer_verification() && !feed_.has_subscriber(user) &&
+         !context_.random.draw_bernoulli(spot_check_probability);
+}
+
+const Record* GroupReplica::find_verified_record(TimePoint now, UserId user) {
+  RecordEntry* entry = store_.get_records().find_entry(user);
+  if (entry == nullptr) {
+    return nullptr;
+  }
+  if (store_.verify_entry(*entry)) {
+    return entry->record.get();
+  }
+  feed_.mark_changed(user, entry->record->version);
+  store_.restore_record(user);
+  report_forgery(now, user);
+  return find_record(user);
+}
+
+void GroupReplica::report_forgery(TimePoint now, UserId user) {
+  alert_end_time_ = now + alert_duration;
+  needs_repair_pass_ = true;
+  if (!alert_limiter_.try_consume(now, alert_rate)) {
+    return;
+  }
+  pb::Request request;
+  request.set_forgery_alert(to_underlying(user));
+  for (const Lease member : membership_.list_selectable(now, membership_.get_own_group())) {
+    messenger_.send_to_supernode(now, get_address(member), request, {});
+  }
+}
+
+void GroupReplica::handle_forgery_alert(TimePoint now, const Address& sender, UserId user) {
+  if (!membership_.is_in_own_group(sender)) {
+    ++context_.drops.unauthenticated;
+    return;
+  }
+  alert_end_time_ = now + alert_duration;
+  needs_repair_pass_ = true;
+  if (find_verified_record(now, user) != nullptr) {
+    gossip_.spread_record(user, {});
+  }
 }
 
 void GroupReplica::handle_detachments(TimePoint now, const Address& sender,
                                       const pb::VersionList& sessions) {
   for (const auto& [user, version] : read_versions(sessions)) {
-    const Record* held = find_record(user);
+    const Record* held = find_verified_record(now, user);
     if (held != nullptr && !held->version.is_detached() && held->version.epoch <= version.epoch &&
         names_supernode(*held, sender)) {
-      Record record = *held;
-      record.version = record.version.to_detached();
-      store_record(now, record, {});
+      store_entry(
+          now, store_.build_entry({UpdateKind::status, user, {held->version.to_detached()}}), {});
     }
   }
 }
 
-pb::Response GroupReplica::handle_lookup(UserId user) const {
+pb::Response GroupReplica::handle_lookup(TimePoint now, UserId user) {
   pb::Response response;
-  if (const Record* record = find_record(user)) {
+  response.set_is_loading(now < loading_end_time_);
+  if (const Record* record = find_verified_record(now, user)) {
     response.set_epoch(to_underlying(record->version.epoch));
     for (const Lease lease : record->body.leases) {
       if (lease != Lease{} && !record->version.is_detached()) {
@@ -130,21 +230,25 @@ pb::Response GroupReplica::handle_lookup(UserId user) const {
   return response;
 }
 
-void GroupReplica::store_record(TimePoint now, const Record& record, const Address& source) {
-  const UserId user = record.get_user();
+void GroupReplica::store_entry(TimePoint now, RecordEntry entry, const Address& source) {
+  const UserId user = entry.user;
   feed_.mark_changed(user, get_version(find_record(user)));
-  records_.store_record(now, record);
+  store_.store_entry(now, std::move(entry));
   requested_records_.erase(user);
   gossip_.spread_record(user, source);
 }
 
-void GroupReplica::notify_replaced_session(TimePoint now, const Record& replaced,
-                                           const crypto::Ticket& ticket) {
+void GroupReplica::notify_replaced_session(TimePoint now, const crypto::Ticket& ticket) {
+  const Record* replaced = find_record(ticket.claims.user);
+  if (replaced == nullptr || replaced->version.epoch == ticket.claims.epoch ||
+      replaced->version.is_detached()) {
+    return;
+  }
   wire::Writer encoded_ticket;
   crypto::write_ticket(encoded_ticket, ticket);
   pb::Request request;
   request.set_newer_ticket(encoded_ticket.get_view().data(), encoded_ticket.size());
-  for (const Lease lease : replaced.body.leases) {
+  for (const Lease lease : replaced->body.leases) {
     if (membership_.is_live(lease)) {
       messenger_.send_to_supernode(now, get_address(lease), request, {});
     }
@@ -154,19 +258,40 @@ void GroupReplica::notify_replaced_session(TimePoint now, const Record& replaced
 void GroupReplica::collect_garbage(TimePoint now) {
   feed_.collect_garbage(now);
   requested_records_ = {};
-  const std::vector<UserId> users(records_.get_users().begin(), records_.get_users().end());
-  records_.prefetch_records(users);
-  for (const UserId user : users) {
-    auto& [record, use_time] = records_.get_entry(user);
-    if (!record->version.is_detached() && membership_.is_hosted(now, user) &&
-        membership_.find_live_lease(*record)) {
-      use_time = now;
+  if (std::exchange(needs_repair_pass_, false)) {
+    for (const UserId user : store_.list_replaced_users()) {
+      find_verified_record(now, user);
     }
-    if (now - use_time >= unused_record_timeout) {
-      feed_.mark_changed(user, record->version);
-      records_.erase_record(user);
-    }
+    gossip_.restart_passes();
   }
+  store_.expire_replaced_records(now);
+  const Duration sweep_interval =
+      std::clamp<Duration>(sweep_interval_per_record * get_record_count(),
+                           garbage_collection_interval, unused_record_timeout);
+  if (now - sweep_time_ >= sweep_interval) {
+    sweep_time_ = now;
+    erase_unused_records(now, sweep_interval);
+  }
+}
+
+void GroupReplica::erase_unused_records(TimePoint now, Duration sweep_interval) {
+  store_.get_records().visit_entries({}, [](const RecordEntry& entry) {
+    prefetch_object(&entry.record->body.leases);
+    return true;
+  });
+  store_.get_records().erase_entries_if([&](RecordEntry& entry) {
+    const Record& record = *entry.record;
+    if (!record.version.is_detached() && membership_.is_hosted(now, entry.user) &&
+        membership_.find_live_lease(record)) {
+      entry.unused_count = 0;
+      return false;
+    }
+    if (sweep_interval * entry.unused_count++ < unused_record_timeout) {
+      return false;
+    }
+    feed_.mark_changed(entry.user, record.version);
+    return true;
+  });
 }
 
 }  // namespace cedarline::presence

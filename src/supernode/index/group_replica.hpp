@@ -2,25 +2,31 @@
 
 #include "supernode/index/feed.hpp"
 #include "supernode/index/gossip.hpp"
+#include "supernode/index/replica_store.hpp"
 
 namespace cedarline::presence {
 
-/// This supernode as a member of its group: it stores the group's verified records, and serves
-/// them to its neighbors, to polling supernodes and to lookups.
+/// This supernode as a member of its group: it stores the group's records, and serves them to its
+/// neighbors, to polling supernodes and to lookups. It passes gossip on unverified, and verifies a
+/// record before any other use. A forgery makes the whole group verify everything for a while.
 class GroupReplica final : private Feed::Owner {
  public:
-  GroupReplica(overlay::Context& context, Messenger& messenger, Membership& membership);
+  GroupReplica(TimePoint now, overlay::Context& context, Messenger& messenger,
+               Membership& membership);
 
+  pb::Response handle_poll(TimePoint now, link::LinkId link, const pb::Subscribe& request);
   pb::Response handle_offer(TimePoint now, const Address& sender, const pb::VersionList& offer);
   /// Returns false if the batch must not be acknowledged.
   bool handle_batch(TimePoint now, const Address& sender, ByteView batch, bool is_publication);
   void handle_detachments(TimePoint now, const Address& sender, const pb::VersionList& sessions);
-  pb::Response handle_lookup(UserId user) const;
+  pb::Response handle_lookup(TimePoint now, UserId user);
+  void handle_forgery_alert(TimePoint now, const Address& sender, UserId user);
+  /// Call it once in each garbage_collection_interval.
   void collect_garbage(TimePoint now);
 
   Feed& get_feed() { return feed_; }
   Gossip& get_gossip() { return gossip_; }
-  std::size_t get_record_count() const { return records_.get_users().size(); }
+  std::size_t get_record_count() const { return store_.get_records().size(); }
 
  private:
   struct RequestedRecord {
@@ -29,19 +35,41 @@ class GroupReplica final : private Feed::Owner {
     TimePoint expiry;
   };
 
-  const Record* find_record(UserId user) const override { return records_.find_record(user); }
-  void store_record(TimePoint now, const Record& record, const Address& source);
-  void notify_replaced_session(TimePoint now, const Record& replaced, const crypto::Ticket& ticket);
+  const Record* find_record(UserId user) const override {
+    return store_.get_records().find_record(user);
+  }
+  void prepare_record(TimePoint now, UserId user) override { find_verified_record(now, user); }
+
+  bool should_shed_poller(TimePoint now);
+  /// Verifies the held record, and discards it if it is forged.
+  const Record* find_verified_record(TimePoint now, UserId user);
+  /// Returns the held version, after verifying a record that would keep out `offered`.
+  Version resolve_conflict(TimePoint now, const UserVersion& offered, const Version& held);
+  bool may_defer_verification(TimePoint now, UserId user);
+  void report_forgery(TimePoint now, UserId user);
+  void store_entry(TimePoint now, RecordEntry entry, const Address& source);
+  void notify_replaced_session(TimePoint now, const crypto::Ticket& ticket);
+  void erase_unused_records(TimePoint now, Duration sweep_interval);
 
   overlay::Context& context_;
   Messenger& messenger_;
   Membership& membership_;
-  RecordTable records_;
+  ReplicaStore store_;
   Gossip gossip_;
   Feed feed_;
   /// Keeps a record from being requested of several neighbors at once.
   absl::flat_hash_map<UserId, RequestedRecord> requested_records_;
   RateLimiter verification_limiter_;
+  RateLimiter alert_limiter_;
+  TimePoint start_time_;
+  /// Until then this new member is presumed to lack records of its group.
+  TimePoint loading_end_time_;
+  /// Until then no verification is deferred.
+  TimePoint alert_end_time_ = TimePoint::min();
+  TimePoint sweep_time_;
+  TimePoint poller_count_time_ = TimePoint::min();
+  double shedding_probability_ = 0;
+  bool needs_repair_pass_ = false;
 };
 
 }  // namespace cedarline::presence

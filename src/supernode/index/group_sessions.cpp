@@ -11,6 +11,8 @@ constexpr std::size_t session_detachments_max = 10'000;
 /// Changing members evens out their load, and bounds how long one can withhold records.
 constexpr Duration session_lifetime_min = 3min;
 constexpr Duration session_lifetime_max = 10min;
+/// After this many members that are loading, the whole group may be new.
+constexpr std::uint32_t redirections_max = 2;
 
 }  // namespace
 
@@ -42,9 +44,9 @@ void GroupSessions::publish_record(TimePoint now, const Record& record) {
   if (record.version <= get_version(published_.find_record(record.get_user()))) {
     return;
   }
-  published_.store_record(now, record);
+  published_.store_entry({record.get_user(), share_record(context_.record_pool, record)});
   Session& session = get_session(record.get_user());
-  session.publications.queue_record(record.get_user());
+  session.open_publications().queue_record(record.get_user());
   schedule_session(now, session);
 }
 
@@ -63,6 +65,12 @@ void GroupSessions::mark_watch_changed(TimePoint now, UserId user) {
     session.poll_time = std::min(session.poll_time, now + get_poll_cycle(session.group.depth) /
                                                               subscription_polls_per_cycle);
     schedule_session(now, session);
+  }
+}
+
+void GroupSessions::mark_watch_removed(UserId user) {
+  if (Session& session = get_session(user); session.member != Lease{}) {
+    session.subscription.mark_changed(user);
   }
 }
 
@@ -106,8 +114,8 @@ void GroupSessions::open_session(TimePoint now, Session& session) {
   for (const UserId user : watches_.list_watched(session.group)) {
     session.subscription.mark_changed(user);
   }
-  for (const UserId user : published_.list_stored(session.group)) {
-    session.publications.queue_offer(user);
+  for (const UserId user : published_.list_users(session.group)) {
+    session.open_publications().queue_offer(user);
   }
 }
 
@@ -115,9 +123,8 @@ void GroupSessions::schedule_session(TimePoint now, Session& session) {
   TimePoint due_time =
       session.subscription.is_request_in_flight() ? no_deadline : session.poll_time;
   if (session.member != Lease{}) {
-    due_time = session.has_unsent_detachments()
-                   ? now
-                   : std::min(due_time, session.publications.get_ready_time());
+    due_time =
+        session.has_unsent_detachments() ? now : std::min(due_time, session.get_publication_time());
   }
   // A session that is already due keeps its turn.
   due_time = std::max(due_time, std::min(now, session.timer));
@@ -146,7 +153,7 @@ bool GroupSessions::send_next(TimePoint now) {
   if (session.has_unsent_detachments()) {
     send_detachments(now, session);
   }
-  if (session.publications.get_ready_time() <= now) {
+  if (session.get_publication_time() <= now) {
     send_publications(now, session);
   }
   schedule_session(now, session);
@@ -159,62 +166,75 @@ void GroupSessions::send_poll(TimePoint now, Session& session) {
   session.poll_time = now + context_.random.draw_duration(cycle * 4 / 5, cycle);
   pb::Request request = session.subscription.take_request(
       [this](UserId user) { return watches_.get_held_version(user); });
-  send_request(now, session, std::move(request),
-               [this](TimePoint time, Session& current, const pb::Response& response) {
-                 current.subscription.acknowledge_request();
-                 if (current.subscription.has_changes()) {
-                   current.poll_time = time;
-                 }
-                 if (response.is_overloaded()) {
-                   current.expiry = time;
-                 }
-                 membership_.handle_summary(time, current.member, current.group, response);
-               });
+  pb::Subscribe& subscribe = *request.mutable_subscribe();
+  subscribe.set_roster_digest(membership_.compute_digest(session.group));
+  subscribe.set_requires_loaded_member(subscribe.sequence() == 0 &&
+                                       session.redirection_count < redirections_max);
+  send_request(now, session, std::move(request));
 }
 
 void GroupSessions::send_publications(TimePoint now, Session& session) {
-  auto request = session.publications.take_request(now, published_);
-  if (!request) {
-    return;
+  if (auto request = session.publications->take_request(now, published_)) {
+    if (request->has_gossip()) {
+      request->set_publication(std::string(request->gossip()));
+    }
+    send_request(now, session, std::move(*request));
   }
-  const bool is_offer = request->has_offer();
-  if (!is_offer) {
-    request->set_publication(std::string(request->gossip()));
-  }
-  send_request(now, session, std::move(*request),
-               [is_offer](TimePoint, Session& current, const pb::Response& response) {
-                 current.publications.handle_response(is_offer, response);
-               });
 }
 
 void GroupSessions::send_detachments(TimePoint now, Session& session) {
   pb::Request request;
   VersionListWriter writer(*request.mutable_detachments());
-  std::size_t& count = session.detachments_in_flight_count;
+  std::uint32_t& count = session.detachments_in_flight_count;
   for (; count < session.detachments.size() && writer.has_room(); ++count) {
     writer.append_version(session.detachments[count].user, {session.detachments[count].epoch});
   }
-  send_request(
-      now, session, std::move(request), [](TimePoint, Session& current, const pb::Response&) {
-        const auto sent_count =
-            static_cast<std::ptrdiff_t>(std::exchange(current.detachments_in_flight_count, 0));
-        current.detachments.erase(current.detachments.begin(),
-                                  current.detachments.begin() + sent_count);
-      });
+  send_request(now, session, std::move(request));
 }
 
-void GroupSessions::send_request(TimePoint now, const Session& session, pb::Request request,
-                                 ResponseHandler handler) {
+void GroupSessions::handle_response(TimePoint now, Session& session,
+                                    pb::Request::BodyCase request_kind,
+                                    const pb::Response& response) {
+  if (request_kind == pb::Request::kSubscribe) {
+    handle_poll_response(now, session, response);
+  } else if (request_kind == pb::Request::kDetachments) {
+    const std::uint32_t sent_count = std::exchange(session.detachments_in_flight_count, 0);
+    session.detachments =
+        std::vector(session.detachments.begin() + sent_count, session.detachments.end());
+  } else {
+    session.publications->handle_response(request_kind == pb::Request::kOffer, response);
+    if (session.publications->is_idle()) {
+      session.publications.reset();
+    }
+  }
+}
+
+void GroupSessions::handle_poll_response(TimePoint now, Session& session,
+                                         const pb::Response& response) {
+  session.subscription.acknowledge_request();
+  session.redirection_count = response.is_loading() ? session.redirection_count + 1 : 0;
+  const bool is_redirected = response.is_loading() && session.redirection_count <= redirections_max;
+  if (is_redirected || session.subscription.has_changes()) {
+    session.poll_time = now;
+  }
+  if (response.is_loading() || response.is_overloaded()) {
+    session.expiry = now;
+  }
+  membership_.handle_summary(now, session.member, session.group, response);
+}
+
+void GroupSessions::send_request(TimePoint now, const Session& session, pb::Request request) {
+  const pb::Request::BodyCase request_kind = request.body_case();
   messenger_.send_to_supernode(
       now, get_address(session.member), std::move(request),
-      [this, index = session.group.index, stream = session.subscription.get_id(),
-       handler = std::move(handler)](TimePoint time, const pb::Response* response) {
+      [this, index = session.group.index, request_kind, stream = session.subscription.get_id()](
+          TimePoint time, const pb::Response* response) {
         if (index >= sessions_.size() || sessions_[index].subscription.get_id() != stream) {
           return;
         }
         Session& current = sessions_[index];
         if (response != nullptr && !response->is_refused()) {
-          handler(time, current, *response);
+          handle_response(time, current, request_kind, *response);
         } else {
           membership_.report_failure(time, std::exchange(current.member, {}));
           current.subscription = {};

@@ -21,9 +21,11 @@ class GroupSessions {
 
   /// Ignores a record that is not newer than the one published for its user.
   void publish_record(TimePoint now, const Record& record);
-  void withdraw_record(UserId user) { published_.erase_record(user); }
+  void withdraw_record(UserId user) { published_.erase_entry(user); }
   void report_detachment(TimePoint now, const link::SessionId& client);
   void mark_watch_changed(TimePoint now, UserId user);
+  /// The removal waits for the next regular poll.
+  void mark_watch_removed(UserId user);
   pb::Response handle_updates(TimePoint now, const pb::Updates& message);
 
   /// Returns the member in use for the group of `user`, to which a link is already open.
@@ -38,20 +40,30 @@ class GroupSessions {
     Group group;
     Lease member{};  ///< 0 while the session waits to be opened at poll_time.
     Subscription subscription;
-    ReplicationStream publications;
+    /// Null while idle, which it nearly always is.
+    std::unique_ptr<ReplicationStream> publications;
     /// Reports stay here until they are acknowledged.
     std::vector<link::SessionId> detachments;
-    std::size_t detachments_in_flight_count = 0;
+    std::uint32_t detachments_in_flight_count = 0;
+    /// The consecutive members that were loading.
+    std::uint32_t redirection_count = 0;
     TimePoint poll_time;
     TimePoint expiry;
     TimePoint timer = no_deadline;
 
+    ReplicationStream& open_publications() {
+      if (!publications) {
+        publications = std::make_unique<ReplicationStream>();
+      }
+      return *publications;
+    }
+    TimePoint get_publication_time() const {
+      return publications ? publications->get_ready_time() : no_deadline;
+    }
     bool has_unsent_detachments() const {
       return !detachments.empty() && detachments_in_flight_count == 0;
     }
   };
-
-  using ResponseHandler = std::function<void(TimePoint, Session&, const pb::Response&)>;
 
   Session& get_session(UserId user);
   bool is_member_suitable(TimePoint now, const Session& session) const;
@@ -60,14 +72,16 @@ class GroupSessions {
   void send_poll(TimePoint now, Session& session);
   void send_publications(TimePoint now, Session& session);
   void send_detachments(TimePoint now, Session& session);
-  void send_request(TimePoint now, const Session& session, pb::Request request,
-                    ResponseHandler handler);
+  void send_request(TimePoint now, const Session& session, pb::Request request);
+  void handle_response(TimePoint now, Session& session, pb::Request::BodyCase request_kind,
+                       const pb::Response& response);
+  void handle_poll_response(TimePoint now, Session& session, const pb::Response& response);
 
   overlay::Context& context_;
   Messenger& messenger_;
   Membership& membership_;
   WatchTable& watches_;
-  RecordTable published_{context_.record_pool};
+  RecordTable published_;
   /// Indexed by group.
   std::vector<Session> sessions_;
   absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;

@@ -7,7 +7,7 @@ namespace {
 constexpr Duration hedge_delay = 220ms;
 constexpr int queries_max = 4;
 static_assert(queries_max * hedge_delay < lookup_timeout);
-/// One member without the record may still be loading.
+/// Gossip may not have reached one member yet. Members that are loading do not count.
 constexpr int misses_max = 2;
 /// For all clients together, who usually place less than one call a second.
 constexpr Rate lookup_rate{.units_per_second = 200, .burst_units = 400};
@@ -53,8 +53,10 @@ void LookupResolver::handle_response(TimePoint now, const Key& key, const pb::Re
     return;
   }
   Lookup& lookup = entry->second;
-  if (response != nullptr && response->epoch() == 0 && ++lookup.miss_count < misses_max &&
-      now < lookup.deadline) {
+  const bool is_miss = response != nullptr && response->epoch() == 0;
+  lookup.miss_count += is_miss && !response->is_loading() ? 1 : 0;
+  if (is_miss && lookup.miss_count < misses_max && now < lookup.deadline &&
+      ++lookup.response_count < queries_max) {
     send_query(now, key, lookup);
     return;
   }

@@ -27,6 +27,7 @@ class LookupResolver {
     UserId user{};
     TimePoint deadline;
     std::vector<Lease> queried_members;
+    int response_count = 0;
     int miss_count = 0;
   };
 

@@ -5,7 +5,7 @@
 namespace cedarline::presence {
 namespace {
 
-/// Five times the expected pool, in 8 MiB.
+/// Five times the expected pool, in 2 MiB.
 constexpr std::size_t members_max = 200'000;
 /// A roster fills at most one message. Groups have fewer members in pools of up to 100,000.
 constexpr std::size_t roster_size_max = batch_size_max / sizeof(Lease);
@@ -17,10 +17,10 @@ constexpr Duration exclusion_duration = 30s;
 /// Members often die together, and parallel pings find them within one timeout.
 constexpr std::size_t failure_ping_count = 16;
 constexpr Rate failure_ping_rate{.units_per_second = 20, .burst_units = 2 * failure_ping_count};
-/// By this age a member has loaded the records of its group.
-constexpr Duration mature_member_age = 30s;
-/// A mature member is selected at most this many times as often as an even share.
-constexpr int selection_draw_count = 3;
+/// Several poll cycles of a group's changes, unless most of the pool restarts at once.
+constexpr std::size_t roster_changes_max = 16;
+/// A member sheds the pollers beyond this multiple of its even share.
+constexpr double poller_share_max = 2;
 /// Few enough that their whole subscriptions are sent in a few seconds.
 constexpr double stream_limit_min = 48;
 /// Until then the view is incomplete, so it does not limit the depth.
@@ -34,10 +34,27 @@ constexpr double high_churn_fraction = 0.045;
 /// In a small pool, one replaced supernode is not a storm.
 constexpr double high_churn_count_min = 3;
 
-template <typename Map>
-auto get_range(Map& members, Group group) {
-  return std::ranges::subrange(members.lower_bound(group.get_first()),
-                               members.upper_bound(group.get_last()));
+/// Returns the leases of `group` among `fields`, in ring order and with distinct addresses.
+template <typename Fields>
+std::vector<Lease> read_roster(const Fields& fields, Group group) {
+  std::vector<Lease> roster;
+  for (const auto field : fields) {
+    if (Lease{field} != Lease{} && group.contains(get_lease_position(Lease{field}))) {
+      roster.push_back(Lease{field});
+    }
+  }
+  std::ranges::stable_sort(roster, {}, get_lease_position);
+  roster.erase(std::ranges::unique(roster, {}, get_lease_position).begin(), roster.end());
+  return roster;
+}
+
+/// Returns the leases that are in exactly one of two rosters.
+std::vector<Lease> list_differences(std::span<const Lease> left, std::span<const Lease> right) {
+  const auto get_key = [](Lease lease) { return std::pair(get_lease_position(lease), lease); };
+  std::vector<Lease> differences;
+  std::ranges::set_symmetric_difference(left, right, std::back_inserter(differences), {}, get_key,
+                                        get_key);
+  return differences;
 }
 
 }  // namespace
@@ -51,11 +68,11 @@ Membership::Membership(TimePoint now, overlay::Context& context, overlay::Supern
           make_lease(host.get_public_address(), static_cast<std::uint16_t>(context.random()))),
       own_position_(get_position(host.get_public_address())),
       start_time_(now),
-      depth_(compute_depth_min(host.get_supernode_count())),
+      view_(context.record_pool, compute_depth_min(host.get_supernode_count())),
       last_ping_time_(now),
       discovery_time_(now),
       depth_supported_time_(now) {
-  members_[own_position_] = {own_lease_, now};
+  add_member(now, own_lease_);
 }
 
 void Membership::run_maintenance(TimePoint now) {
@@ -64,17 +81,18 @@ void Membership::run_maintenance(TimePoint now) {
     discovery_time_ = now + discovery_interval;
     discover_members(now);
     update_depth(now);
+    absl::erase_if(exclusion_end_times_, [now](const auto& entry) { return entry.second <= now; });
     churn_count_ *= 1 - to_seconds(discovery_interval) / to_seconds(churn_period);
   }
 }
 
 // Each member has its own phase in the interval, which spreads the pings evenly.
 void Membership::ping_own_group(TimePoint now) {
-  for (const auto& [position, member] : get_range(members_, get_own_group())) {
-    const Duration phase((position ^ own_position_) % ping_interval.count());
+  for (const Lease member : view_.get_roster(own_position_).leases) {
+    const Duration phase((get_lease_position(member) ^ own_position_) % ping_interval.count());
     if ((now - start_time_ + phase) / ping_interval !=
         (last_ping_time_ - start_time_ + phase) / ping_interval) {
-      send_ping(now, get_address(member.lease), get_own_group());
+      send_ping(now, get_address(member), get_own_group());
     }
   }
   last_ping_time_ = now;
@@ -82,17 +100,21 @@ void Membership::ping_own_group(TimePoint now) {
 
 void Membership::discover_members(TimePoint now) {
   for (const Address& address : host_.sample_supernodes(discovery_sample_size)) {
-    if (!members_.contains(get_position(address))) {
+    if (view_.find_lease(get_position(address)) == Lease{}) {
       ping_candidate(now, address);
     }
   }
   // An outsider's view of the own group joins parts of it that do not know each other.
-  if (const auto entry = members_.lower_bound(context_.random()); entry != members_.end()) {
-    const bool is_joining = now - start_time_ < join_duration;
-    if (is_joining || context_.random.draw_below(ping_interval / discovery_interval) == 0) {
-      send_ping(now, get_address(entry->second.lease), get_own_group());
-    }
+  const bool is_joining = now - start_time_ < join_duration;
+  if (is_joining || context_.random.draw_below(ping_interval / discovery_interval) == 0) {
+    send_ping(now, draw_member(), get_own_group());
   }
+}
+
+Address Membership::draw_member() const {
+  const Group group = find_host_group(no_deadline, get_group(context_.random()));
+  const std::vector<Lease>& leases = view_.get_roster(group.get_first()).leases;
+  return get_address(leases[context_.random.draw_below(leases.size())]);
 }
 
 void Membership::ping_candidate(TimePoint now, const Address& address) {
@@ -120,7 +142,7 @@ void Membership::send_ping(TimePoint now, const Address& address, Group group) {
         if (response != nullptr) {
           handle_ping_response(time, address, group, *response);
         } else if (time - now < 2 * request_timeout) {  // Or this process was suspended.
-          erase_member(address);
+          erase_member(time, address);
         }
       });
 }
@@ -131,13 +153,13 @@ pb::Response Membership::handle_ping(TimePoint now, const Address& sender, const
   }
   const Group group = Group::from_position(ping.position(), std::min(ping.depth(), depth_max));
   pb::Response response;
-  response.set_depth(depth_);
+  response.set_depth(get_depth());
   response.set_incarnation(get_incarnation(own_lease_));
   response.set_roster_digest(compute_digest(group));
   if (response.roster_digest() != ping.roster_digest()) {
-    for (const auto& [position, member] :
-         get_range(members_, group) | std::views::take(roster_size_max)) {
-      response.add_roster(to_underlying(member.lease));
+    const std::vector<Lease> roster = view_.list_leases(group);
+    for (const Lease lease : roster | std::views::take(roster_size_max)) {
+      response.add_roster(to_underlying(lease));
     }
   }
   return response;
@@ -145,14 +167,15 @@ pb::Response Membership::handle_ping(TimePoint now, const Address& sender, const
 
 void Membership::handle_ping_response(TimePoint now, const Address& address, Group group,
                                       const pb::Response& response) {
-  std::vector<Lease> roster;
-  for (const std::uint64_t field : response.roster()) {
-    if (group.contains(get_position(get_address(Lease{field})))) {
-      roster.push_back(Lease{field});
-    }
-  }
+  std::vector<Lease> roster = read_roster(response.roster(), group);
   // Only a member of the group has first-hand knowledge of it.
   if (!roster.empty() && group.contains(get_position(address)) && !group.contains(own_position_)) {
+    // A full roster may be truncated, and says nothing of the positions after its last one.
+    if (roster.size() >= roster_size_max) {
+      const Position last = get_lease_position(roster.back());
+      std::ranges::copy_if(view_.list_leases(group), std::back_inserter(roster),
+                           [last](Lease lease) { return get_lease_position(lease) > last; });
+    }
     replace_roster(now, group, roster);
     roster.clear();
   }
@@ -170,53 +193,80 @@ void Membership::handle_ping_response(TimePoint now, const Address& address, Gro
 }
 
 void Membership::add_member(TimePoint now, Lease lease) {
-  if (!is_live(lease) && members_.size() < members_max) {
-    const Member replaced = std::exchange(members_[get_position(get_address(lease))], {lease, now});
-    if (replaced.lease != Lease{}) {
-      ended_leases_.insert(replaced.lease);
-    }
-    churn_count_ += now - start_time_ < join_duration ? 0 : 1;
+  if (!is_live(lease)) {
+    const Group group = get_group(get_lease_position(lease));
+    std::vector<Lease> roster = view_.list_leases(group);
+    roster.insert(roster.begin(), lease);  // The first lease of an address is kept.
+    replace_roster(now, group, read_roster(roster, group));
   }
 }
 
-void Membership::erase_member(const Address& address) {
-  if (const auto entry = members_.extract(get_position(address))) {
-    ended_leases_.insert(entry.mapped().lease);
-    ++churn_count_;
+void Membership::erase_member(TimePoint now, const Address& address) {
+  if (const Lease lease = view_.find_lease(get_position(address)); lease != Lease{}) {
+    const Group group = get_group(get_position(address));
+    std::vector<Lease> roster = view_.list_leases(group);
+    std::erase(roster, lease);
+    replace_roster(now, group, roster);
   }
 }
 
 void Membership::replace_roster(TimePoint now, Group group, const std::vector<Lease>& roster) {
-  // A full roster may be truncated, and says nothing of the positions after its last one.
-  const Position last =
-      roster.size() < roster_size_max ? group.get_last() : get_position(get_address(roster.back()));
-  for (auto entry = members_.lower_bound(group.get_first());
-       entry != members_.end() && entry->first <= last;) {
-    if (std::ranges::find(roster, entry->second.lease) != roster.end()) {
-      ++entry;
-      continue;
-    }
-    ended_leases_.insert(entry->second.lease);
-    ++churn_count_;
-    entry = members_.erase(entry);
+  const std::vector<Lease> previous_roster = view_.list_leases(group);
+  if (view_.size() - previous_roster.size() + roster.size() > members_max) {
+    return;
   }
-  for (const Lease lease : roster) {
-    add_member(now, lease);
+  view_.replace_leases(group, roster);
+  for (const Lease lease : list_differences(previous_roster, roster)) {
+    const bool has_ended = !is_live(lease);
+    if (has_ended) {
+      ended_leases_.push_back(lease);
+    }
+    // The first roster of a group lists members that are new only to this supernode.
+    const bool is_discovery =
+        now - start_time_ < join_duration || roster.size() > 2 * previous_roster.size();
+    churn_count_ += has_ended || !is_discovery ? 1 : 0;
+    if (get_own_group().contains(get_lease_position(lease))) {
+      roster_changes_.insert(roster_changes_.begin(), lease);
+      roster_changes_.resize(std::min(roster_changes_.size(), roster_changes_max));
+    }
   }
 }
 
-void Membership::write_summary(pb::Response& response) const {
-  response.set_depth(depth_);
-  response.set_roster_digest(compute_digest(get_own_group()));
+void Membership::write_summary(std::uint32_t known_digest, pb::Response& response) const {
+  std::uint32_t digest = compute_digest(get_own_group());
+  response.set_depth(get_depth());
+  response.set_roster_digest(digest);
+  for (auto lease = roster_changes_.begin(); digest != known_digest; ++lease) {
+    if (lease == roster_changes_.end()) {
+      response.clear_roster_changes();
+      return;
+    }
+    response.add_roster_changes(to_underlying(*lease));
+    digest ^= compute_roster_digest({&*lease, 1});
+  }
+}
+
+void Membership::apply_roster_changes(TimePoint now, Group group, const pb::Response& response) {
+  std::vector<Lease> leases = view_.list_leases(group);
+  for (const std::uint64_t field : response.roster_changes()) {
+    if (std::erase(leases, Lease{field}) == 0) {
+      leases.push_back(Lease{field});
+    }
+  }
+  const std::vector<Lease> roster = read_roster(leases, group);
+  if (roster.size() <= roster_size_max &&
+      compute_roster_digest(roster) == response.roster_digest()) {
+    replace_roster(now, group, roster);
+  }
 }
 
 // In a growing pool one member can collect most pollers of its group: a split may leave it alone
 // for a while, and a new supernode polls the first member that it learns of.
 double Membership::compute_shedding_probability(std::size_t stream_count) const {
-  const auto group_size = std::ranges::distance(get_range(members_, get_own_group()));
-  const double even_share = static_cast<double>(members_.size()) / static_cast<double>(group_size);
-  const double limit = std::max(selection_draw_count * even_share, stream_limit_min);
-  // Half of the excess, because the stream of a poller that has left is counted until it expires.
+  const std::size_t group_size = view_.get_roster(own_position_).leases.size();
+  const double even_share = static_cast<double>(view_.size()) / static_cast<double>(group_size);
+  const double limit = std::max(poller_share_max * even_share, stream_limit_min);
+  // Half of the excess, because a poller that is shed is counted for another cycle.
   return (1 - limit / std::max(static_cast<double>(stream_count), limit)) / 2;
 }
 
@@ -224,13 +274,16 @@ void Membership::handle_summary(TimePoint now, Lease member, Group group,
                                 const pb::Response& response) {
   if (member == own_lease_) {
     // The group seems empty, and its successor is the own group: another supernode may know better.
-    if (const auto entry = members_.lower_bound(context_.random());
-        group != get_own_group() && entry != members_.end()) {
-      send_ping(now, get_address(entry->second.lease), group);
+    if (group != get_own_group()) {
+      send_ping(now, draw_member(), group);
     }
     return;
   }
   add_depth_vote(response.depth());
+  if (response.roster_changes_size() > 0 && group.contains(get_lease_position(member)) &&
+      !group.contains(own_position_)) {
+    apply_roster_changes(now, group, response);
+  }
   if (response.roster_digest() != compute_digest(group)) {
     send_ping(now, get_address(member), group);
   }
@@ -240,9 +293,8 @@ void Membership::report_failure(TimePoint now, Lease member) {
   if (member == own_lease_ || !is_live(member)) {
     return;
   }
-  const Position position = get_position(get_address(member));
-  const Group group = get_group(position);
-  members_[position].exclusion_end_time = now + exclusion_duration;
+  const Group group = get_group(get_lease_position(member));
+  exclusion_end_times_[member] = now + exclusion_duration;
   send_ping(now, get_address(member), group);
   std::vector<Lease> others = list_selectable(now, group);
   std::ranges::shuffle(others, context_.random);
@@ -254,24 +306,28 @@ void Membership::report_failure(TimePoint now, Lease member) {
 }
 
 void Membership::verify_member(TimePoint now, const Address& address) {
-  if (members_.contains(get_position(address))) {
+  if (view_.find_lease(get_position(address)) != Lease{}) {
     ping_candidate(now, address);
   }
 }
 
 bool Membership::has_high_churn() const {
   return churn_count_ >
-         std::max(high_churn_count_min, high_churn_fraction * static_cast<double>(members_.size()));
+         std::max(high_churn_count_min, high_churn_fraction * static_cast<double>(view_.size()));
 }
 
 bool Membership::is_live(Lease lease) const {
-  const auto entry = members_.find(get_position(get_address(lease)));
-  return entry != members_.end() && entry->second.lease == lease;
+  return lease != Lease{} && view_.find_lease(get_lease_position(lease)) == lease;
+}
+
+bool Membership::is_selectable(TimePoint now, Lease lease) const {
+  const auto entry = exclusion_end_times_.find(lease);
+  return entry == exclusion_end_times_.end() || entry->second <= now;
 }
 
 bool Membership::is_in_own_group(const Address& address) const {
   const Position position = get_position(address);
-  return get_own_group().contains(position) && members_.contains(position);
+  return get_own_group().contains(position) && view_.find_lease(position) != Lease{};
 }
 
 std::optional<Lease> Membership::find_live_lease(const Record& record) const {
@@ -285,12 +341,10 @@ std::optional<Lease> Membership::find_live_lease(const Record& record) const {
 
 Group Membership::find_host_group(TimePoint now, Group group) const {
   // The loop ends at this supernode at the latest, which is never excluded.
-  for (auto entry = members_.lower_bound(group.get_first());; ++entry) {
-    if (entry == members_.end()) {
-      entry = members_.begin();
-    }
-    if (entry->second.exclusion_end_time <= now) {
-      return get_group(entry->first);
+  for (group = get_group(group.get_first());; group = get_group(group.get_last() + 1)) {
+    if (std::ranges::any_of(view_.get_roster(group.get_first()).leases,
+                            [&](Lease lease) { return is_selectable(now, lease); })) {
+      return group;
     }
   }
 }
@@ -301,12 +355,8 @@ bool Membership::is_hosted(TimePoint now, UserId user) const {
 }
 
 std::vector<Lease> Membership::list_selectable(TimePoint now, Group group) const {
-  std::vector<Lease> leases;
-  for (const auto& [position, member] : get_range(members_, group)) {
-    if (member.exclusion_end_time <= now) {
-      leases.push_back(member.lease);
-    }
-  }
+  std::vector<Lease> leases = view_.list_leases(group);
+  std::erase_if(leases, [&](Lease lease) { return !is_selectable(now, lease); });
   return leases;
 }
 
@@ -317,43 +367,28 @@ Lease Membership::select_member(TimePoint now, Group group, std::span<const Leas
       std::erase(leases, lease);
     }
   }
-  Lease selected{};
-  for (int count = 0; count < selection_draw_count; ++count) {
-    selected = leases[context_.random.draw_below(leases.size())];
-    if (now - members_.at(get_position(get_address(selected))).join_time >= mature_member_age) {
-      break;
-    }
-  }
-  return selected;
-}
-
-std::uint32_t Membership::compute_digest(Group group) const {
-  std::uint64_t digest = 0;
-  for (const auto& [position, member] : get_range(members_, group)) {
-    digest += mix_bits(to_underlying(member.lease));
-  }
-  return static_cast<std::uint32_t>(digest);
+  return leases[context_.random.draw_below(leases.size())];
 }
 
 void Membership::add_depth_vote(std::uint32_t depth) { ++depth_votes_[std::min(depth, depth_max)]; }
 
 // The view allows two depths. Following the majority makes the pool settle on one of them.
 void Membership::update_depth(TimePoint now) {
-  add_depth_vote(depth_);
+  add_depth_vote(get_depth());
   const auto majority_depth =
       static_cast<std::uint32_t>(std::ranges::max_element(depth_votes_) - depth_votes_.begin());
   depth_votes_ = {};
-  const std::uint32_t lowest = compute_depth_min(members_.size());
-  std::uint32_t highest = std::min(compute_depth_min(2 * members_.size()), lowest + 1);
-  if (depth_ <= highest) {
+  const std::uint32_t lowest = compute_depth_min(view_.size());
+  std::uint32_t highest = std::min(compute_depth_min(2 * view_.size()), lowest + 1);
+  if (get_depth() <= highest) {
     depth_supported_time_ = now;
   }
   if (now - start_time_ < join_duration) {
     highest = depth_max;
   } else if (now - depth_supported_time_ < merge_delay) {
-    highest = std::max(highest, depth_);
+    highest = std::max(highest, get_depth());
   }
-  depth_ = std::clamp(majority_depth, lowest, highest);
+  view_.set_depth(std::clamp(majority_depth, lowest, highest));
 }
 
 }  // namespace cedarline::presence

@@ -2,17 +2,15 @@
 
 #include <vector>
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "base/rate_limiter.hpp"
 #include "overlay/supernode_services.hpp"
-#include "supernode/index/group.hpp"
+#include "supernode/index/member_view.hpp"
 #include "supernode/index/messenger.hpp"
 
 namespace cedarline::presence {
-
-using LeaseSet = absl::flat_hash_set<Lease>;
 
 /// This supernode's view of the live leases, and the depth that follows from it. It pings the
 /// members of its own group, and copies the roster of each other group from a member of that group.
@@ -24,8 +22,9 @@ class Membership {
   void run_maintenance(TimePoint now);
   pb::Response handle_ping(TimePoint now, const Address& sender, const pb::Ping& ping);
 
-  /// Adds the depth and the digest of the own group's roster to the response to a poll.
-  void write_summary(pb::Response& response) const;
+  /// Adds to the response to a poll the depth, the digest of the own group's roster, and its
+  /// changes since `known_digest`.
+  void write_summary(std::uint32_t known_digest, pb::Response& response) const;
   /// Returns the probability with which a member that serves `stream_count` pollers answers a poll
   /// with `is_overloaded`.
   double compute_shedding_probability(std::size_t stream_count) const;
@@ -38,18 +37,19 @@ class Membership {
   void verify_member(TimePoint now, const Address& address);
 
   Lease get_own_lease() const { return own_lease_; }
-  std::uint32_t get_depth() const { return depth_; }
-  std::size_t get_member_count() const { return members_.size(); }
-  Group get_group(Position position) const { return Group::from_position(position, depth_); }
+  std::uint32_t get_depth() const { return view_.get_depth(); }
+  std::size_t get_member_count() const { return view_.size(); }
+  Group get_group(Position position) const { return Group::from_position(position, get_depth()); }
   Group get_own_group() const { return get_group(own_position_); }
   /// Returns whether a large part of the pool has lately joined or left.
   bool has_high_churn() const;
+  std::uint32_t compute_digest(Group group) const { return view_.compute_digest(group); }
   bool is_live(Lease lease) const;
   bool is_in_own_group(const Address& address) const;
   /// Returns the first live lease that `record` names.
   std::optional<Lease> find_live_lease(const Record& record) const;
   /// Returns the leases that have left the view since the last call. Some may be live again.
-  LeaseSet take_ended_leases() { return std::exchange(ended_leases_, {}); }
+  std::vector<Lease> take_ended_leases() { return std::exchange(ended_leases_, {}); }
 
   /// Returns `group` if it has a selectable member, or else the next group that has one.
   Group find_host_group(TimePoint now, Group group) const;
@@ -61,12 +61,6 @@ class Membership {
   Lease select_member(TimePoint now, Group group, std::span<const Lease> excluded = {}) const;
 
  private:
-  struct Member {
-    Lease lease{};
-    TimePoint join_time;
-    TimePoint exclusion_end_time = TimePoint::min();
-  };
-
   void send_ping(TimePoint now, const Address& address, Group group);
   void handle_ping_response(TimePoint now, const Address& address, Group group,
                             const pb::Response& response);
@@ -74,9 +68,13 @@ class Membership {
   void ping_own_group(TimePoint now);
   void discover_members(TimePoint now);
   void add_member(TimePoint now, Lease lease);
-  void erase_member(const Address& address);
+  void erase_member(TimePoint now, const Address& address);
+  /// `roster` is in ring order, and within `group`.
   void replace_roster(TimePoint now, Group group, const std::vector<Lease>& roster);
-  std::uint32_t compute_digest(Group group) const;
+  void apply_roster_changes(TimePoint now, Group group, const pb::Response& response);
+  bool is_selectable(TimePoint now, Lease lease) const;
+  /// Returns a random member of a random group, which may be this supernode.
+  Address draw_member() const;
   void add_depth_vote(std::uint32_t depth);
   void update_depth(TimePoint now);
 
@@ -86,9 +84,11 @@ class Membership {
   Lease own_lease_;
   Position own_position_;
   TimePoint start_time_;
-  std::uint32_t depth_;
-  absl::btree_map<Position, Member> members_;
-  LeaseSet ended_leases_;
+  MemberView view_;
+  absl::flat_hash_map<Lease, TimePoint> exclusion_end_times_;
+  /// The leases that last joined or left the own group, newest first.
+  std::vector<Lease> roster_changes_;
+  std::vector<Lease> ended_leases_;
   /// The destination and the first position of the group of each open ping.
   absl::flat_hash_set<std::pair<Address, Position>> open_pings_;
   RateLimiter candidate_limiter_;

@@ -7,11 +7,11 @@
 namespace cedarline::supernode {
 namespace {
 
+using presence::garbage_collection_interval;
 using presence::pb::Request;
 using presence::pb::Response;
 
 constexpr Duration maintenance_interval = 250ms;
-constexpr Duration garbage_collection_interval = 30s;
 
 std::optional<Response> acknowledge_if(bool is_accepted) {
   return is_accepted ? std::optional(Response{}) : std::nullopt;
@@ -26,7 +26,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
         budget(context.config.supernode.uplink_kbps),
         messenger(context, host.get_public_address(), *this, budget),
         membership(now, context, host, messenger),
-        replica(context, messenger, membership),
+        replica(now, context, messenger, membership),
         clients(context, host, messenger, membership),
         maintenance_time(now),
         garbage_collection_time(now + garbage_collection_interval) {
@@ -42,14 +42,8 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
     switch (request.body_case()) {
       case Request::kPing:
         return membership.handle_ping(now, sender, request.ping());
-      case Request::kSubscribe: {
-        Response response = replica.get_feed().handle_subscribe(now, link, request.subscribe());
-        membership.write_summary(response);
-        const double probability =
-            membership.compute_shedding_probability(replica.get_feed().get_stream_count());
-        response.set_is_overloaded(probability > 0 && context.random.draw_bernoulli(probability));
-        return response;
-      }
+      case Request::kSubscribe:
+        return replica.handle_poll(now, link, request.subscribe());
       case Request::kUpdates:
         return clients.get_sessions().handle_updates(now, request.updates());
       case Request::kOffer:
@@ -64,7 +58,10 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
         replica.handle_detachments(now, sender, request.detachments());
         return Response{};
       case Request::kLookup:
-        return replica.handle_lookup(UserId{request.lookup()});
+        return replica.handle_lookup(now, UserId{request.lookup()});
+      case Request::kForgeryAlert:
+        replica.handle_forgery_alert(now, sender, UserId{request.forgery_alert()});
+        return Response{};
       case Request::kNewerTicket:
         clients.handle_newer_ticket(now, request.newer_ticket());
         return Response{};
@@ -93,6 +90,11 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
       } else if (budget.is_available(now)) {
         source_index = (source_index + 1) % source_count;
         idle_count = send_from_source(now) ? 0 : idle_count + 1;
+        // Outside a storm, table transfers use only spare budget, and never raise the rate.
+        if (idle_count == source_count && replica.get_gossip().continue_passes(now)) {
+          budget.end_backlog();
+          idle_count = 0;
+        }
       } else {
         budget.record_backlog(now);
         send_time = budget.get_refill_time();
@@ -107,6 +109,9 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
       case 0:
         return clients.get_sessions().send_next(now);
       case 1:
+        if (budget.is_raised()) {
+          replica.get_gossip().continue_passes(now);
+        }
         return replica.get_gossip().send_next(now);
       case 2:
         return replica.get_feed().send_next(now);
@@ -128,7 +133,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
     if (now >= garbage_collection_time) {
       garbage_collection_time = now + garbage_collection_interval;
       replica.collect_garbage(now);
-      clients.collect_garbage(now);
+      clients.get_feed().collect_garbage(now);
     }
     send_pending(now);
   }

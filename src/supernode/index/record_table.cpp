@@ -1,41 +1,30 @@
 #include "supernode/index/record_table.hpp"
 
-#include "base/prefetch.hpp"
-
 namespace cedarline::presence {
 
 const Record* RecordTable::find_record(UserId user) const {
-  const auto entry = entries_.find(user);
-  return entry == entries_.end() ? nullptr : entry->second.record.get();
+  const RecordEntry* entry = find_entry(user);
+  return entry == nullptr ? nullptr : entry->record.get();
 }
 
-std::vector<UserId> RecordTable::list_stored(Group group) const {
-  return {users_.lower_bound(UserId{group.get_first()}),
-          users_.upper_bound(UserId{group.get_last()})};
+std::vector<Version> RecordTable::list_versions(std::span<const UserId> users) const {
+  std::vector<const Record*> records(users.size());
+  std::ranges::transform(users, records.begin(), [this](UserId user) {
+    const Record* record = find_record(user);
+    __builtin_prefetch(record);
+    return record;
+  });
+  std::vector<Version> versions(users.size());
+  std::ranges::transform(records, versions.begin(), get_version);
+  return versions;
 }
 
-void RecordTable::prefetch_records(std::span<const UserId> users) const {
-  for (const UserId user : users) {
-    entries_.prefetch(user);
+RecordEntry RecordTable::store_entry(RecordEntry entry) {
+  if (RecordEntry* held = find_entry(entry.user)) {
+    return std::exchange(*held, std::move(entry));
   }
-  for (const UserId user : users) {
-    if (const Record* record = find_record(user)) {
-      prefetch_object(&record->version);
-      prefetch_object(&record->body.leases);
-    }
-  }
-}
-
-void RecordTable::store_record(TimePoint now, const Record& record) {
-  if (entries_.insert_or_assign(record.get_user(), Entry{share_record(pool_, record), now})
-          .second) {
-    users_.insert(record.get_user());
-  }
-}
-
-void RecordTable::erase_record(UserId user) {
-  entries_.erase(user);
-  users_.erase(user);
+  insert_entry(std::move(entry));
+  return {};
 }
 
 }  // namespace cedarline::presence

@@ -1,41 +1,30 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
-
 #include "protocol/presence/record_pool.hpp"
-#include "supernode/index/group.hpp"
 #include "supernode/index/update_stream.hpp"
+#include "supernode/index/user_table.hpp"
 
 namespace cedarline::presence {
 
-class RecordTable final : public RecordSource {
+/// The signatures of a record that this supernode has verified.
+enum class Verification : std::uint8_t { none, ticket, complete };
+
+struct RecordEntry {
+  Unaligned<UserId> user;
+  SharedRecord record;
+  Verification verification = Verification::none;
+  /// The consecutive sweeps that found the record detached, lapsed or hosted elsewhere.
+  std::uint8_t unused_count = 0;
+};
+
+/// At most one record for each user.
+class RecordTable final : public RecordSource, public UserTable<RecordEntry> {
  public:
-  struct Entry {
-    SharedRecord record;
-    /// When the record last changed, or was last found to be live and hosted here.
-    TimePoint use_time;
-  };
-
-  explicit RecordTable(RecordPool* pool) : pool_(pool) {}
-
   const Record* find_record(UserId user) const override;
-  Entry& get_entry(UserId user) { return entries_.at(user); }
-  /// In ring order.
-  const absl::btree_set<UserId>& get_users() const { return users_; }
-  std::vector<UserId> list_stored(Group group) const;
-
-  /// Starts to load the versions and leases of the records of `users`.
-  void prefetch_records(std::span<const UserId> users) const;
-
-  void store_record(TimePoint now, const Record& record);
-  void erase_record(UserId user);
-
- private:
-  RecordPool* pool_;
-  absl::flat_hash_map<UserId, Entry> entries_;
-  /// The keys of entries_.
-  absl::btree_set<UserId> users_;
+  /// Returns the version of each of `users`, and overlaps the cache misses.
+  std::vector<Version> list_versions(std::span<const UserId> users) const;
+  /// Returns the replaced entry, whose record is null if there was none.
+  RecordEntry store_entry(RecordEntry entry);
 };
 
 }  // namespace cedarline::presence

@@ -32,14 +32,15 @@ std::optional<pb::Request> ReplicationStream::take_request(TimePoint now,
     request.set_gossip(batch.data(), batch.size());
     return batch.empty() ? std::nullopt : std::optional(std::move(request));
   }
-  std::vector<UserId> next_users(std::min(unoffered_users_.size(), offer_size_max));
-  std::copy_n(unoffered_users_.begin(), next_users.size(), next_users.begin());
-  source.prefetch_records(next_users);
+  const std::vector<Version> versions = source.list_versions(
+      std::span(unoffered_users_).first(std::min(unoffered_users_.size(), offer_size_max)));
   VersionListWriter offer(*request.mutable_offer());
+  offered_users_.reserve(versions.size());
   auto user = unoffered_users_.begin();
-  for (; user != unoffered_users_.end() && offer.has_room(); ++user) {
-    if (const Record* record = source.find_record(*user)) {
-      offer.append_version(*user, record->version);
+  for (auto version = versions.begin(); version != versions.end() && offer.has_room();
+       ++version, ++user) {
+    if (*version != Version{}) {
+      offer.append_version(*user, *version);
       offered_users_.push_back(*user);
     }
   }

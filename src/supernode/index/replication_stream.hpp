@@ -19,6 +19,10 @@ class ReplicationStream {
   void queue_record(UserId user) { updates_.mark_changed(user, {}); }
   std::size_t get_unoffered_count() const { return unoffered_users_.size(); }
 
+  bool is_idle() const {
+    return unoffered_users_.empty() && offered_users_.empty() && updates_.is_idle();
+  }
+
   /// Returns when take_request has work to do, or no_deadline.
   TimePoint get_ready_time() const;
   /// Returns an offer, or a batch in the field `gossip`, or nothing if the work was obsolete.

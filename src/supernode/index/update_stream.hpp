@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include "protocol/presence/update.hpp"
 
@@ -25,6 +24,7 @@ class UpdateStream {
   void erase_user(UserId user);
 
   bool is_empty() const { return pending_.empty(); }
+  bool is_idle() const { return is_empty() && in_flight_count_ == 0; }
   bool can_send() const;
 
   /// Returns the next batch, which must be acknowledged unless it is empty. Requires can_send.
@@ -40,7 +40,7 @@ class UpdateStream {
   /// The version that the receiver holds of each queued user.
   absl::btree_map<UserId, Version> pending_;
   /// The same, of each user that has been reported absent.
-  absl::flat_hash_map<UserId, Version> absent_;
+  absl::btree_map<UserId, Version> absent_;
   /// The last user of the batches in flight. Only later users may join them, so two updates of one
   /// user are never reordered.
   UserId last_sent_user_{};

@@ -30,9 +30,9 @@ UplinkBudget::UplinkBudget(std::uint32_t uplink_kbps)
 void UplinkBudget::update_rate(TimePoint now, bool has_high_churn) {
   const bool has_lasting_backlog =
       now < backlog_end_time_ && now >= backlog_start_time_ + lasting_backlog_duration;
+  is_raised_ = has_high_churn || has_lasting_backlog;
   const double ceiling_kbps = std::max(storm_rate_kbps, storm_uplink_share * uplink_kbps_);
-  rate_kbps_ = std::min(uplink_share * uplink_kbps_,
-                        has_high_churn || has_lasting_backlog ? ceiling_kbps : normal_rate_kbps);
+  rate_kbps_ = std::min(uplink_share * uplink_kbps_, is_raised_ ? ceiling_kbps : normal_rate_kbps);
 }
 
 void UplinkBudget::charge_datagram(TimePoint now, std::size_t payload_size) {

@@ -17,6 +17,7 @@ class UplinkBudget {
   explicit UplinkBudget(std::uint32_t uplink_kbps);
 
   void update_rate(TimePoint now, bool has_high_churn);
+  bool is_raised() const { return is_raised_; }
   double get_rate_kbps() const { return rate_kbps_; }
 
   void charge_datagram(TimePoint now, std::size_t payload_size);
@@ -24,6 +25,7 @@ class UplinkBudget {
   bool is_available(TimePoint now) const { return paid_time_ <= now + get_burst_duration(); }
   /// Records that bulk traffic has to wait.
   void record_backlog(TimePoint now);
+  void end_backlog() { backlog_end_time_ = TimePoint::min(); }
   /// Returns when half of the burst is available again.
   TimePoint get_refill_time() const { return paid_time_ - get_burst_duration() / 2; }
 
@@ -32,6 +34,7 @@ class UplinkBudget {
 
   double uplink_kbps_;
   double rate_kbps_;
+  bool is_raised_ = false;
   /// When everything sent so far has been paid for.
   TimePoint paid_time_ = TimePoint::min();
   TimePoint backlog_start_time_ = TimePoint::min();

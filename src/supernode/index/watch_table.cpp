@@ -1,62 +1,69 @@
 #include "supernode/index/watch_table.hpp"
 
+#include <bitset>
+
+#include <absl/container/btree_set.h>
+
 namespace cedarline::presence {
 
 const Record* WatchTable::find_record(UserId user) const {
-  const auto entry = watches_.find(user);
-  return entry == watches_.end() || absences_.contains(user) ? nullptr : entry->second.record.get();
+  const Watch* watch = watches_.find_entry(user);
+  return watch == nullptr || absences_.contains(user) ? nullptr : watch->record.get();
 }
 
-std::vector<UserId> WatchTable::list_watched(Group group) const {
-  std::vector<UserId> users;
-  for (auto entry = watches_.lower_bound(UserId{group.get_first()});
-       entry != watches_.end() && group.contains(get_position(entry->first)); ++entry) {
-    users.push_back(entry->first);
-  }
-  return users;
+void WatchTable::erase_record(UserId user) {
+  watches_.erase_entry(user);
+  absences_.erase(user);
 }
 
 bool WatchTable::is_lapsed(UserId user, const Version& version) const {
   const auto absence = absences_.find(user);
   return absence != absences_.end() && absence->second.is_lapsed &&
-         watches_.at(user).record->version >= version;
+         watches_.find_entry(user)->record->version >= version;
 }
 
 bool WatchTable::update_live_lease(Watch& watch) const {
   const bool is_detached = watch.record->version.is_detached();
   const auto lease = is_detached ? std::nullopt : membership_.find_live_lease(*watch.record);
-  watch.live_lease = lease.value_or(Lease{});
+  watch.live_incarnation = get_incarnation(lease.value_or(Lease{}));
   return is_detached || lease;
 }
 
 std::optional<Version> WatchTable::get_held_version(UserId user) const {
-  const auto entry = watches_.find(user);
-  if (entry == watches_.end()) {
-    return std::nullopt;
+  const Watch* watch = watches_.find_entry(user);
+  if (watch == nullptr) {
+    return client_feed_.has_subscriber(user) ? std::optional(Version{}) : std::nullopt;
   }
   const auto absence = absences_.find(user);
   const bool is_missing = absence != absences_.end() && absence->second.missing_time;
-  return is_missing ? Version{} : get_version(entry->second.record.get());
+  return is_missing ? Version{} : watch->record->version;
 }
 
 bool WatchTable::handle_update(TimePoint now, const Update& update) {
-  const auto entry = watches_.find(update.user);
-  if (entry == watches_.end() || update.record.version < get_held_version(update.user)) {
+  const std::optional<Version> held_version = get_held_version(update.user);
+  if (!held_version || update.record.version < *held_version) {
     return true;
   }
-  Watch& watch = entry->second;
-  const Version visible_version = get_version(find_record(update.user));
+  Watch* held = watches_.find_entry(update.user);
+  const Record* held_record = held != nullptr ? held->record.get() : nullptr;
+  const Version visible_version =
+      absences_.contains(update.user) ? Version{} : get_version(held_record);
   if (update.is_absence()) {
-    if (watch.record) {
+    if (held != nullptr) {
       Absence& absence = absences_[update.user];
       absence.missing_time = absence.missing_time.value_or(now);
     }
-  } else if (is_applicable(update, get_version(watch.record.get()))) {
-    watch.record = share_record(record_pool_, apply_update(update, watch.record.get()));
+  } else if (is_applicable(update, get_version(held_record))) {
+    Watch watch{update.user, share_record(record_pool_, apply_update(update, held_record))};
     if (update_live_lease(watch)) {
       absences_.erase(update.user);
     } else {
       absences_[update.user] = {.lease_end_time = now};
+    }
+    if (held != nullptr) {
+      *held = std::move(watch);
+    } else {
+      watches_.insert_entry(std::move(watch));
     }
   } else {
     return false;
@@ -66,13 +73,13 @@ bool WatchTable::handle_update(TimePoint now, const Update& update) {
 }
 
 bool WatchTable::check_record(TimePoint now, UserId user) {
-  Watch& watch = watches_.at(user);
+  Watch& watch = *watches_.find_entry(user);
   const Version visible_version = get_version(find_record(user));
   const auto previous = absences_.extract(user);
   Absence absence = previous ? previous.mapped() : Absence{};
   if (absence.missing_time && now - *absence.missing_time > missing_record_timeout) {
     // This also discards a forged version, which would hide the user's true records.
-    watch = {};
+    watches_.erase_entry(user);
     return true;
   }
   // A short poll cycle leaves part of the presence bound unused. A third of that part goes to
@@ -91,17 +98,22 @@ bool WatchTable::check_record(TimePoint now, UserId user) {
   return false;
 }
 
-std::vector<UserId> WatchTable::check_records(TimePoint now, const LeaseSet& ended_leases) {
+std::vector<UserId> WatchTable::check_records(TimePoint now, std::span<const Lease> ended_leases) {
   absl::btree_set<UserId> users;
   for (const auto& [user, absence] : absences_) {
     users.insert(user);
   }
   if (!ended_leases.empty()) {
-    for (const auto& [user, watch] : watches_) {
-      if (watch.record && ended_leases.contains(watch.live_lease)) {
-        users.insert(user);
-      }
+    std::bitset<UINT16_MAX + 1> has_ended;
+    for (const Lease lease : ended_leases) {
+      has_ended.set(get_incarnation(lease));
     }
+    watches_.visit_entries({}, [&](const Watch& watch) {
+      if (has_ended[watch.live_incarnation]) {
+        users.insert(watch.user);
+      }
+      return true;
+    });
   }
   std::vector<UserId> reset_users;
   for (const UserId user : users) {
@@ -110,19 +122,6 @@ std::vector<UserId> WatchTable::check_records(TimePoint now, const LeaseSet& end
     }
   }
   return reset_users;
-}
-
-std::vector<UserId> WatchTable::erase_unwatched() {
-  std::vector<UserId> erased_users;
-  absl::erase_if(watches_, [&](const auto& entry) {
-    if (client_feed_.has_subscriber(entry.first)) {
-      return false;
-    }
-    erased_users.push_back(entry.first);
-    absences_.erase(entry.first);
-    return true;
-  });
-  return erased_users;
 }
 
 }  // namespace cedarline::presence

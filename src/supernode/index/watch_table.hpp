@@ -17,25 +17,24 @@ class WatchTable final : public RecordSource {
   const Record* find_record(UserId user) const override;
   bool is_lapsed(UserId user, const Version& version) const override;
 
-  /// Returns whether `user` is new.
-  bool add_user(UserId user) { return watches_.try_emplace(user).second; }
-  std::vector<UserId> list_watched(Group group) const;
+  void erase_record(UserId user);
+  std::vector<UserId> list_watched(Group group) const { return client_feed_.list_users(group); }
   /// Returns the version to subscribe with, or nothing if `user` is not watched.
   std::optional<Version> get_held_version(UserId user) const;
 
   /// Returns false if the subscription of `update.user` must be sent again.
   bool handle_update(TimePoint now, const Update& update);
 
-  /// Each returns the users whose subscriptions must be sent again.
-  std::vector<UserId> check_records(TimePoint now, const LeaseSet& ended_leases);
-  std::vector<UserId> erase_unwatched();
+  /// Returns the users whose subscriptions must be sent again.
+  std::vector<UserId> check_records(TimePoint now, std::span<const Lease> ended_leases);
 
  private:
   struct Watch {
-    /// Null until a record arrives, which it never does for most offline users.
+    Unaligned<UserId> user;
     SharedRecord record;
-    /// The lease that keeps the record visible. The record is not read again until it ends.
-    Lease live_lease{};
+    /// Of the lease that keeps the record visible. The record is not read again until a lease with
+    /// this incarnation ends.
+    Unaligned<std::uint16_t> live_incarnation;
   };
 
   /// Why a held record is reported as absent.
@@ -55,8 +54,8 @@ class WatchTable final : public RecordSource {
   const Membership& membership_;
   Feed& client_feed_;
   RecordPool* record_pool_;
-  absl::btree_map<UserId, Watch> watches_;
-  /// Only of watches that have a record.
+  /// Only the watched users that have a record, which most offline users do not.
+  UserTable<Watch> watches_;
   absl::flat_hash_map<UserId, Absence> absences_;
 };
 

@@ -11,26 +11,28 @@ Record make_record(std::uint64_t user) {
 
 TEST(RecordPool, StoresEqualRecordsOnce) {
   RecordPool pool;
-  const SharedRecord first = pool.intern_record(make_record(1));
-  EXPECT_EQ(pool.intern_record(make_record(1)), first);
+  const SharedRecord first = share_record(&pool, make_record(1));
+  EXPECT_EQ(share_record(&pool, make_record(1)).get(), first.get());
 }
 
 TEST(RecordPool, DistinguishesDifferentRecordsOfOneVersion) {
   RecordPool pool;
   Record forged = make_record(1);
   forged.signature[0] = 1;
-  const SharedRecord genuine = pool.intern_record(make_record(1));
-  EXPECT_EQ(*pool.intern_record(forged), forged);
+  const SharedRecord genuine = share_record(&pool, make_record(1));
+  EXPECT_EQ(*share_record(&pool, forged), forged);
   EXPECT_EQ(*genuine, make_record(1));
 }
 
-TEST(RecordPool, ErasesUnusedRecords) {
-  RecordPool pool;
-  const std::weak_ptr<const Record> unused = pool.intern_record(make_record(0));
-  for (std::uint64_t user = 1; user < 20'000; ++user) {
-    pool.intern_record(make_record(user));
+TEST(InternPool, ErasesUnusedValues) {
+  InternPool<std::shared_ptr<int>> pool;
+  const auto unused = std::make_shared<int>();
+  pool.intern_value(0, unused);
+  EXPECT_EQ(unused.use_count(), 2);
+  for (std::uint64_t hash = 1; hash < 20'000; ++hash) {
+    pool.intern_value(hash, nullptr);
   }
-  EXPECT_TRUE(unused.expired());
+  EXPECT_EQ(unused.use_count(), 1);
 }
 
 }  // namespace

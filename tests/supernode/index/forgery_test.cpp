@@ -109,5 +109,100 @@ TEST_F(PresenceForgeryTest, MalformedRequestIsCounted) {
   EXPECT_GT(supernodes[0].drops.malformed, 0);
 }
 
+TEST_F(PresenceForgeryTest, UnverifiedRedundantRecordHidesNoLaterOne) {
+  const PresenceDevice& bob = devices[1];
+  const UserId user = bob.ticket.claims.user;
+  const overlay::PresenceKey key{1, {7}};
+  presence::ContactBook book(devices[0].context);
+  book.replace_list(network.now, {.contacts = {{"bob", {user, 0, key}}}});
+  const auto deliver_record = [&](std::uint32_t revision, Presence value,
+                                  const crypto::SessionKeys& signer) {
+    Record record{.version = {Epoch{1}, revision}, .ticket = bob.ticket};
+    presence::encrypt_presence(*suite, key, record.version, value, record.body);
+    record.signature =
+        presence::sign_body(*suite, signer.signing, user, record.version, record.body);
+    book.handle_update(network.now, {presence::UpdateKind::complete, user, record});
+    return book.get_shown_presence(user);
+  };
+  EXPECT_EQ(deliver_record(2, Presence::away, bob.keys), Presence::away);
+  // The stranger has the presence key, as any mutual contact does.
+  EXPECT_EQ(deliver_record(100, Presence::away, stranger->keys), Presence::away);
+  EXPECT_EQ(deliver_record(102, Presence::busy, stranger->keys), Presence::away);
+  EXPECT_EQ(deliver_record(2, Presence::busy, stranger->keys), Presence::away);
+  EXPECT_EQ(deliver_record(4, Presence::online, bob.keys), Presence::online);
+}
+
+/// One group, of which one member gossips a forged record of bob to all the others.
+struct GossipForgeryTest : testing::TestWithParam<std::pair<Epoch, std::uint32_t>>,
+                           PresenceNetwork {
+  GossipForgeryTest() {
+    add_supernodes(12);
+    link_accounts("ann", "bob");
+    network.run_for(10s);
+    add_device("bob");
+    network.run_for(2min);
+    Record record{.version = {GetParam().first, GetParam().second}, .ticket = devices[0].ticket};
+    record.ticket.claims.epoch = record.version.epoch;
+    Bytes batch;
+    presence::append_update(batch, record, {});
+    Request request;
+    request.set_gossip(batch.data(), batch.size());
+    link::Port& port = supernodes[0].port;
+    for (const Address& address : std::span(pool).subspan(1)) {
+      port.send_request(network.now, port.connect(network.now, address),
+                        link::Channel::presence_index, wire::serialize_message(request), 1s, {});
+    }
+    network.run_for(4 * network.one_way_delay);
+  }
+
+  /// Returns how many members answer a lookup with the attachments of `device`.
+  std::size_t count_members_that_locate(const PresenceDevice& device) {
+    Request request;
+    request.set_lookup(to_underlying(device.ticket.claims.user));
+    std::size_t count = 0;
+    for (const Address& address : pool) {
+      stranger.port.send_request(
+          network.now, stranger.port.connect(network.now, address), link::Channel::presence_index,
+          wire::serialize_message(request), 1s, [&](TimePoint, std::optional<ByteView> payload) {
+            const auto response = presence::parse_response(payload).value();
+            count += std::cmp_equal(response.supernodes_size(), attachments_max) &&
+                     Epoch{response.epoch()} == device.ticket.claims.epoch;
+          });
+    }
+    network.run_for(2s);
+    return count;
+  }
+
+  PresenceRequester stranger{*this, allocate_address(), "eve"};
+};
+
+TEST_P(GossipForgeryTest, ForgedRecordDisplacesNoTrueOne) {
+  EXPECT_EQ(count_members_that_locate(devices[0]), pool.size());
+}
+
+TEST_P(GossipForgeryTest, TrueRecordOutlivesTheReplacedRecordTimeout) {
+  network.run_for(2min);
+  EXPECT_EQ(count_members_that_locate(devices[0]), pool.size());
+}
+
+TEST_P(GossipForgeryTest, ForgedRecordBlocksNoLaterRecord) {
+  devices[0].run_command({.kind = CommandKind::set_presence, .presence = Presence::away});
+  network.run_for(presence::gossip_delay_max);
+  EXPECT_EQ(count_members_that_locate(devices[0]), pool.size());
+  EXPECT_TRUE(add_device("ann").wait_until_shown("bob", Presence::away, 2s));
+  EXPECT_EQ(devices.back().drops.unauthenticated, 0);
+}
+
+TEST_P(GossipForgeryTest, ForgedRecordBlocksNoLaterSession) {
+  const PresenceDevice& device = add_device("bob");
+  network.run_for(presence::gossip_delay_max);
+  EXPECT_EQ(count_members_that_locate(device), pool.size());
+}
+
+// The versions of bob's next record and next session, and higher ones.
+INSTANTIATE_TEST_SUITE_P(Versions, GossipForgeryTest,
+                         testing::Values(std::pair(Epoch{1}, 4U), std::pair(Epoch{1}, 100U),
+                                         std::pair(Epoch{2}, 2U), std::pair(Epoch{9}, 2U)));
+
 }  // namespace
 }  // namespace cedarline::test

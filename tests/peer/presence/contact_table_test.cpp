@@ -1,0 +1,60 @@
+#include "peer/presence/contact_table.hpp"
+
+#include <gtest/gtest.h>
+
+#include "crypto/user_name.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+std::vector<overlay::ContactEntry> make_contacts(std::uint32_t count) {
+  std::vector<overlay::ContactEntry> contacts;
+  for (std::uint32_t index = 0; index < count; ++index) {
+    const std::string name = "user" + std::to_string(index);
+    contacts.push_back({name, {crypto::derive_user_id(name), index}});
+    if (index % 2 == 0) {
+      contacts.back().access.presence_key = {UINT32_MAX - index, {9}};
+    }
+  }
+  return contacts;
+}
+
+// Among this many users, about 190 pairs share a prefix.
+TEST(ContactTableTest, FindsEachContactOfTheLongestList) {
+  const auto contacts = make_contacts(contacts_max);
+  const ContactTable table =
+      ContactTable::from_buffer(ContactTable({}, contacts).get_buffer()).value();
+  for (const auto& [name, expected] : contacts) {
+    const auto [found_name, access] = table.find_contact(expected.user).value();
+    ASSERT_EQ(found_name, name);
+    ASSERT_EQ(access.list_version, expected.list_version);
+    ASSERT_EQ(access.presence_key.has_value(), expected.presence_key.has_value());
+    ASSERT_TRUE(!access.presence_key ||
+                (access.presence_key->version == expected.presence_key->version &&
+                 access.presence_key->key == expected.presence_key->key));
+    ASSERT_FALSE(table.find_contact(UserId{to_underlying(expected.user) ^ 1U}));
+  }
+}
+
+TEST(ContactTableTest, UpdateLeavesTheStoredBufferUnchanged) {
+  const auto contacts = make_contacts(3);
+  const ContactTable stored({}, {contacts[0], contacts[1]});
+  ContactTable table = stored;
+  table.update_contact({.list_version = 1}, contacts[0].access.user, std::nullopt);
+  table.update_contact({.list_version = 2}, contacts[2].access.user, contacts[2]);
+  EXPECT_EQ(*table.get_buffer(),
+            *ContactTable({.list_version = 2}, {contacts[1], contacts[2]}).get_buffer());
+  EXPECT_TRUE(stored.find_contact(contacts[0].access.user));
+}
+
+TEST(ContactTableTest, RejectsATruncatedOrDamagedBuffer) {
+  Bytes buffer = *ContactTable({}, make_contacts(3)).get_buffer();
+  for (auto end = buffer.begin(); end != buffer.end(); ++end) {
+    EXPECT_FALSE(ContactTable::from_buffer(std::make_shared<const Bytes>(buffer.begin(), end)));
+  }
+  buffer.back() ^= 1;
+  EXPECT_FALSE(ContactTable::from_buffer(std::make_shared<const Bytes>(buffer)));
+}
+
+}  // namespace
+}  // namespace cedarline::presence

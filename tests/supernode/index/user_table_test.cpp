@@ -1,0 +1,56 @@
+#include "supernode/index/user_table.hpp"
+
+#include <map>
+
+#include <gtest/gtest.h>
+
+namespace cedarline::presence {
+namespace {
+
+struct Entry {
+  UserId user{};
+  int value = 0;
+
+  bool operator==(const Entry&) const = default;
+};
+
+TEST(UserTableTest, MatchesAMultimap) {
+  SeededRandom random(1);
+  UserTable<Entry> table;
+  std::multimap<UserId, int> expected;
+  for (int step = 1; step <= 30'000; ++step) {
+    // One user has more entries than a chunk holds.
+    const UserId user{mix_bits(random.draw_bernoulli(0.1) ? 1 : random.draw_below(2000))};
+    if (random.draw_bernoulli(step / 5000 % 2 == 0 ? 0.8 : 0.2)) {
+      table.insert_entry({user, step});
+      expected.emplace(user, step);
+    } else if (table.erase_entry(user)) {
+      expected.erase(expected.lower_bound(user));
+    }
+    if (step % 4000 == 0) {
+      table.erase_entries_if([](const Entry& entry) { return entry.value % 3 != 0; });
+      std::erase_if(expected, [](const auto& entry) { return entry.second % 3 != 0; });
+    }
+    ASSERT_EQ(table.find_entries(user).size(), expected.count(user));
+    ASSERT_EQ(table.size(), expected.size());
+  }
+  const Group group{2, 1};
+  std::vector<Entry> expected_entries;
+  std::vector<UserId> expected_users;
+  for (const auto& [user, value] : expected) {
+    expected_entries.push_back({user, value});
+    if (group.contains(get_position(user)) && std::ranges::count(expected_users, user) == 0) {
+      expected_users.push_back(user);
+    }
+  }
+  std::vector<Entry> entries;
+  table.visit_entries({}, [&](const Entry& entry) {
+    entries.push_back(entry);
+    return true;
+  });
+  EXPECT_EQ(entries, expected_entries);
+  EXPECT_EQ(table.list_users(group), expected_users);
+}
+
+}  // namespace
+}  // namespace cedarline::presence
