@@ -10,6 +10,9 @@ constexpr Rate publication_rate{.units_per_second = 1 / to_seconds(publication_i
 constexpr Rate subscription_rate{.units_per_second = 20, .burst_units = 120};
 constexpr Rate lookup_rate{.units_per_second = 5, .burst_units = 20};
 
+/// A silent client has probably crashed, and each greeting is transmitted up to seven times.
+constexpr Duration greeting_retry_delay = 8s;
+
 constexpr Duration expected_record_timeout = 20s;
 static_assert(expected_record_timeout <= client_detection_max);
 
@@ -41,8 +44,7 @@ void ClientService::handle_client_attached(TimePoint now, const overlay::Attache
   client.link = attached.link;
   feed_.set_link(client.stream, attached.link);
   if (std::exchange(client.epoch, epoch) != epoch) {
-    client.registration = ++registration_count_;
-    send_greeting(now, user, client);
+    register_client(now, user, client);
   }
 }
 
@@ -66,17 +68,31 @@ void ClientService::handle_client_detached(TimePoint now, const link::SessionId&
   scheduled_detachments_.emplace(report_time + detachment_repeat_interval, session);
 }
 
-void ClientService::send_greeting(TimePoint now, UserId user, const Client& client) {
+void ClientService::register_client(TimePoint now, UserId user, Client& client) {
+  client.registration = ++registration_count_;
+  scheduled_greetings_.emplace(now, Greeting{user, client.registration});
+}
+
+bool ClientService::send_next(TimePoint now) {
+  if (scheduled_greetings_.empty() || scheduled_greetings_.begin()->first > now) {
+    return feed_.send_next(now);
+  }
+  send_greeting(now, scheduled_greetings_.extract(scheduled_greetings_.begin()).mapped());
+  return true;
+}
+
+void ClientService::send_greeting(TimePoint now, const Greeting& greeting) {
+  const auto entry = clients_.find(greeting.user);
+  if (entry == clients_.end() || entry->second.registration != greeting.registration) {
+    return;
+  }
   pb::Request request;
   request.mutable_greeting()->set_incarnation(get_incarnation(membership_.get_own_lease()));
-  request.mutable_greeting()->set_registration(client.registration);
-  messenger_.send_request(now, client.link, link::Channel::presence_client, request,
-                          [this, user, registration = client.registration](
-                              TimePoint time, const pb::Response* response) {
-                            const auto entry = clients_.find(user);
-                            if (response == nullptr && entry != clients_.end() &&
-                                entry->second.registration == registration) {
-                              send_greeting(time, user, entry->second);
+  request.mutable_greeting()->set_registration(greeting.registration);
+  messenger_.send_request(now, entry->second.link, link::Channel::presence_client, request,
+                          [this, greeting](TimePoint time, const pb::Response* response) {
+                            if (response == nullptr) {
+                              scheduled_greetings_.emplace(time + greeting_retry_delay, greeting);
                             }
                           });
 }
@@ -153,8 +169,7 @@ void ClientService::handle_stream_failed(TimePoint now, StreamId stream) {
   for (auto& [user, client] : clients_) {
     if (client.stream == stream) {
       client.stream = {};
-      client.registration = ++registration_count_;
-      send_greeting(now, user, client);
+      register_client(now, user, client);
     }
   }
 }

@@ -22,6 +22,8 @@ class ClientService final : private Feed::Owner {
   /// Forwards the ticket to the attached session that it replaces, and detaches that session.
   void handle_newer_ticket(TimePoint now, const std::string& encoded_ticket);
 
+  /// Sends a greeting that is due, or else a batch of updates. Returns false if there is neither.
+  bool send_next(TimePoint now);
   void run_maintenance(TimePoint now);
 
   Feed& get_feed() { return feed_; }
@@ -39,6 +41,11 @@ class ClientService final : private Feed::Owner {
     RateLimiter lookup_limiter;
   };
 
+  struct Greeting {
+    UserId user{};
+    std::uint32_t registration = 0;
+  };
+
   const Record* find_record(UserId user) const override { return watches_.find_record(user); }
   bool is_lapsed(UserId user, const Version& version) const override {
     return watches_.is_lapsed(user, version);
@@ -47,7 +54,8 @@ class ClientService final : private Feed::Owner {
   void handle_user_removed(TimePoint now, UserId user) override;
   void handle_stream_failed(TimePoint now, StreamId stream) override;
 
-  void send_greeting(TimePoint now, UserId user, const Client& client);
+  void register_client(TimePoint now, UserId user, Client& client);
+  void send_greeting(TimePoint now, const Greeting& greeting);
   bool handle_publication(TimePoint now, const link::SessionId& session, ByteView batch);
   pb::Response handle_subscribe(TimePoint now, Client& client, link::LinkId link,
                                 const pb::Subscribe& request);
@@ -61,6 +69,7 @@ class ClientService final : private Feed::Owner {
   GroupSessions sessions_;
   LookupResolver lookups_;
   absl::btree_map<UserId, Client> clients_;
+  absl::btree_multimap<TimePoint, Greeting> scheduled_greetings_;
   absl::btree_multimap<TimePoint, link::SessionId> scheduled_detachments_;
   /// The link of each user's lately replaced session, which awaits the newer ticket as proof.
   absl::flat_hash_map<UserId, link::LinkId> replaced_links_;

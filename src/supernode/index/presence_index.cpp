@@ -116,7 +116,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
       case 2:
         return replica.get_feed().send_next(now);
       default:
-        return clients.get_feed().send_next(now);
+        return clients.send_next(now);
     }
   }
 
@@ -164,6 +164,7 @@ void PresenceIndex::handle_change(TimePoint now, overlay::Change change) {
 
 void PresenceIndex::handle_client_attached(TimePoint now, const overlay::AttachedClient& client) {
   components_->clients.handle_client_attached(now, client);
+  components_->send_time = now;
 }
 
 void PresenceIndex::handle_client_detached(TimePoint now, const overlay::AttachedClient& client,
