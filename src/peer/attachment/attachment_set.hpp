@@ -83,7 +83,8 @@ class AttachmentSet {
   const Attachment* select_surplus(TimePoint now, std::size_t target_count,
                                    const overlay::AddressList& published) const;
 
-  /// Returns how many usable entries a caller learns from the index or the location hint.
+  /// Returns whether `entry` is usable, and a caller learns it from the index or the location hint.
+  bool is_locatable(TimePoint now, const Attachment& entry) const;
   std::size_t count_locatable_entries(TimePoint now) const;
 
   /// What the directory tells callers.
@@ -91,7 +92,6 @@ class AttachmentSet {
 
  private:
   bool is_usable(const Attachment& entry) const;
-  bool is_locatable(TimePoint now, const Attachment& entry) const;
 
   std::vector<Attachment> entries_;
 };

@@ -5,22 +5,24 @@
 namespace cedarline::peer {
 namespace {
 
-/// Each check costs a handshake between two supernodes, so only a new primary is checked at once.
-constexpr Duration standby_check_delay_max = 2min;
+/// A check with a second hop costs a handshake between two supernodes, so these are spread out.
+constexpr Duration first_check_delay_max = 2min;
 constexpr Duration recheck_interval = 10min;
 constexpr Duration probe_timeout_min = 1500ms;
 /// A probe takes 2.5 round trips with the handshake; the rest allows for retransmissions.
 constexpr int probe_timeout_round_trips = 8;
+constexpr Duration loopback_timeout_min = 300ms;
+constexpr int loopback_timeout_round_trips = 3;
+/// After a probe that was not even acknowledged, which suggests a congested supernode.
+constexpr Duration loopback_pause = 3s;
 constexpr std::uint8_t failed_checks_max = 3;
 
 }  // namespace
 
 void ForwardingCheck::schedule_check(TimePoint now, Attachment& entry) {
-  if (!entry.is_forwarding_verified) {
+  if (entry.check_time == no_deadline) {
     entry.check_time =
-        entry.is_primary
-            ? now
-            : now + context_.random.draw_duration(index_convergence_time, standby_check_delay_max);
+        now + context_.random.draw_duration(index_convergence_time, first_check_delay_max);
   }
 }
 
@@ -39,29 +41,58 @@ void ForwardingCheck::handle_timeout(TimePoint now) {
   if (now >= probe_deadline_) {
     handle_probe_timeout(now);
   }
-  if (now < poll_timeout()) {
+  if (probe_deadline_ != no_deadline || !context_.config.policy.forwarding_checks) {
     return;
   }
-  send_probe(now, *std::ranges::find_if(attachments_, [&](const Attachment& entry) {
-               return entry.is_healthy() && entry.check_time <= now;
-             }));
+  if (const Attachment* loopback_target = select_loopback_target(now)) {
+    send_probe(now, *loopback_target, {});
+    return;
+  }
+  const auto target = std::ranges::find_if(attachments_, [&](const Attachment& entry) {
+    return entry.is_healthy() && entry.check_time <= now;
+  });
+  if (target != attachments_.end()) {
+    send_probe(now, *target, select_second_hop(*target));
+  }
 }
 
-void ForwardingCheck::send_probe(TimePoint now, const Attachment& target) {
+// The primary carries presence and lookups, so it is checked even if a standby is verified.
+const Attachment* ForwardingCheck::select_loopback_target(TimePoint now) const {
+  const bool is_callable = std::ranges::any_of(attachments_, [&](const Attachment& entry) {
+    return entry.is_forwarding_verified && attachments_.is_locatable(now, entry);
+  });
+  const auto target = std::ranges::find_if(attachments_, [&](const Attachment& entry) {
+    return entry.is_healthy() && !entry.is_forwarding_verified &&
+           (entry.is_primary || (!is_callable && attachments_.is_locatable(now, entry)));
+  });
+  return target == attachments_.end() || now < earliest_loopback_time_ ? nullptr : &*target;
+}
+
+Address ForwardingCheck::select_second_hop(const Attachment& target) const {
   AttachmentSet::Addresses second_hops;
   for (const Attachment& entry : attachments_) {
     if (&entry != &target && entry.is_healthy()) {
       second_hops.push_back(entry.address);
     }
   }
+  return second_hops.empty() ? Address{}
+                             : second_hops[target.failed_check_count % second_hops.size()];
+}
+
+void ForwardingCheck::send_probe(TimePoint now, const Attachment& target,
+                                 const Address& second_hop) {
+  // A repeated probe keeps its nonce, so that a late return still verifies its hops.
+  if (target.failed_check_count == 0 || target.address != first_hop_ || second_hop != second_hop_) {
+    nonce_ = context_.random();
+  }
   first_hop_ = target.address;
-  second_hop_ =
-      second_hops.empty() ? Address{} : second_hops[target.failed_check_count % second_hops.size()];
-  nonce_ = context_.random();
+  second_hop_ = second_hop;
   is_acknowledged_ = false;
   const link::LinkId link = port_.connect(now, first_hop_);
-  probe_deadline_ =
-      now + std::max(probe_timeout_min, probe_timeout_round_trips * port_.get_rtt(link));
+  const Duration rtt = port_.get_rtt(link);
+  probe_deadline_ = now + (second_hop == Address{}
+                               ? std::max(loopback_timeout_min, loopback_timeout_round_trips * rtt)
+                               : std::max(probe_timeout_min, probe_timeout_round_trips * rtt));
 
   attachment::ServerMessage message;
   message.mutable_probe()->set_nonce(nonce_);
@@ -96,6 +127,7 @@ void ForwardingCheck::handle_probe_timeout(TimePoint now) {
   }
   // An unreachable supernode is a matter for the keepalives, and the fault may be the client's.
   if (!is_acknowledged_) {
+    earliest_loopback_time_ = now + loopback_pause;
     target->check_time = now + attachment::standby_keepalive_interval;
   } else if (++target->failed_check_count >= failed_checks_max) {
     target->is_dropping_traffic = true;
