@@ -12,6 +12,13 @@ constexpr Duration hint_delay = 700ms;
 /// Lookups repeat, because a user who has just restarted gets a new location at any moment.
 constexpr Duration lookup_interval_min = 250ms;
 constexpr Duration lookup_interval_max = 4s;
+/// A user who is starting signs in within about this time, so the directory is asked more often.
+constexpr Duration start_duration = 1500ms;
+constexpr Duration start_hint_interval = 125ms;
+/// The index takes seconds to learn a new location, and each lookup loads supernodes.
+constexpr Duration answered_index_interval = 1s;
+/// Leaves a margin for the signal's delay.
+constexpr Duration held_signal_interval = call::signal_hold_duration * 3 / 5;
 /// Lookups back off after this time.
 constexpr Duration fast_lookup_duration = 2500ms;
 /// An unanswered lookup delays the next by this much.
@@ -25,11 +32,13 @@ SignalSender::SignalSender(CallContext& context, UserId user)
     : context_(context), callbacks_(context), user_(user), token_{context.peer.random()} {}
 
 void SignalSender::locate_user(Schedule& schedule, TimePoint start_time) {
-  const auto try_start = [&](Lookup& lookup) {
+  const auto try_start = [&](Lookup& lookup, Duration interval_min) {
     const Duration elapsed = std::max(lookup.request_time, start_time) - start_time;
     const Duration interval =
-        std::clamp(elapsed - fast_lookup_duration, lookup_interval_min, lookup_interval_max);
-    if (!schedule.is_due(lookup.request_time + interval + lookup.open_count * open_lookup_delay)) {
+        std::clamp(elapsed - fast_lookup_duration, interval_min, lookup_interval_max);
+    // An interval below lookup_interval_min can be shorter than the round trip.
+    const int late_count = std::max(lookup.open_count - (interval < lookup_interval_min ? 1 : 0), 0);
+    if (!schedule.is_due(lookup.request_time + interval + late_count * open_lookup_delay)) {
       return false;
     }
     lookup.request_time = schedule.now;
@@ -37,14 +46,16 @@ void SignalSender::locate_user(Schedule& schedule, TimePoint start_time) {
     schedule.add_deadline(schedule.now + interval);
     return true;
   };
-  if (try_start(index_)) {
+  const bool uses_hints = context_.peer.config.policy.location_hints;
+  if (try_start(index_, uses_hints && index_.has_succeeded ? answered_index_interval : lookup_interval_min)) {
     context_.locations.find_user(
         schedule.now, user_,
         callbacks_.wrap_callback(std::bind_front(&SignalSender::handle_index_result, this)));
   }
-  if (context_.peer.config.policy.location_hints &&
+  const bool is_early = hint_.request_time < start_time + start_duration;
+  if (uses_hints &&
       (is_index_stale_ || schedule.is_due(start_time + hint_delay)) &&
-      schedule.is_due(hint_retry_time_) && try_start(hint_)) {
+      schedule.is_due(hint_retry_time_) && try_start(hint_, is_early ? start_hint_interval : lookup_interval_min)) {
     context_.directory.fetch_location_hint(
         schedule.now, user_,
         callbacks_.wrap_callback(std::bind_front(&SignalSender::handle_hint_result, this)));
@@ -53,6 +64,7 @@ void SignalSender::locate_user(Schedule& schedule, TimePoint start_time) {
 
 void SignalSender::handle_index_result(TimePoint now, const Result<overlay::Location>& location) {
   --index_.open_count;
+  index_.has_succeeded = location && !location->supernodes.empty();
   if (!location || location->supernodes.empty()) {
     is_index_stale_ = true;
     return;
@@ -108,7 +120,8 @@ void SignalSender::reset_intervals() {
 void SignalSender::send_signal(Schedule& schedule, Duration interval,
                                const std::function<Bytes()>& encode_payload) {
   for (Route& route : routes_) {
-    if (!schedule.is_due(std::max(route.first_send_time, route.send_time + interval))) {
+    const Duration route_interval = route.is_holding ? std::max(interval, held_signal_interval) : interval;
+    if (!schedule.is_due(std::max(route.first_send_time, route.send_time + route_interval))) {
       continue;
     }
     const Bytes payload = encode_payload();
@@ -116,6 +129,7 @@ void SignalSender::send_signal(Schedule& schedule, Duration interval,
       route.first_send_time = schedule.now;
     }
     route.send_time = schedule.now;
+    route.is_holding = false;
     schedule.add_deadline(schedule.now + interval);
     const wire::Writer datagram =
         call::encode_datagram(call::RelayDatagram{.type = call::RelayType::signal,
@@ -146,6 +160,7 @@ void SignalSender::handle_notice(const Endpoint& source, const call::MediaDatagr
   route->endpoint = source;
   route->cookie = notice.cookie;
   route->has_answered = true;
+  route->is_holding = notice.type == call::MediaType::not_attached;
 }
 
 }  // namespace cedarline::peer

@@ -45,12 +45,15 @@ class SignalSender {
     TimePoint first_send_time;
     TimePoint send_time = never;
     bool has_answered = false;
+    /// The user is not attached there, and the call router holds the last signal.
+    bool is_holding = false;
   };
 
   struct Lookup {
     overlay::AddressList supernodes;
     TimePoint request_time = never;
     int open_count = 0;
+    bool has_succeeded = false;
   };
 
   void handle_index_result(TimePoint now, const Result<overlay::Location>& location);

@@ -48,6 +48,9 @@ static_assert(notice_size <= prefix_size + packet_size_min && notice_size <= sig
 /// A relay forgets a reservation whose owner has sent nothing for this long.
 inline constexpr Duration reservation_idle_timeout = 12s;
 
+/// A call router holds a signal for this long in case its user attaches.
+inline constexpr Duration signal_hold_duration = 1s;
+
 /// The lowest bit of a relay token.
 enum class Side : std::uint8_t { owner, guest };
 

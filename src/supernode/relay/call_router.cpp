@@ -13,19 +13,21 @@ constexpr Rate unvalidated_user_rate{.units_per_second = 10, .burst_units = 20};
 constexpr Rate endpoint_rate{.units_per_second = 10, .burst_units = 10};
 constexpr Rate ip_rate{.units_per_second = 50, .burst_units = 50};
 constexpr Rate user_rate{.units_per_second = 120, .burst_units = 80};
-/// The shares of the uplink for all signals without and with a cookie.
-constexpr double unvalidated_uplink_share = 0.06;
-constexpr double validated_uplink_share = 0.09;
+/// The shares of the uplink for all signals without and with a cookie. With their replies they fit
+/// the share of TrafficClass::call_setup.
+constexpr double unvalidated_uplink_share = 0.07;
+constexpr double validated_uplink_share = 0.13;
+/// After a mass failure most signals are for users who are not attached, and the notices that say
+/// so must not displace the signals that can be delivered.
+constexpr double not_attached_uplink_share = 0.02;
+/// About the size of the headers around a signal's payload, and of a notice.
+constexpr std::size_t datagram_overhead_size = 60;
+constexpr std::size_t limiter_table_size_min = 256;
+constexpr std::size_t limiter_table_size_max = 65'536;
+constexpr std::size_t held_signals_max = 256;
 
 constexpr Duration return_route_lifetime = 3s;
 constexpr std::size_t return_routes_max = 8192;
-
-Rate compute_signal_rate(std::uint32_t uplink_kbps, double share) {
-  constexpr double signals_per_second_min = 10;
-  const double count = std::max(uplink_kbps * 1000.0 / 8 * share / call::signal_payload_size_max,
-                                signals_per_second_min);
-  return {.units_per_second = count, .burst_units = count};
-}
 
 }  // namespace
 
@@ -34,7 +36,11 @@ CallRouter::CallRouter(overlay::Context& context, overlay::SupernodeHost& host)
       host_(host),
       port_(context.links, link::Channel::call_router, *this),
       validator_(context),
-      hash_seed_(context.random()) {}
+      hash_seed_(context.random()),
+      unvalidated_user_limiters_(std::clamp<std::size_t>(context.config.supernode.capacity, limiter_table_size_min, limiter_table_size_max)),
+      endpoint_limiters_(unvalidated_user_limiters_),
+      ip_limiters_(unvalidated_user_limiters_),
+      user_limiters_(unvalidated_user_limiters_) {}
 
 void CallRouter::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   const auto signal = call::parse_relay_datagram(datagram);
@@ -45,21 +51,59 @@ void CallRouter::handle_datagram(TimePoint now, const Endpoint& source, ByteView
   if (context_.drops_forwarded_traffic) {
     return;
   }
-  const overlay::AttachedClient* client = host_.find_client(signal->user);
-  if (client == nullptr) {
-    validator_.send_notice(now, source, call::MediaType::not_attached, signal->token);
+  if (const overlay::AttachedClient* client = host_.find_client(signal->user)) {
+    route_signal(now, source, *signal, *client);
     return;
   }
-  if (!admit_signal(now, source, *signal)) {
+  hold_signal(now, source, signal->user, datagram);
+  if (try_consume_uplink(now, not_attached_limiter_, not_attached_uplink_share, 0)) {
+    validator_.send_notice(now, source, call::MediaType::not_attached, signal->token);
+  }
+}
+
+void CallRouter::hold_signal(TimePoint now, const Endpoint& source, UserId user, ByteView datagram) {
+  const auto previous = std::ranges::find_if(held_signals_, [&](const HeldSignal& held) {
+    return held.user == user && held.source == source;
+  });
+  if (previous != held_signals_.end()) {
+    held_signals_.erase(previous);
+  }
+  while (!held_signals_.empty() &&
+         (held_signals_.front().expiry <= now || held_signals_.size() >= held_signals_max)) {
+    held_signals_.pop_front();
+  }
+  held_signals_.push_back({user, source, now + call::signal_hold_duration, to_bytes(datagram)});
+}
+
+void CallRouter::handle_client_attached(TimePoint now, const overlay::AttachedClient& client) {
+  std::erase_if(held_signals_, [&](const HeldSignal& held) {
+    const bool is_deliverable = held.user == client.session.user && now < held.expiry;
+    if (is_deliverable) {
+      route_signal(now, held.source, *call::parse_relay_datagram(held.datagram), client);
+    }
+    return is_deliverable || held.expiry <= now;
+  });
+}
+
+void CallRouter::route_signal(TimePoint now, const Endpoint& source,
+                              const call::RelayDatagram& signal,
+                              const overlay::AttachedClient& client) {
+  if (!admit_signal(now, source, signal)) {
     return;
   }
   call::RoutedSignal routed;
   routed.set_return_id(add_return_route(
-      now,
-      {source, signal->token, signal->user, signal->payload.size(), now + return_route_lifetime}));
-  routed.set_payload(signal->payload.data(), signal->payload.size());
-  port_.send_message(now, client->link, link::Channel::call_client,
-                     wire::serialize_message(routed));
+      now, {source, signal.token, signal.user, signal.payload.size(), now + return_route_lifetime}));
+  routed.set_payload(signal.payload.data(), signal.payload.size());
+  port_.send_message(now, client.link, link::Channel::call_client, wire::serialize_message(routed));
+}
+
+bool CallRouter::try_consume_uplink(TimePoint now, RateLimiter& limiter, double share,
+                                    std::size_t payload_size) const {
+  const double bytes_per_second = std::max<double>(
+      context_.config.supernode.uplink_kbps * 1000.0 / 8 * share, datagram_size_max);
+  return limiter.try_consume(now, {bytes_per_second, bytes_per_second},
+                             static_cast<double>(datagram_overhead_size + payload_size));
 }
 
 bool CallRouter::admit_signal(TimePoint now, const Endpoint& source,
@@ -67,17 +111,15 @@ bool CallRouter::admit_signal(TimePoint now, const Endpoint& source,
   const auto try_consume = [&](LimiterTable& table, std::uint64_t key, const Rate& rate) {
     return table[hash_integers(hash_seed_, signal.user, key) % table.size()].try_consume(now, rate);
   };
-  const std::uint32_t uplink_kbps = context_.config.supernode.uplink_kbps;
+  const std::size_t size = signal.payload.size();
   if (validator_.is_cookie_valid(now, source, signal.cookie)) {
     return try_consume(endpoint_limiters_, source.to_integer(), endpoint_rate) &&
            try_consume(ip_limiters_, source.address.ip, ip_rate) &&
            try_consume(user_limiters_, 0, user_rate) &&
-           validated_limiter_.try_consume(now,
-                                          compute_signal_rate(uplink_kbps, validated_uplink_share));
+           try_consume_uplink(now, validated_limiter_, validated_uplink_share, size);
   }
   if (try_consume(unvalidated_user_limiters_, 0, unvalidated_user_rate) &&
-      unvalidated_limiter_.try_consume(
-          now, compute_signal_rate(uplink_kbps, unvalidated_uplink_share))) {
+      try_consume_uplink(now, unvalidated_limiter_, unvalidated_uplink_share, size)) {
     return true;
   }
   validator_.send_notice(now, source, call::MediaType::challenge, signal.token);

@@ -2,8 +2,8 @@
 // signals, so the sender needs no link and the router does no public-key work.
 #pragma once
 
-#include <array>
 #include <deque>
+#include <vector>
 
 #include "base/rate_limiter.hpp"
 #include "overlay/supernode_services.hpp"
@@ -22,6 +22,7 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   }
 
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+  void handle_client_attached(TimePoint now, const overlay::AttachedClient& client) override;
   void handle_timeout(TimePoint /*now*/) override {}
   TimePoint poll_timeout() const override { return no_deadline; }
 
@@ -35,10 +36,22 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
     TimePoint expiry;
   };
 
+  /// A signal for a user who is not attached.
+  struct HeldSignal {
+    UserId user{};
+    Endpoint source;
+    TimePoint expiry;
+    Bytes datagram;
+  };
+
   /// Indexed by a seeded hash. Keys that collide share a limit.
-  using LimiterTable = std::array<RateLimiter, 256>;
+  using LimiterTable = std::vector<RateLimiter>;
 
   void handle_message(TimePoint now, const link::Message& message) override;
+  void hold_signal(TimePoint now, const Endpoint& source, UserId user, ByteView datagram);
+  void route_signal(TimePoint now, const Endpoint& source, const call::RelayDatagram& signal,
+                    const overlay::AttachedClient& client);
+  bool try_consume_uplink(TimePoint now, RateLimiter& limiter, double share, std::size_t payload_size) const;
   bool admit_signal(TimePoint now, const Endpoint& source, const call::RelayDatagram& signal);
   std::uint64_t add_return_route(TimePoint now, const ReturnRoute& route);
 
@@ -53,6 +66,9 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   LimiterTable user_limiters_;
   RateLimiter unvalidated_limiter_;
   RateLimiter validated_limiter_;
+  RateLimiter not_attached_limiter_;
+  /// The oldest first.
+  std::deque<HeldSignal> held_signals_;
   /// Return ids are consecutive, from first_return_id_ at the front.
   std::deque<ReturnRoute> return_routes_;
   std::uint64_t first_return_id_ = 1;
