@@ -18,6 +18,10 @@ constexpr Duration fixed_search_delay = 1s;
 constexpr int detached_backoff_exponent_max = 4;
 constexpr int no_primary_backoff_exponent_max = 5;
 constexpr int backoff_exponent_max = 7;
+/// A standby normally replaces a lost primary within a round trip, so a longer wait means that the
+/// pool is short. The broadcast repeats once the supernodes that it promoted have had time to fill.
+constexpr Duration shortage_delay = 2s;
+constexpr Duration shortage_interval = 8s;
 constexpr Duration leaving_retry_delay = 30s;
 constexpr Duration dropping_retry_delay = 30min;
 
@@ -75,6 +79,7 @@ void Attachments::end_session(TimePoint now, bool is_signing_out) {
   is_active_ = false;
   deadline_ = no_deadline;
   publish_attachments(now);
+  shortage_time_ = no_deadline;
 }
 
 std::vector<Address> Attachments::sample_supernodes(std::size_t count) {
@@ -157,9 +162,15 @@ void Attachments::publish_silence(TimePoint now) {
   if (entries_.count_entries(&Attachment::is_healthy) > 0) {
     unanswered_attempt_count_ = 0;
     is_silent_ = false;
+    shortage_time_ = has_primary_ ? no_deadline : shortage_time_;
   } else if (entries_.count_entries(is_silent) > 1 && !std::exchange(is_silent_, true)) {
+    shortage_time_ = now;
+  }
+  if (shortage_time_ <= now) {
+    shortage_time_ = now + shortage_interval;
     context_.broadcast.handle_change(now, overlay::Change::attachments_silent);
   }
+  deadline_ = std::min(deadline_, shortage_time_);
 }
 
 void Attachments::mark_overdue_requests(TimePoint now) {
@@ -277,6 +288,9 @@ void Attachments::publish_attachments(TimePoint now) {
   }
   if (addresses == published_ && has_primary == has_primary_) {
     return;
+  }
+  if (has_primary_ && !has_primary && shortage_time_ == no_deadline) {
+    shortage_time_ = now + shortage_delay;
   }
   published_ = std::move(addresses);
   has_primary_ = has_primary;

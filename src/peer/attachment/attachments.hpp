@@ -83,6 +83,8 @@ class Attachments final : public overlay::Component,
   /// Unanswered attempts since the client last had a healthy attachment.
   std::uint8_t unanswered_attempt_count_ = 0;
   bool is_silent_ = false;
+  /// Set while a lost primary has no replacement.
+  TimePoint shortage_time_ = no_deadline;
   bool is_active_ = false;
   bool has_primary_ = false;
 };
