@@ -139,8 +139,10 @@ void Reachability::handle_datagram(const Endpoint& source, ByteView datagram) {
     ++context_.drops.unauthenticated;
     return;
   }
-  // Another component may have contacted the dialer since the round began.
-  dial_back->has_arrived |= !context_.links.has_link_to(dial_back->dialer);
+  // Another component, or a dial-back of this one, may have contacted the dialer since the round
+  // began.
+  dial_back->has_arrived |=
+      !contact_times_.contains(dial_back->dialer) && !context_.links.has_link_to(dial_back->dialer);
   if (count_arrivals() >= get_required_arrival_count()) {
     is_reachable_ = true;
     silent_round_count_ = 0;
