@@ -24,7 +24,7 @@ enum class Change : std::uint8_t {
   superseded,           ///< The session has been replaced.
   attachments_changed,  ///< The set of attachments, or its primary, has changed.
   shutdown_requested,   ///< The process exits once every component is ready to.
-  attachments_silent,   ///< Several attachments have stopped answering, and no other is left.
+  attachments_silent,   ///< All attachments are silent, or a lost primary finds no replacement.
 };
 
 /// Receives the notifications that components broadcast through Context::broadcast.

@@ -78,6 +78,19 @@ TEST_F(ElectionTest, CandidatesReplaceALostPoolWithin4Seconds) {
   EXPECT_THAT(count_promoted(candidates), testing::AllOf(testing::Ge(3), testing::Le(20)));
 }
 
+TEST_F(ElectionTest, CandidatesReplaceAPoolWhoseMembersRestartAndRefuse) {
+  config.supernode.capacity = 400;
+  const Machines supernodes = add_supernodes(4);
+  const Machines candidates = add_stable_peers(60);
+  network.run_for(30s);
+  for (Machine* supernode : supernodes) {
+    supernode->config.supernode.mode = overlay::SupernodeMode::automatic;
+    supernode->start_peer();
+  }
+  network.run_for(10s);  // A keepalive interval, and the wait for a replacement.
+  EXPECT_THAT(count_promoted(candidates), testing::AllOf(testing::Ge(4), testing::Le(20)));
+}
+
 TEST_F(ElectionTest, OutageOfItsOwnNetworkPromotesNoCandidate) {
   config.supernode.capacity = 400;
   add_supernodes(4);

@@ -296,6 +296,19 @@ TEST_F(AttachmentsTest, LeavesASupernodeThatForwardsNothing) {
   }
 }
 
+TEST_F(AttachmentsTest, OrphanWhoseLastAttachmentForwardsNothingLeavesItAtOnce) {
+  add_supernodes(8);
+  Machine& client = *add_clients(1).front();
+  network.run_for(2s);
+  const overlay::AddressList held = client.get_attachments();
+  Machine& dropper = get_machine(held.at(2));
+  dropper.peer->context.drops_forwarded_traffic = true;
+  get_machine(held[0]).peer.reset();
+  get_machine(held[1]).peer.reset();
+  ASSERT_TRUE(network.run_until([&] { return client.get_attachments() != held; }, 20s));
+  EXPECT_TRUE(network.run_until([&] { return !client.is_attached_to(dropper); }, 1500ms));
+}
+
 TEST_F(AttachmentsTest, StaysWithADropperWithoutForwardingChecks) {
   config.policy.forwarding_checks = false;
   add_supernodes(6);
