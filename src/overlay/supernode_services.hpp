@@ -12,6 +12,8 @@ struct AttachedClient {
   link::SessionId session;
   link::LinkId link{};
   bool is_primary = false;
+  /// The source of its last keepalive.
+  Address address;
 };
 
 enum class DetachReason : std::uint8_t {

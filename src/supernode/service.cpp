@@ -10,7 +10,7 @@ namespace cedarline::supernode {
 struct Service::Components {
   Components(overlay::Context& context, overlay::SupernodeHost& host)
       : relay(context, host),
-        call_router(context, host),
+        call_router(context, host, relay),
         tunnel(context),
         presence_index(context, host) {}
 

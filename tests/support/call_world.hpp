@@ -117,8 +117,10 @@ struct CallSupernode final : CallNode, overlay::SupernodeHost {
   using CallNode::CallNode;
 
   void handle_message(TimePoint now, const link::Message& message) override {
-    clients[message.session->user] = {*message.session, message.link};
+    clients[message.session->user] = {*message.session, message.link, false,
+                                      message.source.address};
     port.send_response(now, *message.request, {});
+    router.handle_client_attached(now, clients.at(message.session->user));
   }
 
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
@@ -151,8 +153,8 @@ struct CallSupernode final : CallNode, overlay::SupernodeHost {
   void set_relay_utilization(double value) override { utilization = value; }
 
   link::Port port{links, link::Channel::attachment_server, *this};
-  supernode::CallRouter router{context, *this};
   supernode::Relay relay{context, *this};
+  supernode::CallRouter router{context, *this, relay};
   std::map<UserId, overlay::AttachedClient> clients;
   bool has_started_drain = false;
   double utilization = 0;

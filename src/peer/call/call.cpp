@@ -34,7 +34,8 @@ Call::Call(CallContext& context, TimePoint now, CallId id, std::string remote_na
       creation_time(now),
       id_(id) {}
 
-void Call::open_connection(TimePoint now, const call::CallKeys& keys, const Address& first_relay) {
+void Call::open_connection(TimePoint now, const call::CallKeys& keys,
+                           const FirstRelay& first_relay) {
   const auto deliver_audio = [this](TimePoint time, const AudioFrame& frame) {
     apply_remote_phase(time);
     if (stage_ == Stage::connected) {
@@ -107,12 +108,12 @@ void Call::start_ringing(TimePoint now) {
   stage_ = Stage::ringing;
   ring_deadline_ = now + ring_timeout;
   context.active_call = this;
-  connection->set_phase(call::EndState::RINGING);
+  connection->start_ringing(now);
 }
 
 void Call::connect_call(TimePoint now) {
   stage_ = Stage::connected;
-  connection->set_phase(call::EndState::ANSWERED);
+  connection->set_answered();
   context.peer.emit_event(now,
                           {.kind = EventKind::call_connected, .user = remote_name, .call_id = id_});
 }

@@ -63,7 +63,7 @@ class Call {
   /// The call has ended before it rang.
   virtual void handle_setup_failure(EndCause /*cause*/) {}
 
-  void open_connection(TimePoint now, const call::CallKeys& keys, const Address& first_relay);
+  void open_connection(TimePoint now, const call::CallKeys& keys, const FirstRelay& first_relay);
   void start_ringing(TimePoint now);
 
   CallContext& context;

@@ -17,6 +17,14 @@ constexpr Duration routing_delay = 600ms;
 /// If that has no effect for this long, the other end's supernodes are looked up again.
 constexpr Duration relocation_delay = 700ms;
 
+/// The caller's first state goes through call routers after this time, if its relay is trusted.
+constexpr Duration first_routing_delay = 400ms;
+/// How long the callee's answer to the first packet waits for the permit, to carry RINGING.
+constexpr Duration permit_wait = 80ms;
+static_assert(permit_wait < probe_retry_interval_min);
+/// A punch through two NATs takes two round trips.
+constexpr Duration punch_wait = 450ms;
+
 /// While relayed audio depends on the standby, its loss must be noticed before it is needed.
 constexpr Duration fast_probe_interval = 500ms;
 constexpr Duration slow_probe_interval = 5s;
@@ -41,7 +49,7 @@ Duration compute_retry_interval(Duration elapsed, Duration interval_min) {
 }  // namespace
 
 CallConnection::CallConnection(CallContext& context, TimePoint now, const call::CallKeys& keys,
-                               UserId remote_user, const Address& first_relay,
+                               UserId remote_user, const FirstRelay& first_relay,
                                AudioCallback audio_callback)
     : context_(context),
       audio_callback_(std::move(audio_callback)),
@@ -52,12 +60,38 @@ CallConnection::CallConnection(CallContext& context, TimePoint now, const call::
       signals_(context, remote_user),
       probe_key_(context.peer.random.draw_bytes<sizeof(crypto::ShortKey)>()),
       creation_time_(now),
+      maintains_relay_(!keys.is_caller),
       send_time_(now) {
   if (keys.is_caller) {
     start_time_ = now;
-    apply_remote_state(now, {.relays = {{PathId::first_relay, first_relay}}});
+    apply_remote_state(now, {.relays = {{PathId::first_relay, first_relay.address}}});
+  } else if (first_relay.is_provisional) {
+    reserver_.add_provisional_relay(now, first_relay.address);
   } else {
-    reserver_.reserve_relay(now, first_relay);
+    reserver_.reserve_relay(now, first_relay.address);
+  }
+}
+
+void CallConnection::send_invite_reply(TimePoint now, const ReturnRoute& route, ByteView reply) {
+  if (route.supernode.protocol == Protocol::udp && observed_address_ == Address{}) {
+    set_observed_address(now, route.observed_address);
+  }
+  Path* relay = paths_.find_path(PathId::first_relay);
+  if (relay != nullptr && relay->is_provisional &&
+      relay->remote.address == route.supernode.address) {
+    relay->remote = route.supernode;
+    context_.send_reply(now, route, reply, relay->secret);
+  } else {
+    context_.send_reply(now, route, reply);
+  }
+}
+
+void CallConnection::start_ringing(TimePoint now) {
+  local_.phase = call::EndState::RINGING;
+  punch_deadline_ = now + punch_wait;
+  puncher_.start_punch(now);
+  if (!paths_.is_caller()) {
+    send_time_ = never;  // The first heartbeat announces the ring.
   }
 }
 
@@ -75,9 +109,17 @@ void CallConnection::update(Schedule& schedule) {
   if (!is_closing()) {
     update_paths(schedule);
   }
-  if (!is_confirmed() || remote_.end_cause != call::EndState::NONE) {
+  if (!is_confirmed() || (!paths_.is_caller() && local_.phase == call::EndState::CONFIRMED &&
+                          !is_closing() && !schedule.is_due(start_time_ + permit_wait))) {
     return;
   }
+  if (remote_.end_cause == call::EndState::NONE) {
+    send_due_states(schedule);
+  }
+  send_pending_echo(schedule.now);
+}
+
+void CallConnection::send_due_states(Schedule& schedule) {
   publish_state(schedule.now);
   retransmit_state(schedule);
   route_state(schedule);
@@ -112,11 +154,36 @@ void CallConnection::update_paths(Schedule& schedule) {
       puncher_.start_punch(schedule.now);
     }
   }
+  maintains_relay_ = maintains_relay_ || needs_caller_relay(schedule);
+  if (!maintains_relay_) {
+    return;
+  }
   reserver_.update(schedule, {.start_time = start_time_,
                               .is_isolated = selector_.is_isolated(),
                               .purpose = get_reservation_purpose(),
                               .receive_path = local_.requested_path,
                               .send_path = remote_.requested_path});
+}
+
+bool CallConnection::is_punch_pending(Schedule& schedule) {
+  return !is_closing() && local_.direct_address != Address{} &&
+         remote_.direct_address != Address{} && local_.requested_path == PathId::first_relay &&
+         !schedule.is_due(punch_deadline_);
+}
+
+// A call needs two paths. The direct one and the first relay suffice for as long as the relay is
+// known to have worked within a probe interval.
+bool CallConnection::needs_caller_relay(Schedule& schedule) {
+  const Path* first_relay = paths_.find_path(PathId::first_relay);
+  if (first_relay == nullptr || first_relay->is_draining || !local_.requested_path) {
+    return true;
+  }
+  if (local_.phase == call::EndState::CONFIRMED) {
+    return receive_time_ == never && schedule.is_due(start_time_ + first_routing_delay);
+  }
+  return local_.requested_path == PathId::direct
+             ? schedule.is_due(start_time_ + slow_probe_interval)
+             : is_streaming(schedule.now) || !is_punch_pending(schedule);
 }
 
 call::Reservation::Purpose CallConnection::get_reservation_purpose() {
@@ -131,7 +198,8 @@ call::Reservation::Purpose CallConnection::get_reservation_purpose() {
 
 // Until the callee rings, the caller may be blocked, and must not learn the callee's address.
 bool CallConnection::allows_direct_path() const {
-  return context_.peer.config.allows_direct_media && local_.phase >= call::EndState::RINGING;
+  return context_.peer.config.allows_direct_media &&
+         (paths_.is_caller() || local_.phase >= call::EndState::RINGING);
 }
 
 void CallConnection::publish_state(TimePoint now) {
@@ -155,24 +223,32 @@ void CallConnection::publish_state(TimePoint now) {
   signals_.reset_intervals();
 }
 
+// While a punch is pending, its probes and the callee's heartbeats carry the state.
 void CallConnection::retransmit_state(Schedule& schedule) {
-  if (is_acknowledged() || !schedule.is_due(retransmit_time_)) {
+  if (is_acknowledged() || is_punch_pending(schedule) || !schedule.is_due(retransmit_time_)) {
     return;
   }
   const TimePoint now = schedule.now;
   const Path* only_path = is_first_transmission_ ? get_send_path() : nullptr;
+  if (only_path != nullptr && local_.requested_path == PathId::direct) {
+    only_path =
+        paths_.find_path(PathId::direct);  // The other end's request for it may be in transit.
+  }
   paths_.visit_paths(only_path, [&](Path& path) { send_probe(now, path, path.remote); });
+  // Before the ring there is no second path for a hedge.
+  const bool is_hedged =
+      std::exchange(is_first_transmission_, false) && local_.phase != call::EndState::CONFIRMED;
   retransmit_time_ =
-      now + (std::exchange(is_first_transmission_, false)
-                 ? state_hedge_delay
-                 : compute_retry_interval(now - publish_time_, state_retry_interval_min));
+      now + (is_hedged ? state_hedge_delay
+                       : compute_retry_interval(now - publish_time_, state_retry_interval_min));
   schedule.add_deadline(retransmit_time_);
 }
 
 // An end without attachments can be reached only by replies, so an isolated end sends even a state
 // that is acknowledged.
 void CallConnection::route_state(Schedule& schedule) {
-  const bool is_isolated = receive_time_ == never ? schedule.is_due(start_time_ + state_hedge_delay)
+  const Duration initial_delay = is_first_relay_trusted_ ? first_routing_delay : state_hedge_delay;
+  const bool is_isolated = receive_time_ == never ? schedule.is_due(start_time_ + initial_delay)
                                                   : selector_.is_isolated();
   const bool is_needed =
       is_acknowledged()
@@ -230,9 +306,7 @@ void CallConnection::send_heartbeat(Schedule& schedule) {
   send_time_ = schedule.now;
   schedule.add_deadline(send_time_ + interval);
   const Path* only_path = get_send_path();
-  paths_.visit_paths(only_path, [&](Path& path) {
-    send_frame(send_time_, path, path.remote, encode_state(send_time_, path, {}, {}).get_view());
-  });
+  paths_.visit_paths(only_path, [&](Path& path) { send_state(send_time_, path, path.remote); });
 }
 
 void CallConnection::send_audio(TimePoint now, ByteView payload) {
@@ -304,13 +378,33 @@ Bytes CallConnection::encode_routed_state(TimePoint now, std::optional<Probe> pr
                       .get_view());
 }
 
-void CallConnection::send_probe(TimePoint now, Path& path, const Endpoint& destination,
-                                std::optional<Probe> echo) {
+void CallConnection::send_probe(TimePoint now, Path& path, const Endpoint& destination) {
   path.probe_time = now;
   path.first_unanswered_probe_time = path.first_unanswered_probe_time.value_or(now);
-  send_frame(
-      now, path, destination,
-      encode_state(now, path, create_probe(now, path, destination.address), echo).get_view());
+  send_state(now, path, destination, create_probe(now, path, destination.address));
+}
+
+void CallConnection::send_state(TimePoint now, Path& path, const Endpoint& destination,
+                                std::optional<Probe> probe) {
+  std::optional<Probe> echo;
+  if (pending_echo_ && pending_echo_->path == path.id &&
+      pending_echo_->destination == destination) {
+    echo = std::exchange(pending_echo_, std::nullopt)->probe;
+  }
+  send_frame(now, path, destination, encode_state(now, path, probe, echo).get_view());
+}
+
+void CallConnection::send_pending_echo(TimePoint now) {
+  Path* path = pending_echo_ ? paths_.find_path(pending_echo_->path) : nullptr;
+  if (path == nullptr) {
+    return;
+  }
+  const Endpoint destination = pending_echo_->destination;
+  if (pending_echo_->needs_probe) {
+    send_probe(now, *path, destination);
+  } else {
+    send_state(now, *path, destination);
+  }
 }
 
 void CallConnection::send_frame(TimePoint now, Path& path, const Endpoint& destination,

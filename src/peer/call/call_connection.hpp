@@ -13,14 +13,22 @@ namespace cedarline::peer {
 /// A call ends after this long without a packet on any media path.
 inline constexpr Duration connection_timeout = 20s;
 
+/// The relay that the invite reply names.
+struct FirstRelay {
+  Address address;
+  /// At the callee: the reply itself reserves it.
+  bool is_provisional = false;
+};
+
 class CallConnection {
  public:
   using AudioCallback = std::function<void(TimePoint now, const AudioFrame& frame)>;
 
   /// The callee reserves `first_relay`, and sends nothing to the caller until it hears from it.
   CallConnection(CallContext& context, TimePoint now, const call::CallKeys& keys,
-                 UserId remote_user, const Address& first_relay, AudioCallback audio_callback);
+                 UserId remote_user, const FirstRelay& first_relay, AudioCallback audio_callback);
 
+  void send_invite_reply(TimePoint now, const ReturnRoute& route, ByteView reply);
   /// Takes what a notice with the callee's reply shows of a supernode and of this end's address.
   void handle_invite_notice(TimePoint now, const Endpoint& source,
                             const call::MediaDatagram& notice);
@@ -32,7 +40,8 @@ class CallConnection {
   void send_audio(TimePoint now, ByteView payload);
   void update(Schedule& schedule);
 
-  void set_phase(CallPhase phase) { local_.phase = std::max(local_.phase, phase); }
+  void start_ringing(TimePoint now);
+  void set_answered() { local_.phase = call::EndState::ANSWERED; }
   /// Tells the other end for a short time, then releases the relays and becomes is_closed.
   void start_closing(TimePoint now, EndCause cause);
 
@@ -58,6 +67,14 @@ class CallConnection {
     const ReturnRoute* route = nullptr;
   };
 
+  /// The answer to a probe. It joins a state that the same update sends there, if there is one.
+  struct PendingEcho {
+    PathId path{};
+    Endpoint destination;
+    Probe probe;
+    bool needs_probe = false;
+  };
+
   // call_connection_receive.cpp
   void handle_relay_notice(TimePoint now, Path& path, const Endpoint& source,
                            const call::MediaDatagram& notice);
@@ -71,6 +88,9 @@ class CallConnection {
 
   // call_connection.cpp
   void update_paths(Schedule& schedule);
+  void send_due_states(Schedule& schedule);
+  bool is_punch_pending(Schedule& schedule);
+  bool needs_caller_relay(Schedule& schedule);
   void publish_state(TimePoint now);
   void retransmit_state(Schedule& schedule);
   void route_state(Schedule& schedule);
@@ -90,8 +110,10 @@ class CallConnection {
   wire::Writer encode_state(TimePoint now, const Path& path, std::optional<Probe> probe,
                             std::optional<Probe> echo) const;
   Bytes encode_routed_state(TimePoint now, std::optional<Probe> probe);
-  void send_probe(TimePoint now, Path& path, const Endpoint& destination,
-                  std::optional<Probe> echo = {});
+  void send_probe(TimePoint now, Path& path, const Endpoint& destination);
+  void send_state(TimePoint now, Path& path, const Endpoint& destination,
+                  std::optional<Probe> probe = {});
+  void send_pending_echo(TimePoint now);
   void send_frame(TimePoint now, Path& path, const Endpoint& destination, ByteView frame);
 
   CallContext& context_;
@@ -108,6 +130,13 @@ class CallConnection {
   TimePoint receive_time_ = never;
   TimePoint close_time_ = no_deadline;
   bool is_closed_ = false;
+  /// Until then, the hole punch that began at the ring may still succeed.
+  TimePoint punch_deadline_ = never;
+  /// Whether this end keeps a relay reserved. The caller starts at needs_caller_relay.
+  bool maintains_relay_;
+  /// At the caller: the first relay delivered the invite reply, and has not denied the reservation.
+  bool is_first_relay_trusted_ = false;
+  std::optional<PendingEcho> pending_echo_;
 
   VersionedState local_;
   /// local_ as of version_.

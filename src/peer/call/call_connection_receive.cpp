@@ -14,7 +14,7 @@ void CallConnection::handle_invite_notice(TimePoint now, const Endpoint& source,
   if (relay != nullptr && !relay->has_relay_answered && relay->remote.address == source.address) {
     relay->remote = source;
     relay->cookie = notice.cookie;
-    relay->has_relay_answered = true;
+    relay->has_relay_answered = is_first_relay_trusted_ = true;
   }
   if (remote_version_ == 0 && remote_supernodes_.size() < attachments_max &&
       !absl::c_linear_search(remote_supernodes_, source.address)) {
@@ -79,8 +79,13 @@ void CallConnection::handle_relay_notice(TimePoint now, Path& path, const Endpoi
     send_probe(now, path, path.remote);
   } else if (notice.type == call::MediaType::draining) {
     path.is_draining = true;
-  } else if (notice.type == call::MediaType::unknown_reservation && path.is_confirmed()) {
-    path.is_revoked = true;
+  } else if (notice.type == call::MediaType::unknown_reservation) {
+    is_first_relay_trusted_ = false;
+    if (path.is_confirmed()) {
+      path.is_revoked = true;
+    } else if (path.is_provisional && !is_closing()) {
+      reserver_.request_reservation(now, path);
+    }
   }
 }
 
@@ -106,6 +111,9 @@ void CallConnection::handle_packet(TimePoint now, const Origin& origin, ByteView
     path.cookie.reset();
     path.is_revoked = false;
     path.has_relay_answered = true;
+    if (path.is_provisional && !path.is_confirmed()) {
+      path.confirm_time = now;  // The packet answers the invite reply, which took the same route.
+    }
   } else if (path.id == PathId::direct) {
     puncher_.set_source_address(now, origin.source.address);
   }
@@ -158,13 +166,9 @@ void CallConnection::handle_probes(TimePoint now, const Origin& origin, const St
   if (frame.echo) {
     handle_echo(now, origin, *frame.echo);
   }
-  if (!frame.probe) {
-    return;
-  }
-  if (!frame.echo && (!path.is_confirmed() || origin.source != path.remote)) {
-    send_probe(now, path, origin.source, frame.probe);
-  } else {
-    send_frame(now, path, origin.source, encode_state(now, path, {}, frame.probe).get_view());
+  if (frame.probe) {
+    pending_echo_ = {path.id, origin.source, *frame.probe,
+                     !frame.echo && (!path.is_confirmed() || origin.source != path.remote)};
   }
 }
 

@@ -5,10 +5,12 @@
 
 namespace cedarline::peer {
 
-void CallContext::send_reply(TimePoint now, const ReturnRoute& route, ByteView payload) const {
+void CallContext::send_reply(TimePoint now, const ReturnRoute& route, ByteView payload,
+                             ByteView relay_secret) const {
   call::RoutedSignal reply;
   reply.set_return_id(route.return_id);
   reply.set_payload(payload.data(), payload.size());
+  reply.set_relay_secret(std::string(as_string_view(relay_secret)));
   port.send_message(now, route.link, link::Channel::call_router, wire::serialize_message(reply));
 }
 

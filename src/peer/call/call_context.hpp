@@ -37,8 +37,12 @@ class Schedule {
 /// Allows one reply, no larger than the signal that it came with.
 struct ReturnRoute {
   link::LinkId link{};
-  Address supernode;
+  Endpoint supernode;
   std::uint64_t return_id = 0;
+  /// This peer's address as the supernode sees it.
+  Address observed_address;
+  /// Whether the reply may reserve the supernode's relay.
+  bool can_relay = false;
 };
 
 class Call;
@@ -53,7 +57,9 @@ struct CallContext {
   Call* active_call = nullptr;
   TimePoint update_time = no_deadline;
 
-  void send_reply(TimePoint now, const ReturnRoute& route, ByteView payload) const;
+  /// A `relay_secret` makes a provisional reservation at the route's supernode.
+  void send_reply(TimePoint now, const ReturnRoute& route, ByteView payload,
+                  ByteView relay_secret = {}) const;
 
   /// `unanswered_duration` is how long the supernode has been tried without ever answering. After
   /// a delay, the datagram goes over both UDP and TCP.

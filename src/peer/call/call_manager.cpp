@@ -144,7 +144,8 @@ void CallManager::handle_message(TimePoint now, const link::Message& message) {
     return;
   }
   const ByteView payload = as_byte_view(signal->payload());
-  const ReturnRoute route{message.link, message.source.address, signal->return_id()};
+  const ReturnRoute route{message.link, message.source, signal->return_id(),
+                          wire::to_address(signal->observed_address()), signal->can_relay()};
   if (payload.front() == to_underlying(call::SignalType::invite)) {
     handle_invite(now, payload, route);
   } else if (std::ranges::none_of(calls_, [&](const auto& call) {
@@ -162,7 +163,7 @@ void CallManager::handle_invite(TimePoint now, ByteView payload, const ReturnRou
       std::ranges::any_of(
           calls_,
           [&](const auto& call) { return call->handle_repeated_invite(now, payload, route); }) ||
-      !admit_invite(now, route.supernode)) {
+      !admit_invite(now, route.supernode.address)) {
     return;
   }
   const auto invite = call::verify_invite(peer.suite, peer.config.network.ticket_keys, payload);
@@ -181,7 +182,7 @@ void CallManager::handle_invite(TimePoint now, ByteView payload, const ReturnRou
         call::sign_invite_reply(
             peer.suite, peer.keys.signing, invite->ephemeral_key,
             {.ticket = session->ticket, .serial = ++invite_reply_count_, .is_busy = true}));
-  } else if (admit_incoming_call(now, route.supernode)) {
+  } else if (admit_incoming_call(now, route.supernode.address)) {
     calls_.push_back(std::make_unique<IncomingCall>(context_, now, *invite, payload, route,
                                                     ++invite_reply_count_));
   }

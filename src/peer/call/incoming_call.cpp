@@ -9,6 +9,14 @@ static_assert(3 * permit_renewal_interval < permit_lifetime);
 /// A permit that arrives with less time left would ring and fall silent at once.
 constexpr Duration permit_remainder_min = 300ms;
 
+/// The supernode that delivered first is alive, forwards, and has the shortest path.
+FirstRelay choose_first_relay(const ReturnRoute& route, const overlay::AddressList& attachments) {
+  const Address& router = route.supernode.address;
+  const auto other =
+      std::ranges::find_if(attachments, std::bind_front(std::not_equal_to(), router));
+  return {route.can_relay || other == attachments.end() ? router : *other, route.can_relay};
+}
+
 }  // namespace
 
 IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invite& invite,
@@ -16,18 +24,19 @@ IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invi
     : Call(context, now, invite.call_id, invite.caller_name,
            {invite.ticket.claims.user, invite.ticket.claims.epoch}),
       callbacks_(context),
-      router_(route.supernode),
+      router_(route.supernode.address),
       invite_(to_bytes(payload)) {
   const overlay::Context& peer = context.peer;
   const crypto::Ticket& ticket = context.directory.get_session()->ticket;
   local_epoch = ticket.claims.epoch;
   const crypto::ExchangeKeyPair ephemeral_keys =
       peer.suite.derive_exchange_keys(peer.random.draw_bytes<sizeof(crypto::Key)>());
+  const FirstRelay relay = choose_first_relay(route, context.attachments.get_attachments());
   reply_ = call::sign_invite_reply(peer.suite, peer.keys.signing, invite.ephemeral_key,
                                    {.ticket = ticket,
                                     .serial = serial,
                                     .ephemeral_key = ephemeral_keys.public_key,
-                                    .relay = router_});
+                                    .relay = relay.address});
   const auto keys =
       call::derive_call_keys(peer.suite, ephemeral_keys, invite.ephemeral_key, reply_, false);
   if (!keys) {
@@ -35,9 +44,8 @@ IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invi
     end_call(now, call::EndState::CONNECTION_LOST);
     return;
   }
-  // The supernode that delivered first is alive, forwards, and has the shortest path.
-  open_connection(now, *keys, router_);
-  context.send_reply(now, route, reply_);
+  open_connection(now, *keys, relay);
+  connection->send_invite_reply(now, route, reply_);
 }
 
 bool IncomingCall::handle_repeated_invite(TimePoint now, ByteView invite,
@@ -46,7 +54,9 @@ bool IncomingCall::handle_repeated_invite(TimePoint now, ByteView invite,
       local_epoch != context.directory.get_session()->ticket.claims.epoch) {
     return false;
   }
-  context.send_reply(now, route, reply_);
+  if (connection != nullptr) {
+    connection->send_invite_reply(now, route, reply_);
+  }
   return true;
 }
 

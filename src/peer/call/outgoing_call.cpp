@@ -99,7 +99,7 @@ void OutgoingCall::handle_invite_reply(TimePoint now, ByteView payload) {
   reply_serial_ = reply->serial;
   reply_ = to_bytes(payload);
   reply_time_ = now;
-  open_connection(now, *keys, reply->relay);
+  open_connection(now, *keys, {reply->relay});
 }
 
 void OutgoingCall::apply_remote_phase(TimePoint now) {

@@ -94,6 +94,7 @@ void PathSet::send_frame(TimePoint now, Path& path, const Endpoint& destination,
     context_.peer.transport.send(destination, call::encode_datagram(datagram).get_view());
     return;
   }
+  path.is_provisional &= !is_active && now < path.creation_time + call::provisional_duration;
   call::RelayDatagram datagram{
       .type = is_active ? call::RelayType::data : call::RelayType::standby_data,
       .token = path.token,

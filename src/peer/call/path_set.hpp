@@ -35,6 +35,8 @@ struct Path {
   /// Set while the relay may not yet know this end's address.
   std::optional<call::Cookie> cookie;
   bool has_relay_answered = false;
+  /// The invite reply has reserved it; see call::provisional_duration.
+  bool is_provisional = false;
   bool is_draining = false;
   /// The relay has said that it no longer holds the reservation.
   bool is_revoked = false;

@@ -54,22 +54,35 @@ RelayReserver::PathList RelayReserver::get_own_paths() {
   return own_paths;
 }
 
-void RelayReserver::reserve_relay(TimePoint now, const Address& supernode) {
+Path& RelayReserver::add_own_path(TimePoint now, const Address& supernode) {
   const PathId id{to_underlying(PathId::first_relay) + 2 * reservation_count_++ +
                   (paths_.is_caller() ? 1 : 0)};
-  const Path& path = paths_.add_path(now, id, supernode);
   if (tried_supernodes_.size() == tried_supernodes_max) {
     tried_supernodes_.erase(tried_supernodes_.begin());
   }
   tried_supernodes_.push_back(supernode);
   ++attempt_count_;
   attempt_time_ = now;
-  const link::LinkId link = context_.port.connect(now, supernode);
+  return paths_.add_path(now, id, supernode);
+}
+
+void RelayReserver::reserve_relay(TimePoint now, const Address& supernode) {
+  request_reservation(now, add_own_path(now, supernode));
+}
+
+void RelayReserver::add_provisional_relay(TimePoint now, const Address& supernode) {
+  Path& path = add_own_path(now, supernode);
+  path.is_provisional = path.has_relay_answered = true;
+}
+
+void RelayReserver::request_reservation(TimePoint now, Path& path) {
+  path.is_provisional = false;
+  const link::LinkId link = context_.port.connect(now, path.remote.address);
   // Allows for one retransmission, or for the handshake of a new link.
   const Duration timeout = 3 * context_.port.get_rtt(link) + probe_loss_margin;
   context_.port.send_request(
       now, link, link::Channel::relay_server, encode_reservation(path, purpose_), timeout,
-      callbacks_.wrap_callback(std::bind_front(&RelayReserver::handle_result, this, id)));
+      callbacks_.wrap_callback(std::bind_front(&RelayReserver::handle_result, this, path.id)));
 }
 
 void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteView> response) {
@@ -97,7 +110,7 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
 
 void RelayReserver::release_relay(TimePoint now, const Path& path) {
   // Without a session the relay would not accept the message; the reservation expires instead.
-  if (context_.directory.get_session() != nullptr) {
+  if (!path.is_provisional && context_.directory.get_session() != nullptr) {
     context_.port.send_message(now, context_.port.connect(now, path.remote.address),
                                link::Channel::relay_server, encode_reservation(path));
   }

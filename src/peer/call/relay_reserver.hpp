@@ -27,12 +27,16 @@ class RelayReserver {
 
   /// Adds the path at once: the reservation is made before the other end can use it.
   void reserve_relay(TimePoint now, const Address& supernode);
+  /// Adds a path that the invite reply reserves.
+  void add_provisional_relay(TimePoint now, const Address& supernode);
+  void request_reservation(TimePoint now, Path& path);
   void release_relays(TimePoint now);
   void update(Schedule& schedule, const CallState& state);
 
  private:
   using PathList = absl::InlinedVector<Path*, relays_per_end_max>;
 
+  Path& add_own_path(TimePoint now, const Address& supernode);
   PathList get_own_paths();
   bool is_healthy(Schedule& schedule, const CallState& state, const Path& path);
   bool is_working_remote_relay(const CallState& state, const Address& address);

@@ -37,7 +37,8 @@ void SignalSender::locate_user(Schedule& schedule, TimePoint start_time) {
     const Duration interval =
         std::clamp(elapsed - fast_lookup_duration, interval_min, lookup_interval_max);
     // An interval below lookup_interval_min can be shorter than the round trip.
-    const int late_count = std::max(lookup.open_count - (interval < lookup_interval_min ? 1 : 0), 0);
+    const int late_count =
+        std::max(lookup.open_count - (interval < lookup_interval_min ? 1 : 0), 0);
     if (!schedule.is_due(lookup.request_time + interval + late_count * open_lookup_delay)) {
       return false;
     }
@@ -47,15 +48,16 @@ void SignalSender::locate_user(Schedule& schedule, TimePoint start_time) {
     return true;
   };
   const bool uses_hints = context_.peer.config.policy.location_hints;
-  if (try_start(index_, uses_hints && index_.has_succeeded ? answered_index_interval : lookup_interval_min)) {
+  if (try_start(index_, uses_hints && index_.has_succeeded ? answered_index_interval
+                                                           : lookup_interval_min)) {
     context_.locations.find_user(
         schedule.now, user_,
         callbacks_.wrap_callback(std::bind_front(&SignalSender::handle_index_result, this)));
   }
   const bool is_early = hint_.request_time < start_time + start_duration;
-  if (uses_hints &&
-      (is_index_stale_ || schedule.is_due(start_time + hint_delay)) &&
-      schedule.is_due(hint_retry_time_) && try_start(hint_, is_early ? start_hint_interval : lookup_interval_min)) {
+  if (uses_hints && (is_index_stale_ || schedule.is_due(start_time + hint_delay)) &&
+      schedule.is_due(hint_retry_time_) &&
+      try_start(hint_, is_early ? start_hint_interval : lookup_interval_min)) {
     context_.directory.fetch_location_hint(
         schedule.now, user_,
         callbacks_.wrap_callback(std::bind_front(&SignalSender::handle_hint_result, this)));
@@ -120,7 +122,8 @@ void SignalSender::reset_intervals() {
 void SignalSender::send_signal(Schedule& schedule, Duration interval,
                                const std::function<Bytes()>& encode_payload) {
   for (Route& route : routes_) {
-    const Duration route_interval = route.is_holding ? std::max(interval, held_signal_interval) : interval;
+    const Duration route_interval =
+        route.is_holding ? std::max(interval, held_signal_interval) : interval;
     if (!schedule.is_due(std::max(route.first_send_time, route.send_time + route_interval))) {
       continue;
     }

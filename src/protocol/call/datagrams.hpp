@@ -47,6 +47,9 @@ static_assert(notice_size <= prefix_size + packet_size_min && notice_size <= sig
 
 /// A relay forgets a reservation whose owner has sent nothing for this long.
 inline constexpr Duration reservation_idle_timeout = 12s;
+/// A provisional reservation has no minimum charge and needs no release. It becomes an ordinary one
+/// when it is used for a call's audio, or when its owner uses it this long after its creation.
+inline constexpr Duration provisional_duration = 1s;
 
 /// A call router holds a signal for this long in case its user attaches.
 inline constexpr Duration signal_hold_duration = 1s;

@@ -115,7 +115,8 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
 
   attachment::AttachResponse response;
   response.set_attachment_id(entry->attachment_id);
-  response.set_has_address_changed(previous != nullptr && previous->address != entry->address);
+  response.set_has_address_changed(previous != nullptr &&
+                                   previous->client.address != entry->client.address);
   response.set_is_primary(entry->client.is_primary);
   response.set_load_permille(static_cast<std::uint32_t>(1000 * get_slot_load()));
   response.set_has_primary_slot(has_primary_slot());
@@ -147,14 +148,13 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
     return std::nullopt;
   }
   ClientTable::Entry entry{
-      .client = {*message.session, message.link, is_primary},
+      .client = {*message.session, message.link, is_primary, message.source.address},
       .attachment_id = previous != nullptr
                            ? previous->attachment_id
                            : static_cast<std::uint32_t>(1 + context_.random.draw_below(UINT32_MAX)),
       .request_id = message.request->request_id,
       .expiry = now + (is_primary ? attachment::primary_client_timeout
-                                  : attachment::standby_client_timeout),
-      .address = message.source.address};
+                                  : attachment::standby_client_timeout)};
   const int other_count =
       std::min<int>(request.other_attachments_size(), entry.other_attachments.size());
   std::transform(request.other_attachments().begin(),

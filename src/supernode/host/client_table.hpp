@@ -18,7 +18,6 @@ class ClientTable {
     /// Of the newest request. An older one that arrives later is ignored.
     std::uint32_t request_id = 0;
     TimePoint expiry;
-    Address address;
     std::array<Address, attachments_max - 1> other_attachments{};
   };
 

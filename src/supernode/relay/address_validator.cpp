@@ -29,7 +29,8 @@ void AddressValidator::send_notice(TimePoint now, const Endpoint& destination, c
                                    call::Token token, ByteView payload) const {
   const call::MediaDatagram notice{type, token, compute_cookie(now, destination),
                                    destination.address, payload};
-  transport_.send_in_class(destination, call::encode_datagram(notice).get_view(), TrafficClass::call_setup);
+  transport_.send_in_class(destination, call::encode_datagram(notice).get_view(),
+                           TrafficClass::call_setup);
 }
 
 }  // namespace cedarline::supernode

@@ -31,13 +31,15 @@ constexpr std::size_t return_routes_max = 8192;
 
 }  // namespace
 
-CallRouter::CallRouter(overlay::Context& context, overlay::SupernodeHost& host)
+CallRouter::CallRouter(overlay::Context& context, overlay::SupernodeHost& host, Relay& relay)
     : context_(context),
       host_(host),
+      relay_(relay),
       port_(context.links, link::Channel::call_router, *this),
       validator_(context),
       hash_seed_(context.random()),
-      unvalidated_user_limiters_(std::clamp<std::size_t>(context.config.supernode.capacity, limiter_table_size_min, limiter_table_size_max)),
+      unvalidated_user_limiters_(std::clamp<std::size_t>(
+          context.config.supernode.capacity, limiter_table_size_min, limiter_table_size_max)),
       endpoint_limiters_(unvalidated_user_limiters_),
       ip_limiters_(unvalidated_user_limiters_),
       user_limiters_(unvalidated_user_limiters_) {}
@@ -61,7 +63,8 @@ void CallRouter::handle_datagram(TimePoint now, const Endpoint& source, ByteView
   }
 }
 
-void CallRouter::hold_signal(TimePoint now, const Endpoint& source, UserId user, ByteView datagram) {
+void CallRouter::hold_signal(TimePoint now, const Endpoint& source, UserId user,
+                             ByteView datagram) {
   const auto previous = std::ranges::find_if(held_signals_, [&](const HeldSignal& held) {
     return held.user == user && held.source == source;
   });
@@ -92,9 +95,11 @@ void CallRouter::route_signal(TimePoint now, const Endpoint& source,
     return;
   }
   call::RoutedSignal routed;
-  routed.set_return_id(add_return_route(
-      now, {source, signal.token, signal.user, signal.payload.size(), now + return_route_lifetime}));
+  routed.set_return_id(add_return_route(now, {source, signal.token, signal.user,
+                                              signal.payload.size(), now + return_route_lifetime}));
   routed.set_payload(signal.payload.data(), signal.payload.size());
+  routed.set_observed_address(client.address.to_integer());
+  routed.set_can_relay(relay_.can_admit(call::Reservation::FIRST_PATH));
   port_.send_message(now, client.link, link::Channel::call_client, wire::serialize_message(routed));
 }
 
@@ -153,6 +158,9 @@ void CallRouter::handle_message(TimePoint now, const link::Message& message) {
     return;
   }
   route.reply_size_max = 0;
+  if (const auto secret = wire::parse_fixed_field<crypto::ShortKey>(reply->relay_secret())) {
+    relay_.reserve_provisionally(now, message, *secret);
+  }
   validator_.send_notice(now, route.endpoint, call::MediaType::signal_reply, route.token,
                          as_byte_view(reply->payload()));
 }

@@ -8,12 +8,13 @@
 #include "base/rate_limiter.hpp"
 #include "overlay/supernode_services.hpp"
 #include "supernode/relay/address_validator.hpp"
+#include "supernode/relay/relay.hpp"
 
 namespace cedarline::supernode {
 
 class CallRouter final : public overlay::SupernodeComponent, private link::Handler {
  public:
-  CallRouter(overlay::Context& context, overlay::SupernodeHost& host);
+  CallRouter(overlay::Context& context, overlay::SupernodeHost& host, Relay& relay);
 
   /// Returns whether a datagram of wire::Family::relay is for the router instead of the relay.
   static bool is_signal(ByteView datagram) {
@@ -51,12 +52,14 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   void hold_signal(TimePoint now, const Endpoint& source, UserId user, ByteView datagram);
   void route_signal(TimePoint now, const Endpoint& source, const call::RelayDatagram& signal,
                     const overlay::AttachedClient& client);
-  bool try_consume_uplink(TimePoint now, RateLimiter& limiter, double share, std::size_t payload_size) const;
+  bool try_consume_uplink(TimePoint now, RateLimiter& limiter, double share,
+                          std::size_t payload_size) const;
   bool admit_signal(TimePoint now, const Endpoint& source, const call::RelayDatagram& signal);
   std::uint64_t add_return_route(TimePoint now, const ReturnRoute& route);
 
   overlay::Context& context_;
   overlay::SupernodeHost& host_;
+  Relay& relay_;
   link::Port port_;
   AddressValidator validator_;
   std::uint64_t hash_seed_;

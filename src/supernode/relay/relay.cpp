@@ -72,6 +72,9 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
   }
   if (side == Side::owner) {
     reservation->owner_receive_time = now;
+    if (reservation->provisional_expiry <= now) {
+      reservation->provisional_expiry.reset();
+    }
   }
   const Side other_side = side == Side::owner ? Side::guest : Side::owner;
   const End& receiver = reservation->ends[to_underlying(other_side)];
@@ -101,6 +104,7 @@ bool Relay::try_activate(TimePoint now, Reservation& reservation) {
     }
     add_to_totals(reservation, -1);
     reservation.active_expiry = now;
+    reservation.provisional_expiry.reset();
     reservation.charge_kbps = active_charge_kbps;
     add_to_totals(reservation, 1);
   }
@@ -153,11 +157,9 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
   const Reservation* existing = find_reservation(call::derive_token(*secret, Side::owner));
   const bool is_owner = existing != nullptr && existing->owner == message.session->user;
   if (message.request) {
-    const bool is_admitted = existing == nullptr && !host_.is_draining() &&
-                             reservations_.size() < reservations_max &&
-                             has_uplink_for(request->purpose());
+    const bool is_admitted = existing == nullptr && can_admit(request->purpose());
     if (is_admitted) {
-      add_reservation(now, message, *secret);
+      add_reservation(now, message, *secret, false);
     }
     call::ReservationResult result;
     result.set_is_granted(is_admitted || is_owner);
@@ -173,6 +175,18 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
     erase_reservation(existing->token);
   }
   report_utilization();
+}
+
+void Relay::reserve_provisionally(TimePoint now, const link::Message& message,
+                                  const crypto::ShortKey& secret) {
+  if (can_admit(call::Reservation::FIRST_PATH) &&
+      find_reservation(call::derive_token(secret, Side::owner)) == nullptr) {
+    add_reservation(now, message, secret, true);
+  }
+}
+
+bool Relay::can_admit(call::Reservation::Purpose purpose) const {
+  return !host_.is_draining() && reservations_.size() < reservations_max && has_uplink_for(purpose);
 }
 
 bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
@@ -194,7 +208,7 @@ void Relay::add_to_totals(const Reservation& reservation, int sign) {
 }
 
 void Relay::add_reservation(TimePoint now, const link::Message& request,
-                            const crypto::ShortKey& secret) {
+                            const crypto::ShortKey& secret, bool is_provisional) {
   const UserId owner = request.session->user;
   if (const auto& tokens = tokens_by_owner_[owner]; tokens.size() >= reservations_per_user_max) {
     erase_reservation(std::ranges::min(tokens, {}, [this](call::Token token) {
@@ -207,12 +221,15 @@ void Relay::add_reservation(TimePoint now, const link::Message& request,
   const call::Token token = call::derive_token(secret, Side::owner);
   index_by_token_[token] = reservations_.size();
   tokens_by_owner_[owner].push_back(token);
-  reservations_.push_back({.ends = {End{request.source}, End{}},
-                           .owner_receive_time = now,
-                           .token = token,
-                           .secret = secret,
-                           .owner = owner,
-                           .charge_kbps = standby_charge_kbps});
+  reservations_.push_back(
+      {.ends = {End{request.source}, End{}},
+       .owner_receive_time = now,
+       .provisional_expiry =
+           is_provisional ? std::optional(now + call::provisional_duration) : std::nullopt,
+       .token = token,
+       .secret = secret,
+       .owner = owner,
+       .charge_kbps = is_provisional ? 0 : standby_charge_kbps});
   add_to_totals(reservations_.back(), 1);
 }
 
@@ -250,10 +267,11 @@ void Relay::handle_timeout(TimePoint now) {
     if (reservation.active_expiry <= now) {
       reservation.active_expiry.reset();
     }
+    const double idle_charge_kbps = reservation.provisional_expiry ? 0 : standby_charge_kbps;
     // Whole numbers keep the totals free of rounding errors.
     reservation.charge_kbps =
         std::max(std::ceil(static_cast<double>(byte_count) * 8 / 1000 / seconds),
-                 reservation.active_expiry ? active_charge_kbps : standby_charge_kbps);
+                 reservation.active_expiry ? active_charge_kbps : idle_charge_kbps);
     add_to_totals(reservation, 1);
   }
   if (host_.is_draining()) {

@@ -29,6 +29,12 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   void handle_drain_started(TimePoint now) override;
   bool is_ready_to_exit() const override { return reservations_.empty(); }
 
+  bool can_admit(call::Reservation::Purpose purpose) const;
+  /// Reserves for the sender of `message`, which has a session. The sender learns of a refusal from
+  /// the notice that answers its first packet.
+  void reserve_provisionally(TimePoint now, const link::Message& message,
+                             const crypto::ShortKey& secret);
+
   std::size_t get_reservation_count() const { return reservations_.size(); }
 
  private:
@@ -43,6 +49,8 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
     TimePoint owner_receive_time;
     /// Set while the reservation holds uplink for a call in progress, even a muted one.
     std::optional<TimePoint> active_expiry;
+    /// Set while the reservation is provisional. A later packet of the owner ends that.
+    std::optional<TimePoint> provisional_expiry;
     call::Token token{};  ///< The owner's.
     crypto::ShortKey secret{};
     UserId owner{};
@@ -51,7 +59,8 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
 
   void handle_message(TimePoint now, const link::Message& message) override;
   bool has_uplink_for(call::Reservation::Purpose purpose) const;
-  void add_reservation(TimePoint now, const link::Message& request, const crypto::ShortKey& secret);
+  void add_reservation(TimePoint now, const link::Message& request, const crypto::ShortKey& secret,
+                       bool is_provisional);
   void erase_reservation(call::Token token);
   Reservation* find_reservation(call::Token token);
   bool try_bind(TimePoint now, const Endpoint& source, const call::RelayDatagram& datagram,

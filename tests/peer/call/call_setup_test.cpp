@@ -230,21 +230,73 @@ TEST_F(CallSetupTest, MeetsBothDeadlinesAtTheLongestRoundTripAndFivePercentLoss)
   }
 }
 
-TEST_F(CallSetupTest, CallOnALocalNetworkCostsSupernodesFewDatagrams) {
-  network.one_way_delay = 100us;
+struct CallCostTest : CallTest {
+  /// Returns the datagrams that supernodes receive for a call that is answered and ended at once.
+  int count_supernode_datagrams(Duration one_way_delay) {
+    network.one_way_delay = one_way_delay;
+    sign_in_both();
+    int datagram_count = 0;
+    filter = [&](const Packet& packet) {
+      datagram_count += is_supernode(packet.destination.address) ? 1 : 0;
+      return true;
+    };
+    dial_callee(caller);
+    EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 1s));
+    run_command(callee, CommandKind::answer);
+    EXPECT_TRUE(wait_for_event(caller, EventKind::call_connected, 1s));
+    run_command(caller, CommandKind::hang_up);
+    EXPECT_EQ(wait_for_end(callee), CallEndReason::remote_hung_up);
+    network.run_for(call::reservation_idle_timeout + 2s);
+    EXPECT_EQ(count_reservations(), 0);
+    filter = nullptr;
+    return datagram_count;
+  }
+};
+
+TEST_F(CallCostTest, PunchedCallOnALocalNetworkSendsSupernodesFourDatagrams) {
   can_punch = true;
+  EXPECT_EQ(count_supernode_datagrams(100us), 4);
+}
+
+TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsOnlyHedges) {
+  can_punch = true;
+  EXPECT_LE(count_supernode_datagrams(50ms), 19);
+}
+
+TEST_F(CallCostTest, FailedPunchAddsTheStandbyRelay) {
+  EXPECT_LE(count_supernode_datagrams(100us), 18);
+}
+
+TEST_F(CallSetupTest, HeldInviteRingsAsSoonAsTheCalleeAttaches) {
+  caller.sign_in(list_supernodes(0));
+  callee.sign_in({});
+  world.directory_locations[callee.user].supernodes = list_supernodes(3);
+  dial_callee(caller);
+  network.run_for(400ms);
+  filter = [](const Packet& packet) {
+    return !has_type(packet, wire::Family::relay, call::RelayType::signal);
+  };
+  callee.attach_to(list_supernodes(3));
+  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 8 * network.one_way_delay));
+}
+
+TEST_F(CallSetupTest, FirstRelayIsReservedAgainWhenItsInviteReplyIsLost) {
   sign_in_both();
-  int datagram_count = 0;
+  bool is_reply_lost = false;
   filter = [&](const Packet& packet) {
-    datagram_count += is_supernode(packet.destination.address) ? 1 : 0;
-    return true;
+    return packet.source != callee.host.address || std::exchange(is_reply_lost, true);
   };
   ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
   run_command(callee, CommandKind::answer);
-  ASSERT_TRUE(wait_for_event(caller, EventKind::call_connected, 1s));
-  run_command(caller, CommandKind::hang_up);
-  network.run_for(5s);
-  EXPECT_LE(datagram_count, 23);
+  stream_audio(1s);
+  EXPECT_EQ(supernodes.at(get_supernode_address(3)).relay.get_reservation_count(), 1);
+  EXPECT_EQ(caller.path.relays.front(), get_supernode_address(3));
+}
+
+TEST_F(CallSetupTest, RouterThatCannotRelayIsNotTheFirstRelay) {
+  supernodes.at(get_supernode_address(3)).has_started_drain = true;
+  connect_call();
+  EXPECT_EQ(caller.path.relays.front(), get_supernode_address(4));
 }
 
 }  // namespace

@@ -219,6 +219,18 @@ TEST_F(CallRouterTest, SignalAllowsOneReplyOfAtMostItsSizeFromItsRecipient) {
             call::signal_prefix_size + payload.size());
 }
 
+TEST_F(CallRouterTest, NoticesForAbsentUsersTakeASmallShareOfTheUplink) {
+  world.config.supernode.uplink_kbps = 1000;
+  for (std::uint64_t index = 0; index < 3000; ++index) {
+    send_datagram(third_party_address, {.type = RelayType::signal, .user = UserId{index}});
+  }
+  const auto notice_count = count_received(third_party_address, MediaType::not_attached);
+  EXPECT_GT(notice_count, 0);
+  EXPECT_LT(notice_count, 50);
+  send_signal(guest_address);
+  EXPECT_EQ(received[owner.host.address].size(), 1);
+}
+
 TEST_F(CallRouterTest, FloodDoesNotLockOutAValidatedCaller) {
   const call::Cookie flood_cookie = fetch_cookie(third_party_address);
   for (std::uint32_t index = 0; index < 5000; ++index) {
