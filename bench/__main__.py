@@ -8,7 +8,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 from bench import peer_paths, product_paths
-from bench.testbed import LOAD_CORES, REPOSITORY, SERVER_CORES, Figures, Testbed
+from bench.testbed import LOAD_CORES, SERVER_CORES, Figures, Testbed
+from driver import REPOSITORY
 
 PATHS: dict[str, dict[str, Callable[[Testbed], Figures]]] = {
     "resume": {"peer": peer_paths.measure_udp_register, "cedarline": product_paths.measure_resume},
@@ -16,6 +17,7 @@ PATHS: dict[str, dict[str, Callable[[Testbed], Figures]]] = {
                          "cedarline": product_paths.measure_password_sign_in},
     "call_setup": {"peer": peer_paths.measure_invite,
                    "cedarline": product_paths.measure_warm_calls,
+                   "cedarline_relayed": product_paths.measure_relayed_calls,
                    "cedarline_cold": product_paths.measure_cold_calls},
     "relay": {"peer": peer_paths.measure_turn_relay, "cedarline": product_paths.measure_relay,
               "roofline": peer_paths.measure_udp_echo},

@@ -6,8 +6,8 @@ import subprocess
 import time
 
 from bench.testbed import (ACCOUNT_COUNT, BENCH_LOAD, LOAD_CORES, OVERLOAD_RATE, PACKETS_IN_FLIGHT,
-                           PEER_FILES, REPLY_DEADLINE, START_TIMEOUT, Command, Figures, Testbed,
-                           wait_until)
+                           PEER_FILES, Command, Figures, Testbed)
+from driver import REPLY_DEADLINE, START_TIMEOUT, wait_until
 
 SERVER_PORT = 5060
 CALLER_PORT = 5070
@@ -21,7 +21,7 @@ WORKER_START_SECONDS = 1.0
 
 def wait_for_port(ip: str, port: int) -> None:
     command = ["ss", "--no-header", "--listening", "--tcp", "--udp", "src", f"{ip}:{port}"]
-    wait_until(lambda: subprocess.check_output(command), f"a server on {ip}:{port}")
+    wait_until(lambda: subprocess.check_output(command), START_TIMEOUT)
 
 
 def start_server(testbed: Testbed, name: str, command: Command) -> None:

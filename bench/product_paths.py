@@ -3,9 +3,10 @@
 import json
 import subprocess
 
-from bench.testbed import (ACCOUNT_COUNT, CEDARLINE, GENERATOR_COUNT, OVERLOAD_RATE,
+from bench.testbed import (ACCOUNT_COUNT, GENERATOR_COUNT, LOAD_CORES, OVERLOAD_RATE,
                            PACKETS_IN_FLIGHT, REPLICA_COUNT, SERVER_CORES, Figures, Testbed,
-                           sum_results, wait_until)
+                           sum_results)
+from driver import CEDARLINE, START_TIMEOUT, wait_until
 
 NETWORK_OPTION = "--network=network.toml"
 
@@ -14,11 +15,13 @@ NETWORK_OPTION = "--network=network.toml"
 HAS_ONE_CORE = len(SERVER_CORES) == 1
 RESUME_RATE = 12_000 if HAS_ONE_CORE else 110_000
 PASSWORD_SIGN_IN_RATE = 3000 if HAS_ONE_CORE else 14_000
-CALL_RATE = 400 if HAS_ONE_CORE else 2000
-COLD_CALL_RATE = 50 if HAS_ONE_CORE else 150
-# A supernode resolves at most 200 lookups a second, and normally has 200 primary clients.
-CALL_SUPERNODE_COUNT = 4 * len(SERVER_CORES)
-CALL_USER_COUNT = 200 * CALL_SUPERNODE_COUNT
+# Every user then has all its attachments.
+CALL_SUPERNODE_COUNT = 3
+# A call costs its two ends about ten times what it costs the servers, so every load core has a
+# generator. These users keep each below its limits on lookups and signals.
+CALL_USERS_PER_GENERATOR = 500
+CALLS_IN_FLIGHT_PER_GENERATOR = 40
+COLD_CALLS_IN_FLIGHT_PER_GENERATOR = 4
 # A relay forwards at most 266 packets a second from one user, which must not be the limit.
 RELAY_USER_COUNT = 1200
 
@@ -30,7 +33,7 @@ def wait_for_status(testbed: Testbed, supernode_count: int) -> None:
         return bool(status["serving_replicas"] == REPLICA_COUNT
                     and status["pool"]["supernodes"] == supernode_count)
 
-    wait_until(is_ready, f"{REPLICA_COUNT} replicas and {supernode_count} supernodes")
+    wait_until(is_ready, START_TIMEOUT)
 
 
 def start_directory(testbed: Testbed, core_count: int = REPLICA_COUNT) -> None:
@@ -47,8 +50,9 @@ def start_directory(testbed: Testbed, core_count: int = REPLICA_COUNT) -> None:
     wait_for_status(testbed, 0)
 
 
-def start_network(testbed: Testbed, supernode_count: int, *options: str) -> None:
-    start_directory(testbed)
+def start_network(testbed: Testbed, supernode_count: int, *options: str,
+                  core_count: int = REPLICA_COUNT) -> None:
+    start_directory(testbed, core_count)
     for index in range(supernode_count):
         account_file = testbed.directory / f"supernode{index}.toml"
         account_file.touch(0o600)
@@ -56,7 +60,7 @@ def start_network(testbed: Testbed, supernode_count: int, *options: str) -> None
         testbed.start_server("supernodes", [
             CEDARLINE, "peer", NETWORK_OPTION, f"--state-dir=supernode{index}",
             f"--listen={testbed.subnet}.{index + 1}.1:7500", f"--account-file={account_file}",
-            "--supernode=always", "--supernode-uplink-kbps=10000000", *options], index)
+            "--supernode=always", "--supernode-uplink-kbps=10000000", *options], index % core_count)
     wait_for_status(testbed, supernode_count)
 
 
@@ -88,16 +92,26 @@ def measure_password_sign_in(testbed: Testbed) -> Figures:
     return measure_sign_ins(testbed, "password_sign_in", PASSWORD_SIGN_IN_RATE)
 
 
+def measure_calls(testbed: Testbed, in_flight_per_generator: int, *options: str) -> Figures:
+    """Like Kamailio, all servers share one core, and a closed loop saturates it."""
+    count = len(LOAD_CORES)
+    user_count = count * CALL_USERS_PER_GENERATOR
+    start_network(testbed, CALL_SUPERNODE_COUNT, f"--supernode-capacity={2 * user_count}",
+                  core_count=1)
+    return testbed.measure_bench_load(["calls", NETWORK_OPTION, *options], count, users=user_count,
+                                      in_flight=count * in_flight_per_generator)
+
+
 def measure_warm_calls(testbed: Testbed) -> Figures:
-    start_network(testbed, CALL_SUPERNODE_COUNT)
-    return testbed.measure_bench_load(["calls", NETWORK_OPTION], users=CALL_USER_COUNT,
-                                      rate=CALL_RATE)
+    return measure_calls(testbed, CALLS_IN_FLIGHT_PER_GENERATOR)
+
+
+def measure_relayed_calls(testbed: Testbed) -> Figures:
+    return measure_calls(testbed, CALLS_IN_FLIGHT_PER_GENERATOR, "--relay-only")
 
 
 def measure_cold_calls(testbed: Testbed) -> Figures:
-    start_network(testbed, CALL_SUPERNODE_COUNT)
-    return testbed.measure_bench_load(["calls", NETWORK_OPTION, "--restart-caller"],
-                                      users=CALL_USER_COUNT, rate=COLD_CALL_RATE)
+    return measure_calls(testbed, COLD_CALLS_IN_FLIGHT_PER_GENERATOR, "--restart-caller")
 
 
 def measure_relay(testbed: Testbed) -> Figures:

@@ -1,27 +1,25 @@
-"""Process control and CPU accounting. Each server is pinned to one core; the load has others."""
+"""Cores and CPU accounting. Each server is pinned to one core; the load has others."""
 
 import contextlib
-import json
 import os
-import secrets
 import signal
 import subprocess
 import tempfile
-import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
 import psutil
 
-Figures = dict[str, Any]
-Command = Sequence[object]
-Process = subprocess.Popen[str]
+from driver import (CEDARLINE, REPOSITORY, START_TIMEOUT, Argument, JsonProcess, get_claim_index,
+                    run_process_group)
 
-REPOSITORY = Path(__file__).resolve().parent.parent
+Figures = dict[str, Any]
+Command = Sequence[Argument]
+Process = subprocess.Popen[bytes]
+
 PEER_FILES = REPOSITORY / "bench/peers"
-CEDARLINE = Path(os.environ.get("CEDARLINE", REPOSITORY / "build/release/bin/cedarline")).resolve()
-BENCH_LOAD = REPOSITORY / "build/release/bin/bench_load"
+BENCH_LOAD = CEDARLINE.with_name("bench_load")
 
 REPLICA_COUNT = 3
 # Enough for SIPp to offer OVERLOAD_RATE, with retransmissions, and read every response.
@@ -36,16 +34,10 @@ GENERATOR_COUNT = max(count for count in (1, 2, 4) if count <= len(LOAD_CORES))
 ACCOUNT_COUNT = 50_000
 OVERLOAD_RATE = 72_000
 PACKETS_IN_FLIGHT = 200
-REPLY_DEADLINE = 5.0
-START_TIMEOUT = 90.0
 
 
-def wait_until(condition: Callable[[], object], description: str) -> None:
-    deadline = time.monotonic() + START_TIMEOUT
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {START_TIMEOUT} s for {description}")
-        time.sleep(0.1)
+def pin_command(cores: list[int], command: Command) -> Command:
+    return ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
 
 
 def list_process_tree(process: Process) -> list[psutil.Process]:
@@ -53,14 +45,6 @@ def list_process_tree(process: Process) -> list[psutil.Process]:
         raise RuntimeError(f"{process.args!r} exited with status {process.returncode}")
     root = psutil.Process(process.pid)
     return [root, *root.children(recursive=True)]
-
-
-def read_event(generator: Process, name: str) -> Figures:
-    assert generator.stdout
-    for line in generator.stdout:
-        if (message := json.loads(line))["event"] == name:
-            return dict(message)
-    raise RuntimeError(f"{generator.args!r} exited before its {name} event")
 
 
 class Testbed(contextlib.ExitStack):
@@ -72,29 +56,26 @@ class Testbed(contextlib.ExitStack):
         # /var/tmp is on a disk, so a replica's fsync is real.
         self.directory = Path(self.enter_context(tempfile.TemporaryDirectory(dir="/var/tmp")))
         # The end-to-end tests use 127.1.0.0/16.
-        self.subnet = f"127.{2 + secrets.randbelow(253)}"
+        self.subnet = f"127.{2 + get_claim_index()}"
         self.server_ip = f"{self.subnet}.0.1"
         self._servers: list[tuple[str, Process]] = []
-        self._log = self.enter_context(open(self.directory / "output.log", "a"))
+        self._log_file = self.directory / "output.log"
+        self._log_file.touch()
         self.push(self._print_log_on_error)
 
     def _print_log_on_error(self, error_type: object, *_: object) -> None:
         if error_type:
-            print(Path(self._log.name).read_text(errors="replace")[-3000:])
+            print(self._log_file.read_text(errors="replace")[-3000:])
 
-    def start_process(self, cores: list[int], command: Command, has_pipes: bool = False) -> Process:
-        process = self.enter_context(subprocess.Popen(
-            ["taskset", "--cpu-list", ",".join(map(str, cores)), *map(str, command)],
-            cwd=self.directory, text=True, process_group=0, stderr=self._log,
-            stdin=subprocess.PIPE if has_pipes else subprocess.DEVNULL,
-            stdout=subprocess.PIPE if has_pipes else self._log))
+    def start_process(self, cores: list[int], command: Command) -> Process:
+        return self.enter_context(
+            run_process_group(pin_command(cores, command), self._log_file, self.directory))
 
-        def kill_group() -> None:
-            if process.returncode is None:
-                os.killpg(process.pid, signal.SIGKILL)
-
-        self.callback(kill_group)
-        return process
+    def start_generator(self, command: Command) -> JsonProcess:
+        generator = JsonProcess(pin_command(LOAD_CORES, [*command, f"--seconds={self.seconds}"]),
+                                self.directory)
+        self.callback(generator.stop_process, signal.SIGKILL)
+        return generator
 
     def run_command(self, command: Command) -> None:
         check_exit_status(self.start_process(LOAD_CORES, command))
@@ -128,28 +109,29 @@ class Testbed(contextlib.ExitStack):
     def measure_generators(self, commands: list[Command],
                            summarize: Callable[[list[Figures]], Figures]) -> Figures:
         """Run generators that behave like `cedarline load --wait-for-start`."""
-        generators = [self.start_process(LOAD_CORES, [*command, "--seconds", self.seconds], True)
-                      for command in commands]
+        generators = list(map(self.start_generator, commands))
         for generator in generators:
-            read_event(generator, "enrolled")
+            generator.wait_for_event("enrolled", START_TIMEOUT)
 
         def generate_load() -> Figures:
             for generator in generators:
-                print(file=generator.stdin, flush=True)
-            return summarize([read_event(generator, "measured") for generator in generators])
+                generator.write_line(b"")
+            return summarize([generator.wait_for_event("measured", START_TIMEOUT)
+                              for generator in generators])
 
         figures = self.measure_load(generate_load)
         for generator in generators:
-            check_exit_status(generator)
+            check_exit_status(generator.process)
         return figures
 
-    def measure_bench_load(self, arguments: Command, **totals: int) -> Figures:
+    def measure_bench_load(self, arguments: Command, generator_count: int = GENERATOR_COUNT,
+                           **totals: int) -> Figures:
         """Run `bench_load`. Its options in `totals` are divided among the generators."""
-        shares = {name: total // GENERATOR_COUNT for name, total in totals.items()}
+        shares = {name: total // generator_count for name, total in totals.items()}
         options = [f"--{name.replace('_', '-')}={share}" for name, share in shares.items()]
         return self.measure_generators(
-            [[BENCH_LOAD, *arguments, *options, f"--first-ip={self.subnet}.{32 * (index + 1)}.1",
-              f"--first-account={index * shares['users']}"] for index in range(GENERATOR_COUNT)],
+            [[BENCH_LOAD, *arguments, *options, f"--first-ip={self.subnet}.{16 * (index + 2)}.1",
+              f"--first-account={index * shares['users']}"] for index in range(generator_count)],
             sum_results)
 
 

@@ -1,16 +1,15 @@
-#include <random>
-
 #include "base/constants.hpp"
 #include "user.hpp"
 
 namespace cedarline::bench {
 namespace {
 
-/// An open loop of calls between random idle users. The caller hangs up when both ends have
+/// A closed loop of calls between random idle users. The caller hangs up when both ends have
 /// connected, and the call succeeds when both have seen that. Half of the users only place calls.
 class CallLoad {
  public:
-  explicit CallLoad(const Options& options) : options_(options), group_(options, true) {
+  explicit CallLoad(const Options& options)
+      : options_(options), group_(options, !options.is_relay_only) {
     for (User& user : group_.users) {
       (idle_callers_.size() > idle_callees_.size() ? idle_callees_ : idle_callers_)
           .push_back(&user);
@@ -19,16 +18,9 @@ class CallLoad {
 
   Totals generate_load() {
     wait_for_start(group_.loop);
-    TimePoint dial_time = runtime::read_boot_clock();
-    runtime::Timer timer(group_.loop, [&](TimePoint) {
-      start_call(dial_time);
-      dial_time +=
-          from_seconds(std::exponential_distribution(options_.operations_per_second)(random_));
-      timer.set_deadline(dial_time);
-    });
-    timer.set_deadline(dial_time);
+    end_time_ = runtime::read_boot_clock() + options_.duration;
+    start_calls();
     group_.loop.run_for(options_.duration);
-    timer.set_deadline(no_deadline);
     wait_until(group_.loop, reply_deadline, [this] { return open_call_count_ == 0; });
     return totals_;
   }
@@ -50,11 +42,16 @@ class CallLoad {
     return user;
   }
 
+  void start_calls() {
+    const TimePoint now = runtime::read_boot_clock();
+    while (now < end_time_ && open_call_count_ < options_.in_flight_count &&
+           !idle_callees_.empty()) {
+      start_call(now);
+    }
+  }
+
   void start_call(TimePoint dial_time) {
     ++totals_.offered_count;
-    if (idle_callees_.empty()) {
-      return;
-    }
     const auto call = std::make_shared<Call>(
         Call{take_random_user(idle_callers_), take_random_user(idle_callees_), dial_time});
     call->caller.on_call_progress = call->callee.on_call_progress =
@@ -85,6 +82,7 @@ class CallLoad {
       idle_callers_.push_back(&call.caller);
       idle_callees_.push_back(&call.callee);
     }
+    start_calls();
   }
 
   const Options& options_;
@@ -93,6 +91,7 @@ class CallLoad {
   std::vector<User*> idle_callers_;
   std::vector<User*> idle_callees_;
   std::size_t open_call_count_ = 0;
+  TimePoint end_time_;
   Totals totals_;
 };
 

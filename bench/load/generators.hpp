@@ -17,11 +17,10 @@ struct Options {
   std::uint32_t first_ip = 0;
   std::uint32_t first_account = 0;
   std::uint32_t user_count = 2;
-  /// Of an open loop.
-  double operations_per_second = 1;
-  /// Of a closed loop.
+  /// Every load is a closed loop.
   std::uint32_t in_flight_count = 1;
   bool restarts_caller = false;
+  bool is_relay_only = false;
   Duration duration = 8s;
 };
 

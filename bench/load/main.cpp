@@ -45,11 +45,10 @@ int run_program(int argument_count, char** arguments) {
       "The first user's IP address");
   app.add_option("--first-account", options.first_account, "The first user's account index");
   app.add_option("--users", options.user_count, "Two for each call")->check(CLI::Range(2, 16'000));
-  app.add_option("--rate", options.operations_per_second, "Operations per second of an open loop")
-      ->check(CLI::Range(1.0, 1e6));
   app.add_option("--in-flight", options.in_flight_count, "Open operations of a closed loop")
       ->check(CLI::Range(1, 1000));
   app.add_flag("--restart-caller", options.restarts_caller, "Each caller dials with no link open");
+  app.add_flag("--relay-only", options.is_relay_only, "Calls have no direct path");
   app.add_option_function<double>(
          "--seconds", [&](double seconds) { options.duration = from_seconds(seconds); },
          "The duration of the load")

@@ -8,7 +8,8 @@
 namespace cedarline::bench {
 namespace {
 
-constexpr Duration sign_in_interval = 5ms;
+/// Twelve generators then stay below the sign-in capacity of one server core.
+constexpr Duration sign_in_interval = 25ms;
 constexpr Duration attach_timeout = 60s;
 /// For standby attachments, list reads and presence records, which are no part of a call.
 constexpr Duration settle_time = 5s;

@@ -10,7 +10,7 @@ import socket
 import subprocess
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -44,9 +44,14 @@ def get_base_port() -> int:
     return int(claim_port_range().getsockname()[1])
 
 
+def get_claim_index() -> int:
+    """Return a small number that no other test process has."""
+    return BASE_PORTS.index(get_base_port())
+
+
 def get_subnet() -> str:
     """Return the first three octets of loopback addresses that no other test process uses."""
-    return f"127.1.{BASE_PORTS.index(get_base_port())}"
+    return f"127.1.{get_claim_index()}"
 
 
 def read_clock() -> float:
@@ -91,17 +96,32 @@ def is_running(pid: int) -> bool:
         return False
 
 
+@contextlib.contextmanager
+def run_process_group(command: Sequence[Argument], log_file: Path,
+                      working_directory: Path) -> Iterator[subprocess.Popen[bytes]]:
+    """Start `command` in its own process group, which is killed on exit."""
+    with open(log_file, "ab") as log:
+        process = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log,
+                                   stderr=log, cwd=working_directory, start_new_session=True)
+    try:
+        yield process
+    finally:
+        if process.returncode is None:
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
 class JsonProcess:
     """A child process, and the JSON lines that it has printed."""
 
-    def __init__(self, command: Sequence[Argument]) -> None:
+    def __init__(self, command: Sequence[Argument], working_directory: Path | None = None) -> None:
         self.messages: list[Message] = []
         self.arrival_times: list[float] = []
         self._unconsumed_messages: list[Message] = []
         self._is_output_closed = False
         self._condition = threading.Condition()
         self.process = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE,
-                                        stdout=subprocess.PIPE)
+                                        stdout=subprocess.PIPE, cwd=working_directory)
         self._reader = threading.Thread(target=self._read_output, daemon=True)
         self._reader.start()
 
@@ -250,12 +270,8 @@ class Network(contextlib.ExitStack):
 
     def restart_node(self, node: Message) -> None:
         """Run the command of a node that has been killed, and update its pid."""
-        with open(node["log"], "ab") as log:
-            process = subprocess.Popen(node["command"], stdin=subprocess.DEVNULL, stdout=log,
-                                       stderr=log, cwd="/", start_new_session=True)
-        self.callback(process.wait)
-        self.callback(process.kill)
-        node["pid"] = process.pid
+        process = run_process_group(node["command"], Path(node["log"]), Path("/"))
+        node["pid"] = self.enter_context(process).pid
 
     def get_status(self) -> Message:
         result = run_cedarline("status", "--network", self.network_file, "--json")

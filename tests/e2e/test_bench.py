@@ -28,6 +28,6 @@ def test_call_generator_completes_its_calls() -> None:
     with testbed.Testbed(seconds=2) as run:
         product_paths.start_network(run, supernode_count=2)
         figures = run.measure_bench_load(["calls", product_paths.NETWORK_OPTION],
-                                         users=200, rate=20)
+                                         users=200, in_flight=4)
     assert figures["succeeded"] == figures["offered"]
     assert set(figures["cpu_seconds"]) == {"replicas", "etcd", "supernodes"}

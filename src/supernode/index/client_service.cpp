@@ -32,7 +32,7 @@ ClientService::ClientService(overlay::Context& context, overlay::SupernodeHost& 
              .stream_users_max = client_subscriptions_max}),
       watches_(membership, feed_, context.record_pool),
       sessions_(context, messenger, membership, watches_),
-      lookups_(messenger, membership, sessions_) {}
+      lookups_(messenger, membership, sessions_, context.config.supernode.uplink_kbps) {}
 
 void ClientService::handle_client_attached(TimePoint now, const overlay::AttachedClient& attached) {
   const auto [user, epoch] = attached.session;

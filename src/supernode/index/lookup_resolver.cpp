@@ -9,17 +9,31 @@ constexpr int queries_max = 4;
 static_assert(queries_max * hedge_delay < lookup_timeout);
 /// Gossip may not have reached one member yet. Members that are loading do not count.
 constexpr int misses_max = 2;
-/// For all clients together, who usually place less than one call a second.
-constexpr Rate lookup_rate{.units_per_second = 200, .burst_units = 400};
+
+/// For all clients together, who usually place less than one call a second. A lookup sends about
+/// 1.3 kbit, so the rate takes 5% of a large uplink.
+Rate compute_lookup_rate(std::uint32_t uplink_kbps) {
+  constexpr double lookups_per_second_min = 200;
+  constexpr double uplink_kbits_per_lookup = 25;
+  const double count = std::max(uplink_kbps / uplink_kbits_per_lookup, lookups_per_second_min);
+  return {.units_per_second = count, .burst_units = 2 * count};
+}
 
 }  // namespace
+
+LookupResolver::LookupResolver(Messenger& messenger, Membership& membership,
+                               GroupSessions& sessions, std::uint32_t uplink_kbps)
+    : messenger_(messenger),
+      membership_(membership),
+      sessions_(sessions),
+      rate_(compute_lookup_rate(uplink_kbps)) {}
 
 bool LookupResolver::is_open(const link::RequestHandle& request) const {
   return lookups_.contains({request.link, request.request_id});
 }
 
 void LookupResolver::start_lookup(TimePoint now, const link::RequestHandle& request, UserId user) {
-  if (!limiter_.try_consume(now, lookup_rate)) {
+  if (!limiter_.try_consume(now, rate_)) {
     messenger_.send_response(now, request, make_refusal());
     return;
   }

@@ -10,8 +10,8 @@ namespace cedarline::presence {
 /// when one is slow or has no record, so a dead, dropping or still loading member costs little.
 class LookupResolver {
  public:
-  LookupResolver(Messenger& messenger, Membership& membership, GroupSessions& sessions)
-      : messenger_(messenger), membership_(membership), sessions_(sessions) {}
+  LookupResolver(Messenger& messenger, Membership& membership, GroupSessions& sessions,
+                 std::uint32_t uplink_kbps);
 
   /// Returns whether `request` is a retransmission of a lookup in progress.
   bool is_open(const link::RequestHandle& request) const;
@@ -39,6 +39,7 @@ class LookupResolver {
   GroupSessions& sessions_;
   absl::flat_hash_map<Key, Lookup> lookups_;
   std::deque<std::pair<TimePoint, Key>> timers_;
+  Rate rate_;
   RateLimiter limiter_;
 };
 
