@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_engine cedarline_crypto Threads::Threads)
+cedarline_add_library(cedarline_engine cedarline_crypto cedarline_heap Threads::Threads)

@@ -9,6 +9,7 @@
 
 #include "base/prefetch.hpp"
 #include "harness/engine/round_scheduler.hpp"
+#include "harness/heap/thread_heap.hpp"
 
 namespace cedarline::harness {
 namespace {
@@ -295,10 +296,14 @@ void Engine::run(TimePoint start_time, const ActorFactory& create_actor,
         [&] { has_next_window = finish_window(TimePoint(window_ * ++window_index_)); });
     return has_next_window;
   });
+  // One thread would take minutes to destroy millions of actors.
+  run_tasks(outboxes_.size(), shards_.size(),
+            [this](std::size_t index) { shards_[index].reset(); });
 }
 
 void Engine::send_packet(ActorIndex sender, ActorIndex receiver, Duration delay,
                          const PacketHeader& header, ByteView datagram) {
+  const HeapAccountingScope suspension(nullptr);
   shards_[get_shard_index(sender)]->send_packet(sender, receiver, delay, header, datagram);
 }
 

@@ -57,7 +57,8 @@ class Engine {
          ActorIndex busy_actor_count = 0);
   ~Engine();
 
-  /// Creates the actors and runs them from `start_time`. Rethrows an exception of any thread.
+  /// Creates the actors, runs them from `start_time` and destroys them. Call it once. Rethrows an
+  /// exception of any thread.
   void run(TimePoint start_time, const ActorFactory& create_actor,
            const WindowCallback& finish_window);
 

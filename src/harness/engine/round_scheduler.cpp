@@ -5,6 +5,8 @@
 #include <thread>
 #include <vector>
 
+#include "harness/heap/thread_heap.hpp"
+
 namespace cedarline::harness {
 namespace {
 
@@ -19,6 +21,7 @@ class RoundScheduler {
         next_rounds_(task_count) {}
 
   void run_thread(std::size_t thread_index) {
+    BlockCache block_cache;
     for (std::uint32_t round = round_index_; is_running_; round = round_index_) {
       for (std::size_t task_index = thread_index; task_index < task_count_;
            task_index += thread_count_) {
@@ -93,6 +96,14 @@ void run_rounds(std::size_t thread_count, std::size_t task_count, const RoundTas
     scheduler.run_thread(0);
   }
   scheduler.rethrow_failure();
+}
+
+void run_tasks(std::size_t thread_count, std::size_t task_count,
+               const std::function<void(std::size_t task_index)>& run_task) {
+  run_rounds(
+      thread_count, task_count,
+      [&](std::size_t task_index, std::size_t /*thread_index*/) { run_task(task_index); },
+      [] { return false; });
 }
 
 }  // namespace cedarline::harness

@@ -15,4 +15,8 @@ using RoundTask = std::function<void(std::size_t task_index, std::size_t thread_
 void run_rounds(std::size_t thread_count, std::size_t task_count, const RoundTask& run_task,
                 const std::function<bool()>& finish_round);
 
+/// Runs a single round.
+void run_tasks(std::size_t thread_count, std::size_t task_count,
+               const std::function<void(std::size_t task_index)>& run_task);
+
 }  // namespace cedarline::harness

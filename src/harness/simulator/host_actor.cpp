@@ -17,13 +17,14 @@ using EncodedMessage = ByteArray<sizeof(HostMessage)>;
 
 }  // namespace
 
-HostActor::HostActor(World& world, DeviceIndex index)
+HostActor::HostActor(World& world, DeviceIndex index, bool shares_records)
     : world_(world),
       output_(world.get_output(index)),
       random_(hash_integers(world.workload.scenario.seed, peer_random_stream, index)),
       index_(index),
       ip_(get_host_ip(index, world.workload.population.get_profile(index).region,
                       world.workload.scenario.population.regions)),
+      shares_records_(shares_records),
       host_(world.workload, index, *this) {}
 
 void HostActor::handle_packet(TimePoint now, const PacketHeader& header, ByteView datagram) {

@@ -9,12 +9,13 @@ namespace cedarline::harness {
 /// Runs one Host on the engine, with its state directory in memory.
 class HostActor final : public Actor, private HostPlatform {
  public:
-  HostActor(World& world, DeviceIndex index);
+  HostActor(World& world, DeviceIndex index, bool shares_records = true);
 
   void handle_packet(TimePoint now, const PacketHeader& header, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override { return host_.poll_timeout(); }
   void prefetch_state(int depth) const override;
+  Role get_role() const { return host_.get_role(); }
 
  private:
   void update_busy_count();
@@ -27,7 +28,9 @@ class HostActor final : public Actor, private HostPlatform {
   record::ProcessSampled& get_process_totals() override { return output_.totals; }
   const crypto::Suite& get_suite() override;
   Random& get_random() override { return random_; }
-  presence::RecordPool* get_record_pool() override { return &world_.record_pool; }
+  presence::RecordPool* get_record_pool() override {
+    return shares_records_ ? &world_.record_pool : nullptr;
+  }
   overlay::StateStore& get_state_store() override { return state_store_; }
   void erase_state() override { state_store_ = {}; }
   void send_message(DeviceIndex receiver, const HostMessage& message) override;
@@ -41,6 +44,7 @@ class HostActor final : public Actor, private HostPlatform {
   std::uint32_t newest_mapping_ = 0;
   Phase phase_ = Phase::warm_up;
   bool is_busy_ = false;
+  bool shares_records_;
   MemoryStateStore state_store_;
   Host host_;
 };

@@ -29,13 +29,10 @@ class ImportedAccounts {
         chunks_((ids_.size() + users_per_chunk - 1) / users_per_chunk),
         users_(0, IdHash{{ids_}}, IdEquality{{ids_}}) {
     for (const auto step : {&ImportedAccounts::derive_ids, &ImportedAccounts::generate_lists}) {
-      run_rounds(
-          thread_count, chunks_.size(),
-          [&](std::size_t chunk_index, std::size_t /*thread_index*/) {
-            const std::size_t first = chunk_index * users_per_chunk;
-            (this->*step)(first, std::min(first + users_per_chunk, ids_.size()));
-          },
-          [] { return false; });
+      run_tasks(thread_count, chunks_.size(), [&](std::size_t chunk_index) {
+        const std::size_t first = chunk_index * users_per_chunk;
+        (this->*step)(first, std::min(first + users_per_chunk, ids_.size()));
+      });
     }
     users_.reserve(ids_.size());
     for (UserIndex user = 0; user < ids_.size(); ++user) {

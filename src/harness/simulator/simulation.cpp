@@ -7,8 +7,8 @@
 
 #include "base/result.hpp"
 #include "harness/engine/model_suite.hpp"
-#include "harness/simulator/host_actor.hpp"
 #include "harness/simulator/imported_accounts.hpp"
+#include "harness/simulator/metered_host_actor.hpp"
 #include "harness/simulator/simulated_directory.hpp"
 
 namespace cedarline::harness {
@@ -20,6 +20,9 @@ constexpr Duration window_max = 10ms;
 constexpr Duration totals_interval = 1s;
 /// With fewer, a thread waits at the barrier longer than it works.
 constexpr std::uint32_t hosts_per_thread_min = 5000;
+/// Of the eligible hosts, only a sample is metered, because each keeps its own presence records.
+constexpr double metered_host_interval_min = 8;
+constexpr double metered_hosts_max = 1500;
 
 overlay::NetworkConfig create_network_config(const Scenario& scenario,
                                              const directory::DirectoryKeys& keys) {
@@ -52,7 +55,7 @@ class Simulation {
     workload_.link_environment.fabric_delay = engine_.get_window();
   }
 
-  void run() {
+  SimulationResources run() {
     SimulatedDirectory directory(start_time, world_, keys_,
                                  import_accounts(workload_, options_.thread_count),
                                  options_.log_fault_probability);
@@ -60,15 +63,31 @@ class Simulation {
       if (index >= world_.get_replica_actor(0)) {
         return directory.create_actor(index - world_.get_replica_actor(0));
       }
+      if (is_metered(index)) {
+        return std::make_unique<MeteredHostActor>(world_, index);
+      }
       return std::make_unique<HostActor>(world_, index);
     };
     engine_.run(start_time, create_actor, [&](TimePoint now) {
       directory.finish_window(now);
       return finish_window(now);
     });
+    SimulationResources resources{engine_.get_statistics()};
+    for (const ShardOutput& output : world_.outputs) {
+      resources.supernode_heap.add_samples(output.supernode_heap);
+    }
+    return resources;
   }
 
  private:
+  bool is_metered(DeviceIndex host) const {
+    const PopulationSettings& settings = workload_.scenario.population;
+    const auto interval = static_cast<DeviceIndex>(
+        std::max(metered_host_interval_min,
+                 settings.online * settings.eligible_fraction / metered_hosts_max));
+    return host % interval == 0 && workload_.population.get_profile(host).is_eligible;
+  }
+
   bool finish_window(TimePoint now) {
     const Duration time = now - workload_.measurement_start;
     forward_records();
@@ -148,8 +167,9 @@ SimulationOptions get_default_simulation_options(const Scenario& scenario,
   return options;
 }
 
-void run_simulation(const Scenario& scenario, const SimulationOptions& options, RecordSink& sink) {
-  Simulation(scenario, options, sink).run();
+SimulationResources run_simulation(const Scenario& scenario, const SimulationOptions& options,
+                                   RecordSink& sink) {
+  return Simulation(scenario, options, sink).run();
 }
 
 }  // namespace cedarline::harness

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "harness/engine/engine.hpp"
 #include "harness/history/record.hpp"
 #include "harness/workload/workload.hpp"
 
@@ -24,10 +25,30 @@ struct SimulationOptions {
   std::function<void(const SimulationProgress&)> report_progress;
 };
 
+/// Sizes in bytes.
+struct HeapSamples {
+  void add_samples(const HeapSamples& samples) {
+    count += samples.count;
+    sum += samples.sum;
+    max = std::max(max, samples.max);
+  }
+
+  std::uint64_t count = 0;
+  double sum = 0;
+  std::int64_t max = 0;
+};
+
+/// What a run measures outside its history, because it varies between runs of one seed.
+struct SimulationResources {
+  EngineStatistics engine;
+  HeapSamples supernode_heap;
+};
+
 SimulationOptions get_default_simulation_options(const Scenario& scenario,
                                                  const WorkloadOptions& workload);
 
 /// Runs the scenario in virtual time and gives its history to `sink`.
-void run_simulation(const Scenario& scenario, const SimulationOptions& options, RecordSink& sink);
+SimulationResources run_simulation(const Scenario& scenario, const SimulationOptions& options,
+                                   RecordSink& sink);
 
 }  // namespace cedarline::harness

@@ -3,7 +3,9 @@
 #include <vector>
 
 #include "harness/engine/engine.hpp"
+#include "harness/heap/thread_heap.hpp"
 #include "harness/simulator/addressing.hpp"
+#include "harness/simulator/simulation.hpp"
 #include "harness/workload/workload.hpp"
 #include "protocol/presence/record_pool.hpp"
 
@@ -11,10 +13,14 @@ namespace cedarline::harness {
 
 /// What the actors of one engine shard produce. The simulation reads it between windows.
 struct alignas(64) ShardOutput final : RecordSink {
-  void add_record(const Record& record) override { records.push_back(record); }
+  void add_record(const Record& record) override {
+    const HeapAccountingScope suspension(nullptr);
+    records.push_back(record);
+  }
 
   std::vector<Record> records;
   record::ProcessSampled totals;
+  HeapSamples supernode_heap;
   /// The hosts for which the current phase must wait.
   std::int64_t busy_host_count = 0;
 };

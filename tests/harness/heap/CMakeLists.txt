@@ -1,0 +1,1 @@
+cedarline_add_test(heap_test cedarline_heap)
