@@ -25,6 +25,8 @@ def parse_arguments() -> argparse.Namespace:
     source.add_argument("scenarios", nargs="*", default=[], type=Path, help="scenario files")
     source.add_argument("--batch", type=Path, help="a batch file, as in scenarios/batches/")
     parser.add_argument("--groups", nargs="+", metavar="NAME", help="run only these groups")
+    parser.add_argument("--skip", nargs="+", default=[], metavar="NAME",
+                        help="omit these named variants")
     parser.add_argument("--out", type=Path, required=True, help="the output directory")
     parser.add_argument("--images", type=Path, help="the directory for plots [--out]")
     parser.add_argument("--runner", choices=["simulate", "storm"], default="simulate")
@@ -56,6 +58,8 @@ def list_groups(arguments: argparse.Namespace) -> list[Group]:
             raise BatchError(f"--groups has unknown names: {', '.join(sorted(unknown_names))}")
         groups = [group for group in groups if group.name in arguments.groups]
     for group in groups:
+        group.variants = {name: overrides for name, overrides in group.variants.items()
+                          if name not in arguments.skip}
         group.seeds = arguments.seeds or group.seeds
         group.columns = arguments.columns or group.columns
         group.overrides = group.overrides + arguments.set

@@ -3,18 +3,21 @@
 
 #include <fmt/core.h>
 #include <mimalloc.h>
+#include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
 #include "cli/scenario_arguments.hpp"
 #include "harness/report/evaluation.hpp"
 #include "harness/simulator/fault_search.hpp"
 #include "harness/simulator/simulation.hpp"
+#include "runtime/files.hpp"
 
 namespace cedarline::cli {
 namespace {
 
 constexpr Duration progress_interval = 10s;
 constexpr int thread_count_max = 256;
+constexpr double bytes_per_mib = 1 << 20;
 
 struct SimulateArguments {
   ScenarioArguments scenario;
@@ -24,6 +27,44 @@ struct SimulateArguments {
   bool keeps_reports = false;
   bool omits_history = false;
 };
+
+struct ProcessUsage {
+  std::size_t wall_ms = 0;
+  std::size_t user_ms = 0;
+  std::size_t system_ms = 0;
+  std::size_t peak_resident_bytes = 0;
+
+  double get_peak_memory_mib() const {
+    return static_cast<double>(peak_resident_bytes) / bytes_per_mib;
+  }
+};
+
+ProcessUsage get_process_usage() {
+  ProcessUsage usage;
+  mi_process_info(&usage.wall_ms, &usage.user_ms, &usage.system_ms, nullptr,
+                  &usage.peak_resident_bytes, nullptr, nullptr, nullptr);
+  return usage;
+}
+
+void write_resources(const std::filesystem::path& output_directory,
+                     const harness::SimulationResources& resources) {
+  const ProcessUsage usage = get_process_usage();
+  nlohmann::ordered_json values{
+      {"events", resources.engine.event_count},
+      {"wall_seconds", to_seconds(usage.wall_ms * 1ms)},
+      {"cpu_seconds", to_seconds((usage.user_ms + usage.system_ms) * 1ms)},
+      {"shard_seconds", to_seconds(resources.engine.shard_time)},
+      {"slowest_shard_seconds", to_seconds(resources.engine.slowest_shard_time)},
+      {"serial_seconds", to_seconds(resources.engine.serial_time)},
+      {"peak_memory_mib", usage.get_peak_memory_mib()}};
+  if (const harness::HeapSamples& heap = resources.supernode_heap; heap.max > 0) {
+    values["supernode_memory_mib_mean"] =
+        heap.sum / static_cast<double>(heap.count) / bytes_per_mib;
+    values["supernode_memory_mib_max"] = static_cast<double>(heap.max) / bytes_per_mib;
+  }
+  runtime::write_file_atomically(output_directory / "resources.json", values.dump(1) + '\n',
+                                 {.mode = 0644, .is_durable = false});
+}
 
 int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments& arguments) {
   // Each event touches a different host, so with 4 KiB pages most cache misses also miss the TLB.
@@ -35,14 +76,16 @@ int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments
   options.report_progress = [&](const harness::SimulationProgress& progress) {
     if (const auto now = std::chrono::steady_clock::now(); now >= next_report_time) {
       next_report_time = now + progress_interval;
-      fmt::print(stderr, "simulated time {:.0f} s of {:.0f} s, {} events\n",
-                 to_seconds(progress.time), to_seconds(scenario.duration), progress.event_count);
+      fmt::print(stderr, "simulated time {:.0f} s of {:.0f} s, {} events, peak memory {:.0f} MiB\n",
+                 to_seconds(progress.time), to_seconds(scenario.duration), progress.event_count,
+                 get_process_usage().get_peak_memory_mib());
     }
   };
   harness::Evaluation evaluation({.runner = "simulate", .scenario = scenario.resolved_toml},
                                  {.output_directory = arguments.scenario.get_output_directory(),
                                   .writes_history = !arguments.omits_history});
-  harness::run_simulation(scenario, options, evaluation);
+  write_resources(arguments.scenario.get_output_directory(),
+                  harness::run_simulation(scenario, options, evaluation));
   return evaluation.write_reports(std::cout);
 }
 

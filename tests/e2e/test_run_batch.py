@@ -57,6 +57,23 @@ def test_resume_repeats_only_missing_runs(tmp_path: Path) -> None:
     assert second.stderr.count("exit status") == 1 and second.stdout == first.stdout
 
 
+def test_curves_and_columns_take_resources(tmp_path: Path) -> None:
+    result = run_tool(tmp_path, "--batch", tmp_path / "batch.toml", "--skip", "invalid", batch="""
+        [[group]]
+        name = "sizes"
+        scenario = "small.toml"
+        overrides = ["population.eligible_fraction=0.12", "supernode.capacity=20"]
+        variants = {large = ["population.online=400"], invalid = ["population.online=1"]}
+        columns = ["supernode_memory_mib_max"]
+        curves = [["supernode_memory_mib_max"]]
+        """)
+    assert "| large |" in result.stdout and "| invalid |" not in result.stdout, result.stderr
+    assert "no sample" not in result.stdout
+    resources = json.loads((tmp_path / "sizes/large/seed-default/resources.json").read_text())
+    assert 0.01 < resources["supernode_memory_mib_mean"] < resources["supernode_memory_mib_max"] < 8
+    assert (tmp_path / "sizes-curves.png").exists()
+
+
 def test_failed_and_refused_runs_replace_earlier_reports(tmp_path: Path) -> None:
     arguments = (tmp_path / "small.toml", "--resume", "--set")
     failed = run_tool(tmp_path, *arguments, "expect.ring_latency_p50=1ms")

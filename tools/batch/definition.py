@@ -40,12 +40,14 @@ class Group:
     sweep: dict[str, list[Any]] = dataclasses.field(default_factory=dict)
     # For a KEY=VALUE of the sweep, the further overrides that go with it.
     sweep_overrides: dict[str, list[str]] = dataclasses.field(default_factory=dict)
-    # Metrics or counters of report.json.
+    # Metrics or counters of report.json, or keys of resources.json.
     columns: list[str] = dataclasses.field(default_factory=DEFAULT_COLUMNS.copy)
     # Panels of plots.TIMELINE_PANELS to draw for each variant's first seed.
     timelines: list[str] = dataclasses.field(default_factory=list)
     # Metrics to draw over a sweep of two keys.
     heat_maps: list[str] = dataclasses.field(default_factory=list)
+    # Panels, each a list of columns to draw against the number of online clients.
+    curves: list[list[str]] = dataclasses.field(default_factory=list)
 
     def list_variants(self) -> dict[str, list[str]]:
         variants = dict(self.variants)

@@ -1,4 +1,4 @@
-"""Timelines of variants side by side, and heat maps of sweeps."""
+"""Timelines of variants side by side, heat maps of sweeps, and curves over the population."""
 
 import math
 from collections.abc import Callable
@@ -52,6 +52,8 @@ def check_plot_keys(group: Group) -> None:
                              + ", ".join(TIMELINE_PANELS))
     if group.heat_maps and (len(group.sweep) != 2 or group.variants):
         raise BatchError(f"{group.name}: heat_maps needs a sweep of two keys and no variants")
+    if not all(isinstance(columns, list) for columns in group.curves):
+        raise BatchError(f"{group.name}: curves must be a list of lists: {group.curves!r}")
 
 
 def draw_timelines(group: Group, results: Results) -> Figure:
@@ -101,9 +103,28 @@ def draw_heat_maps(group: Group, results: Results) -> Figure:
     return figure
 
 
+def draw_curves(group: Group, results: Results) -> Figure:
+    """Draw the highest value over the seeds against each variant's online clients."""
+    panel_row_count = math.ceil(len(group.curves) / 2)
+    figure = Figure(figsize=(10, 3.2 * panel_row_count), layout="constrained")
+    for panel_index, columns in enumerate(group.curves, 1):
+        axes = figure.add_subplot(panel_row_count, min(2, len(group.curves)), panel_index)
+        for column in columns:
+            points = sorted((reports[0]["scenario"]["population"]["online"], max(values))
+                            for reports in results.values()
+                            if "scenario" in reports[0]
+                            and (values := list_values(reports, column)))
+            axes.plot(*zip(*points), marker="o", label=column)
+        axes.set(xscale="log", xlabel="Online clients", ylim=(0, 1.1 * axes.get_ylim()[1]))
+        axes.grid(alpha=0.3)
+        axes.legend()
+    return figure
+
+
 def write_plots(group: Group, results: Results, image_directory: Path) -> None:
     for suffix, panels, draw_figure in (("timeline", group.timelines, draw_timelines),
-                                        ("heat-map", group.heat_maps, draw_heat_maps)):
+                                        ("heat-map", group.heat_maps, draw_heat_maps),
+                                        ("curves", group.curves, draw_curves)):
         if panels:
             image_directory.mkdir(parents=True, exist_ok=True)
             path = image_directory / f"{make_file_name(group.name)}-{suffix}.png"

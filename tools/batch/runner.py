@@ -16,9 +16,11 @@ Results = dict[str, list[Report]]
 
 
 def load_report(run: Run) -> Report:
-    """Return report.json, or an invalid report without metrics if the run wrote none."""
+    """Return report.json with resources.json among its counters, or an invalid report."""
     try:
         report: Report = json.loads((run.directory / "report.json").read_text())
+        if (path := run.directory / "resources.json").exists():
+            report["counters"] |= json.loads(path.read_text())
         return report
     except (OSError, ValueError):
         return {"verdict": "invalid", "invalid_reasons": [f"no report in {run.directory}"],
