@@ -6,6 +6,7 @@
 
 #include "base/ids.hpp"
 #include "config/values.hpp"
+#include "console/command_pipeline.hpp"
 #include "console/command_syntax.hpp"
 #include "console/consoles.hpp"
 #include "console/text_output.hpp"
@@ -14,6 +15,7 @@ namespace cedarline::console {
 namespace {
 
 constexpr std::string_view word_separators = " \t";
+constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
 
 Result<std::string> prompt_for_password(LineReader& input, CommandKind kind, Parameter parameter) {
   const std::string name = absl::StrReplaceAll(std::string(get_enum_name(parameter)), {{"_", " "}});
@@ -76,39 +78,72 @@ Result<Command> read_command(LineReader& input, const std::string& name,
   return result.map([&] { return command; });
 }
 
+class InteractiveConsole {
+ public:
+  InteractiveConsole(ClientOptions options, LineReader& input)
+      : input_(input), client_(add_event_handler(std::move(options))), pipeline_(client_) {}
+
+  void run_commands() {
+    print_line("Type help for the list of commands.");
+    while (const std::optional<std::string> raw_line = input_.read_line()) {
+      const std::string line = config::trim_text(
+          raw_line->substr(raw_line->starts_with(byte_order_mark) ? byte_order_mark.size() : 0));
+      const std::string name =
+          absl::AsciiStrToLower(line.substr(0, line.find_first_of(word_separators)));
+      if (name == "quit" || name == "exit") {
+        break;
+      }
+      if (name == "help") {
+        pipeline_.print_all_replies();
+        print_line(format_help());
+      } else if (!name.empty()) {
+        run_command(name, config::trim_text(line.substr(name.size())));
+      }
+      if (!input_.has_buffered_line()) {
+        pipeline_.print_all_replies();
+      }
+    }
+    pipeline_.print_all_replies();
+  }
+
+ private:
+  ClientOptions add_event_handler(ClientOptions options) {
+    options.on_event = [this](const Event& event) {
+      if (event.kind == EventKind::ringing || event.kind == EventKind::call_connected) {
+        latest_call_ = event.call_id;
+      }
+      print_line(format_text_event(event));
+    };
+    return options;
+  }
+
+  void run_command(const std::string& name, const std::string& argument) {
+    const Result<Command> command = read_command(input_, name, argument, latest_call_);
+    if (command && CommandPipeline::can_overlap(command->kind)) {
+      pipeline_.submit_command(*command);
+      return;
+    }
+    pipeline_.print_all_replies();
+    const CommandKind kind = command ? command->kind : CommandKind{};
+    const Reply reply =
+        command ? client_.execute_command(*command) : Reply{.error = command.error()};
+    if (kind == CommandKind::call && !reply.error) {
+      latest_call_ = reply.call_id;
+    }
+    print_line(format_text_reply(kind, reply));
+  }
+
+  LineReader& input_;
+  /// It precedes `client_`, whose events set it.
+  std::atomic<CallId> latest_call_{};
+  Client client_;
+  CommandPipeline pipeline_;
+};
+
 }  // namespace
 
 void run_interactive_console(ClientOptions options, LineReader& input) {
-  std::atomic<CallId> latest_call{};
-  options.on_event = [&latest_call](const Event& event) {
-    if (event.kind == EventKind::ringing || event.kind == EventKind::call_connected) {
-      latest_call = event.call_id;
-    }
-    print_line(format_text_event(event));
-  };
-  Client client(std::move(options));
-  print_line("Type help for the list of commands.");
-  while (const std::optional<std::string> raw_line = input.read_line()) {
-    const std::string line = config::trim_text(*raw_line);
-    const std::string name =
-        absl::AsciiStrToLower(line.substr(0, line.find_first_of(word_separators)));
-    if (name == "quit" || name == "exit") {
-      break;
-    }
-    if (name == "help") {
-      print_line(format_help());
-    } else if (!name.empty()) {
-      const Result<Command> command =
-          read_command(input, name, config::trim_text(line.substr(name.size())), latest_call);
-      const CommandKind kind = command ? command->kind : CommandKind{};
-      const Reply reply =
-          command ? client.execute_command(*command) : Reply{.error = command.error()};
-      if (kind == CommandKind::call && !reply.error) {
-        latest_call = reply.call_id;
-      }
-      print_line(format_text_reply(kind, reply));
-    }
-  }
+  InteractiveConsole(std::move(options), input).run_commands();
 }
 
 }  // namespace cedarline::console

@@ -24,6 +24,9 @@ class LineReader {
   /// termination signal. A line above line_size_max is cut short, but stays above that limit.
   std::optional<std::string> read_line();
 
+  /// Whether read_line will return without reading from the descriptor.
+  bool has_buffered_line() const { return unread_.find('\n') != std::string_view::npos; }
+
   /// Like read_line. On a terminal it shows `prompt` and does not echo.
   std::optional<std::string> read_secret(std::string_view prompt);
 

@@ -1,12 +1,13 @@
 """The interactive `cedarline peer` on a pseudoterminal."""
 
 import os
+import re
 import select
 import signal
 import subprocess
 import termios
 
-from driver import CEDARLINE, DEFAULT_TIMEOUT, Network, wait_for_audio
+from driver import CEDARLINE, DEFAULT_TIMEOUT, Network, run_cedarline, wait_for_audio
 
 PASSWORD = "correct horse"
 
@@ -67,3 +68,15 @@ def test_interrupt_at_the_password_prompt_restores_echo(network: Network) -> Non
     assert terminal.process.wait(DEFAULT_TIMEOUT) == 0
     local_modes = termios.tcgetattr(terminal.device)[3]
     assert local_modes & termios.ECHO
+
+
+def test_script_gets_the_replies_of_overlapping_changes_in_order(network: Network) -> None:
+    network.start_user("bob")
+    changes = ["add_contact bob", "add_contact nobody", "add_contact ?", "remove_contact bob"] * 20
+    script = ["\ufeffcreate_account ann", PASSWORD, "sign_in ann", PASSWORD, *changes,
+              "block_user bob", "list_contacts", "unblock_user bob"]
+    result = run_cedarline("peer", "--network", network.network_file, "--state-dir",
+                           network.directory / "ann", input_text="\r\n".join(script))
+    assert re.findall("OK|unknown_user|invalid_argument|Contacts.*|Blocked.*", result.stdout) == [
+        "OK", *["OK", "unknown_user", "invalid_argument", "OK"] * 20,
+        "OK", "Contacts: 0", "Blocked: bob", "OK"]

@@ -1,0 +1,45 @@
+#include "console/command_pipeline.hpp"
+
+#include "console/terminal.hpp"
+#include "console/text_output.hpp"
+#include "directory/protocol/plaintext.hpp"
+
+namespace cedarline::console {
+namespace {
+
+/// One batch in flight and one waiting. A command's deadline includes its wait, so a longer queue
+/// would time out on a slow link.
+constexpr std::size_t open_commands_max = 2 * directory::changes_per_write_max;
+
+}  // namespace
+
+bool CommandPipeline::can_overlap(CommandKind kind) {
+  using enum CommandKind;
+  return kind == add_contact || kind == remove_contact || kind == block_user ||
+         kind == unblock_user;
+}
+
+void CommandPipeline::submit_command(Command command) {
+  if (replies_.size() == open_commands_max) {
+    print_oldest_reply();
+  }
+  const auto promise = std::make_shared<std::promise<std::string>>();
+  replies_.push(promise->get_future());
+  const CommandKind kind = command.kind;
+  client_.submit_command(std::move(command), [promise, kind](const Reply& reply) {
+    promise->set_value(format_text_reply(kind, reply));
+  });
+}
+
+void CommandPipeline::print_all_replies() {
+  while (!replies_.empty()) {
+    print_oldest_reply();
+  }
+}
+
+void CommandPipeline::print_oldest_reply() {
+  print_line(replies_.front().get());
+  replies_.pop();
+}
+
+}  // namespace cedarline::console
