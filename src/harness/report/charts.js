@@ -10,8 +10,10 @@ const CHART_TITLES = {
   directory_attempts: "Directory load, per second",
   supernode_uplink: "Supernode uplink, kbit/s",
 };
+const STACKED_CHART = "call_failures";
 const COLORS = ["#2f7ed8", "#e69f00", "#009e73", "#d55e00", "#cc79a7", "#56b4e9", "#8d6e63"];
 const CHART = { width: 720, height: 180, left: 64, right: 20, top: 18, bottom: 22 };
+const LINE_WIDTH = 1.5;
 /** Events that start closer together than this many chart units share one label. */
 const MARK_SPACING_MIN = 36;
 
@@ -25,8 +27,8 @@ function computeTicks(maximum, count) {
 
 /** All runs share the axes of a chart, so that they can be compared by eye. */
 function computeAxes(reports, chartName) {
-  const values =
-    reports.flatMap((report) => Object.values(report.timeline.charts[chartName]).flat());
+  const values = reports.map((report) => Object.values(report.timeline.charts[chartName]))
+    .flatMap((valueLists) => chartName === STACKED_CHART ? sumSeries(valueLists) : valueLists.flat());
   const duration = Math.max(...reports.map((report) => report.scenario.duration));
   const valueTicks = computeTicks(Math.max(0, ...values) || 1, 5);
   const { width, height, left, right, top, bottom } = CHART;
@@ -82,6 +84,31 @@ function renderChartBackground(events, { duration, valueTicks, timeTicks, getX, 
   ];
 }
 
+/** Each line is `widthStep` narrower than the one below it, so that equal series stay visible. */
+function renderLines(series, step, { getX, getY }, widthStep) {
+  return series.map(({ values, color }, seriesIndex) => createShape("polyline", {
+    class: "series",
+    stroke: color,
+    "stroke-width": LINE_WIDTH + widthStep * (series.length - 1 - seriesIndex),
+    points: values.map((value, index) => [getX((index + 0.5) * step), getY(value)]).join(" "),
+  }));
+}
+
+function sumSeries(valueLists) {
+  return (valueLists[0] ?? []).map((_, index) =>
+    valueLists.reduce((sum, values) => sum + values[index], 0));
+}
+
+function renderStackedBars(series, step, { getX, getY }) {
+  return series.map(({ values, color }, seriesIndex) => {
+    const tops = sumSeries(series.slice(0, seriesIndex + 1).map((lower) => lower.values));
+    return values.map((value, index) => value === 0 ? [] : createShape("rect", {
+      fill: color, x: getX(index * step), y: getY(tops[index]),
+      width: getX(step) - getX(0), height: getY(0) - getY(value),
+    }));
+  });
+}
+
 function renderChart(report, reports, chartName) {
   const { step, charts } = report.timeline;
   const axes = computeAxes(reports, chartName);
@@ -90,18 +117,12 @@ function renderChart(report, reports, chartName) {
     .filter(([, values]) => values.some((value) => value > 0))
     .map(([name, values]) => ({ name: name.replaceAll("_", " "), values,
                                 color: COLORS[names.indexOf(name) % COLORS.length] }));
-  // Each line is narrower than the one below it, so that equal series all stay visible.
-  const lines = series.map(({ values, color }, seriesIndex) => {
-    const width = 1.5 + 3 * (series.length - 1 - seriesIndex) / Math.max(series.length - 1, 2);
-    const points =
-      values.map((value, index) => [axes.getX((index + 0.5) * step), axes.getY(value)]);
-    return createShape("polyline", { class: "series", stroke: color, "stroke-width": width,
-                                     points: points.join(" ") });
-  });
+  const shapes = chartName === STACKED_CHART ? renderStackedBars(series, step, axes)
+    : renderLines(series, step, axes, chartName === "clients" ? LINE_WIDTH : 0);
   const cursor = createShape("g", {});
   const chart = createShape("svg", { viewBox: `0 0 ${CHART.width} ${CHART.height}`, role: "img",
                                      "aria-label": CHART_TITLES[chartName] },
-                            renderChartBackground(listMarkedEvents(report), axes), lines, cursor);
+                            renderChartBackground(listMarkedEvents(report), axes), shapes, cursor);
   const legend = createElement("div", { class: "legend" });
   const showValues = (index) => {
     const hasPoint = series[0]?.values[index] !== undefined;
