@@ -90,6 +90,7 @@ run_peer() {
   grep -E --max-count 1 'sent, [1-9][0-9]* received' ~/"$2.log"
 }
 
+mount --types tmpfs tmpfs /run
 ip link add bridge0 up type bridge
 ip address add 192.0.2.254/24 dev bridge0
 for host in 192.0.2.{1,2,3,4,5,11,12}; do

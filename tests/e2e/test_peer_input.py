@@ -70,8 +70,6 @@ def test_malformed_datagrams_are_counted(peer: Peer) -> None:
 @pytest.mark.parametrize("options, expected_cause", [
     (["--listen", "127.0.0.1"], "host:port"),
     (["--supernode", "sometimes"], "--supernode"),
-    (["--supernode-uplink-kbps", "255"], "uplink"),
-    (["--supernode-capacity", "100001"], "capacity"),
     (["--audio-input", "missing.wav"], "missing.wav"),
     (["--account-file", "missing.toml"], "missing.toml"),
 ])

@@ -40,13 +40,14 @@ class Trial:
         self._time_command("update_profile", display_name="Ann Example")
         self._time_command("get_profile")
         self._time_command("set_presence", presence="away")
-        self._time_calls(other_party)
         with self.table.time_block("exit", self._column):
             self._client.stop_process()
         self._start_client("start and resume", "get_profile")
         time.sleep(SETTLING_SECONDS)
         self._time_list_changes()
         self._time_command("change_password", old_password=password, new_password="new password")
+        # Last, because a sign-in waits until the user's ring permits have expired.
+        self._time_calls(other_party)
         self._time_command("sign_out")
         self._client.stop_process()
 

@@ -63,15 +63,29 @@ const std::string& get_bounded_string(const std::string& key, const json& value,
   return text;
 }
 
+json parse_object(std::string_view line) try {
+  json object = json::parse(line);
+  if (!object.is_object()) {
+    throw InputError(
+        fmt::format("expected a JSON object on each line, found {}", object.type_name()));
+  }
+  // Database exports write null for an absent value.
+  std::erase_if(object.get_ref<json::object_t&>(),
+                [](const auto& member) { return member.second.is_null(); });
+  return object;
+} catch (const json::parse_error& error) {
+  // The parser's own message quotes the input, which may be a password.
+  throw InputError(fmt::format(
+      "expected a JSON object on each line, found invalid JSON or UTF-8 at byte {}", error.byte));
+} catch (const json::out_of_range&) {
+  throw InputError("a JSON number is out of range");
+}
+
 }  // namespace
 
 ImportedAccount parse_account_line(std::string_view line,
                                    const crypto::PasswordCost& password_cost) {
-  // The parser's own message quotes the input, which may be a password.
-  const json object = json::parse(line, nullptr, false);
-  if (!object.is_object()) {
-    throw InputError("expected a JSON object");
-  }
+  const json object = parse_object(line);
   ImportedAccount account;
   std::string password;
   for (const auto& [key, value] : object.items()) {
@@ -123,6 +137,9 @@ AccountFile::AccountFile(std::filesystem::path path, const crypto::PasswordCost&
   if (!input.eof()) {
     throw InputError(fmt::format("{}:{}: the line is unreadable or longer than {} bytes",
                                  path_.string(), line.number, account_line_size_max));
+  }
+  if (lines_.empty()) {
+    throw InputError(path_.string() + ": the file has no account");
   }
 }
 

@@ -218,7 +218,12 @@ Scenario parse_scenario(std::string_view text, const std::string& source_name,
 
 Scenario load_scenario(const std::filesystem::path& path,
                        const std::vector<std::string>& overrides) {
-  return read_scenario(config::Document::load_file(path), overrides);
+  const auto document = config::Document::load_file(path);
+  // The defaults alone are a run of 300,000 clients, which a failed copy must not start.
+  if (overrides.empty() && document.get_root().list_keys().empty()) {
+    throw InputError(path.string() + ": the scenario has no key");
+  }
+  return read_scenario(document, overrides);
 }
 
 }  // namespace cedarline::harness
