@@ -44,7 +44,9 @@ void ClientService::handle_client_attached(TimePoint now, const overlay::Attache
   client.link = attached.link;
   feed_.set_link(client.stream, attached.link);
   if (std::exchange(client.epoch, epoch) != epoch) {
-    register_client(now, user, client);
+    // Admission limits the first greetings, and a late one costs another publication.
+    client.registration = ++registration_count_;
+    send_greeting(now, {user, client.registration});
   }
 }
 
@@ -66,11 +68,6 @@ void ClientService::handle_client_detached(TimePoint now, const link::SessionId&
   const TimePoint report_time = is_record_expected ? now + expected_record_timeout : now;
   scheduled_detachments_.emplace(report_time, session);
   scheduled_detachments_.emplace(report_time + detachment_repeat_interval, session);
-}
-
-void ClientService::register_client(TimePoint now, UserId user, Client& client) {
-  client.registration = ++registration_count_;
-  scheduled_greetings_.emplace(now, Greeting{user, client.registration});
 }
 
 bool ClientService::send_next(TimePoint now) {
@@ -169,7 +166,8 @@ void ClientService::handle_stream_failed(TimePoint now, StreamId stream) {
   for (auto& [user, client] : clients_) {
     if (client.stream == stream) {
       client.stream = {};
-      register_client(now, user, client);
+      client.registration = ++registration_count_;
+      scheduled_greetings_.emplace(now, Greeting{user, client.registration});
     }
   }
 }

@@ -22,7 +22,7 @@ class ClientService final : private Feed::Owner {
   /// Forwards the ticket to the attached session that it replaces, and detaches that session.
   void handle_newer_ticket(TimePoint now, const std::string& encoded_ticket);
 
-  /// Sends a greeting that is due, or else a batch of updates. Returns false if there is neither.
+  /// Repeats a greeting, or else sends a batch of updates. Returns false if neither is due.
   bool send_next(TimePoint now);
   void run_maintenance(TimePoint now);
 
@@ -54,7 +54,6 @@ class ClientService final : private Feed::Owner {
   void handle_user_removed(TimePoint now, UserId user) override;
   void handle_stream_failed(TimePoint now, StreamId stream) override;
 
-  void register_client(TimePoint now, UserId user, Client& client);
   void send_greeting(TimePoint now, const Greeting& greeting);
   bool handle_publication(TimePoint now, const link::SessionId& session, ByteView batch);
   pb::Response handle_subscribe(TimePoint now, Client& client, link::LinkId link,

@@ -164,7 +164,6 @@ void PresenceIndex::handle_change(TimePoint now, overlay::Change change) {
 
 void PresenceIndex::handle_client_attached(TimePoint now, const overlay::AttachedClient& client) {
   components_->clients.handle_client_attached(now, client);
-  components_->send_time = now;
 }
 
 void PresenceIndex::handle_client_detached(TimePoint now, const overlay::AttachedClient& client,
