@@ -23,8 +23,6 @@ class ReplayWindow {
     return true;
   }
 
-  std::uint64_t get_highest() const { return highest_; }
-
  private:
   static constexpr std::uint64_t width = 64;
 

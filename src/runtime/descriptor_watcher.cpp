@@ -2,39 +2,41 @@
 
 #include <utility>
 
-#include <asio/io_context.hpp>
-#include <asio/posix/basic_stream_descriptor.hpp>
+#include "runtime/poller.hpp"
 
 namespace cedarline::runtime {
 
-struct DescriptorWatcher::State : std::enable_shared_from_this<State> {
-  State(asio::io_context& io_context, int number) : descriptor(io_context, number) {}
-
-  void wait_until_ready(asio::posix::descriptor_base::wait_type type,
-                        std::function<void()> callback) {
-    descriptor.async_wait(
-        type, [self = shared_from_this(), callback = std::move(callback)](const std::error_code&) {
-          // A wait that completed before the watcher's destruction is not cancelled by it.
-          if (self->descriptor.is_open()) {
-            callback();
-          }
-        });
-  }
-
-  asio::posix::basic_stream_descriptor<asio::io_context::executor_type> descriptor;
-};
-
 DescriptorWatcher::DescriptorWatcher(EventLoop& loop, int descriptor)
-    : state_(std::make_shared<State>(loop.get_io_context(), descriptor)) {}
+    : poller_(loop.get_poller()), descriptor_(descriptor) {}
 
-DescriptorWatcher::~DescriptorWatcher() { state_->descriptor.release(); }
+DescriptorWatcher::~DescriptorWatcher() { set_events(0); }
 
 void DescriptorWatcher::wait_until_readable(std::function<void()> callback) {
-  state_->wait_until_ready(asio::posix::descriptor_base::wait_read, std::move(callback));
+  on_readable_ = std::move(callback);
+  set_events(events_ | EPOLLIN);
 }
 
 void DescriptorWatcher::wait_until_writable(std::function<void()> callback) {
-  state_->wait_until_ready(asio::posix::descriptor_base::wait_write, std::move(callback));
+  on_writable_ = std::move(callback);
+  set_events(events_ | EPOLLOUT);
+}
+
+void DescriptorWatcher::set_events(std::uint32_t events) {
+  poller_.set_events(descriptor_, this, events_, events);
+  events_ = events;
+}
+
+// At most one callback runs, because it may destroy the watcher; the next wait reports the other
+// event again. Writing goes first, since only the remote end can keep a socket readable forever.
+// An event stays registered until it occurs with no callback, as most callbacks wait again.
+void DescriptorWatcher::handle_events(std::uint32_t events) {
+  if (on_writable_ && (events & ~EPOLLIN) != 0) {
+    std::exchange(on_writable_, nullptr)();
+  } else if (on_readable_ && (events & ~EPOLLOUT) != 0) {
+    std::exchange(on_readable_, nullptr)();
+  } else {
+    set_events((on_readable_ ? +EPOLLIN : 0U) | (on_writable_ ? +EPOLLOUT : 0U));
+  }
 }
 
 }  // namespace cedarline::runtime

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 
 #include "runtime/event_loop.hpp"
 
@@ -21,8 +20,17 @@ class DescriptorWatcher {
   void wait_until_writable(std::function<void()> callback);
 
  private:
-  struct State;
-  std::shared_ptr<State> state_;
+  friend class Poller;
+
+  void set_events(std::uint32_t events);
+  void handle_events(std::uint32_t events);
+
+  Poller& poller_;
+  int descriptor_;
+  /// Those that are registered with epoll.
+  std::uint32_t events_ = 0;
+  std::function<void()> on_readable_;
+  std::function<void()> on_writable_;
 };
 
 }  // namespace cedarline::runtime

@@ -1,20 +1,16 @@
 #include "runtime/event_loop.hpp"
 
-#include <sys/syscall.h>
-#include <sys/timerfd.h>
-
-#include <list>
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <thread>
 #include <utility>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/container/btree_map.h>
-#include <asio/io_context.hpp>
-#include <asio/post.hpp>
-#include <asio/signal_set.hpp>
 
-#include "base/check.hpp"
-#include "runtime/descriptor.hpp"
-#include "runtime/descriptor_watcher.hpp"
+#include "runtime/poller.hpp"
+#include "runtime/signal_thread.hpp"
 
 namespace cedarline::runtime {
 namespace {
@@ -22,49 +18,63 @@ namespace {
 /// A backlog of due timers yields to the sockets this often.
 constexpr Duration timer_batch_duration_max = 2ms;
 
-void wait_for_signal(asio::signal_set& signals, const std::function<void(int)>& callback) {
-  signals.async_wait([&signals, callback](const std::error_code& error, int signal_number) {
-    if (!error) {
-      wait_for_signal(signals, callback);
-      callback(signal_number);
-    }
-  });
-}
-
 }  // namespace
 
-// Asio's timers sleep on CLOCK_MONOTONIC, which stops during a suspend, so a deadline that passed
-// meanwhile would not fire on resume. All timers therefore share one timerfd on CLOCK_BOOTTIME.
 struct EventLoop::State {
-  void arm_timer_descriptor() {
-    if (timers.empty() || timers.begin()->first.first >= armed_deadline) {
-      return;
-    }
-    armed_deadline = timers.begin()->first.first;
-    const Duration expiry = armed_deadline.time_since_epoch();
-    const itimerspec setting{.it_value = {.tv_sec = expiry / 1s, .tv_nsec = (expiry % 1s).count()}};
-    // libfaketime replaces the libc function, and shifts even a deadline on CLOCK_BOOTTIME.
-    CEDARLINE_CHECK(syscall(SYS_timerfd_settime, timer_descriptor.get(), TFD_TIMER_ABSTIME,
-                            &setting, nullptr) == 0);
+  TimePoint get_next_deadline() const {
+    return timers.empty() ? no_deadline : timers.begin()->first.first;
   }
 
-  void wait_for_timers() {
-    timer_watcher->wait_until_readable([this] { fire_due_timers(); });
+  void wait_for_events(std::optional<Duration> tick) {
+    const TimePoint now = read_boot_clock();
+    TimePoint deadline = get_next_deadline();
+    if (deadline <= now || poller.has_backlog() || !begin_waiting()) {
+      deadline = TimePoint::min();
+    } else if (tick && deadline <= now + *tick) {
+      std::this_thread::sleep_for(deadline - now);
+      deadline = TimePoint::min();
+    }
+    poller.wait_for_events(deadline);
+    is_waiting.store(false, std::memory_order_relaxed);
+  }
+
+  /// Returns false if a post or a stop is pending. Otherwise the next one interrupts the wait.
+  bool begin_waiting() {
+    const std::scoped_lock lock(mutex);
+    const bool is_idle = posted_callbacks.empty() && !is_stopped;
+    is_waiting.store(is_idle, std::memory_order_relaxed);
+    return is_idle;
+  }
+
+  /// The caller holds `mutex`.
+  void interrupt_wait() {
+    if (is_waiting.exchange(false, std::memory_order_relaxed)) {
+      poller.interrupt_wait();
+    }
+  }
+
+  void post(std::function<void()> callback) {
+    const std::scoped_lock lock(mutex);
+    posted_callbacks.push_back(std::move(callback));
+    interrupt_wait();
+  }
+
+  // Callbacks that these post run in the next iteration, so they cannot starve the sockets.
+  void run_posted_callbacks() {
+    std::unique_lock lock(mutex);
+    for (std::size_t count = posted_callbacks.size(); count > 0 && !is_stopped; --count) {
+      std::function<void()> callback = std::move(posted_callbacks.front());
+      posted_callbacks.pop_front();
+      lock.unlock();
+      std::exchange(callback, nullptr)();
+      lock.lock();
+    }
   }
 
   void fire_due_timers() {
-    std::uint64_t expiration_count = 0;
-    std::ignore = read(timer_descriptor.get(), &expiration_count, sizeof(expiration_count));
-    // No deadline is earlier, so the callbacks' timers cost one system call, after the batch.
-    armed_deadline = TimePoint::min();
-    const absl::Cleanup rearm = [this] {
-      armed_deadline = no_deadline;
-      arm_timer_descriptor();
-      wait_for_timers();
-    };
     batch_time = read_boot_clock();
     const std::pair end_key(batch_time, next_sequence);
-    while (!timers.empty() && timers.begin()->first < end_key) {
+    while (!timers.empty() && timers.begin()->first < end_key && !is_stopped) {
       const TimePoint now = read_boot_clock();
       if (now > batch_time + timer_batch_duration_max) {
         break;
@@ -77,30 +87,33 @@ struct EventLoop::State {
     }
   }
 
-  asio::io_context io_context{1};
-  Descriptor timer_descriptor{timerfd_create(CLOCK_BOOTTIME, TFD_NONBLOCK | TFD_CLOEXEC)};
-  std::unique_ptr<DescriptorWatcher> timer_watcher;
+  Poller poller;
   absl::btree_map<std::pair<TimePoint, std::uint64_t>, Timer*> timers;
-  TimePoint armed_deadline = no_deadline;
   TimePoint batch_time = read_boot_clock();
   std::uint64_t next_sequence = 0;
-  std::list<asio::signal_set> signal_sets;
+  std::mutex mutex;
+  std::deque<std::function<void()>> posted_callbacks;
+  std::atomic<bool> is_stopped = false;
+  std::atomic<bool> is_waiting = false;
+  std::optional<SignalThread> signal_thread;
 };
 
-EventLoop::EventLoop() : state_(std::make_unique<State>()) {
-  if (!state_->timer_descriptor.is_open()) {
-    throw_system_error("cannot create a timerfd");
-  }
-  state_->timer_watcher =
-      std::make_unique<DescriptorWatcher>(*this, state_->timer_descriptor.get());
-  state_->wait_for_timers();
-}
+EventLoop::EventLoop() : state_(std::make_unique<State>()) {}
 
 EventLoop::~EventLoop() = default;
 
-void EventLoop::run() {
-  state_->io_context.run();
-  state_->io_context.restart();
+void EventLoop::run(std::optional<Duration> tick) {
+  State& state = *state_;
+  while (!state.is_stopped) {
+    state.wait_for_events(tick);
+    while (!state.is_stopped && state.poller.dispatch_event()) {
+    }
+    state.fire_due_timers();
+    state.run_posted_callbacks();
+  }
+  // The thread that called stop() has left it before the loop can be destroyed.
+  const std::scoped_lock lock(state.mutex);
+  state.is_stopped = false;
 }
 
 void EventLoop::run_for(Duration duration) {
@@ -109,27 +122,24 @@ void EventLoop::run_for(Duration duration) {
   run();
 }
 
-void EventLoop::stop() { state_->io_context.stop(); }
-
-void EventLoop::post(std::function<void()> callback) {
-  asio::post(state_->io_context, std::move(callback));
+void EventLoop::stop() {
+  const std::scoped_lock lock(state_->mutex);
+  state_->is_stopped = true;
+  state_->interrupt_wait();
 }
+
+void EventLoop::post(std::function<void()> callback) { state_->post(std::move(callback)); }
 
 void EventLoop::watch_signals(std::initializer_list<int> signal_numbers,
                               const std::function<void(int)>& callback) {
-  asio::signal_set& signals = state_->signal_sets.emplace_back(state_->io_context);
-  for (const int signal_number : signal_numbers) {
-    signals.add(signal_number);
-    // Asio omits SA_RESTART, without which the blocking calls of any thread could fail with EINTR.
-    struct sigaction action{};
-    sigaction(signal_number, nullptr, &action);
-    action.sa_flags |= SA_RESTART;
-    sigaction(signal_number, &action, nullptr);
-  }
-  wait_for_signal(signals, callback);
+  State& state = *state_;
+  SignalThread& thread = state.signal_thread ? *state.signal_thread : state.signal_thread.emplace();
+  thread.watch_signals(signal_numbers, [&state, callback](int signal_number) {
+    state.post([callback, signal_number] { callback(signal_number); });
+  });
 }
 
-asio::io_context& EventLoop::get_io_context() { return state_->io_context; }
+Poller& EventLoop::get_poller() { return state_->poller; }
 
 Timer::Timer(EventLoop& loop, std::function<void(TimePoint)> callback)
     : loop_(loop), callback_(std::move(callback)) {}
@@ -149,7 +159,6 @@ void Timer::set_deadline(TimePoint deadline) {
     // A past deadline queues behind the timers that are already due, so it cannot starve them.
     queue_key_ = {std::max(deadline, state.batch_time), state.next_sequence++};
     state.timers.emplace(queue_key_, this);
-    state.arm_timer_descriptor();
   }
 }
 

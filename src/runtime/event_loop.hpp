@@ -4,14 +4,13 @@
 #include <functional>
 #include <initializer_list>
 #include <memory>
+#include <optional>
 
 #include "runtime/clock.hpp"
 
-namespace asio {
-class io_context;  // NOLINT(readability-identifier-naming)
-}
-
 namespace cedarline::runtime {
+
+class Poller;
 
 /// Runs callbacks on one thread. Only post() and stop() may be called from other threads. The loop
 /// outlives everything that is constructed with it. An exception from a callback leaves run().
@@ -21,7 +20,9 @@ class EventLoop {
   ~EventLoop();
 
   /// Each returns after stop(), even one that came before the call, and may be called again.
-  void run();
+  /// With a `tick`, nothing wakes the thread while a timer is due within that time, so a loop whose
+  /// timers all fall on ticks handles its input in batches.
+  void run(std::optional<Duration> tick = std::nullopt);
   void run_for(Duration duration);
   void stop();
 
@@ -31,11 +32,13 @@ class EventLoop {
   void watch_signals(std::initializer_list<int> signal_numbers,
                      const std::function<void(int)>& callback);
 
-  asio::io_context& get_io_context();
-
  private:
+  friend class DescriptorWatcher;
   friend class Timer;
   struct State;
+
+  Poller& get_poller();
+
   std::unique_ptr<State> state_;
 };
 

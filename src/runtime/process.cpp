@@ -169,15 +169,6 @@ std::optional<int> ChildProcess::wait_for_exit(Duration timeout) {
   return exit_status_;
 }
 
-int ChildProcess::terminate(Duration timeout) {
-  send_signal(SIGTERM);
-  // A stopped process handles no signal.
-  send_signal(SIGCONT);
-  wait_for_exit(timeout);
-  send_signal(SIGKILL);
-  return reap_child();
-}
-
 int ChildProcess::reap_child() {
   if (!exit_status_) {
     int status = 0;

@@ -50,9 +50,6 @@ class ChildProcess {
   std::optional<int> poll_exit() { return wait_for_exit(Duration{}); }
   std::optional<int> wait_for_exit(Duration timeout);
 
-  /// Sends SIGTERM, and SIGKILL after `timeout`. Returns the exit status.
-  int terminate(Duration timeout);
-
  private:
   int reap_child();
 

@@ -75,6 +75,18 @@ Duration measure_queue_delay(msghdr& header, Duration backlog_age) {
   return delay < 0s || delay > backlog_age + timestamp_tolerance ? Duration{} : delay;
 }
 
+bool send_unbatched(const Descriptor& socket, const Address& destination, std::uint32_t source_ip,
+                    ByteView datagram) {
+  if (source_ip == 0) {
+    const sockaddr_in address = to_socket_address(destination);
+    return sendto(socket.get(), datagram.data(), datagram.size(), 0,
+                  reinterpret_cast<const sockaddr*>(&address), sizeof(address)) >= 0;
+  }
+  MessageBuffers buffers;
+  const msghdr header = buffers.prepare_send(destination, source_ip, datagram);
+  return sendmsg(socket.get(), &header, 0) >= 0;
+}
+
 Descriptor bind_udp_socket(const TransportOptions& options) {
   Descriptor socket = open_socket(SOCK_DGRAM);
   if (!socket.is_open()) {
@@ -162,9 +174,7 @@ void UdpSocket::receive_batch() {
 void UdpSocket::send_datagram(const Address& destination, ByteView datagram) {
   const std::uint32_t source_ip = find_local_ip(destination);
   if (!send_batch_) {
-    MessageBuffers buffers;
-    const msghdr header = buffers.prepare_send(destination, source_ip, datagram);
-    if (sendmsg(socket_.get(), &header, 0) < 0) {
+    if (!send_unbatched(socket_, destination, source_ip, datagram)) {
       ++transport_.counters_.dropped_send_count;
       forget_local_ip(destination);
     }

@@ -25,12 +25,13 @@ TEST(ChildProcess, MissingProgramIsAnError) {
   EXPECT_THROW(ChildProcess({.command = {"/nonexistent/program"}}), std::system_error);
 }
 
-TEST(ChildProcess, TerminatesAStoppedChild) {
+TEST(ChildProcess, ReportsAFatalSignalButNotAStop) {
   ChildProcess child({.command = {"sleep", "60"}});
   EXPECT_EQ(getpgid(child.get_pid()), getpgrp());
   child.send_signal(SIGSTOP);
   EXPECT_EQ(child.poll_exit(), std::nullopt);
-  EXPECT_EQ(child.terminate(30s), 128 + SIGTERM);
+  child.send_signal(SIGKILL);
+  EXPECT_EQ(child.wait_for_exit(30s), 128 + SIGKILL);
 }
 
 TEST(ChildProcess, SignalReachesItsWholeProcessGroup) {

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include <fmt/format.h>
-#include <asio/io_context.hpp>
 
 #include "base/check.hpp"
 #include "config/network_file.hpp"
@@ -102,17 +101,6 @@ class Worker {
   runtime::Timer status_timer_;
 };
 
-/// After any work the process sleeps outside epoll_wait, so packets wake it at most once a tick.
-void run_on_ticks(runtime::EventLoop& loop) {
-  asio::io_context& io_context = loop.get_io_context();
-  while (!io_context.stopped()) {
-    io_context.run_one();
-    io_context.poll();
-    const TimePoint now = runtime::read_boot_clock();
-    std::this_thread::sleep_for(round_up_to_tick(now) - now);
-  }
-}
-
 TimePoint wait_for_start_time(const RunControl& control) {
   while (control.warm_up_start.load() == no_deadline) {
     std::this_thread::sleep_for(start_poll_interval);
@@ -157,7 +145,7 @@ void run_worker(const WorkerArguments& arguments) {
   const WorkerContext context{plan, workload, layout,      status,         table.get_host_slots(),
                               loop, recorder, delay_queue, message_socket, random};
   Worker worker(context, table.get_control(), hosts);
-  run_on_ticks(loop);
+  loop.run(Tick(1));
   recorder.close_file();
 }
 
