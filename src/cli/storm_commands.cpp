@@ -1,9 +1,9 @@
 // The subcommands that run a scenario on real processes.
 #include "cli/commands.hpp"
 #include "cli/scenario_arguments.hpp"
+#include "harness/swarm/launcher.hpp"
 #include "harness/swarm/layout.hpp"
 #include "harness/swarm/runs.hpp"
-#include "harness/swarm/worker.hpp"
 
 namespace cedarline::cli {
 namespace {
@@ -104,11 +104,9 @@ void add_swarm_command(CLI::App& app) {
 
 void add_swarm_worker_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(harness::worker_command_name)->group("");
-  const auto arguments = std::make_shared<harness::WorkerArguments>();
-  command.add_option("plan", arguments->plan_file)->required();
-  command.add_option("worker", arguments->worker_index)->required();
-  command.add_option("host", arguments->standalone_host);
-  command.callback([arguments] { harness::run_worker(*arguments); });
+  const auto plan_file = std::make_shared<std::filesystem::path>();
+  command.add_option("plan", *plan_file)->required();
+  command.callback([plan_file] { harness::run_launcher(*plan_file); });
 }
 
 }  // namespace cedarline::cli

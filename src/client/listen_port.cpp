@@ -10,8 +10,6 @@
 namespace cedarline::client {
 namespace {
 
-/// Holds a supernode's traffic through a stall of the network thread, such as a slow fsync.
-constexpr int socket_buffer_size = 1 << 20;
 /// The previous run has released the directory lock, so it is about to release its sockets.
 constexpr Duration stored_port_timeout = 100ms;
 
@@ -47,7 +45,7 @@ std::unique_ptr<runtime::SocketTransport> open_transport(runtime::EventLoop& loo
   const auto bind_port = [&](std::uint16_t port, Duration timeout) {
     runtime::TransportOptions transport{.address = {address->ip, port},
                                         .batches_sends = true,
-                                        .socket_buffer_size = socket_buffer_size,
+                                        .socket_buffer_size = runtime::peer_socket_buffer_size,
                                         .bind_timeout = timeout};
     transport.tcp_connections_max += attachments_max * options.supernode.capacity;
     return std::make_unique<runtime::SocketTransport>(loop, transport);

@@ -59,10 +59,7 @@ std::vector<std::string> merge_environment(const std::vector<std::string>& overr
     setpgid(0, 0);
   }
   if (launch.options.dies_with_parent) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (getppid() != launch.parent_pid) {
-      _exit(EXIT_FAILURE);
-    }
+    die_with_parent(launch.parent_pid);
   }
   for (int target = 0; target <= STDERR_FILENO; ++target) {
     if (launch.standard_streams[target] >= 0) {
@@ -173,9 +170,21 @@ int ChildProcess::reap_child() {
   if (!exit_status_) {
     int status = 0;
     TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0));
-    exit_status_ = WIFEXITED(status) ? WEXITSTATUS(status) : signal_status_base + WTERMSIG(status);
+    exit_status_ = to_exit_status(status);
   }
   return *exit_status_;
+}
+
+void die_with_parent(pid_t parent_pid) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent_pid) {
+    _exit(EXIT_FAILURE);
+  }
+}
+
+int to_exit_status(int wait_status) {
+  return WIFEXITED(wait_status) ? WEXITSTATUS(wait_status)
+                                : signal_status_base + WTERMSIG(wait_status);
 }
 
 std::filesystem::path get_executable_path() {

@@ -59,6 +59,12 @@ class ChildProcess {
   std::optional<int> exit_status_;
 };
 
+/// Makes a new child get SIGKILL when its parent exits. Exits if `parent_pid` already has.
+void die_with_parent(pid_t parent_pid);
+
+/// Converts the status from waitpid to the exit status, or 128 plus the fatal signal.
+int to_exit_status(int wait_status);
+
 /// The absolute path of the running program.
 std::filesystem::path get_executable_path();
 

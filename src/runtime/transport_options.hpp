@@ -6,6 +6,9 @@
 
 namespace cedarline::runtime {
 
+/// Holds a supernode's traffic through a stall of the network thread, such as a slow fsync.
+inline constexpr int peer_socket_buffer_size = 1 << 20;
+
 struct TransportOptions {
   /// IP 0 binds every interface. Port 0 takes a port that is free on both UDP and TCP.
   Address address;

@@ -4,18 +4,24 @@
 
 namespace cedarline::harness {
 
-DelayQueue::DelayQueue(runtime::EventLoop& loop, ProcessRecorder& recorder)
-    : recorder_(recorder), timer_(loop, [this](TimePoint now) {
+DelayQueue::DelayQueue(runtime::EventLoop& loop, ProcessRecorder& recorder, Duration tick)
+    : recorder_(recorder), tick_(tick), timer_(loop, [this](TimePoint now) {
         released_sockets_.clear();
         send_due_packets(now);
       }) {}
 
 void DelayQueue::send_packet(TimePoint time, Socket socket, const Endpoint& destination,
                              ByteView datagram) {
-  // Rounding down offsets the wait for the receiving shard's next tick.
-  time = round_up_to_tick(time - Tick(1));
-  packets_.emplace(time, Packet{std::move(socket), destination, to_bytes(datagram)});
-  timer_.set_deadline(std::min(timer_.get_deadline(), time));
+  // Rounding down offsets the wait for the receiver's next tick.
+  time = round_down_to_tick(time, tick_);
+  const auto [entry, is_new] = batches_.try_emplace(time);
+  Batch& batch = entry->second;
+  if (is_new) {
+    std::swap(batch, spare_batch_);
+    timer_.set_deadline(std::min(timer_.get_deadline(), time));
+  }
+  batch.packets.push_back({std::move(socket), destination, datagram.size()});
+  batch.datagrams.insert(batch.datagrams.end(), datagram.begin(), datagram.end());
 }
 
 void DelayQueue::release_socket(Socket socket) {
@@ -24,19 +30,26 @@ void DelayQueue::release_socket(Socket socket) {
 }
 
 void DelayQueue::send_due_packets(TimePoint now) {
-  auto entry = packets_.begin();
-  for (; entry != packets_.end() && entry->first <= now; ++entry) {
-    recorder_.add_action(now, entry->first);
-    entry->second.socket->send(entry->second.destination, entry->second.datagram);
+  while (!batches_.empty() && batches_.begin()->first <= now) {
+    auto& [time, batch] = *batches_.begin();
+    ByteView datagrams = batch.datagrams;
+    for (const Packet& packet : batch.packets) {
+      recorder_.add_action(now, time);
+      packet.socket->send(packet.destination, datagrams.first(packet.size));
+      datagrams = datagrams.subspan(packet.size);
+    }
+    batch.packets.clear();
+    batch.datagrams.clear();
+    spare_batch_ = std::move(batch);
+    batches_.erase(batches_.begin());
   }
-  packets_.erase(packets_.begin(), entry);
-  timer_.set_deadline(packets_.empty() ? no_deadline : packets_.begin()->first);
+  timer_.set_deadline(batches_.empty() ? no_deadline : batches_.begin()->first);
 }
 
 void DelayQueue::flush_packets(Duration timeout) {
   const TimePoint deadline = runtime::read_boot_clock() + timeout;
-  while (!packets_.empty() && packets_.begin()->first <= deadline) {
-    std::this_thread::sleep_for(packets_.begin()->first - runtime::read_boot_clock());
+  while (!batches_.empty() && batches_.begin()->first <= deadline) {
+    std::this_thread::sleep_for(batches_.begin()->first - runtime::read_boot_clock());
     send_due_packets(runtime::read_boot_clock());
   }
 }

@@ -15,7 +15,7 @@ class DelayQueue {
  public:
   using Socket = std::shared_ptr<runtime::SocketTransport>;
 
-  DelayQueue(runtime::EventLoop& loop, ProcessRecorder& recorder);
+  DelayQueue(runtime::EventLoop& loop, ProcessRecorder& recorder, Duration tick);
 
   /// The packet keeps `socket` open, because a packet in flight outlives its sender.
   void send_packet(TimePoint time, Socket socket, const Endpoint& destination, ByteView datagram);
@@ -29,13 +29,22 @@ class DelayQueue {
   struct Packet {
     Socket socket;
     Endpoint destination;
-    Bytes datagram;
+    std::size_t size = 0;
+  };
+
+  /// The packets of one tick, with their datagrams back to back.
+  struct Batch {
+    std::vector<Packet> packets;
+    Bytes datagrams;
   };
 
   void send_due_packets(TimePoint now);
 
   ProcessRecorder& recorder_;
-  absl::btree_multimap<TimePoint, Packet> packets_;
+  Duration tick_;
+  absl::btree_map<TimePoint, Batch> batches_;
+  /// The buffers of the batch last sent, for reuse.
+  Batch spare_batch_;
   std::vector<Socket> released_sockets_;
   runtime::Timer timer_;
 };

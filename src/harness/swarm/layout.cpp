@@ -60,6 +60,11 @@ std::uint32_t count_hosts_per_machine(const Deployment& deployment, const Popula
   return (population.get_host_count() + machine_count - 1) / machine_count;
 }
 
+std::string WorkerAssignment::get_name() const {
+  return standalone_host ? fmt::format("peer-{}", *standalone_host)
+                         : fmt::format("shard-{}", index);
+}
+
 Layout::Layout(const Deployment& deployment, const ProcessPlan& processes, const Scenario& scenario,
                const Population& population)
     : deployment_(deployment),
@@ -114,6 +119,20 @@ std::vector<DeviceIndex> Layout::list_shard_hosts(std::uint32_t machine,
 
 std::vector<DeviceIndex> Layout::list_standalone_hosts(std::uint32_t machine) const {
   return list_hosts(machine, 0, 1, true);
+}
+
+std::vector<WorkerAssignment> Layout::list_workers(std::uint32_t machine) const {
+  std::vector<WorkerAssignment> workers;
+  std::uint32_t index = 0;
+  for (; index < processes_.shard_count; ++index) {
+    if (!list_shard_hosts(machine, index).empty()) {
+      workers.push_back({index});
+    }
+  }
+  for (const DeviceIndex host : list_standalone_hosts(machine)) {
+    workers.push_back({index++, host});
+  }
+  return workers;
 }
 
 Address Layout::get_host_address(DeviceIndex host) const {

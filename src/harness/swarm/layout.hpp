@@ -1,6 +1,8 @@
 // Where each host of a run lives: its machine, process and addresses.
 #pragma once
 
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/address.hpp"
@@ -46,12 +48,22 @@ struct ProcessPlan {
   bool packs_eligible_peers = false;
 };
 
+struct WorkerAssignment {
+  /// In the WorkerTable. For a shard it is also the shard's number.
+  std::uint32_t index = 0;
+  std::optional<DeviceIndex> standalone_host;
+
+  std::string get_name() const;
+};
+
 class Layout {
  public:
   /// The arguments outlive the layout. Throws InputError if the hosts do not fit.
   Layout(const Deployment& deployment, const ProcessPlan& processes, const Scenario& scenario,
          const Population& population);
 
+  /// Returns the shards of `machine` that have hosts, and then its standalone hosts.
+  std::vector<WorkerAssignment> list_workers(std::uint32_t machine) const;
   std::vector<DeviceIndex> list_shard_hosts(std::uint32_t machine, std::uint32_t shard) const;
   /// Returns the hosts of `machine` that have a process of their own.
   std::vector<DeviceIndex> list_standalone_hosts(std::uint32_t machine) const;

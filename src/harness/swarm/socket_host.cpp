@@ -18,10 +18,9 @@ void stop_process_until(TimePoint wake_time) {
   sigevent event{};
   event.sigev_notify = SIGEV_SIGNAL;
   event.sigev_signo = SIGCONT;
-  const Duration expiry = wake_time.time_since_epoch();
   // The timer repeats, because its first SIGCONT may precede the SIGSTOP.
   const itimerspec setting{.it_interval = {.tv_nsec = Duration(10ms).count()},
-                           .it_value = {.tv_sec = expiry / 1s, .tv_nsec = (expiry % 1s).count()}};
+                           .it_value = runtime::to_timespec(wake_time.time_since_epoch())};
   timer_t timer{};
   if (timer_create(CLOCK_BOOTTIME, &event, &timer) != 0 ||
       timer_settime(timer, TIMER_ABSTIME, &setting, nullptr) != 0) {
@@ -54,6 +53,7 @@ SocketHost::SocketHost(const WorkerContext& context, DeviceIndex index)
 
 DelayQueue::Socket SocketHost::open_socket(MappingId mapping) {
   runtime::TransportOptions options{.address = address_,
+                                    .socket_buffer_size = runtime::peer_socket_buffer_size,
                                     .bind_timeout = runtime::process_exit_timeout};
   if (mapping != listening_mapping) {
     options = {.address = {address_.ip, 0}, .accepts_tcp = false};
@@ -127,9 +127,12 @@ void SocketHost::handle_timeout(TimePoint now) {
 // A timer that is overdue keeps its deadline, so that other inputs neither starve it nor hide its
 // lag.
 void SocketHost::finish_input() {
-  slot_ = {host_.get_state(), now_ - context_.workload.measurement_start};
+  // Only one of several machines can lose power and rejoin.
+  if (!context_.plan.deployment.is_loopback()) {
+    slot_ = {host_.get_state(), now_ - context_.workload.measurement_start};
+  }
   if (timer_.get_deadline() > now_) {
-    due_time_ = round_up_to_tick(std::max(host_.poll_timeout(), now_));
+    due_time_ = round_up_to_tick(std::max(host_.poll_timeout(), now_), context_.tick);
     timer_.set_deadline(due_time_);
   }
 }

@@ -21,6 +21,7 @@ constexpr Duration progress_interval = 5s;
 constexpr Duration start_timeout = 10min;
 /// From the announcement of the start time until the workers have constructed their hosts.
 constexpr Duration start_delay = 300ms;
+constexpr Duration start_delay_per_worker = 3ms;
 constexpr Duration exit_timeout = 60s;
 
 constexpr auto phase_labels =
@@ -46,7 +47,8 @@ class Supervisor {
       throw std::runtime_error(fmt::format("the processes were not ready within {} s; see {}",
                                            start_timeout / 1s, plan_.get_log_directory().string()));
     }
-    return read_boot_clock() + start_delay;
+    return read_boot_clock() + start_delay +
+           start_delay_per_worker * static_cast<int>(workers_.get_worker_count());
   }
 
   void run_phases(TimePoint warm_up_start) {

@@ -1,12 +1,7 @@
 #include "harness/swarm/worker.hpp"
 
-#include <thread>
-
 #include <fmt/format.h>
 
-#include "base/check.hpp"
-#include "config/network_file.hpp"
-#include "harness/scenario/parser.hpp"
 #include "harness/swarm/message_codec.hpp"
 #include "harness/swarm/socket_host.hpp"
 #include "runtime/files.hpp"
@@ -14,8 +9,8 @@
 namespace cedarline::harness {
 namespace {
 
-constexpr Duration start_poll_interval = 100ms;
-constexpr Duration status_interval = 1s;
+/// Counting reads every host, most of which are otherwise idle and out of the CPU caches.
+constexpr Duration status_interval = 2500ms;
 /// After the measured period, the status decides when a phase ends.
 constexpr Duration final_status_interval = 250ms;
 /// Holds the burst of messages that follows the death of all supernodes at once.
@@ -101,51 +96,36 @@ class Worker {
   runtime::Timer status_timer_;
 };
 
-TimePoint wait_for_start_time(const RunControl& control) {
-  while (control.warm_up_start.load() == no_deadline) {
-    std::this_thread::sleep_for(start_poll_interval);
-  }
-  return control.warm_up_start;
-}
-
 }  // namespace
 
-void run_worker(const WorkerArguments& arguments) {
-  const RunPlan plan = load_run_plan(arguments.plan_file);
-  Scenario scenario = parse_scenario(plan.scenario_toml, arguments.plan_file.string());
-  const overlay::NetworkConfig network = config::load_network_file(plan.get_network_file());
-  const WorkerTable table{runtime::Descriptor(STDIN_FILENO)};
-  CEDARLINE_CHECK(arguments.worker_index < table.get_statuses().size());
-  WorkerStatus& status = table.get_statuses()[arguments.worker_index];
-  status.is_ready = true;
-
-  const Workload workload(std::move(scenario), plan.options, network,
-                          wait_for_start_time(table.get_control()));
-  const Layout layout(plan.deployment, plan.processes, workload.scenario, workload.population);
-  const std::optional<DeviceIndex> standalone_host = arguments.standalone_host;
-  const std::vector<DeviceIndex> hosts =
-      standalone_host ? std::vector{*standalone_host}
-                      : layout.list_shard_hosts(plan.machine_index, arguments.worker_index);
-  const std::string part_name =
-      standalone_host
-          ? fmt::format(
-                "peer-{}-{}", *standalone_host,
-                table.get_host_slots()[layout.get_local_index(*standalone_host)].state.boot_count)
-          : fmt::format("shard-{}", arguments.worker_index);
+void run_worker(const RunPlan& plan, const Workload& workload, const Layout& layout,
+                const WorkerTable& table, const WorkerAssignment& assignment) {
+  WorkerStatus& status = table.get_statuses()[assignment.index];
+  std::string part_name = assignment.get_name();
+  std::vector<DeviceIndex> hosts;
+  if (const std::optional<DeviceIndex> host = assignment.standalone_host) {
+    hosts = {*host};
+    part_name +=
+        fmt::format("-{}", table.get_host_slots()[layout.get_local_index(*host)].state.boot_count);
+  } else {
+    hosts = layout.list_shard_hosts(plan.machine_index, assignment.index);
+  }
+  const Duration tick = choose_tick(workload.scenario.link);
 
   runtime::EventLoop loop;
   ProcessRecorder recorder(loop, plan.get_part_path(part_name), plan.make_header(),
-                           workload.measurement_start, standalone_host ? 60s : 10s);
-  DelayQueue delay_queue(loop, recorder);
+                           workload.measurement_start, assignment.standalone_host ? 60s : 10s);
+  DelayQueue delay_queue(loop, recorder, tick);
   runtime::SocketTransport message_socket(loop, {.address = layout.get_message_address(hosts.at(0)),
                                                  .accepts_tcp = false,
                                                  .socket_buffer_size = message_buffer_size,
                                                  .bind_timeout = runtime::process_exit_timeout});
   crypto::SecureRandom random;
-  const WorkerContext context{plan, workload, layout,      status,         table.get_host_slots(),
-                              loop, recorder, delay_queue, message_socket, random};
+  const WorkerContext context{
+      plan, workload, layout,      tick,           status, table.get_host_slots(),
+      loop, recorder, delay_queue, message_socket, random};
   Worker worker(context, table.get_control(), hosts);
-  loop.run(Tick(1));
+  loop.run(tick);
   recorder.close_file();
 }
 

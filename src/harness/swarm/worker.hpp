@@ -1,24 +1,14 @@
 #pragma once
 
-#include <filesystem>
 #include <optional>
 
-#include "harness/history/record.hpp"
+#include "harness/swarm/run_plan.hpp"
+#include "harness/swarm/worker_table.hpp"
 
 namespace cedarline::harness {
 
-/// The hidden subcommand that runs run_worker.
-inline constexpr const char* worker_command_name = "swarm-worker";
-
-struct WorkerArguments {
-  std::filesystem::path plan_file;
-  /// In the WorkerTable. For a shard it is also the shard's number.
-  std::uint32_t worker_index = 0;
-  std::optional<DeviceIndex> standalone_host;
-};
-
-/// Runs one shard or standalone host until the run has finished. Standard input is the descriptor
-/// of the WorkerTable.
-void run_worker(const WorkerArguments& arguments);
+/// Runs one shard or standalone host until the run has finished.
+void run_worker(const RunPlan& plan, const Workload& workload, const Layout& layout,
+                const WorkerTable& table, const WorkerAssignment& assignment);
 
 }  // namespace cedarline::harness

@@ -12,6 +12,7 @@ struct WorkerContext {
   const RunPlan& plan;
   const Workload& workload;
   const Layout& layout;
+  Duration tick;
   WorkerStatus& status;
   std::span<HostSlot> host_slots;
   runtime::EventLoop& loop;

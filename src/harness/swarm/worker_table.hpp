@@ -16,11 +16,12 @@ struct alignas(8) RunControl {
   /// Workers begin the drain on their own clock, and the read-back when they see it here.
   std::atomic<Phase> phase = Phase::warm_up;
   std::uint32_t worker_count = 0;
+  /// The one field that the launcher writes.
+  std::atomic<bool> is_launcher_ready = false;
 };
 
 /// Written by one worker, and then by the process that replaces it.
 struct alignas(8) WorkerStatus {
-  std::atomic<bool> is_ready = false;
   /// The process is about to kill itself, and its HostState is final.
   std::atomic<bool> is_restarting = false;
   /// The phase to which `has_open_work` refers.
@@ -31,7 +32,7 @@ struct alignas(8) WorkerStatus {
   std::atomic<std::uint32_t> supernode_count = 0;
 };
 
-/// Written by the host's worker after each input.
+/// Written by the host's worker before it kills itself and, on many machines, after each input.
 struct HostSlot {
   HostState state;
   /// As in Record::time.
