@@ -110,7 +110,7 @@ def draw_curves(group: Group, results: Results) -> Figure:
     for panel_index, columns in enumerate(group.curves, 1):
         axes = figure.add_subplot(panel_row_count, min(2, len(group.curves)), panel_index)
         for column in columns:
-            points = sorted((reports[0]["scenario"]["population"]["online"], max(values))
+            points = sorted((reports[0]["scenario"]["online"], max(values))
                             for reports in results.values()
                             if "scenario" in reports[0]
                             and (values := list_values(reports, column)))

@@ -22,7 +22,7 @@ constexpr Duration totals_interval = 1s;
 constexpr std::uint32_t hosts_per_thread_min = 5000;
 /// Of the eligible hosts, only a sample is metered, because each keeps its own presence records.
 constexpr double metered_host_interval_min = 8;
-constexpr double metered_hosts_max = 1500;
+constexpr double metered_hosts_max = 240;
 
 overlay::NetworkConfig create_network_config(const Scenario& scenario,
                                              const directory::DirectoryKeys& keys) {
