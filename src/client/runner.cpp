@@ -18,6 +18,8 @@ constexpr std::uint32_t supernode_uplink_kbps_max = 100'000'000;
 
 /// Bounds a handover that finds no other supernode.
 constexpr Duration leave_timeout = 10s;
+/// From a command's submission until the peer stops waiting for the disk, so that it can reply.
+constexpr Duration storage_timeout = (command_timeout + reply_deadline) / 2;
 constexpr Duration shutdown_poll_interval = 5ms;
 
 /// These bound the memory behind a handler that has stopped returning.
@@ -51,7 +53,8 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
 Client::Runner::Runner(ClientOptions options)
     : options_(std::move(options)),
       config_(make_peer_config(options_)),
-      state_store_(options_.state_directory, std::bind_front(&Runner::report_warning, this)),
+      state_store_(options_.state_directory, std::bind_front(&Runner::report_warning, this),
+                   std::bind_front(&Runner::get_storage_deadline, this)),
       transport_(client::open_transport(network_loop_, options_)),
       password_hasher_(network_loop_, crypto::get_sodium_suite(),
                        [this] { driver_.update_timer(); }),
@@ -119,19 +122,19 @@ void Client::Runner::post_command(Command command, ReplyCallback callback) {
     callback(make_shutdown_refusal());
     return;
   }
-  network_loop_.post(
-      [this, command = std::move(command), callback = std::move(callback)]() mutable {
-        if (phase_ != Phase::running) {
-          callback(make_shutdown_refusal());
-        } else if (command.kind == CommandKind::get_status) {
-          callback({.status = get_status()});
-        } else {
-          const CommandId id{++command_count_};
-          open_commands_.emplace(id, std::move(callback));
-          peer_.handle_command(runtime::read_boot_clock(), id, std::move(command));
-          driver_.update_timer();
-        }
-      });
+  network_loop_.post([this, command = std::move(command), callback = std::move(callback),
+                      submission_time = runtime::read_boot_clock()]() mutable {
+    if (phase_ != Phase::running) {
+      callback(make_shutdown_refusal());
+    } else if (command.kind == CommandKind::get_status) {
+      callback({.status = get_status()});
+    } else {
+      const CommandId id{++command_count_};
+      open_commands_.emplace(id, OpenCommand{std::move(callback), submission_time});
+      peer_.handle_command(runtime::read_boot_clock(), id, std::move(command));
+      driver_.update_timer();
+    }
+  });
 }
 
 void Client::Runner::post_audio_frame(CallId call_id, Bytes frame) {
@@ -152,6 +155,11 @@ void Client::Runner::post_handler(std::function<void()> handler) {
   });
 }
 
+TimePoint Client::Runner::get_storage_deadline() const {
+  return open_commands_.empty() ? no_deadline
+                                : open_commands_.begin()->second.submission_time + storage_timeout;
+}
+
 Status Client::Runner::get_status() const {
   Status status = peer_.get_status();
   status.local_address = to_string(transport_->get_local_address());
@@ -169,7 +177,7 @@ Status Client::Runner::get_status() const {
 
 void Client::Runner::handle_reply(CommandId id, const Reply& reply) {
   if (const auto entry = open_commands_.extract(id)) {
-    entry.mapped()(reply);
+    entry.mapped().callback(reply);
   }
 }
 

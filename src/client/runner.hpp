@@ -34,12 +34,18 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
  private:
   enum class Phase : std::uint8_t { running, answering_commands, leaving_network, stopped };
 
+  struct OpenCommand {
+    ReplyCallback callback;
+    TimePoint submission_time;
+  };
+
   void handle_reply(CommandId id, const Reply& reply) override;
   void handle_event(const Event& event) override;
   void handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) override;
   void handle_trace(const overlay::Trace& trace) override;
 
   Status get_status() const;
+  TimePoint get_storage_deadline() const;
   void track_call(const Event& event);
   void report_warning(const std::string& message);
   void advance_shutdown(TimePoint now);
@@ -50,6 +56,8 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   /// It precedes `peer_`, whose construction can queue a warning.
   std::atomic<std::size_t> queued_handler_count_ = 0;
   runtime::EventLoop network_loop_;
+  /// It precedes `state_store_`, which reads it through get_storage_deadline.
+  std::map<CommandId, OpenCommand> open_commands_;
   runtime::FileStateStore state_store_;
   std::unique_ptr<runtime::SocketTransport> transport_;
   crypto::SecureRandom random_;
@@ -57,7 +65,6 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   peer::Peer peer_;
   runtime::NodeDriver driver_;
 
-  std::map<CommandId, ReplyCallback> open_commands_;
   std::uint64_t command_count_ = 0;
   std::optional<CallId> connected_call_;
   overlay::MediaPathChanged media_path_;
