@@ -15,6 +15,7 @@ enum class DatagramType : std::uint8_t {
   refusal,           ///< The replica is overloaded.
   status_request,
   status_reply,
+  redirect,  ///< The replica is not serving, and names one that is.
 };
 
 }  // namespace cedarline::directory

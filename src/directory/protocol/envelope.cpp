@@ -105,6 +105,11 @@ void write_refusal(wire::Writer& writer, std::uint64_t request_nonce, Duration r
                token);
 }
 
+void write_redirect(wire::Writer& writer, std::uint64_t request_nonce, std::uint8_t replica_index) {
+  wire::write_header(writer, wire::Family::directory, DatagramType::redirect);
+  writer.write(request_nonce, replica_index);
+}
+
 std::optional<AnswerEnvelope> parse_answer(ByteView datagram) {
   const auto type = parse_type(datagram);
   if (!type) {
@@ -124,6 +129,9 @@ std::optional<AnswerEnvelope> parse_answer(ByteView datagram) {
     case DatagramType::refusal:
       answer.retry_after = std::chrono::milliseconds(reader.read<std::uint32_t>());
       answer.token = reader.read<AdmissionToken>();
+      break;
+    case DatagramType::redirect:
+      answer.replica_index = reader.read<std::uint8_t>();
       break;
     default:
       return std::nullopt;

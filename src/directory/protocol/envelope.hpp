@@ -60,13 +60,14 @@ struct RequestEnvelope {
   ByteView ciphertext;
 };
 
-/// A reply, cookie or refusal. `type` selects the fields that are set.
+/// A reply, cookie, refusal or redirect. `type` selects the fields that are set.
 struct AnswerEnvelope {
   DatagramType type{};
   std::uint64_t request_nonce = 0;
   std::uint64_t cookie = 0;
   Duration retry_after{};
   AdmissionToken token;
+  std::uint8_t replica_index = 0;
   std::uint64_t nonce = 0;
   ByteView associated_data;
   ByteView ciphertext;
@@ -94,6 +95,7 @@ void write_reply(wire::Writer& writer, const crypto::Suite& suite, const crypto:
 void write_cookie(wire::Writer& writer, std::uint64_t request_nonce, std::uint64_t cookie);
 void write_refusal(wire::Writer& writer, std::uint64_t request_nonce, Duration retry_after,
                    const AdmissionToken& token);
+void write_redirect(wire::Writer& writer, std::uint64_t request_nonce, std::uint8_t replica_index);
 std::optional<AnswerEnvelope> parse_answer(ByteView datagram);
 std::optional<ByteView> decrypt_reply(const crypto::Suite& suite, const crypto::Key& key,
                                       const AnswerEnvelope& reply, PlaintextBuffer& buffer);

@@ -34,7 +34,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
               crypto::get_sodium_suite(), crypto::SecureRandom()(), *this, store),
         report_timer_(loop_, [this](TimePoint now) { exchange_state(now); }) {
     while (front_ends_.size() < initial_config_.thread_count) {
-      front_ends_.emplace_back(core_, front_ends_.size(), initial_config_, is_caught_up_);
+      front_ends_.emplace_back(core_, front_ends_.size(), initial_config_, state_, is_caught_up_);
     }
   }
 

@@ -33,17 +33,20 @@ runtime::SocketTransport bind_transport(runtime::EventLoop& loop, const ReplicaC
 }  // namespace
 
 FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const ReplicaConfig& config,
-                           const std::atomic<bool>& is_caught_up)
+                           const SupervisorState& state, const std::atomic<bool>& is_caught_up)
     : policy_(config.policy),
       transport_(bind_transport(loop_, config)),
+      redirector_(state, transport_),
       front_end_(core, index, policy_, transport_, random_),
       driver_(loop_, front_end_) {
   transport_.set_receiver([&](TimePoint now, const runtime::ReceivedDatagram& datagram) {
     if (is_caught_up) {
       front_end_.set_queue_delay(now - datagram.arrival_time);
       driver_.handle_datagram(now, datagram.source, datagram.bytes);
-      schedule_sleep(datagram.arrival_time);
+    } else {
+      redirector_.handle_datagram(now, datagram.source, datagram.bytes);
     }
+    schedule_sleep(datagram.arrival_time);
   });
 }
 
@@ -83,6 +86,14 @@ void FrontEndLoop::post_refresh(const Policy& policy) {
     policy_ = policy;
     statistics_.store(front_end_.get_statistics());
   });
+}
+
+RedirectLoop::RedirectLoop(const ReplicaConfig& config, const SupervisorState& state)
+    : transport_(bind_transport(loop_, config)), redirector_(state, transport_) {
+  transport_.set_receiver([this](TimePoint now, const runtime::ReceivedDatagram& datagram) {
+    redirector_.handle_datagram(now, datagram.source, datagram.bytes);
+  });
+  thread_.emplace(loop_);
 }
 
 }  // namespace cedarline::directory

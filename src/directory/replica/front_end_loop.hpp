@@ -5,7 +5,9 @@
 
 #include "crypto/secure_random.hpp"
 #include "directory/core/front_end.hpp"
+#include "directory/replica/redirector.hpp"
 #include "directory/replica/service_state.hpp"
+#include "runtime/loop_thread.hpp"
 #include "runtime/node_driver.hpp"
 
 namespace cedarline::directory {
@@ -14,9 +16,10 @@ namespace cedarline::directory {
 /// of a replica by source address.
 class FrontEndLoop {
  public:
-  /// Datagrams are dropped unless `is_caught_up`. Throws InputError if the address cannot be bound.
+  /// Clients are redirected unless `is_caught_up`. Throws InputError if the address cannot be
+  /// bound.
   FrontEndLoop(DirectoryCore& core, std::uint32_t index, const ReplicaConfig& config,
-               const std::atomic<bool>& is_caught_up);
+               const SupervisorState& state, const std::atomic<bool>& is_caught_up);
 
   void run_until_stopped(const std::stop_token& stop_token);
 
@@ -34,12 +37,26 @@ class FrontEndLoop {
   crypto::SecureRandom random_;
   runtime::EventLoop loop_;
   runtime::SocketTransport transport_;
+  Redirector redirector_;
   FrontEnd front_end_;
   runtime::NodeDriver driver_;
   Guarded<DirectoryStatistics> statistics_;
   TimePoint last_arrival_time_;
   bool is_sleep_scheduled_ = false;
   std::atomic<std::uint32_t> posted_answer_count_ = 0;
+};
+
+/// Redirects the clients of a replica that has no store, on a thread of its own.
+class RedirectLoop {
+ public:
+  /// Throws InputError if the address cannot be bound.
+  RedirectLoop(const ReplicaConfig& config, const SupervisorState& state);
+
+ private:
+  runtime::EventLoop loop_;
+  runtime::SocketTransport transport_;
+  Redirector redirector_;
+  std::optional<runtime::LoopThread> thread_;
 };
 
 }  // namespace cedarline::directory

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "directory/replica/client_service.hpp"
+#include "directory/replica/front_end_loop.hpp"
 
 namespace cedarline::directory {
 
@@ -22,6 +23,7 @@ void SystemStoreIo::serve_from_store(const OpenCallback& report_open,
 }
 
 void SystemStoreIo::download_store(std::uint32_t source_index, const std::stop_token& stop_token) {
+  const RedirectLoop redirect_loop(service_.config.load(), state_);
   const DataDirectory& data_directory = state_.data_directory;
   const fs::path download_path = data_directory.reset_scratch_path("store");
   const absl::Cleanup remove_download = [&] {

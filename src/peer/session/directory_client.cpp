@@ -195,6 +195,8 @@ void DirectoryClient::handle_answer(TimePoint now, ByteView datagram) {
       handle_reply(now, id, transmission, *answer);
     } else if (answer->type == DatagramType::cookie) {
       handle_cookie(now, id, transmission, answer->cookie);
+    } else if (answer->type == DatagramType::redirect) {
+      handle_redirect(now, exchange, transmission.path, answer->replica_index);
     } else {
       handle_refusal(now, id, transmission, *answer);
     }
@@ -240,6 +242,16 @@ void DirectoryClient::handle_cookie(TimePoint now, RequestId id, const Transmiss
       other.accepts_cookie = false;
     }
     exchange.next_step_time = now + get_retransmit_timeout(path);
+  }
+}
+
+// The schedule is unchanged, so a forged or outdated redirect costs one datagram.
+void DirectoryClient::handle_redirect(TimePoint now, Exchange& exchange, Path path,
+                                      std::uint8_t replica_index) {
+  if (replica_index < context_.config.network.replicas.size() &&
+      !std::exchange(exchange.is_redirected, true)) {
+    path.replica_index = replica_index;
+    transmit_request(now, exchange, path, exchange.request.requires_direct_udp ? udp_cookie_ : 0);
   }
 }
 

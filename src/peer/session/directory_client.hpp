@@ -85,6 +85,7 @@ class DirectoryClient final : private link::Handler {
     std::size_t step_index = 0;
     std::uint8_t first_replica_index = 0;
     std::uint8_t refusal_count = 0;
+    bool is_redirected = false;
     TimePoint next_step_time;
     /// Reported if the deadline passes.
     directory::Failure failure{ErrorCode::unavailable};
@@ -103,6 +104,7 @@ class DirectoryClient final : private link::Handler {
                     const directory::AnswerEnvelope& reply);
   void handle_cookie(TimePoint now, RequestId id, const Transmission& transmission,
                      std::uint64_t cookie);
+  void handle_redirect(TimePoint now, Exchange& exchange, Path path, std::uint8_t replica_index);
   void handle_refusal(TimePoint now, RequestId id, const Transmission& transmission,
                       const directory::AnswerEnvelope& refusal);
 

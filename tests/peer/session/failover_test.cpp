@@ -49,6 +49,29 @@ TEST(FailoverTest, ServiceResumesWithinOneSecondOfLosingTheLeader) {
   }
 }
 
+TEST(FailoverTest, FollowsOneValidRedirectAtOnce) {
+  DistantWorld world(1);
+  SessionDevice& device = world.add_signed_in_device("ann");
+  std::vector<Packet> packets;
+  world.record_packets(device, packets, false);
+  device.restart_process();
+  const auto redirect_last_packet = [&](std::uint8_t replica_index) {
+    wire::Writer redirect;
+    directory::write_redirect(
+        redirect, directory::parse_request(packets.back().datagram).value().header.nonce,
+        replica_index);
+    device.handle_datagram(world.network.now, {}, redirect.get_view());
+  };
+  redirect_last_packet(3);
+  ASSERT_EQ(packets.size(), 1);
+  device.restart_process();
+  redirect_last_packet(2);
+  ASSERT_EQ(packets.size(), 3);
+  EXPECT_EQ(packets.back().destination.address, world.cluster.config.network.replicas[2]);
+  redirect_last_packet(1);
+  EXPECT_EQ(packets.size(), 3);
+}
+
 TEST(FailoverTest, LearnsAndStoresTcpAndReturnsToUdp) {
   DistantWorld world(1);
   SessionDevice& device = world.add_signed_in_device("ann");
