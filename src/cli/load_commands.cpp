@@ -102,6 +102,8 @@ void add_load_command(CLI::App& app) {
   command.add_option("--instances", options->instance_count, "Generators that share the directory")
       ->check(CLI::Range(1, 10'000));
   command.add_option("--instance", options->instance_index, "This generator's index among them");
+  command.add_flag("--real-clients", options->uses_real_clients,
+                   "Run each resume in the production client, which retries until it is granted");
   command.add_flag("--wait-for-start", options->waits_for_start,
                    "After the enrolment, wait for a line on standard input");
   command.callback([=] {

@@ -22,6 +22,8 @@ struct LoadOptions {
 
   double sign_ins_per_second = 0;
   double password_share = 0;
+  /// Resumes run in the production client, which retries until it is granted.
+  bool uses_real_clients = false;
   double writes_per_second = 0;
   double permits_per_second = 0;
   double list_reads_per_second = 0;

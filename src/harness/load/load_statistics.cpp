@@ -71,6 +71,9 @@ void LoadStatistics::merge_from(const LoadStatistics& other) {
     std::ranges::transform(other.kinds_[index].counts, counts, counts.begin(), std::plus());
     latency.merge_from(other.kinds_[index].latency);
   }
+  for (const auto& [index, count] : other.success_counts_) {
+    success_counts_[index] += count;
+  }
   lag_.merge_from(other.lag_);
   add_write_gap(other.write_gap_max_);
   skipped_count_ += other.skipped_count_;
@@ -89,6 +92,7 @@ nlohmann::json LoadStatistics::to_json() const {
   sign_in_latency.merge_from(kinds_[to_underlying(OperationKind::password_sign_in)].latency);
   nlohmann::json json{{"sign_in_latency_ms", format_quantiles(sign_in_latency)},
                       {"generator_lag_ms", format_quantiles(lag_)},
+                      {"successes_by_end_interval", success_counts_},
                       {"skipped", skipped_count_},
                       {"write_gap_max_ms", write_gap_max_ / 1ms}};
   for (std::size_t index = 0; index < operation_kind_count; ++index) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include <nlohmann/json_fwd.hpp>
@@ -53,6 +54,8 @@ class LoadStatistics {
   void add_lag(Duration lag) { lag_.add_sample(lag); }
   /// `gap` is the time between two consecutive acknowledgements of writes.
   void add_write_gap(Duration gap) { write_gap_max_ = std::max(write_gap_max_, gap); }
+  /// `interval_index` is of the time at which the operation ended.
+  void count_success(std::int64_t interval_index) { ++success_counts_[interval_index]; }
   /// For an arrival that found no idle user.
   void count_skipped_arrival() { ++skipped_count_; }
   void merge_from(const LoadStatistics& other);
@@ -68,6 +71,7 @@ class LoadStatistics {
   };
 
   std::array<KindStatistics, operation_kind_count> kinds_;
+  std::map<std::int64_t, std::uint64_t> success_counts_;
   LatencyHistogram lag_;
   Duration write_gap_max_{};
   std::uint64_t skipped_count_ = 0;

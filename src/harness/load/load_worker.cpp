@@ -2,6 +2,7 @@
 
 #include <numeric>
 #include <random>
+#include <thread>
 
 #include <fmt/core.h>
 
@@ -12,7 +13,7 @@
 namespace cedarline::harness {
 namespace {
 
-constexpr Duration tick_interval = 500us;
+constexpr Duration tick_interval = 1ms;
 /// A closed loop adapts its concurrency to this latency, so that it does not overload the
 /// directory.
 constexpr Duration closed_loop_latency_target = 150ms;
@@ -50,8 +51,9 @@ LoadWorker::LoadWorker(const LoadOptions& options, std::uint32_t thread_index)
       users_(create_users(options, thread_index)),
       activity_(users_.size(), std::uint64_t{1} << 40, options.zipf_exponent),
       requests_(loop_, options.network.replicas, random_),
-      operations_(options, requests_, random_, std::bind_front(&LoadWorker::handle_outcome, this)) {
-}
+      clients_(options, loop_, random_),
+      operations_(options, requests_, clients_, random_,
+                  std::bind_front(&LoadWorker::handle_outcome, this)) {}
 
 void LoadWorker::handle_outcome(const Operation& operation, OperationOutcome outcome,
                                 std::string_view error) {
@@ -63,10 +65,18 @@ void LoadWorker::handle_outcome(const Operation& operation, OperationOutcome out
 }
 
 void LoadWorker::run_ticks(const std::function<bool(TimePoint)>& tick) {
-  runtime::Timer timer(loop_, [&](TimePoint now) {
+  TimePoint next_tick_time;
+  runtime::Timer timer(loop_, [&](TimePoint timer_time) {
+    // Waiting on the sockets instead would make a replica on this machine wake this thread for each
+    // answer, which clients on other machines do not cost it.
+    std::this_thread::sleep_for(next_tick_time - timer_time);
+    const TimePoint now = runtime::read_boot_clock();
+    next_tick_time = now + tick_interval;
+    clients_.handle_timeouts(now);
     requests_.retransmit_requests(now);
     if (tick(now)) {
-      timer.set_deadline(now + tick_interval);
+      // After the sockets have been flushed and read.
+      loop_.post([&] { timer.set_deadline(runtime::read_boot_clock()); });
     } else {
       loop_.stop();
     }
@@ -146,6 +156,10 @@ void LoadWorker::offer_load(TimePoint start_time, const IntervalSink& sink) {
   TimePoint last_write_time = start_time;
   record_outcome_ = [&](const Operation& operation, OperationOutcome outcome, Duration latency) {
     intervals[get_index(operation.scheduled_time)].add_operation(operation.kind, outcome, latency);
+    if (outcome == OperationOutcome::succeeded) {
+      intervals[get_index(operation.scheduled_time)].count_success(
+          get_index(operation.scheduled_time + latency));
+    }
     --outstanding_counts[get_index(operation.scheduled_time)];
     if (operation.kind == OperationKind::contact_write && outcome == OperationOutcome::succeeded) {
       const TimePoint now = operation.scheduled_time + latency;

@@ -37,6 +37,7 @@ class LoadWorker {
   ZipfPartition activity_;
   runtime::EventLoop loop_;
   RequestTable requests_;
+  ClientPool clients_;
   UserOperations operations_;
   /// Set by each phase.
   std::function<void(const Operation&, OperationOutcome, Duration latency)> record_outcome_;

@@ -3,45 +3,31 @@
 namespace cedarline::harness {
 namespace {
 
-/// Enough source ports for the kernel to spread them evenly over a replica's threads.
-constexpr std::size_t socket_count = 256;
-/// Lets one system call send many requests.
-constexpr std::uint32_t routes_per_socket = 24;
-constexpr int socket_buffer_size = 1 << 20;
 constexpr std::uint64_t nonces_per_request = 256;
 
 }  // namespace
 
 RequestTable::RequestTable(runtime::EventLoop& loop, std::vector<Address> replicas, Random& random)
-    : replicas_(std::move(replicas)), next_id_(random() * nonces_per_request) {
-  const std::uint32_t replica_ip = replicas_.at(0).ip;
-  const runtime::TransportOptions options{.address = {replica_ip >> 24 == 127 ? replica_ip : 0, 0},
-                                          .accepts_tcp = false,
-                                          .batches_sends = true,
-                                          .socket_buffer_size = socket_buffer_size};
-  while (sockets_.size() < socket_count) {
-    sockets_.emplace_back(loop, options)
-        .set_receiver([this](TimePoint now, const runtime::ReceivedDatagram& datagram) {
-          handle_datagram(now, datagram.bytes);
-        });
-  }
-}
+    : replicas_(std::move(replicas)),
+      sockets_(loop, replicas_.at(0), std::bind_front(&RequestTable::handle_datagram, this)),
+      next_id_(random() * nonces_per_request) {}
 
 void RequestTable::send_request(LoadRequest request) {
   const std::uint64_t id = next_id_ += nonces_per_request;
-  transmit_request(id, entries_[id] = {.request = std::move(request)});
+  Entry& entry = entries_[id] = {.request = std::move(request)};
+  transmit_request(id, entry, entry.request.route);
   timers_[0].emplace_back(runtime::read_boot_clock() + retransmission_gaps[0], id);
 }
 
-void RequestTable::transmit_request(std::uint64_t id, Entry& entry) {
+void RequestTable::transmit_request(std::uint64_t id, Entry& entry, std::size_t replica_number) {
+  entry.last_replica_index = static_cast<std::uint8_t>(replica_number % replicas_.size());
   const LoadRequest& request = entry.request;
   wire::Writer datagram = directory::encode_request(
       suite_, request.key, {id + entry.transmission_count++, entry.cookie, request.token},
       request.plaintext);
   datagram.pad_to(directory::reply_overhead + request.reply_size_max);
-  sockets_[request.route / routes_per_socket % socket_count].send(
-      {replicas_[(request.route + entry.step) % replicas_.size()], Protocol::udp},
-      datagram.get_view());
+  sockets_.get_socket(request.route)
+      .send({replicas_[entry.last_replica_index], Protocol::udp}, datagram.get_view());
 }
 
 void RequestTable::retransmit_requests(TimePoint now) {
@@ -59,7 +45,7 @@ void RequestTable::retransmit_requests(TimePoint now) {
       }
       if (entry.step < last_step) {
         ++entry.step;
-        transmit_request(id, entry);
+        transmit_request(id, entry, entry.request.route + entry.step);
       }
       timers_[entry.step].emplace_back(
           now + (entry.step < last_step ? retransmission_gaps[entry.step] : expiry_check_interval),
@@ -81,7 +67,11 @@ void RequestTable::handle_datagram(TimePoint now, ByteView datagram) {
     finish_request(id, OperationOutcome::timed_out);
   } else if (answer->type == directory::DatagramType::cookie) {
     if (std::exchange(entry.cookie, answer->cookie) != answer->cookie) {
-      transmit_request(id, entry);
+      transmit_request(id, entry, entry.last_replica_index);
+    }
+  } else if (answer->type == directory::DatagramType::redirect) {
+    if (!std::exchange(entry.is_redirected, true)) {
+      transmit_request(id, entry, answer->replica_index);
     }
   } else if (answer->type == directory::DatagramType::refusal) {
     finish_request(id, OperationOutcome::refused);
@@ -94,7 +84,11 @@ void RequestTable::handle_datagram(TimePoint now, ByteView datagram) {
 }
 
 void RequestTable::finish_request(std::uint64_t id, OperationOutcome outcome, ByteView plaintext) {
-  entries_.extract(id).mapped().request.handle_answer(outcome, plaintext);
+  const auto node = entries_.extract(id);
+  const Entry& entry = node.mapped();
+  answered_route_ = entry.request.route - entry.request.route % LoadSockets::routes_per_socket +
+                    entry.last_replica_index;
+  entry.request.handle_answer(outcome, plaintext);
 }
 
 }  // namespace cedarline::harness

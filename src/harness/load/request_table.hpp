@@ -7,8 +7,8 @@
 
 #include "base/random.hpp"
 #include "directory/protocol/plaintext.hpp"
+#include "harness/load/load_sockets.hpp"
 #include "harness/load/load_statistics.hpp"
-#include "runtime/socket_transport.hpp"
 
 namespace cedarline::harness {
 
@@ -17,7 +17,7 @@ struct LoadRequest {
   Bytes plaintext;
   std::size_t reply_size_max = directory::short_reply_size_max;
   directory::AdmissionToken token;
-  /// Selects the socket and the first replica. The requests of one operation share it.
+  /// Selects the socket and the first replica.
   std::uint32_t route = 0;
   TimePoint deadline;
   /// `plaintext` is set only if the outcome is `succeeded`.
@@ -33,6 +33,9 @@ class RequestTable {
   /// Consecutive routes go to different replicas, mostly from the same socket.
   std::uint32_t allocate_route() { return next_route_++; }
   void send_request(LoadRequest request);
+  /// During LoadRequest::handle_answer: the route for the operation's next request. Like a client,
+  /// it keeps its socket and goes to the replica that answered.
+  std::uint32_t get_answered_route() const { return answered_route_; }
   /// To be called about once a millisecond.
   void retransmit_requests(TimePoint now);
   std::size_t size() const { return entries_.size(); }
@@ -47,19 +50,22 @@ class RequestTable {
     LoadRequest request;
     std::uint64_t cookie = 0;
     std::uint8_t step = 0;
+    std::uint8_t last_replica_index = 0;
+    bool is_redirected = false;
     std::uint8_t transmission_count = 0;
   };
 
-  void transmit_request(std::uint64_t id, Entry& entry);
+  void transmit_request(std::uint64_t id, Entry& entry, std::size_t replica_number);
   void handle_datagram(TimePoint now, ByteView datagram);
   void finish_request(std::uint64_t id, OperationOutcome outcome, ByteView plaintext = {});
 
   const crypto::Suite& suite_ = crypto::get_sodium_suite();
   std::vector<Address> replicas_;
-  std::deque<runtime::SocketTransport> sockets_;
+  LoadSockets sockets_;
   /// A nonce is the id of its request plus the number of the transmission.
   std::uint64_t next_id_;
   std::uint32_t next_route_ = 0;
+  std::uint32_t answered_route_ = 0;
   absl::node_hash_map<std::uint64_t, Entry> entries_;
   /// The due times and ids of each step, in order.
   std::array<std::deque<std::pair<TimePoint, std::uint64_t>>, retransmission_gaps.size() + 1>

@@ -68,10 +68,11 @@ void set_busy(const Operation& operation, bool is_busy) {
 
 }  // namespace
 
-UserOperations::UserOperations(const LoadOptions& options, RequestTable& requests, Random& random,
-                               Observer observer)
+UserOperations::UserOperations(const LoadOptions& options, RequestTable& requests,
+                               ClientPool& clients, Random& random, Observer observer)
     : options_(options),
       requests_(requests),
+      clients_(clients),
       random_(random),
       observer_(std::move(observer)),
       popularity_(options.account_count - written_contact_count, std::uint64_t{1} << 40,
@@ -83,7 +84,7 @@ void UserOperations::start_operation(Operation operation) {
   set_busy(operation, true);
   switch (operation.kind) {
     case OperationKind::resume:
-      send_resume(operation);
+      options_.uses_real_clients ? start_client(operation) : send_resume(operation);
       break;
     case OperationKind::password_sign_in:
       request_challenge(operation);
@@ -177,7 +178,9 @@ void UserOperations::request_challenge(const Operation& operation) {
   request.mutable_get_challenge();
   send_request(operation, {.key = key, .plaintext = wire::serialize_message(request)},
                [this, operation, key](ByteView body) {
-                 send_password(operation, key, parse_response(body).challenge());
+                 Operation next_step = operation;
+                 next_step.route = requests_.get_answered_route();
+                 send_password(next_step, key, parse_response(body).challenge());
                  return false;
                });
 }
@@ -210,16 +213,39 @@ void UserOperations::send_sign_in(const Operation& operation, LoadRequest reques
   request.reply_size_max = directory::grant_reply_size_max;
   send_request(operation, std::move(request), [this, &user, keys](ByteView body) {
     const auto grant = directory::parse_grant(body);
-    check_answer(grant && grant->device.has_value() == (user.device.id == 0),
-                 "the grant is malformed");
-    const crypto::TicketClaims& claims = grant->ticket.claims;
-    check_answer(
-        claims == crypto::TicketClaims{user.id, claims.epoch, keys.exchange_key, keys.signing_key},
-        "the ticket names another user or other keys");
-    check_answer(verify_ticket(grant->ticket), "the ticket's signature is invalid");
-    accept_grant(user, *grant);
+    check_answer(grant.has_value(), "the grant is malformed");
+    check_grant(user, *grant, keys);
     return true;
   });
+}
+
+void UserOperations::check_grant(LoadUser& user, const directory::SignInGrant& grant,
+                                 const directory::SessionPublicKeys& keys) {
+  check_answer(grant.device.has_value() == (user.device.id == 0),
+               "only the grant of a password sign-in has a device");
+  const crypto::TicketClaims& claims = grant.ticket.claims;
+  check_answer(
+      claims == crypto::TicketClaims{user.id, claims.epoch, keys.exchange_key, keys.signing_key},
+      "the ticket names another user or other keys");
+  check_answer(verify_ticket(grant.ticket), "the ticket's signature is invalid");
+  accept_grant(user, grant);
+}
+
+void UserOperations::start_client(const Operation& operation) {
+  LoadUser& user = *operation.user;
+  const directory::SessionPublicKeys keys = draw_session_keys();
+  user.session.id = 0;
+  ++user.epoch_uncertainty;
+  clients_.start_resume({format_user_name(user.index), user.device, user.resume_counter++}, keys,
+                        [this, operation, keys](const directory::SignInGrant* grant) {
+                          try {
+                            check_answer(grant != nullptr, "the resume was refused for good");
+                            check_grant(*operation.user, *grant, keys);
+                            finish_operation(operation, OperationOutcome::succeeded);
+                          } catch (const WrongAnswer& error) {
+                            finish_operation(operation, OperationOutcome::wrong, error.what());
+                          }
+                        });
 }
 
 void UserOperations::write_contact(const Operation& operation) {

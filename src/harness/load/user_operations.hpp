@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "directory/protocol/session_request.hpp"
+#include "harness/load/client_pool.hpp"
 #include "harness/load/load_options.hpp"
 #include "harness/load/request_table.hpp"
 #include "harness/workload/population.hpp"
@@ -45,8 +46,8 @@ class UserOperations {
   /// `error` describes a wrong answer.
   using Observer = std::function<void(const Operation&, OperationOutcome, std::string_view error)>;
 
-  UserOperations(const LoadOptions& options, RequestTable& requests, Random& random,
-                 Observer observer);
+  UserOperations(const LoadOptions& options, RequestTable& requests, ClientPool& clients,
+                 Random& random, Observer observer);
 
   void start_operation(Operation operation);
 
@@ -67,6 +68,9 @@ class UserOperations {
                         std::string_view error = {});
 
   void send_resume(const Operation& operation);
+  void start_client(const Operation& operation);
+  void check_grant(LoadUser& user, const directory::SignInGrant& grant,
+                   const directory::SessionPublicKeys& keys);
   void request_challenge(const Operation& operation);
   void send_password(const Operation& operation, const directory::RequestKey& key,
                      const directory::proto::Challenge& challenge);
@@ -85,6 +89,7 @@ class UserOperations {
   const crypto::Suite& suite_ = crypto::get_sodium_suite();
   const LoadOptions& options_;
   RequestTable& requests_;
+  ClientPool& clients_;
   Random& random_;
   Observer observer_;
   ZipfPartition popularity_;
