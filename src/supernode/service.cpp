@@ -3,23 +3,17 @@
 #include "supernode/index/presence_index.hpp"
 #include "supernode/relay/call_router.hpp"
 #include "supernode/relay/relay.hpp"
-#include "supernode/tunnel/directory_tunnel.hpp"
 
 namespace cedarline::supernode {
 
 struct Service::Components {
   Components(overlay::Context& context, overlay::SupernodeHost& host)
-      : relay(context, host),
-        call_router(context, host, relay),
-        tunnel(context),
-        presence_index(context, host) {}
+      : relay(context, host), call_router(context, host, relay), presence_index(context, host) {}
 
   Relay relay;
   CallRouter call_router;
-  DirectoryTunnel tunnel;
   PresenceIndex presence_index;
-  std::array<overlay::SupernodeComponent*, 4> by_priority{&relay, &call_router, &tunnel,
-                                                          &presence_index};
+  std::array<overlay::SupernodeComponent*, 3> by_priority{&relay, &call_router, &presence_index};
 };
 
 Service::Service(overlay::Context& context, link::Port& attachment_port, PoolGossip& gossip,
@@ -37,10 +31,7 @@ void Service::start_draining(TimePoint now) {
 }
 
 void Service::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
-  const auto header = wire::parse_header(datagram);
-  if (header && header->family == wire::Family::tunnel) {
-    components_->tunnel.handle_datagram(now, source, datagram);
-  } else if (CallRouter::is_signal(datagram)) {
+  if (CallRouter::is_signal(datagram)) {
     components_->call_router.handle_datagram(now, source, datagram);
   } else {
     components_->relay.handle_datagram(now, source, datagram);

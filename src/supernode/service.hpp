@@ -17,7 +17,7 @@ class Service final : public overlay::Component, private AttachmentHost::Listene
   AttachmentHost& get_host() { return host_; }
   void start_draining(TimePoint now);
 
-  /// Takes the datagrams of the families relay and tunnel.
+  /// Takes the datagrams of wire::Family::relay.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
   void handle_change(TimePoint now, overlay::Change change) override;

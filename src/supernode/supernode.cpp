@@ -46,6 +46,7 @@ Supernode::Supernode(overlay::Context& context, overlay::DirectoryService& direc
       directory_(directory),
       attachments_(attachments),
       attachment_port_(context.links, link::Channel::attachment_server, *this),
+      tunnel_(context),
       election_(context.config, context.random, context.state_store),
       reachability_(context),
       gossip_(context,
@@ -69,6 +70,8 @@ void Supernode::handle_datagram(TimePoint now, const Endpoint& source, ByteView 
     const bool was_reachable = reachability_.is_reachable();
     reachability_.handle_datagram(source, datagram);
     tick_time_ = reachability_.is_reachable() == was_reachable ? tick_time_ : now;
+  } else if (header && header->family == wire::Family::tunnel) {
+    tunnel_.handle_datagram(now, source, datagram);
   } else if (service_) {
     service_->handle_datagram(now, source, datagram);
   } else {
@@ -346,6 +349,8 @@ void Supernode::stop_serving(TimePoint now) {
 }
 
 void Supernode::update_role(TimePoint now) {
+  tunnel_.set_forwarding(service_ != nullptr);
+  tunnel_.set_directory_reachable(reporter_.is_directory_reachable());
   Role role = Role::client;
   if (service_) {
     role = service_->get_host().is_draining() ? Role::draining : Role::supernode;

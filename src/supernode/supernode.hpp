@@ -8,6 +8,7 @@
 #include "supernode/election/role_reporter.hpp"
 #include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/pool_gossip.hpp"
+#include "supernode/tunnel/directory_tunnel.hpp"
 
 namespace cedarline::supernode {
 
@@ -62,6 +63,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   overlay::DirectoryService& directory_;
   overlay::AttachmentService& attachments_;
   link::Port attachment_port_;
+  DirectoryTunnel tunnel_;
   Election election_;
   Reachability reachability_;
   PoolGossip gossip_;

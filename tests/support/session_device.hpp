@@ -29,7 +29,8 @@ class SessionDevice final : public Node,
     get_session().handle_change(get_time(), overlay::Change::started);
   }
 
-  void start_tunnel() { process_->tunnel.emplace(process_->context); }
+  void start_tunnel() { process_->tunnel.emplace(process_->context).set_forwarding(true); }
+  supernode::DirectoryTunnel& get_tunnel() { return process_->tunnel.value(); }
   peer::Session& get_session() { return process_->session; }
   overlay::Context& get_context() { return process_->context; }
   bool is_signed_in() { return get_session().get_session() != nullptr; }

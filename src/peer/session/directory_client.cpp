@@ -56,6 +56,48 @@ DirectoryClient::RequestId DirectoryClient::send_request(TimePoint now, Director
   return request_count_;
 }
 
+void DirectoryClient::restart_request(TimePoint now, RequestId id) {
+  Exchange& exchange = exchanges_.at(id);
+  if (exchange.failure.code == ErrorCode::unavailable) {
+    exchange.request.schedule = urgent_schedule;
+    exchange.step_index = 0;
+    next_timeout_ = exchange.next_step_time = now;
+  }
+}
+
+void DirectoryClient::probe_supernodes(TimePoint now, std::size_t count, Duration timeout,
+                                       const ProbeCallback& callback) {
+  for (const Address& supernode : sample_supernodes_(count)) {
+    port_.send_request(now, port_.connect(now, supernode), link::Channel::tunnel_server, {},
+                       timeout, [callback](TimePoint now, std::optional<ByteView> response) {
+                         if (response) {
+                           callback(now, !response->empty());
+                         }
+                       });
+  }
+}
+
+void DirectoryClient::probe_replica(TimePoint now, Duration timeout,
+                                    const ProbeCallback& callback) {
+  // Each probe goes to the next replica, and so does a request that follows its answer.
+  preferred_replica_index_ = (preferred_replica_index_ + 1) % replica_rtts_.size();
+  send_request(now, create_probe_request(now + timeout, single_step_schedule),
+               [callback](TimePoint now, const DirectoryAnswer& answer) {
+                 if (!answer.failure) {
+                   callback(now, true);
+                 }
+               });
+}
+
+DirectoryRequest DirectoryClient::create_probe_request(TimePoint deadline,
+                                                       TransmissionSchedule schedule) const {
+  return {.key = {.type = DatagramType::probe_request,
+                  .key = context_.random.draw_bytes<sizeof(crypto::Key)>()},
+          .reply_size_max = 0,
+          .deadline = deadline,
+          .schedule = schedule};
+}
+
 TransmissionSchedule DirectoryClient::get_schedule(const Exchange& exchange) const {
   return context_.config.policy.jittered_backoff ? exchange.request.schedule : fixed_schedule;
 }
@@ -299,16 +341,11 @@ void DirectoryClient::learn_protocol(TimePoint now, Protocol answered_protocol) 
     return;
   }
   next_probe_time_ = now + probe_interval;
-  send_request(now,
-               {.key = {.type = DatagramType::probe_request,
-                        .key = context_.random.draw_bytes<sizeof(crypto::Key)>()},
-                .reply_size_max = 0,
-                .deadline = now + command_timeout,
-                .schedule = background_schedule,
-                .requires_direct_udp = true},
-               [this](TimePoint /*now*/, const DirectoryAnswer& answer) {
-                 is_udp_confirmed_ = !answer.failure;
-               });
+  DirectoryRequest probe = create_probe_request(now + command_timeout, background_schedule);
+  probe.requires_direct_udp = true;
+  send_request(now, std::move(probe), [this](TimePoint /*now*/, const DirectoryAnswer& answer) {
+    is_udp_confirmed_ = !answer.failure;
+  });
 }
 
 }  // namespace cedarline::peer

@@ -46,6 +46,7 @@ class DirectoryClient final : private link::Handler {
  public:
   using SupernodeSampler = std::function<std::vector<Address>(std::size_t count)>;
   using Callback = std::function<void(TimePoint now, const DirectoryAnswer& answer)>;
+  using ProbeCallback = std::function<void(TimePoint now, bool reaches_directory)>;
   /// Never 0.
   using RequestId = std::uint64_t;
 
@@ -55,6 +56,14 @@ class DirectoryClient final : private link::Handler {
   RequestId send_request(TimePoint now, DirectoryRequest request, Callback callback);
   /// Discards the callback.
   void cancel_request(RequestId id) { exchanges_.erase(id); }
+
+  /// Starts the transmissions of an unanswered request again, on urgent_schedule.
+  void restart_request(TimePoint now, RequestId id);
+
+  /// Each calls `callback` for every answer within `timeout`. A replica keeps no state for a probe.
+  void probe_supernodes(TimePoint now, std::size_t count, Duration timeout,
+                        const ProbeCallback& callback);
+  void probe_replica(TimePoint now, Duration timeout, const ProbeCallback& callback);
 
   /// Draws an ephemeral key for the requests of one password sign-in or account creation.
   directory::RequestKey create_password_request_key() const;
@@ -93,6 +102,7 @@ class DirectoryClient final : private link::Handler {
 
   void handle_message(TimePoint now, const link::Message& message) override;
 
+  DirectoryRequest create_probe_request(TimePoint deadline, TransmissionSchedule schedule) const;
   TransmissionSchedule get_schedule(const Exchange& exchange) const;
   void run_step(TimePoint now, Exchange& exchange);
   void transmit_request(TimePoint now, Exchange& exchange, const Path& path, std::uint64_t cookie);

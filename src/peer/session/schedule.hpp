@@ -47,6 +47,12 @@ inline constexpr auto silence_schedule = std::to_array<TransmissionStep>({
     {},
 });
 
+/// For a sign-in while nobody answers: connectivity probes then take the rest of its datagrams.
+inline constexpr auto disconnected_schedule =
+    std::to_array<TransmissionStep>({{.uses_other_protocol = true, .uses_tunnel = true}});
+
+inline constexpr std::array<TransmissionStep, 1> single_step_schedule{};
+
 /// For every request without Policy::jittered_backoff.
 inline constexpr auto fixed_schedule = std::to_array<TransmissionStep>(
     {{500ms}, {500ms, true}, {500ms}, {500ms, true}, {500ms}, {500ms, true}, {500ms}, {500ms}, {}});

@@ -14,6 +14,8 @@ namespace proto = directory::proto;
 constexpr auto backoff_bounds = std::to_array<Duration>({6s, 24s, 30s});
 /// The delay without Policy::jittered_backoff.
 constexpr Duration fixed_backoff = 1s;
+/// An attempt that ends within this time of a reconnection is repeated without a back-off.
+constexpr Duration reconnection_grace = 1s;
 
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
@@ -70,12 +72,21 @@ void SignIn::cancel_sign_in(TimePoint now) {
 }
 
 TimePoint SignIn::poll_timeout() const {
+  return progress_ && progress_->connectivity_probe
+             ? std::min(get_attempt_timer(), progress_->connectivity_probe->poll_timeout())
+             : get_attempt_timer();
+}
+
+TimePoint SignIn::get_attempt_timer() const {
   // An open request has the attempt's deadline, and reports why it failed.
   return progress_ && progress_->request == 0 ? progress_->timer : no_deadline;
 }
 
 void SignIn::handle_timeout(TimePoint now) {
-  if (poll_timeout() > now) {
+  if (progress_ && progress_->connectivity_probe) {
+    progress_->connectivity_probe->handle_timeout(now);
+  }
+  if (get_attempt_timer() > now) {
     return;
   }
   if (progress_->is_attempt_open) {
@@ -95,6 +106,28 @@ void SignIn::start_attempt(TimePoint now) {
   } else {
     progress_->challenge_request.set_is_retry(!progress_->command);
     send_password_step(now);
+  }
+}
+
+void SignIn::start_connectivity_probe(TimePoint now) {
+  if (!context_.config.policy.jittered_backoff) {
+    return;
+  }
+  if (!progress_->connectivity_probe) {
+    progress_->connectivity_probe = std::make_shared<ConnectivityProbe>(
+        client_, std::bind_front(&SignIn::handle_reconnection, this));
+  }
+  progress_->connectivity_probe->start_probing(now);
+}
+
+// The probes' phases spread the devices of a healed site over a second, and admission does the
+// rest.
+void SignIn::handle_reconnection(TimePoint now) {
+  progress_->reconnection_expiry = now + reconnection_grace;
+  if (progress_->request != 0) {
+    client_.restart_request(now, progress_->request);
+  } else if (!progress_->is_attempt_open && progress_->unanswered_attempt_count > 0) {
+    progress_->timer = now;
   }
 }
 
@@ -153,8 +186,12 @@ void SignIn::send_request(TimePoint now, DirectoryRequest request) {
   request.deadline = progress_->timer;
   request.attempt_kind = progress_->get_kind();
   request.token = progress_->token;
-  if (progress_->unanswered_attempt_count > 0) {
-    request.schedule = silence_schedule;
+  start_connectivity_probe(now);
+  if (progress_->unanswered_attempt_count > 0 && now >= progress_->reconnection_expiry) {
+    const auto& probe = progress_->connectivity_probe;
+    request.schedule = probe && probe->is_disconnected()
+                           ? TransmissionSchedule(disconnected_schedule)
+                           : silence_schedule;
   }
   progress_->request =
       client_.send_request(now, std::move(request), std::bind_front(&SignIn::handle_answer, this));
@@ -233,8 +270,9 @@ void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
   }
   Duration retry_after = failure.retry_after;
   if (retry_after == Duration{}) {
-    retry_after = draw_backoff();
+    retry_after = now < progress_->reconnection_expiry ? Duration(1ms) : draw_backoff();
   } else {
+    progress_->connectivity_probe.reset();
     progress_->unanswered_attempt_count = 0;
   }
   progress_->timer = now + retry_after;

@@ -6,6 +6,7 @@
 
 #include "directory/protocol/messages.pb.h"
 #include "directory/protocol/password.hpp"
+#include "peer/session/connectivity_probe.hpp"
 #include "peer/session/device_store.hpp"
 #include "peer/session/directory_client.hpp"
 
@@ -53,6 +54,10 @@ class SignIn {
     TimePoint timer;
     DirectoryClient::RequestId request = 0;
     std::uint32_t unanswered_attempt_count = 0;
+    /// Null without Policy::jittered_backoff.
+    std::shared_ptr<ConnectivityProbe> connectivity_probe;
+    /// Until this time, silence is put down to the disconnection that has just ended.
+    TimePoint reconnection_expiry = TimePoint::min();
 
     bool is_counter_stored = false;
     std::optional<directory::PasswordProof> proof;
@@ -65,6 +70,9 @@ class SignIn {
   };
 
   void start_attempt(TimePoint now);
+  TimePoint get_attempt_timer() const;
+  void start_connectivity_probe(TimePoint now);
+  void handle_reconnection(TimePoint now);
   void send_resume(TimePoint now);
   /// Sends the next request of a password sign-in, unless it waits for the proof.
   void send_password_step(TimePoint now);

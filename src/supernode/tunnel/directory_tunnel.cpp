@@ -18,6 +18,12 @@ DirectoryTunnel::DirectoryTunnel(overlay::Context& context)
       route_key_(context.random.draw_bytes<sizeof(crypto::ShortKey)>()) {}
 
 void DirectoryTunnel::handle_message(TimePoint now, const link::Message& message) {
+  if (message.request) {
+    // A connectivity probe. The response is empty unless this peer reaches the directory.
+    port_.send_response(now, *message.request,
+                        is_forwarding_ && is_directory_reachable_ ? Bytes{1} : Bytes{});
+    return;
+  }
   wire::Reader reader(message.payload);
   const std::size_t replica_index = reader.read<std::uint8_t>();
   const ByteView request = reader.read_remaining();
@@ -30,7 +36,8 @@ void DirectoryTunnel::handle_message(TimePoint now, const link::Message& message
                         total_burst_size};
   const auto size = static_cast<double>(request.size());
   RateLimiter& link_limiter = link_limiters_[to_underlying(message.link) % link_limiters_.size()];
-  if (context_.drops_forwarded_traffic || !link_limiter.try_consume(now, link_rate, size) ||
+  if (!is_forwarding_ || context_.drops_forwarded_traffic ||
+      !link_limiter.try_consume(now, link_rate, size) ||
       !total_limiter_.try_consume(now, total_rate, size)) {
     return;
   }

@@ -4,21 +4,22 @@
 
 #include "base/rate_limiter.hpp"
 #include "directory/protocol/tunnel.hpp"
-#include "overlay/supernode_services.hpp"
+#include "overlay/component.hpp"
 
 namespace cedarline::supernode {
 
 /// Forwards directory datagrams for clients that cannot reach a replica. It cannot read them, sends
 /// only to replicas and to validated links, and keeps no state for a request.
-class DirectoryTunnel final : public overlay::SupernodeComponent, private link::Handler {
+class DirectoryTunnel final : private link::Handler {
  public:
   explicit DirectoryTunnel(overlay::Context& context);
 
   /// Takes the datagrams of wire::Family::tunnel.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
-  void handle_timeout(TimePoint /*now*/) override {}
-  TimePoint poll_timeout() const override { return no_deadline; }
+  /// A peer that does not serve forwards nothing, but still answers connectivity probes.
+  void set_forwarding(bool is_forwarding) { is_forwarding_ = is_forwarding; }
+  void set_directory_reachable(bool is_reachable) { is_directory_reachable_ = is_reachable; }
 
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
@@ -30,6 +31,8 @@ class DirectoryTunnel final : public overlay::SupernodeComponent, private link::
   RateLimiter total_limiter_;
   /// Indexed by link id, modulo the size.
   std::array<RateLimiter, 256> link_limiters_;
+  bool is_forwarding_ = false;
+  bool is_directory_reachable_ = true;
 };
 
 }  // namespace cedarline::supernode

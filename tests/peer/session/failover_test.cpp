@@ -72,6 +72,77 @@ TEST(FailoverTest, FollowsOneValidRedirectAtOnce) {
   EXPECT_EQ(packets.size(), 3);
 }
 
+SessionDevice& add_cached_supernode(DistantWorld& world, SessionDevice& device) {
+  SessionDevice& supernode = world.add_device();
+  supernode.start_tunnel();
+  device.cached_supernodes.push_back(supernode.host.address);
+  return supernode;
+}
+
+void restart_in_partition(DistantWorld& world, SessionDevice& device, Duration duration) {
+  world.network.filter = [&](const Packet& packet) { return packet.source != device.host.address; };
+  device.restart_process();
+  world.network.run_for(duration);
+  world.network.filter = nullptr;
+}
+
+TEST(FailoverTest, DeviceThatStartsCutOffSignsInSoonAfterTheHeal) {
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    DistantWorld world(seed);
+    SessionDevice& device = world.add_signed_in_device("ann");
+    add_cached_supernode(world, device);
+    restart_in_partition(world, device, 1s + static_cast<int>(seed) * 3100ms);
+    EXPECT_TRUE(device.wait_until_signed_in(1500ms)) << "seed " << seed;
+  }
+}
+
+TEST(FailoverTest, SupernodeInsideThePartitionDoesNotEndTheProbing) {
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    DistantWorld world(seed);
+    SessionDevice& device = world.add_signed_in_device("ann");
+    add_cached_supernode(world, device);
+    SessionDevice& neighbor = add_cached_supernode(world, device);
+    neighbor.get_tunnel().set_directory_reachable(false);
+    const auto is_inside = [&](const Address& address) {
+      return address == device.host.address || address == neighbor.host.address;
+    };
+    world.network.filter = [&](const Packet& packet) {
+      return is_inside(packet.source) == is_inside(packet.destination.address);
+    };
+    device.restart_process();
+    world.network.run_for(60s);
+    world.network.filter = nullptr;
+    EXPECT_TRUE(device.wait_until_signed_in(1500ms)) << "seed " << seed;
+  }
+}
+
+TEST(FailoverTest, CutOffDeviceWithoutACacheProbesTheDirectory) {
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    DistantWorld world(seed);
+    SessionDevice& device = world.add_signed_in_device("ann");
+    restart_in_partition(world, device, 1s + static_cast<int>(seed) * 3100ms);
+    EXPECT_TRUE(device.wait_until_signed_in(6s)) << "seed " << seed;
+  }
+}
+
+TEST(FailoverTest, ConnectedDeviceKeepsItsBackoffWhileTheDirectoryIsSilent) {
+  DistantWorld world(1);
+  SessionDevice& device = world.add_signed_in_device("ann");
+  add_cached_supernode(world, device);
+  std::size_t datagram_count = 0;
+  world.network.filter = [&](const Packet& packet) {
+    const bool is_to_replica = world.cluster.is_replica(packet.destination.address);
+    datagram_count += is_to_replica ? 1 : 0;
+    return !is_to_replica;
+  };
+  device.attempt_count = 0;
+  device.restart_process();
+  world.network.run_for(5min);
+  EXPECT_LE(device.attempt_count, 25U);
+  // The first attempt has 14 transmissions, and each later one has 7.
+  EXPECT_LE(datagram_count, 7 * (device.attempt_count + 1));
+}
+
 TEST(FailoverTest, LearnsAndStoresTcpAndReturnsToUdp) {
   DistantWorld world(1);
   SessionDevice& device = world.add_signed_in_device("ann");

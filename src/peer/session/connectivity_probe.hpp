@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "peer/session/directory_client.hpp"
+
+namespace cedarline::peer {
+
+/// Tells a silent directory from a device that is cut off, during one sign-in.
+///
+/// If most of the cached supernodes answer, or one that reaches the directory answers at once, the
+/// network works: probing stops, and the back-off protects the directory. Otherwise the device
+/// probes until it finds a path to the directory, and its sign-in then need not wait for the
+/// back-off.
+class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe> {
+ public:
+  /// `handle_reconnection` is called when a path is found after several rounds without one.
+  ConnectivityProbe(DirectoryClient& client, std::function<void(TimePoint)> handle_reconnection)
+      : client_(client), handle_reconnection_(std::move(handle_reconnection)) {}
+
+  /// Starts to probe once a request that is sent now has been unanswered for a round.
+  void start_probing(TimePoint now);
+
+  /// Returns whether nobody has answered for several rounds.
+  bool is_disconnected() const;
+
+  void handle_timeout(TimePoint now);
+  TimePoint poll_timeout() const { return round_time_; }
+
+ private:
+  void handle_answer(TimePoint now, bool reaches_directory);
+
+  DirectoryClient& client_;
+  std::function<void(TimePoint)> handle_reconnection_;
+  TimePoint round_time_ = no_deadline;
+  /// Both since probing started.
+  std::uint32_t answer_count_ = 0;
+  std::uint32_t round_count_ = 0;
+};
+
+}  // namespace cedarline::peer
