@@ -23,6 +23,7 @@ struct SimulateArguments {
   ScenarioArguments scenario;
   std::optional<std::size_t> thread_count;
   std::uint64_t schedule_count = 0;
+  double supernode_core_share = 0;
   harness::DrawOptions draw;
   bool keeps_reports = false;
   bool omits_history = false;
@@ -72,6 +73,7 @@ int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments
   harness::SimulationOptions options = harness::get_default_simulation_options(
       scenario, arguments.scenario.get_workload_options(scenario));
   options.thread_count = arguments.thread_count.value_or(options.thread_count);
+  options.supernode_core_share = arguments.supernode_core_share;
   auto next_report_time = std::chrono::steady_clock::now() + progress_interval;
   options.report_progress = [&](const harness::SimulationProgress& progress) {
     if (const auto now = std::chrono::steady_clock::now(); now >= next_report_time) {
@@ -111,6 +113,10 @@ void add_simulate_command(CLI::App& app) {
       .add_option("--threads", arguments->thread_count,
                   "Threads to use; the history does not depend on it")
       ->check(CLI::Range(1, thread_count_max));
+  command
+      .add_option("--supernode-cpu", arguments->supernode_core_share,
+                  "The share of one core that each supernode has; by default it has no limit")
+      ->check(CLI::Range(0.001, 1.0));
   command.add_flag("--no-history", arguments->omits_history, "Write only the reports");
   CLI::Option* random_faults = command
                                    .add_option("--random-faults", arguments->schedule_count,

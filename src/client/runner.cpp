@@ -68,6 +68,12 @@ Client::Runner::Runner(ClientOptions options)
         audio::VoiceEngine::Callbacks{std::bind_front(&Runner::post_audio_frame, this),
                                       std::bind_front(&Runner::report_warning, this)});
   }
+  transport_->set_receiver([this](TimePoint now, const runtime::ReceivedDatagram& datagram) {
+    if (datagram.source.protocol == Protocol::udp) {
+      peer_.set_queue_delay(now, now - datagram.arrival_time);
+    }
+    driver_.handle_datagram(now, datagram.source, datagram.bytes);
+  });
   peer_.start(runtime::read_boot_clock());
   driver_.update_timer();
 }

@@ -44,6 +44,9 @@ class SupernodeHost {
   /// Returns the directory's latest estimate of the pool size; at least 1.
   virtual std::uint32_t get_supernode_count() const = 0;
 
+  /// Returns whether CPU time is so short that bulk presence work must wait.
+  virtual bool should_defer_presence(TimePoint /*now*/) const { return false; }
+
   /// Sets the reserved share of the relay's uplink budget, which the pool gossips as load.
   virtual void set_relay_utilization(double utilization) = 0;
 };

@@ -204,13 +204,21 @@ void Peer::prefetch_state(int depth) const {
   }
 }
 
+void Peer::set_queue_delay(TimePoint now, Duration delay) {
+  if (components_->supernode) {
+    components_->supernode->set_queue_delay(now, delay);
+  }
+}
+
 void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   components_->advance_uplink(now);
   const auto header = wire::parse_header(datagram);
   if (!header) {
     ++components_->drops.malformed;
   } else if (header->family == wire::Family::link) {
-    components_->links.handle_datagram(now, source, datagram);
+    if (!components_->supernode || components_->supernode->admit_link_datagram(now, header->type)) {
+      components_->links.handle_datagram(now, source, datagram);
+    }
   } else if (header->family == wire::Family::directory) {
     components_->session.handle_datagram(now, source, datagram);
   } else if (header->family == wire::Family::media) {

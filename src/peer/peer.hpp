@@ -36,6 +36,9 @@ class Peer final : public Node {
   /// the pointers that depth 0 has loaded.
   void prefetch_state(int depth) const;
 
+  /// States how long the next UDP datagram has waited in the socket. A supernode sheds load by it.
+  void set_queue_delay(TimePoint now, Duration delay);
+
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;

@@ -64,6 +64,19 @@ std::uint32_t Supernode::get_primary_client_count() const {
   return service_ ? service_->get_host().get_clients().get_primary_count() : 0;
 }
 
+void Supernode::set_queue_delay(TimePoint now, Duration delay) {
+  if (service_ && context_.config.policy.refuse_when_full) {
+    service_->get_host().get_queue_delay_meter().add_sample(now, delay);
+  }
+}
+
+bool Supernode::admit_link_datagram(TimePoint now, std::uint8_t type) const {
+  const bool is_handshake = type == to_underlying(link::DatagramType::hello) ||
+                            type == to_underlying(link::DatagramType::open);
+  return !is_handshake || !service_ ||
+         !service_->get_host().get_queue_delay_meter().should_drop_handshake(now);
+}
+
 void Supernode::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   const auto header = wire::parse_header(datagram);
   if (header && header->family == wire::Family::reachability) {

@@ -25,6 +25,10 @@ class Supernode final : public overlay::Component, private link::Handler {
   Role get_role() const { return role_; }
   std::uint32_t get_primary_client_count() const;
 
+  void set_queue_delay(TimePoint now, Duration delay);
+  /// Returns false for a handshake that must be dropped for lack of CPU time.
+  bool admit_link_datagram(TimePoint now, std::uint8_t type) const;
+
   /// Takes the datagrams of the families reachability, relay and tunnel.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 

@@ -39,6 +39,8 @@ void move_bytes(ByteView source, MutableByteView destination) {
   }
 }
 
+thread_local std::int64_t public_key_operation_count = 0;
+
 class ModelSuite final : public crypto::Suite {
  public:
   crypto::ExchangeKeyPair derive_exchange_keys(const Key& seed) const override {
@@ -47,6 +49,7 @@ class ModelSuite final : public crypto::Suite {
 
   std::optional<Key> compute_shared_secret(const crypto::ExchangeKeyPair& local_keys,
                                            const PublicKey& remote_key) const override {
+    ++public_key_operation_count;
     const auto [low_key, high_key] = std::minmax(local_keys.public_key, remote_key);
     return hash_parts(Purpose::shared_secret, {low_key, high_key});
   }
@@ -62,6 +65,7 @@ class ModelSuite final : public crypto::Suite {
 
   bool verify_signature(const PublicKey& key, ByteView message,
                         const crypto::Signature& signature) const override {
+    ++public_key_operation_count;
     return signature == sign_message({.public_key = key}, message);
   }
 
@@ -101,6 +105,8 @@ class ModelSuite final : public crypto::Suite {
 };
 
 }  // namespace
+
+std::int64_t get_public_key_operation_count() { return public_key_operation_count; }
 
 const crypto::Suite& get_model_suite() {
   static const ModelSuite suite;

@@ -8,4 +8,7 @@ namespace cedarline::harness {
 /// a changed message fails as it really would, but nothing is secret.
 const crypto::Suite& get_model_suite();
 
+/// Returns how many key exchanges and verifications the calling thread has made with that suite.
+std::int64_t get_public_key_operation_count();
+
 }  // namespace cedarline::harness

@@ -33,7 +33,7 @@ void HostActor::handle_packet(TimePoint now, const PacketHeader& header, ByteVie
     host_.handle_message(now,
                          std::bit_cast<HostMessage>(wire::Reader(datagram).read<EncodedMessage>()));
   } else if (port == listening_port) {
-    host_.handle_packet(now, listening_mapping, header.source, datagram);
+    deliver_packet(now, header.source, datagram);
   } else if (port >= mapped_port_count) {
     host_.handle_packet(now,
                         MappingId{newest_mapping_ - (newest_mapping_ - port) % mapped_port_count},
@@ -42,12 +42,29 @@ void HostActor::handle_packet(TimePoint now, const PacketHeader& header, ByteVie
   update_busy_count();
 }
 
+void HostActor::deliver_packet(TimePoint now, const Endpoint& source, ByteView datagram) {
+  if (!processor_ && world_.supernode_core_share > 0 && host_.get_role() == Role::supernode &&
+      now >= world_.workload.measurement_start) {
+    processor_ = std::make_unique<SimulatedProcessor>(world_.supernode_core_share);
+  }
+  if (processor_) {
+    processor_->enqueue_packet(now, source, datagram);
+    processor_->run_host(now, host_);
+  } else {
+    host_.handle_packet(now, listening_mapping, source, datagram);
+  }
+}
+
 void HostActor::handle_timeout(TimePoint now) {
   if (world_.phase >= Phase::drain && phase_ != world_.phase) {
     phase_ = world_.phase;
     host_.begin_phase(now, phase_);
   }
-  host_.handle_timeout(now);
+  if (processor_) {
+    processor_->run_host(now, host_);
+  } else {
+    host_.handle_timeout(now);
+  }
   update_busy_count();
 }
 
@@ -68,6 +85,9 @@ void HostActor::update_busy_count() {
 
 void HostActor::send_packet(MappingId mapping, const Endpoint& destination, Duration delay,
                             ByteView datagram) {
+  if (processor_) {
+    processor_->charge_sent_datagram();
+  }
   newest_mapping_ = std::max(newest_mapping_, to_underlying(mapping));
   const std::uint16_t port = mapping == listening_mapping
                                  ? listening_port

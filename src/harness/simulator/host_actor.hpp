@@ -1,5 +1,6 @@
 #pragma once
 
+#include "harness/simulator/simulated_processor.hpp"
 #include "harness/simulator/world.hpp"
 #include "harness/workload/host.hpp"
 #include "harness/workload/memory_state_store.hpp"
@@ -13,11 +14,14 @@ class HostActor final : public Actor, private HostPlatform {
 
   void handle_packet(TimePoint now, const PacketHeader& header, ByteView datagram) override;
   void handle_timeout(TimePoint now) override;
-  TimePoint poll_timeout() const override { return host_.poll_timeout(); }
+  TimePoint poll_timeout() const override {
+    return processor_ ? processor_->poll_timeout(host_) : host_.poll_timeout();
+  }
   void prefetch_state(int depth) const override;
   Role get_role() const { return host_.get_role(); }
 
  private:
+  void deliver_packet(TimePoint now, const Endpoint& source, ByteView datagram);
   void update_busy_count();
 
   void send_packet(MappingId mapping, const Endpoint& destination, Duration delay,
@@ -46,6 +50,8 @@ class HostActor final : public Actor, private HostPlatform {
   bool is_busy_ = false;
   bool shares_records_;
   MemoryStateStore state_store_;
+  /// Null while the CPU time of this host is free.
+  std::unique_ptr<SimulatedProcessor> processor_;
   Host host_;
 };
 

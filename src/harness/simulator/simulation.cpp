@@ -149,7 +149,7 @@ class Simulation {
   directory::DirectoryKeys keys_;
   Workload workload_;
   Engine engine_;
-  World world_{workload_, engine_};
+  World world_{workload_, engine_, options_.supernode_core_share};
   TimePoint phase_deadline_ = workload_.measurement_start;
   TimePoint next_totals_time_ = start_time + totals_interval;
   std::vector<Record> records_;

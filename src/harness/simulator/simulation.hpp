@@ -21,6 +21,8 @@ struct SimulationOptions {
   std::size_t thread_count = 1;
   /// How often the log of a healthy directory loses, repeats or delays an entry.
   double log_fault_probability = 0;
+  /// The share of one core that each supernode has after the warm-up; at 0 its CPU time is free.
+  double supernode_core_share = 0;
   /// Called once per simulated second, if it is set.
   std::function<void(const SimulationProgress&)> report_progress;
 };

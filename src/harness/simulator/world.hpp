@@ -53,6 +53,8 @@ struct World {
 
   const Workload& workload;
   Engine& engine;
+  /// See SimulationOptions.
+  double supernode_core_share = 0;
   std::vector<ShardOutput> outputs = std::vector<ShardOutput>(engine.get_shard_count());
   presence::RecordPool record_pool;
   /// Changed only between windows, after which every actor gets a timeout.

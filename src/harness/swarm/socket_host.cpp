@@ -53,6 +53,7 @@ SocketHost::SocketHost(const WorkerContext& context, DeviceIndex index)
 
 DelayQueue::Socket SocketHost::open_socket(MappingId mapping) {
   runtime::TransportOptions options{.address = address_,
+                                    .uses_kernel_timestamps = true,
                                     .socket_buffer_size = runtime::peer_socket_buffer_size,
                                     .bind_timeout = runtime::process_exit_timeout};
   if (mapping != listening_mapping) {
@@ -61,6 +62,9 @@ DelayQueue::Socket SocketHost::open_socket(MappingId mapping) {
   auto socket = std::make_shared<runtime::SocketTransport>(context_.loop, options);
   socket->set_receiver([this, mapping](TimePoint now, const runtime::ReceivedDatagram& datagram) {
     now_ = now;
+    if (mapping == listening_mapping && datagram.source.protocol == Protocol::udp) {
+      host_.set_queue_delay(now, now - datagram.arrival_time);
+    }
     handle_datagram(mapping, datagram);
   });
   return socket;

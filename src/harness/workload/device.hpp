@@ -51,6 +51,7 @@ class Device final : private Transport, private overlay::PasswordHasher {
   const peer::Peer& get_peer() const { return *peer_; }
   void send_command(CommandId id, Command command);
   void send_audio(CallId call, ByteView frame);
+  void set_queue_delay(Duration delay) { peer_->set_queue_delay(get_peer_time(), delay); }
   void handle_packet(MappingId mapping, const Endpoint& source, ByteView datagram);
   void handle_timeout();
   TimePoint poll_timeout() const;

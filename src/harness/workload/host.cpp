@@ -77,6 +77,13 @@ void Host::restore_power(TimePoint now) {
   finish_input();
 }
 
+void Host::set_queue_delay(TimePoint now, Duration delay) {
+  if (is_running() && !is_frozen()) {
+    device_.set_time(now);
+    device_.set_queue_delay(delay);
+  }
+}
+
 void Host::handle_packet(TimePoint now, MappingId mapping, const Endpoint& source,
                          ByteView datagram) {
   if (is_running() && !is_frozen()) {

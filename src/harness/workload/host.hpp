@@ -32,6 +32,8 @@ class Host {
   /// and starts the peer if the schedule has it running.
   void restore_power(TimePoint now);
 
+  /// See Peer::set_queue_delay.
+  void set_queue_delay(TimePoint now, Duration delay);
   /// Takes a packet that the fabric delivered to `mapping`.
   void handle_packet(TimePoint now, MappingId mapping, const Endpoint& source, ByteView datagram);
   void handle_message(TimePoint now, const HostMessage& message);

@@ -41,6 +41,12 @@ void add_referrals(Random& random, const PoolView& view, attachment::AttachRespo
   }
 }
 
+Bytes encode_keepalive_request(const Address& target) {
+  attachment::ClientMessage message;
+  message.set_keepalive_target(target.to_integer());
+  return wire::serialize_message(message);
+}
+
 }  // namespace
 
 attachment::AttachResponse build_refusal(Random& random, const PoolView& view) {
@@ -207,8 +213,8 @@ void AttachmentHost::forward_probe(TimePoint now, UserId sender,
 // A congested supernode is reported too, and probes from all of its clients would make it worse. So
 // the report is verified first.
 void AttachmentHost::handle_suspect(TimePoint now, const Address& suspect) {
-  if (suspect == get_public_address() || suspects_.size() >= suspects_max ||
-      !suspects_.try_emplace(suspect, now).second) {
+  if (suspect == get_public_address() || queue_delay_meter_.is_recently_late() ||
+      suspects_.size() >= suspects_max || !suspects_.try_emplace(suspect, now).second) {
     return;
   }
   attachment::ServerMessage ping;
@@ -225,26 +231,25 @@ void AttachmentHost::handle_suspect(TimePoint now, const Address& suspect) {
 
 // The clients that share the suspect probe it ahead of their keepalives, and decide for themselves.
 void AttachmentHost::announce_suspect(TimePoint now, const Address& suspect) {
+  if (queue_delay_meter_.is_recently_late()) {
+    return;  // The answer to the ping may be waiting in this supernode's own queue.
+  }
   gossip_.suspect_supernode(now, suspect);
   listener_.handle_supernode_suspected(now, suspect);
-  send_keepalive_requests(now, clients_.select_clients([&](const ClientTable::Entry& entry) {
+  const Bytes payload = encode_keepalive_request(suspect);
+  const auto holds_suspect = [&](const ClientTable::Entry& entry) {
     return std::ranges::count(entry.other_attachments, suspect) > 0;
-  }),
-                          suspect);
+  };
+  // A lost announcement only leaves the client to its next keepalive, so none is retransmitted.
+  for (const overlay::AttachedClient& client : clients_.select_clients(holds_suspect)) {
+    port_.send_message(now, client.link, link::Channel::attachment_client, payload);
+  }
 }
 
 void AttachmentHost::request_keepalives(TimePoint now) {
-  send_keepalive_requests(now, clients_.select_clients([](const auto&) { return true; }),
-                          get_public_address());
-}
-
-void AttachmentHost::send_keepalive_requests(TimePoint now,
-                                             const std::vector<overlay::AttachedClient>& clients,
-                                             const Address& target) {
-  attachment::ClientMessage message;
-  message.set_keepalive_target(target.to_integer());
-  const Bytes payload = wire::serialize_message(message);
-  for (const overlay::AttachedClient& client : clients) {
+  const Bytes payload = encode_keepalive_request(get_public_address());
+  for (const overlay::AttachedClient& client :
+       clients_.select_clients([](const auto&) { return true; })) {
     port_.send_request(now, client.link, link::Channel::attachment_client, payload,
                        attachment::notice_timeout, {});
   }
@@ -275,6 +280,7 @@ void AttachmentHost::handle_tick(TimePoint now) {
   send_mapping_tests(now);
   absl::erase_if(suspects_,
                  [&](const auto& suspect) { return now - suspect.second >= suspect_interval; });
+  queue_delay_meter_.handle_tick();
   waiting_meter_.update_average(elapsed);
   const bool has_shortage =
       waiting_meter_.get_load(context_.config.supernode) > shortage_waiting_load;
@@ -315,7 +321,7 @@ void AttachmentHost::start_draining() {
 
 void AttachmentHost::update_quota() {
   const overlay::PeerConfig& config = context_.config;
-  if (is_draining_) {
+  if (is_draining_ || queue_delay_meter_.is_overloaded()) {
     primary_quota_ = 0;
   } else if (!config.policy.refuse_when_full) {
     primary_quota_ = UINT32_MAX;

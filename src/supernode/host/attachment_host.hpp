@@ -7,6 +7,7 @@
 #include "base/rate_limiter.hpp"
 #include "protocol/attachment/protocol.hpp"
 #include "supernode/host/client_table.hpp"
+#include "supernode/host/queue_delay_meter.hpp"
 #include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/pool_gossip.hpp"
 
@@ -49,6 +50,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
   void set_supernode_count(std::uint32_t count) { parameters_.supernode_count = count; }
   std::uint32_t get_free_slot_count() const;
+  QueueDelayMeter& get_queue_delay_meter() { return queue_delay_meter_; }
   const ClientTable& get_clients() const { return clients_; }
 
   Address get_public_address() const override { return parameters_.public_address; }
@@ -57,6 +59,9 @@ class AttachmentHost final : public overlay::SupernodeHost {
   void detach_superseded(TimePoint now, const link::SessionId& current) override;
   std::vector<Address> sample_supernodes(std::size_t count) override;
   std::uint32_t get_supernode_count() const override;
+  bool should_defer_presence(TimePoint now) const override {
+    return queue_delay_meter_.should_defer_presence(now);
+  }
   void set_relay_utilization(double utilization) override { relay_utilization_ = utilization; }
 
  private:
@@ -70,8 +75,6 @@ class AttachmentHost final : public overlay::SupernodeHost {
   void forward_probe(TimePoint now, UserId sender, const attachment::ForwardingProbe& probe);
   void handle_suspect(TimePoint now, const Address& suspect);
   void announce_suspect(TimePoint now, const Address& suspect);
-  void send_keepalive_requests(TimePoint now, const std::vector<overlay::AttachedClient>& clients,
-                               const Address& target);
   std::optional<Address> select_rebalance_target(TimePoint now);
   void send_mapping_tests(TimePoint now);
   bool has_standby_slot(bool is_callable) const;
@@ -89,6 +92,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   std::uint32_t primary_quota_ = 0;
   TimePoint tick_time_;
   Duration ramp_time_{};
+  QueueDelayMeter queue_delay_meter_;
   WaitingMeter waiting_meter_;
   double relay_utilization_ = 0;
   double mean_slot_load_ = 0;

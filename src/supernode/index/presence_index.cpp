@@ -80,12 +80,16 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
   /// Serves the four kinds of bulk traffic in turn, so each gets a quarter of a scarce budget.
   void send_pending(TimePoint now) override {
     constexpr int source_count = 4;
+    constexpr Duration cpu_shortage_delay = 20ms;
     int idle_count = 0;
     while (idle_count < source_count) {
       if (messenger.deliver_loopback_request(now)) {
         idle_count = 0;
       } else if (context.uplink != nullptr && context.uplink->has_backlog(TrafficClass::presence)) {
         send_time = context.uplink->poll_timeout();
+        return;
+      } else if (host.should_defer_presence(now)) {
+        send_time = now + cpu_shortage_delay;
         return;
       } else if (budget.is_available(now)) {
         source_index = (source_index + 1) % source_count;
