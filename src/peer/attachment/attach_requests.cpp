@@ -38,6 +38,10 @@ void Attachments::send_attach(TimePoint now, Attachment& entry) {
                      [this, address = entry.address, request_number = entry.request_number](
                          TimePoint now, std::optional<ByteView> payload) {
                        handle_result(now, address, request_number, payload);
+                       if (payload && is_disconnected()) {
+                         handle_reconnection(now);
+                       }
+                       silent_request_count_ = payload ? 0 : silent_request_count_;
                        update_attachments(now);
                      });
 }

@@ -22,6 +22,10 @@ constexpr int backoff_exponent_max = 7;
 /// pool is short. The broadcast repeats once the supernodes that it promoted have had time to fill.
 constexpr Duration shortage_delay = 2s;
 constexpr Duration shortage_interval = 8s;
+/// After this many unanswered attempts in a row, the client's own network is the likely cause. Its
+/// attempts then load nobody, and the back-off stops at 2 s.
+constexpr std::uint8_t disconnected_attempt_count = 12;
+constexpr int disconnected_backoff_exponent_max = 3;
 constexpr Duration leaving_retry_delay = 30s;
 constexpr Duration dropping_retry_delay = 30min;
 
@@ -97,12 +101,14 @@ void Attachments::report_unresponsive(TimePoint now, const Address& supernode) {
 
 void Attachments::handle_message(TimePoint now, const link::Message& message) {
   const auto body = wire::parse_message<attachment::ClientMessage>(message.payload);
-  if (!body || !message.request) {
+  if (!body) {
     ++context_.drops.malformed;
     return;
   }
   const TimePoint previous_send_time = port_.get_send_time(message.link);
-  port_.send_response(now, *message.request, {});
+  if (message.request) {
+    port_.send_response(now, *message.request, {});
+  }
   if (entries_.find_entry(message.source.address) == nullptr) {
     return;
   }
@@ -184,6 +190,7 @@ void Attachments::mark_overdue_requests(TimePoint now) {
     }
     entry.overdue_time = no_deadline;
     entry.is_overdue = true;
+    silent_request_count_ += is_disconnected() ? 0 : 1;
     if (entry.is_confirmed()) {
       probe_attachments(now);
     } else if (context_.config.policy.jittered_backoff &&
@@ -195,6 +202,26 @@ void Attachments::mark_overdue_requests(TimePoint now) {
       next_search_time_ = now;
     }
   }
+}
+
+bool Attachments::is_disconnected() const {
+  return silent_request_count_ >= disconnected_attempt_count;
+}
+
+// The silence said nothing of the supernodes. Callers are still sent to those of the location hint,
+// so returning to them needs no request to the directory.
+void Attachments::handle_reconnection(TimePoint now) {
+  cache_.cancel_short_deferrals(now);
+  cache_.add_supernodes(now, entries_.location_hint);
+  for (const Address& address : entries_.location_hint) {
+    if (Attachment* entry = entries_.find_entry(address); entry != nullptr && entry->is_overdue) {
+      entry->is_overdue = false;
+      entry->keepalive_time = now;
+    }
+  }
+  directory_fallback_.handle_reconnection();
+  search_attempt_count_ = 0;
+  next_search_time_ = now;
 }
 
 // Supernodes often fail together. The probes also report the suspect and fetch current loads.
@@ -243,8 +270,8 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
     }
     // After a sign-in the cache starts with the location hint, which the directory has spread.
     const Address first = *cache_.select_supernode(now, held, false);
-    const bool is_hinted =
-        published_.empty() && std::ranges::count(entries_.location_hint, first) > 0;
+    const bool is_hinted = (published_.empty() || entries_.count_locatable_entries(now) == 0) &&
+                           std::ranges::count(entries_.location_hint, first) > 0;
     entries_.add_entry({.address = is_hinted ? first : *cache_.select_supernode(now, held, true),
                         .is_primary_requested = is_for_primary,
                         .keepalive_time = now});
@@ -263,7 +290,9 @@ Duration Attachments::draw_search_delay() {
   if (!context_.config.policy.jittered_backoff) {
     return fixed_search_delay;
   }
-  if (entries_.count_entries(&Attachment::is_healthy) == 0) {
+  if (is_disconnected()) {
+    exponent = std::min(exponent, disconnected_backoff_exponent_max);
+  } else if (entries_.count_entries(&Attachment::is_healthy) == 0) {
     exponent = std::min(exponent, detached_backoff_exponent_max);
   } else if (!has_primary_) {
     exponent = std::min(exponent, no_primary_backoff_exponent_max);

@@ -41,6 +41,8 @@ class Attachments final : public overlay::Component,
 
   void update_attachments(TimePoint now);
   void mark_overdue_requests(TimePoint now);
+  bool is_disconnected() const;
+  void handle_reconnection(TimePoint now);
   /// Each returns when it must be called again.
   TimePoint upgrade_standby(TimePoint now);
   TimePoint search_supernodes(TimePoint now);
@@ -82,6 +84,8 @@ class Attachments final : public overlay::Component,
   std::uint8_t search_attempt_count_ = 0;
   /// Unanswered attempts since the client last had a healthy attachment.
   std::uint8_t unanswered_attempt_count_ = 0;
+  /// Requests that have become overdue since any supernode last answered.
+  std::uint8_t silent_request_count_ = 0;
   bool is_silent_ = false;
   /// Set while a lost primary has no replacement.
   TimePoint shortage_time_ = no_deadline;

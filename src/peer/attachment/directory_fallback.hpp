@@ -23,6 +23,9 @@ class DirectoryFallback {
   /// A peer of the overlay has answered. It knows of any supernode that the directory knows of.
   void handle_overlay_response(TimePoint now);
 
+  /// Ends the back-off of requests that failed while the client was cut off.
+  void handle_reconnection() { earliest_request_time_ = TimePoint::min(); }
+
   /// Call after every change of the attachments, and at poll_timeout().
   void update_requests(TimePoint now);
   TimePoint poll_timeout() const;

@@ -66,6 +66,14 @@ void SupernodeCache::defer_supernode(const Address& address, TimePoint retry_tim
   }
 }
 
+void SupernodeCache::cancel_short_deferrals(TimePoint now) {
+  for (Entry& entry : entries_) {
+    if (entry.retry_time <= now + attachment::retry_after_max) {
+      entry = {entry.address};
+    }
+  }
+}
+
 std::optional<Address> SupernodeCache::select_supernode(TimePoint now,
                                                         std::span<const Address> held,
                                                         bool prefers_new_domain) const {

@@ -24,6 +24,9 @@ class SupernodeCache {
   /// Keeps select_supernode from returning `address` before `retry_time`.
   void defer_supernode(const Address& address, TimePoint retry_time);
 
+  /// Makes every entry due, except those that are excluded for dropping traffic.
+  void cancel_short_deferrals(TimePoint now);
+
   /// Returns the first entry that is due and not in `held`. With `prefers_new_domain`, one outside
   /// the failure domains of `held` takes precedence.
   std::optional<Address> select_supernode(TimePoint now, std::span<const Address> held,

@@ -280,6 +280,25 @@ TEST_F(AttachmentsTest, RecoversSoonAfterALongOutageOfItsOwnNetwork) {
   EXPECT_TRUE(client.peer->attachments.has_primary());
 }
 
+TEST_F(AttachmentsTest, ReturnsToItsLocationHintAfterAPartitionWithoutTheDirectory) {
+  const Address last_supernode = add_supernodes(14).back()->host.address;
+  const Machines clients = add_clients(20);
+  network.run_for(20s);
+  is_cut_off = [&](const Address& address) { return address > last_supernode; };
+  network.filter = [&](Packet& packet) { return !is_cut_off(packet.source); };
+  network.run_for(60s);
+  is_cut_off = [](const Address&) { return false; };
+  fetch_count = 0;
+  network.run_for(2s);
+  for (const Machine* client : clients) {
+    const auto hint = std::span(client->peer->session->pool.supernodes).first(attachments_max);
+    EXPECT_THAT(client->get_attachments(),
+                testing::Contains(testing::AnyOfArray(hint.begin(), hint.end())));
+  }
+  network.run_for(10s);
+  EXPECT_LE(fetch_count, 1);
+}
+
 TEST_F(AttachmentsTest, LeavesASupernodeThatForwardsNothing) {
   Machine& dropper = *add_supernodes(6).front();
   dropper.peer->context.drops_forwarded_traffic = true;
