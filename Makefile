@@ -1,12 +1,13 @@
 # Debian's interpreter, which sees the python3-* packages.
 PYTHON := /usr/bin/python3
+PREFIX := /usr/local
 JOBS := $(shell nproc)
 CEDARLINE := build/release/bin/cedarline
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error
 UNIT_RESULTS := build/unit-test.xml
 END_TO_END_RESULTS := build/end-to-end-test.xml
 
-.PHONY: all demo package bench test unit-test end-to-end-test audit sanitize fuzz lint format clean
+.PHONY: all demo install package bench test unit-test end-to-end-test audit sanitize fuzz lint format clean
 .PHONY: tidy packages test-packages configure test-programs
 # Each recipe is parallel by itself, and two of them would share a build directory or apt's lock.
 .NOTPARALLEL:
@@ -17,6 +18,10 @@ all: configure
 
 demo: all
 	$(CEDARLINE) storm scenarios/demo.toml --out build/demo
+
+install: configure
+	cmake --build build/release --target cedarline cedarline_shared
+	cmake --install build/release --prefix "$(PREFIX)"
 
 package: configure
 	cmake --build build/release --target cedarline cedarline_shared

@@ -2,12 +2,13 @@
 include(GNUInstallDirs)
 
 install(TARGETS cedarline COMPONENT program)
-install(FILES cedarline-directory.service cedarline-supernode.service
-        DESTINATION lib/systemd/system COMPONENT program)
-install(FILES supernode.conf DESTINATION /etc/cedarline COMPONENT program)
 install(FILES prometheus-alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT program)
 install(DIRECTORY ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT program)
 install(DIRECTORY ../docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT program)
+# Only in the package: the services need its paths and its user.
+install(FILES cedarline-directory.service cedarline-supernode.service
+        DESTINATION lib/systemd/system COMPONENT program EXCLUDE_FROM_ALL)
+install(FILES supernode.conf DESTINATION /etc/cedarline COMPONENT program EXCLUDE_FROM_ALL)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Cedarline developers")

@@ -14,9 +14,9 @@ EXAMPLES = REPOSITORY / "examples"
 
 def build_example(build_tool: str, directory: Path) -> Path:
     prefix = directory / "prefix"
-    for component in ("library", "development"):
-        subprocess.check_call(["cmake", "--install", REPOSITORY / "build/release", "--prefix",
-                               prefix, "--component", component])
+    subprocess.check_call(["cmake", "--install", REPOSITORY / "build/release", "--prefix=/prefix"],
+                          env={**os.environ, "DESTDIR": str(directory)})
+    assert not (directory / "etc").exists()
     program = directory / "echo_service"
     if build_tool == "cmake":
         subprocess.check_call(["cmake", "-G", "Ninja", "-S", EXAMPLES, "-B", directory,
