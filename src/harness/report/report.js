@@ -50,6 +50,14 @@ function formatFailedCalls(report) {
          `(${formatNumber(failedCount)} of ${formatNumber(callCount)})`;
 }
 
+function renderFailures({ promises, expectations }) {
+  const listKeys = (object, predicate) => Object.keys(object).filter((key) => predicate(object[key]));
+  return [["Broken", listKeys(promises, ({ judged, violations }) => judged && violations > 0)],
+          ["Missed", listKeys(expectations, ({ met }) => !met)]]
+    .filter(([, keys]) => keys.length > 0)
+    .map(([label, keys]) => createElement("p", { class: "fail" }, `${label}: ${keys.join(", ")}`));
+}
+
 function renderSummary(report) {
   const { seed, online, duration, policy } = report.scenario;
   const { calls_connected: connected, calls_with_sampled_media: sampled } = report.counters;
@@ -63,6 +71,7 @@ function renderSummary(report) {
   }
   return [
     createElement("p", {}, formatFailedCalls(report)),
+    renderFailures(report),
     notes.map((note) => createElement("p", { class: "muted" }, note)),
     report.invalid_reasons.map((reason) =>
       createElement("p", { class: "invalid" }, `Invalid run: ${reason}`)),
