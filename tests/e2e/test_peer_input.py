@@ -92,3 +92,17 @@ def test_corrupt_session_file_is_reported(network_file: Path, file_size: int) ->
     result = run_cedarline("peer", "--network", network_file, "--state-dir", network_file.parent,
                            "--json")
     assert result.returncode == 0 and f"{session_file} is corrupt" in result.stderr
+
+
+def test_commands_past_the_queue_limit_are_refused_first(network_file: Path) -> None:
+    requests = [{"command": "sign_in", "user": "ann", "password": "x"},
+                *[{"command": "get_profile"}] * 10_001]
+    result = run_cedarline(
+        "peer", "--network", network_file, "--state-dir", network_file.parent, "--json",
+        input_text="\n".join(json.dumps({"id": index, **request})
+                             for index, request in enumerate(requests)))
+    replies = [message for message in map(json.loads, result.stdout.splitlines())
+               if "id" in message]
+    assert len(replies) == len(requests)
+    assert [reply["id"] for reply in replies if reply["error"] == "limit_exceeded"] == [10_001]
+    assert replies[0]["id"] == 10_001
