@@ -8,9 +8,7 @@ namespace {
 
 struct CheckArguments {
   std::vector<std::filesystem::path> inputs;
-  std::filesystem::path output_directory;
-  std::filesystem::path comparison;
-  std::optional<std::filesystem::path> fault_file;
+  harness::EvaluationOptions options;
 };
 
 /// One run's own directory, else a new one: a merged history must not replace one host's.
@@ -23,17 +21,11 @@ std::filesystem::path get_default_output_directory(
 }
 
 void run_check(const CheckArguments& arguments) {
-  harness::EvaluationOptions options{.output_directory = arguments.output_directory,
-                                     .fault_file = arguments.fault_file};
+  harness::EvaluationOptions options = arguments.options;
   if (options.output_directory.empty()) {
     options.output_directory = get_default_output_directory(arguments.inputs);
   }
-  if (!arguments.comparison.empty()) {
-    options.comparison = arguments.comparison;
-  }
-  if (const int status = harness::evaluate_histories(arguments.inputs, options, std::cout)) {
-    throw CLI::RuntimeError(status);
-  }
+  exit_on_failure(harness::evaluate_histories(arguments.inputs, options, std::cout));
 }
 
 }  // namespace
@@ -46,12 +38,11 @@ void add_check_command(CLI::App& app) {
       ->add_option("histories", arguments->inputs,
                    "The output directories or history files of one run")
       ->required();
-  command->add_option("--out", arguments->output_directory,
+  command->add_option("--out", arguments->options.output_directory,
                       "The output directory (default: the only input directory, or else `merged` "
                       "in the first input's directory)");
-  command->add_option("--compare", arguments->comparison,
-                      "Another run's report.json or output directory, to show side by side");
-  command->add_option("--faults", arguments->fault_file,
+  add_compare_option(*command, arguments->options.comparison);
+  command->add_option("--faults", arguments->options.fault_file,
                       "A TOML file of the faults that were applied to the run from outside");
   command->callback([arguments] { run_check(*arguments); });
 }

@@ -1,10 +1,28 @@
-// Each function adds one subcommand. Its callback throws CLI::RuntimeError(status) for a nonzero
-// exit status, and InputError for bad input.
+// Each function adds one subcommand. Its callback throws InputError for bad input.
 #pragma once
+
+#include <filesystem>
+#include <optional>
 
 #include <CLI/CLI.hpp>
 
 namespace cedarline::cli {
+
+/// Ends a subcommand's callback with `exit_status`, unless that is 0.
+inline void exit_on_failure(int exit_status) {
+  if (exit_status != 0) {
+    throw CLI::RuntimeError(exit_status);
+  }
+}
+
+/// The option of each subcommand that writes a report.
+inline CLI::Option* add_compare_option(CLI::App& command,
+                                       std::optional<std::filesystem::path>& comparison) {
+  return command
+      .add_option("--compare", comparison,
+                  "Another run's report.json or output directory, to show side by side")
+      ->check(CLI::ExistingPath);
+}
 
 // Users
 void add_peer_command(CLI::App& app);

@@ -46,10 +46,12 @@ void add_init_command(CLI::App& app) {
       ->required();
   const auto cost = std::make_shared<crypto::PasswordCost>();
   command.add_option("--password-passes", cost->pass_count, "Argon2id passes")
-      ->check(CLI::Range(1, 16))
+      ->check(
+          CLI::Range(config::password_cost_min.pass_count, config::password_cost_max.pass_count))
       ->capture_default_str();
   command.add_option("--password-memory-kib", cost->memory_kib, "Argon2id memory")
-      ->check(CLI::Range(8, 1 << 20))
+      ->check(
+          CLI::Range(config::password_cost_min.memory_kib, config::password_cost_max.memory_kib))
       ->capture_default_str();
   command.callback([=] {
     directory::ClusterOptions options{.password_cost = *cost};

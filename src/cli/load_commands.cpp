@@ -112,9 +112,7 @@ void add_load_command(CLI::App& app) {
       options->concurrent_population =
           std::make_shared<harness::Population>(harness::load_scenario(*scenario_file, {}));
     }
-    if (!harness::run_directory_load(*options, std::cout)) {
-      throw CLI::RuntimeError(1);
-    }
+    exit_on_failure(harness::run_directory_load(*options, std::cout) ? 0 : 1);
   });
 }
 

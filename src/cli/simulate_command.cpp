@@ -21,6 +21,7 @@ constexpr double bytes_per_mib = 1 << 20;
 
 struct SimulateArguments {
   ScenarioArguments scenario;
+  std::optional<std::filesystem::path> comparison;
   std::optional<std::size_t> thread_count;
   std::uint64_t schedule_count = 0;
   double supernode_core_share = 0;
@@ -85,7 +86,8 @@ int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments
   };
   harness::Evaluation evaluation({.runner = "simulate", .scenario = scenario.resolved_toml},
                                  {.output_directory = arguments.scenario.get_output_directory(),
-                                  .writes_history = !arguments.omits_history});
+                                  .writes_history = !arguments.omits_history,
+                                  .comparison = arguments.comparison});
   write_resources(arguments.scenario.get_output_directory(),
                   harness::run_simulation(scenario, options, evaluation));
   return evaluation.write_reports(std::cout);
@@ -135,11 +137,8 @@ void add_simulate_command(CLI::App& app) {
       .add_flag("--keep-reports", arguments->keeps_reports,
                 "Keep the scenario and the reports of schedules that pass")
       ->needs(random_faults);
-  command.callback([arguments] {
-    if (const int status = run_simulate_command(*arguments); status != 0) {
-      throw CLI::RuntimeError(status);
-    }
-  });
+  add_compare_option(command, arguments->comparison)->excludes(random_faults);
+  command.callback([arguments] { exit_on_failure(run_simulate_command(*arguments)); });
 }
 
 }  // namespace cedarline::cli

@@ -42,15 +42,11 @@ void add_storm_command(CLI::App& app) {
   const auto arguments = std::make_shared<RunArguments>();
   const auto comparison = std::make_shared<std::optional<std::filesystem::path>>();
   arguments->add_options(command);
-  command.add_option("--compare", *comparison, "Another run to show beside this one")
-      ->check(CLI::ExistingPath);
+  add_compare_option(command, *comparison);
   command.callback([arguments, comparison] {
     const harness::Scenario scenario = arguments->scenario.load_scenario();
-    const int exit_status =
-        harness::run_storm(scenario, arguments->get_options(scenario), *comparison, std::cout);
-    if (exit_status != 0) {
-      throw CLI::RuntimeError(exit_status);
-    }
+    exit_on_failure(
+        harness::run_storm(scenario, arguments->get_options(scenario), *comparison, std::cout));
   });
 }
 

@@ -13,9 +13,6 @@ namespace {
 constexpr int format_version = 1;
 /// The current key, the next and the previous.
 constexpr std::size_t ticket_keys_max = 3;
-/// The minima are libsodium's. Above the maxima a hash could not meet the sign-in deadline.
-constexpr crypto::PasswordCost password_cost_min{.pass_count = 1, .memory_kib = 8};
-constexpr crypto::PasswordCost password_cost_max{.pass_count = 16, .memory_kib = 1 << 20};
 
 std::vector<Address> read_replicas(const Value& array) {
   std::vector<Address> replicas;

@@ -7,6 +7,9 @@
 namespace cedarline::config {
 
 inline constexpr std::size_t replicas_max = 9;
+/// The minima are libsodium's. Above the maxima a hash could not meet the sign-in deadline.
+inline constexpr crypto::PasswordCost password_cost_min{.pass_count = 1, .memory_kib = 8};
+inline constexpr crypto::PasswordCost password_cost_max{.pass_count = 16, .memory_kib = 1 << 20};
 
 /// Throws InputError.
 overlay::NetworkConfig load_network_file(const std::filesystem::path& path);

@@ -4,7 +4,6 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <sodium.h>
 
 #include "config/cursor.hpp"
 #include "config/values.hpp"
@@ -81,10 +80,7 @@ std::size_t Value::to_choice(std::span<const std::string_view> names) const {
 }
 
 void Value::decode_hex(MutableByteView output) const {
-  const std::string text = to_text();
-  if (text.size() != 2 * output.size() ||
-      sodium_hex2bin(output.data(), output.size(), text.data(), text.size(), nullptr, nullptr,
-                     nullptr) != 0) {
+  if (!parse_hex(to_text(), output)) {
     throw_error(fmt::format("expected {} hexadecimal digits", 2 * output.size()));
   }
 }

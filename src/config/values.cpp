@@ -2,12 +2,14 @@
 
 #include <netdb.h>
 
+#include <sstream>
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
+#include <sodium/utils.h>
 #include <toml++/toml.h>
-#include <sstream>
 
 #include "runtime/sockets.hpp"
 
@@ -87,6 +89,12 @@ Result<Address> resolve_address(std::string_view text) {
 }
 
 std::string format_hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
+
+bool parse_hex(std::string_view text, MutableByteView output) {
+  return text.size() == 2 * output.size() &&
+         sodium_hex2bin(output.data(), output.size(), text.data(), text.size(), nullptr, nullptr,
+                        nullptr) == 0;
+}
 
 std::string quote_string(std::string_view text) {
   const toml::value<std::string> value{std::string(text)};

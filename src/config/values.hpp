@@ -22,6 +22,8 @@ std::string format_duration(Duration duration);
 Result<Address> resolve_address(std::string_view text);
 
 std::string format_hex(ByteView bytes);
+/// Returns false unless `text` is exactly two hexadecimal digits for each byte of `output`.
+bool parse_hex(std::string_view text, MutableByteView output);
 
 /// Returns `text` as a TOML string, with its quotation marks.
 std::string quote_string(std::string_view text);

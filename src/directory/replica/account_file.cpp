@@ -5,10 +5,10 @@
 #include <fstream>
 
 #include <fmt/format.h>
-#include <sodium/utils.h>
 #include <nlohmann/json.hpp>
 
 #include "base/constants.hpp"
+#include "config/values.hpp"
 #include "crypto/user_name.hpp"
 
 namespace cedarline::directory {
@@ -46,9 +46,7 @@ std::vector<UserId> parse_user_list(const std::string& key, const json& value,
 
 PasswordVerifier parse_verifier(const std::string& text) {
   PasswordVerifier verifier{};
-  if (text.size() != 2 * verifier.size() ||
-      sodium_hex2bin(verifier.data(), verifier.size(), text.data(), text.size(), nullptr, nullptr,
-                     nullptr) != 0) {
+  if (!config::parse_hex(text, verifier)) {
     throw InputError("password_verifier: expected 64 hexadecimal digits");
   }
   return verifier;
