@@ -105,9 +105,16 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
 }
 
 bool is_plan_unanimous(const FormationPlan& plan, const ClusterView& view) {
-  return std::ranges::all_of(plan.participants, [&](std::uint32_t index) {
+  const auto has_accepted = [&](std::uint32_t index) {
     return view.statuses[index] && view.statuses[index]->member().plan_id() == plan.id;
-  });
+  };
+  const auto has_started = [&](std::uint32_t index) {
+    return has_accepted(index) && view.statuses[index]->member().role() != ROLE_STOPPED;
+  };
+  // A participant that has started saw unanimity, and now waits for those that still accept the
+  // plan.
+  return std::ranges::all_of(plan.participants, has_accepted) ||
+         std::ranges::any_of(plan.participants, has_started);
 }
 
 std::optional<Generation> derive_generation(const FormationPlan& plan,

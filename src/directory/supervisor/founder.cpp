@@ -36,10 +36,6 @@ recovery::Generation download_seed(SupervisorState& state, MemberIo& io,
         !state.sleep_unless_stopped(stop_token, state_poll_interval)) {
       throw std::runtime_error("the source replica abandoned the formation plan");
     }
-    // A source that still offers its log has not started, and never will without unanimity.
-    if (status->member().has_offer() && !recovery::is_plan_unanimous(plan, view)) {
-      throw std::runtime_error("a participant abandoned the formation plan");
-    }
   }
 }
 

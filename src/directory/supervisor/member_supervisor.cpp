@@ -6,13 +6,14 @@
 #include "directory/recovery/member_watchdog.hpp"
 #include "directory/recovery/trimming.hpp"
 #include "directory/supervisor/event_log.hpp"
+#include "directory/supervisor/sponsor.hpp"
 
 namespace cedarline::directory {
 namespace {
 
 constexpr Duration status_interval = 100ms;
 constexpr Duration status_timeout = 250ms;
-constexpr Duration trim_interval = 2s;
+constexpr Duration maintenance_interval = 2s;
 /// How long etcd waits for its start-up proposal before it repeats it.
 constexpr Duration proposal_retry_interval = 5600ms;
 
@@ -26,6 +27,13 @@ bool has_missed_own_proposal(const SupervisorState& state, MemberIo& io, Running
     }
   }
   return false;
+}
+
+/// Needs no quorum, unlike remove_predecessors.
+bool has_predecessor(etcd::MemberClient& client, std::uint32_t replica_index) {
+  return std::ranges::count(
+             client.list_members(), replica_index,
+             [](const recovery::Member& member) { return member.address.replica_index; }) > 1;
 }
 
 }  // namespace
@@ -63,9 +71,14 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->client = process.get_client();
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
-  TimePoint next_trim_time{};
+  TimePoint next_maintenance_time{};
+  bool is_newly_promoted = start.learner_id.has_value();
   while (!stop_token.stop_requested()) {
     const std::optional<etcd::Status> status = member->client->query_status(status_timeout);
+    // etcd takes its id from a peer's member list, where another member may have its address.
+    if (status && start.learner_id && status->member_id != *start.learner_id) {
+      return "etcd has another member id than the admitted learner";
+    }
     publish_status(status.value_or(etcd::Status()), member);
     const bool is_active = status && status->leader_id != 0 && !status->is_learner;
     state_.set_polling_urgent(!is_active);
@@ -82,12 +95,16 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     try {
       if (status && status->is_learner) {
         request_promotion(view);
-      } else if (is_active && now >= next_trim_time) {
-        next_trim_time = now + trim_interval;
+      } else if (is_active && now >= next_maintenance_time) {
+        next_maintenance_time = now + maintenance_interval;
         maintain_log(*member, view);
+        if (is_newly_promoted || has_predecessor(*member->client, view.own_index)) {
+          remove_predecessors(*member->client, view);
+          is_newly_promoted = false;
+        }
       }
     } catch (const rpc::RpcError& error) {
-      log_failure(is_active ? "trim_failed" : "promotion_failed", error.what());
+      log_failure(is_active ? "maintenance_failed" : "promotion_failed", error.what());
     }
     if (const auto exit_status =
             process.wait_for_exit(is_active ? status_interval : state_poll_interval)) {
@@ -128,7 +145,6 @@ void MemberSupervisor::request_promotion(const recovery::ClusterView& view) {
     return;
   }
   rpc::PromoteRequest request;
-  request.set_replica_index(view.own_index);
   request.set_member_id(view.get_own_status().member().member_id());
   io_.request_promotion(voters.front(), request);
 }

@@ -78,14 +78,15 @@ rpc::AdmitResponse admit_learner(const SupervisorState& state, const rpc::AdmitR
 }
 
 void promote_learner(const SupervisorState& state, const rpc::PromoteRequest& request) {
-  const std::uint32_t replica_count = state.get_view().get_replica_count();
-  const auto member = get_voting_member(state);
-  etcd::MemberClient& client = *member->client;
-  client.promote_learner(request.member_id());
+  get_voting_member(state)->client->promote_learner(request.member_id());
+}
+
+void remove_predecessors(etcd::MemberClient& client, const recovery::ClusterView& view) {
   for (int step_count = 0; step_count < steps_max; ++step_count) {
     const MembershipSnapshot snapshot(client);
-    const auto step = recovery::plan_removal_step(snapshot.membership, replica_count,
-                                                  request.replica_index(), request.member_id());
+    const auto step =
+        recovery::plan_removal_step(snapshot.membership, view.get_replica_count(), view.own_index,
+                                    view.get_own_status().member().member_id());
     if (!step) {
       return;
     }

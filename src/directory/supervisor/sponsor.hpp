@@ -1,4 +1,4 @@
-// What a voter does for a replica that joins. Each function throws rpc::RpcError.
+// The membership changes that a voter makes. Each function throws rpc::RpcError.
 #pragma once
 
 #include "directory/supervisor/supervisor_state.hpp"
@@ -9,7 +9,10 @@ namespace cedarline::directory {
 rpc::AdmitResponse admit_learner(const SupervisorState& state, const rpc::AdmitRequest& request,
                                  const std::function<bool()>& is_cancelled);
 
-/// Promotes the learner, then removes its predecessor if that is still a member.
 void promote_learner(const SupervisorState& state, const rpc::PromoteRequest& request);
+
+/// Finishes any claimed removal, and removes the own replica's earlier members as far as the number
+/// of voters allows. The successor does this, because a sponsor may fail after the promotion.
+void remove_predecessors(etcd::MemberClient& client, const recovery::ClusterView& view);
 
 }  // namespace cedarline::directory

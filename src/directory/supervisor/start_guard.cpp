@@ -152,9 +152,13 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
     return std::nullopt;
   }
 
+  // The member id keeps others from evicting the learner, however long the disk takes.
+  recovery::MemberStatus status;
+  status.set_member_id(response.learner().id());
+  state_.member_status.store(status);
+
   // A majority of the other disks committed the addition, and with it every earlier entry. Only
   // now is the previous log redundant.
-  state_.member_status.store({});
   response.mutable_generation()->clear_seed_position();
   io_.install_empty_log(response.generation());
 

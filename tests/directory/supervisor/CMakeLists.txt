@@ -1,0 +1,1 @@
+cedarline_add_test(supervisor_test cedarline_supervisor)

@@ -1,0 +1,117 @@
+// Each test forces one interleaving that a random run reaches only for some seeds.
+#include <gtest/gtest.h>
+
+#include "directory/supervisor/simulated_tier.hpp"
+#include "directory/supervisor/sponsor.hpp"
+
+namespace cedarline::directory::simulation {
+namespace {
+
+constexpr Duration step_timeout = 10s;
+
+template <std::uint32_t ReplicaCount>
+class InterleavingTest : public testing::Test {
+ protected:
+  void run_until(const Scheduler::Predicate& predicate) {
+    EXPECT_TRUE(tier.scheduler.run_until(predicate, step_timeout)) << tier.describe_replicas();
+  }
+
+  void run_until_role(std::uint32_t index, recovery::Role role) {
+    run_until([&] { return tier.get_member_status(index).role() == role; });
+  }
+
+  void expect_recovery() {
+    tier.clear_faults();
+    EXPECT_TRUE(tier.run_until_serving(step_timeout)) << tier.describe_replicas();
+    run_until([&] { return tier.is_fully_redundant(); });
+    EXPECT_EQ(tier.violation, std::nullopt);
+  }
+
+  std::uint32_t find_leader() {
+    std::uint32_t index = 0;
+    run_until([&] { return tier.get_member_status(++index % ReplicaCount).is_leader(); });
+    return index % ReplicaCount;
+  }
+
+  /// Replicas 0 and 1 accept a plan, but only `informed_index` sees that replica 2 has too.
+  void start_formation_on_one_replica(std::uint32_t informed_index) {
+    const std::uint32_t uninformed_index = 1 - informed_index;
+    tier.clear_faults();
+    tier.disconnected_pairs = {{informed_index, 2}};
+    tier.run_for(500ms);
+    tier.disconnected_pairs = {{uninformed_index, 2}};
+    run_until_role(informed_index, recovery::ROLE_FORMING);
+    EXPECT_TRUE(tier.get_member_status(uninformed_index).has_offer());
+  }
+
+  SimulatedTier tier{ReplicaCount, 1};
+};
+
+using ThreeReplicaTest = InterleavingTest<3>;
+using FiveReplicaTest = InterleavingTest<5>;
+
+TEST_F(ThreeReplicaTest, LearnerOutlivesEveryVoter) {
+  expect_recovery();
+  tier.restart_replica(2);
+  run_until([&] { return tier.get_member_status(2).has_leader(); });
+  ASSERT_EQ(tier.get_member_status(2).role(), recovery::ROLE_LEARNER);
+  tier.restart_replica(0);
+  tier.restart_replica(1);
+  expect_recovery();
+}
+
+TEST_F(ThreeReplicaTest, ParticipantRestartsBeforeTheSourceSeesUnanimity) {
+  start_formation_on_one_replica(1);
+  tier.restart_replica(2);
+  expect_recovery();
+}
+
+TEST_F(ThreeReplicaTest, ParticipantRestartsAfterOnlyTheSourceSawUnanimity) {
+  start_formation_on_one_replica(0);
+  tier.restart_replica(2);
+  expect_recovery();
+}
+
+TEST_F(ThreeReplicaTest, DelayedAdmissionReplacesALearnerBeforeItsEtcdStarts) {
+  expect_recovery();
+  tier.machines[0].disk_latency_max = 1s;
+  tier.restart_replica(0);
+  run_until_role(0, recovery::ROLE_LEARNER);
+  tier.scheduler.start_task(1, [&] {
+    admit_learner(*tier.machines[1].supervisor, rpc::AdmitRequest(), [] { return false; });
+  });
+  tier.run_for(1s);
+  expect_recovery();
+}
+
+TEST_F(FiveReplicaTest, SponsorIsIsolatedBetweenPromotionAndRemovalOfThePredecessor) {
+  expect_recovery();
+  const std::uint32_t leader = find_leader();
+  const std::uint32_t missing = (leader + 1) % 5;
+  const std::uint32_t joining = (leader + 2) % 5;
+  tier.restart_replica(missing);
+  run_until_role(missing, recovery::ROLE_LEARNER);
+  tier.kill_replica(missing);
+  tier.restart_replica(joining);
+  const auto has_promotion = [&](std::uint32_t index) {
+    return std::ranges::count(tier.machines[index % 5].disk.member->entries,
+                              RaftEntry::Type::promote, &RaftEntry::type) > 0;
+  };
+  run_until([&] { return has_promotion(leader + 3) && has_promotion(leader + 4); });
+  tier.isolate_replica(leader);
+  tier.run_for(5s);
+  expect_recovery();
+}
+
+TEST_F(FiveReplicaTest, TwoReplicasWithSlowDisksDoNotEvictEachOther) {
+  expect_recovery();
+  for (const std::uint32_t index : {0, 1}) {
+    tier.machines[index].disk_latency_max = 4s;
+    tier.restart_replica(index);
+  }
+  EXPECT_TRUE(tier.run_until_serving(60s)) << tier.describe_replicas();
+  EXPECT_EQ(tier.machines[2].member->get_database().removed_ids.size(), 2);
+}
+
+}  // namespace
+}  // namespace cedarline::directory::simulation

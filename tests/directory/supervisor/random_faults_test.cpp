@@ -1,0 +1,74 @@
+// CEDARLINE_RECOVERY_FIRST_SEED and CEDARLINE_RECOVERY_SEED_COUNT select other or more runs.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "directory/supervisor/fault_injector.hpp"
+
+namespace cedarline::directory::simulation {
+namespace {
+
+constexpr int round_count = 3;
+constexpr int faults_per_round_max = 12;
+/// Covers a checkpoint request to a dead source (10 s) and a lost start-up proposal (5.6 s). It is
+/// far below member_stall_timeout, on which no simulated recovery may depend.
+constexpr Duration recovery_timeout = 20s;
+
+std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
+  const char* const text = std::getenv(name);
+  return text != nullptr ? std::stoull(text) : default_value;
+}
+
+/// Returns the property that was violated, if any.
+std::optional<std::string> run_faults(SimulatedTier& tier, std::vector<Duration>& recovery_times) {
+  tier.network_latency_max = tier.random.draw_bernoulli(0.5) ? 2ms : 40ms;
+  FaultInjector injector(tier);
+  tier.clear_faults();
+  for (int round = 0; round < round_count; ++round) {
+    injector.inject_faults(1 + static_cast<int>(tier.random.draw_below(faults_per_round_max)));
+    tier.clear_faults();
+    const TimePoint start_time = tier.scheduler.get_time();
+    const bool is_serving = tier.run_until_serving(recovery_timeout);
+    recovery_times.push_back(tier.scheduler.get_time() - start_time);
+    if (tier.violation || !is_serving) {
+      return tier.violation.value_or("not serving within recovery_timeout");
+    }
+    if (!tier.scheduler.run_until([&] { return tier.is_fully_redundant(); }, recovery_timeout)) {
+      return "not one member for each replica within recovery_timeout";
+    }
+  }
+  return tier.violation;
+}
+
+class RandomFaultsTest : public testing::TestWithParam<std::uint32_t> {};
+
+TEST_P(RandomFaultsTest, LosesNoEntryAndServesAfterTheFaultsEnd) {
+  const std::uint64_t first_seed = read_setting("CEDARLINE_RECOVERY_FIRST_SEED", 0);
+  const std::uint64_t seed_count = read_setting("CEDARLINE_RECOVERY_SEED_COUNT", 200);
+  std::vector<Duration> recovery_times;
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SimulatedTier tier(GetParam(), seed);
+    if (const auto violation = run_faults(tier, recovery_times)) {
+      ADD_FAILURE() << "seed " << seed << ": " << *violation << tier.describe_replicas();
+    }
+  }
+  std::ranges::sort(recovery_times);
+  fmt::print("{} recoveries: median {:.2f} s, maximum {:.2f} s\n", recovery_times.size(),
+             to_seconds(recovery_times.at(recovery_times.size() / 2)),
+             to_seconds(recovery_times.back()));
+}
+
+TEST_P(RandomFaultsTest, IsDeterministic) {
+  const auto record_history = [] {
+    SimulatedTier tier(GetParam(), 0);
+    std::vector<Duration> recovery_times;
+    run_faults(tier, recovery_times);
+    return std::pair(tier.applied_hashes, recovery_times);
+  };
+  EXPECT_EQ(record_history(), record_history());
+}
+
+INSTANTIATE_TEST_SUITE_P(Replicas, RandomFaultsTest, testing::Values(3, 5),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace cedarline::directory::simulation
