@@ -1,5 +1,7 @@
 #include "directory/core/proposer.hpp"
 
+#include <ranges>
+
 #include "directory/core/store_format.hpp"
 
 namespace cedarline::directory {
@@ -7,8 +9,9 @@ namespace {
 
 constexpr Duration recent_commit_age_max = 2500ms;
 
-/// A slow log gets larger entries, not more of them.
-constexpr std::size_t in_flight_count_max = 4;
+/// A slow log gets larger entries, not more of them: with this many in flight, further batches are
+/// batch_open_duration_max apart, and only this many of the oldest are repeated.
+constexpr std::size_t in_flight_window_size = 4;
 constexpr std::size_t waiting_count_max = 256;
 constexpr std::size_t batch_request_count_max = 4096;
 constexpr std::size_t batch_size_max = std::size_t{192} * 1024;
@@ -126,7 +129,7 @@ std::vector<Proposer::DueEntry> Proposer::collect_due_entries(TimePoint now, boo
       batches->pop_front();
     }
   }
-  for (Batch& batch : in_flight_) {
+  for (Batch& batch : in_flight_ | std::views::take(in_flight_window_size)) {
     if (batch.repeat_time <= now) {
       ++statistics_.repeated_entry_count;
       last_repeat_time_ = now;
@@ -157,15 +160,16 @@ TimePoint Proposer::get_next_append_time() const {
   if (waiting_.empty()) {
     return in_flight_.empty() ? last_append_time_ + heartbeat_interval : no_deadline;
   }
-  if (in_flight_.size() >= in_flight_count_max) {
-    return no_deadline;
+  if (in_flight_.size() >= in_flight_window_size) {
+    // Batches that waited for the window of a slow log would all expire before they commit.
+    return last_append_time_ + batch_open_duration_max;
   }
   return waiting_.size() > 1 ? waiting_.back().creation_time : waiting_.back().due_time;
 }
 
 void Proposer::publish_state() {
   TimePoint timeout = get_next_append_time();
-  for (const Batch& batch : in_flight_) {
+  for (const Batch& batch : in_flight_ | std::views::take(in_flight_window_size)) {
     timeout = std::min(timeout, batch.repeat_time);
   }
   timeout_ = timeout;
