@@ -39,6 +39,12 @@ struct PendingAppend {
   grpc::Status status;
 };
 
+/// A member that has answered query_status and now refuses connections has stopped permanently.
+template <typename Stub, typename Method, typename Request>
+auto call_member(Stub& stub, Method method, const Request& request, Duration timeout) {
+  return rpc::call_method(stub, method, request, timeout, /*waits_for_connection=*/false);
+}
+
 api::PutRequest make_put_request(ByteView entry) {
   api::PutRequest request;
   request.set_key(entry_key);
@@ -80,7 +86,7 @@ struct Client::State {
     request.set_revision(revision);
     request.set_serializable(is_serializable);
     request.set_count_only(true);
-    return rpc::call_method(key_values, &api::KV::Stub::Range, request, request_timeout);
+    return call_member(key_values, &api::KV::Stub::Range, request, request_timeout);
   }
 
   api::KV::Stub key_values;
@@ -138,8 +144,8 @@ std::optional<std::uint32_t> Entry::get_loss_time() const {
 void Client::append_loss_marker(std::uint32_t loss_time) {
   wire::Writer marker;
   marker.write(loss_time);
-  rpc::call_method(state_->key_values, &api::KV::Stub::Put, make_put_request(marker.get_view()),
-                   request_timeout);
+  call_member(state_->key_values, &api::KV::Stub::Put, make_put_request(marker.get_view()),
+              request_timeout);
 }
 
 std::uint64_t Client::read_last_revision() {
@@ -187,7 +193,7 @@ std::optional<EntryBatch> Client::read_entries(std::uint64_t after_revision,
   }
   api::TxnResponse response;
   try {
-    response = rpc::call_method(state_->key_values, &api::KV::Stub::Txn, request, read_timeout);
+    response = call_member(state_->key_values, &api::KV::Stub::Txn, request, read_timeout);
   } catch (const rpc::RpcError& error) {
     if (error.get_code() != grpc::OUT_OF_RANGE) {
       throw;
@@ -232,7 +238,7 @@ void Client::watch_entries(std::uint64_t after_revision, const std::stop_token& 
 void Client::trim_log(std::uint64_t revision) {
   api::CompactionRequest request;
   request.set_revision(revision);
-  rpc::call_method(state_->key_values, &api::KV::Stub::Compact, request, request_timeout);
+  call_member(state_->key_values, &api::KV::Stub::Compact, request, request_timeout);
 }
 
 void Client::write_snapshot(std::ostream& output, Duration timeout) {
@@ -251,7 +257,7 @@ RemovalClaim Client::read_removal_claim() {
   api::RangeRequest request;
   request.set_key(removal_claim_key);
   const auto response =
-      rpc::call_method(state_->key_values, &api::KV::Stub::Range, request, request_timeout);
+      call_member(state_->key_values, &api::KV::Stub::Range, request, request_timeout);
   if (response.kvs().empty()) {
     return {};
   }
@@ -267,13 +273,13 @@ void Client::claim_removal(const RemovalClaim& previous, std::uint64_t member_id
   api::PutRequest& put = *request.add_success()->mutable_put();
   put.set_key(removal_claim_key);
   put.set_value(std::to_string(member_id));
-  rpc::call_method(state_->key_values, &api::KV::Stub::Txn, request, request_timeout);
+  call_member(state_->key_values, &api::KV::Stub::Txn, request, request_timeout);
 }
 
 std::vector<recovery::Member> Client::list_members() {
-  return to_members(rpc::call_method(state_->cluster, &api::Cluster::Stub::MemberList,
-                                     api::Ignored(), request_timeout)
-                        .members());
+  return to_members(
+      call_member(state_->cluster, &api::Cluster::Stub::MemberList, api::Ignored(), request_timeout)
+          .members());
 }
 
 std::vector<recovery::Member> Client::add_learner(const recovery::MemberAddress& address) {
@@ -281,20 +287,20 @@ std::vector<recovery::Member> Client::add_learner(const recovery::MemberAddress&
   request.add_peer_urls(format_peer_url(address));
   request.set_is_learner(true);
   return to_members(
-      rpc::call_method(state_->cluster, &api::Cluster::Stub::MemberAdd, request, request_timeout)
+      call_member(state_->cluster, &api::Cluster::Stub::MemberAdd, request, request_timeout)
           .members());
 }
 
 void Client::promote_learner(std::uint64_t member_id) {
   api::MemberRequest request;
   request.set_id(member_id);
-  rpc::call_method(state_->cluster, &api::Cluster::Stub::MemberPromote, request, request_timeout);
+  call_member(state_->cluster, &api::Cluster::Stub::MemberPromote, request, request_timeout);
 }
 
 void Client::remove_member(std::uint64_t member_id) {
   api::MemberRequest request;
   request.set_id(member_id);
-  rpc::call_method(state_->cluster, &api::Cluster::Stub::MemberRemove, request, request_timeout);
+  call_member(state_->cluster, &api::Cluster::Stub::MemberRemove, request, request_timeout);
 }
 
 }  // namespace cedarline::directory::etcd

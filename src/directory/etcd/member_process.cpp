@@ -15,7 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* client_socket_name = "client:0";
 constexpr auto heartbeat_interval = 30ms;
 /// A follower campaigns after one to two times this.
 constexpr auto election_timeout = 300ms;
@@ -29,7 +28,8 @@ constexpr Duration timer_slack = 2ms;
 static_assert(10 * timer_slack < heartbeat_interval);
 constexpr Duration socket_creation_timeout = 1s;
 
-std::vector<std::string> make_common_command(const Host& host, const fs::path& data_directory) {
+std::vector<std::string> make_common_command(const Host& host, const fs::path& data_directory,
+                                             const std::string& client_socket_name) {
   const rpc::TlsFiles& tls_files = host.get_tls_files();
   return {"etcd", "--data-dir=" + data_directory.string(),
           // Like the private key, the socket is protected by its directory's mode.
@@ -66,6 +66,11 @@ Host::Host(std::uint32_t replica_index, fs::path socket_directory, rpc::TlsFiles
 
 std::string Host::get_socket_path(const std::string& socket_name) const {
   return fmt::format("/proc/self/fd/{}/{}", socket_directory_descriptor_.get(), socket_name);
+}
+
+std::string Host::replace_client_socket() const {
+  fs::remove(get_socket_path(fmt::format("client-{}:0", client_socket_number_)));
+  return fmt::format("client-{}:0", ++client_socket_number_);
 }
 
 runtime::ProcessOptions Host::make_process_options(const std::vector<std::string>& command) const {
@@ -119,9 +124,10 @@ std::unique_ptr<MemberProcess> MemberProcess::start_isolated(const Host& host,
 
 MemberProcess::MemberProcess(const Host& host, const fs::path& data_directory,
                              const std::vector<std::string>& flags) {
+  const std::string client_socket_name = host.replace_client_socket();
   const std::string socket_path = host.get_socket_path(client_socket_name);
   fs::remove(socket_path);
-  std::vector<std::string> command = make_common_command(host, data_directory);
+  std::vector<std::string> command = make_common_command(host, data_directory, client_socket_name);
   command.insert(command.end(), flags.begin(), flags.end());
   // The child inherits this thread's slack. 0 restores the default.
   prctl(PR_SET_TIMERSLACK, timer_slack.count());

@@ -22,6 +22,10 @@ class Host {
   /// Valid in this process only. It fits sockaddr_un however long the directory's path is.
   std::string get_socket_path(const std::string& socket_name) const;
 
+  /// Deletes the previous process's client socket, and returns a name that no Client has dialled. A
+  /// Client that reconnected to the isolated member would read entries that are not committed.
+  std::string replace_client_socket() const;
+
   /// Runs `command` in the socket directory, without the ETCD_* and proxy variables of this
   /// process. The child stays in the process group, and dies with the calling thread.
   runtime::ProcessOptions make_process_options(const std::vector<std::string>& command) const;
@@ -31,6 +35,8 @@ class Host {
   std::filesystem::path socket_directory_;
   runtime::Descriptor socket_directory_descriptor_;
   rpc::TlsFiles tls_files_;
+  /// Only the thread that starts members uses it.
+  mutable std::uint64_t client_socket_number_ = 0;
 };
 
 /// Where the member in `slot` listens, given its replica's peer address.

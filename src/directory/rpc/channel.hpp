@@ -45,14 +45,14 @@ std::shared_ptr<grpc::ServerCredentials> create_server_credentials(const TlsFile
 /// Sets the deadline on the monotonic clock.
 void set_timeout(grpc::ClientContext& context, Duration timeout);
 
-/// Waits for a connection as part of `timeout`. Throws RpcError.
+/// Throws RpcError. Without `waits_for_connection`, it does so as soon as a connection fails.
 template <typename Stub, typename Request, typename Response>
 Response call_method(Stub& stub,
                      grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
-                     const Request& request, Duration timeout) {
+                     const Request& request, Duration timeout, bool waits_for_connection = true) {
   grpc::ClientContext context;
   set_timeout(context, timeout);
-  context.set_wait_for_ready(true);
+  context.set_wait_for_ready(waits_for_connection);
   Response response;
   if (const grpc::Status status = (stub.*method)(&context, request, &response); !status.ok()) {
     throw RpcError(status);

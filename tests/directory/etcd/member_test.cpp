@@ -121,6 +121,20 @@ TEST_F(EtcdMemberTest, SeedSpansSegmentsAndSnapshots) {
   EXPECT_GE(build_seed_from(data_directory), last_revision);
 }
 
+// The next process may be the isolated member, which holds entries that no quorum has committed.
+TEST_F(EtcdMemberTest, ClientOfAStoppedMemberDoesNotReachTheNextOne) {
+  const std::shared_ptr<Client> previous_client = member->get_client();
+  member.reset();
+  member = MemberProcess::start_isolated(host, root / "next");
+  ASSERT_TRUE(member->get_client()->query_status(60s));
+  try {
+    previous_client->read_last_revision();
+    ADD_FAILURE() << "the next member answered";
+  } catch (const rpc::RpcError& error) {
+    EXPECT_EQ(error.get_code(), grpc::UNAVAILABLE);
+  }
+}
+
 TEST_F(EtcdMemberTest, CorruptEntryIsNotSeeded) {
   append_through(25);
   std::string database = read_database();
