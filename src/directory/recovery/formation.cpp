@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 #include <tuple>
 
 #include <fmt/format.h>
@@ -24,6 +25,23 @@ auto rank_offer(const Offer* offer) {
                     offer->has_store(), offer->store().revision());
 }
 
+/// Whether a majority has never had a log, and no store has followed one.
+bool is_at_origin(const Offers& offers, std::uint32_t majority_size) {
+  std::uint32_t origin_count = 0;
+  std::set<std::uint64_t> store_generation_ids;
+  for (const Offer* offer : offers) {
+    if (offer->has_generation() && !offer->generation().is_origin() &&
+        !offer->generation().has_seed_position()) {
+      return false;  // It joined as a learner, so there was a leader.
+    }
+    origin_count += offer->generation().is_origin() ? 1 : 0;
+    if (offer->has_store()) {
+      store_generation_ids.insert(offer->store().generation_id());
+    }
+  }
+  return origin_count >= majority_size && store_generation_ids.size() == 1;
+}
+
 /// Returns why the offers may lack an acknowledged write, if they show it.
 std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t majority_size) {
   const auto faulty_count = std::ranges::count_if(offers, [](const Offer* offer) {
@@ -37,7 +55,7 @@ std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t
   const bool had_log = std::ranges::any_of(offers, [](const Offer* offer) {
     return offer->has_generation() && !offer->generation().is_origin();
   });
-  if (had_log && !has_log) {
+  if (had_log && !has_log && !is_at_origin(offers, majority_size)) {
     return "no replica has a log";
   }
   return std::nullopt;

@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration status_interval = 100ms;
 constexpr Duration status_timeout = 250ms;
+/// etcd answers no status request while it syncs its database, so a timeout does not mean that it
+/// has lost its leader. Its last answer stays published for this long.
+constexpr Duration status_lifetime = 3s;
 constexpr Duration maintenance_interval = 2s;
 /// How long etcd waits for its start-up proposal before it repeats it.
 constexpr Duration proposal_retry_interval = 5600ms;
@@ -72,6 +75,7 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
   TimePoint next_maintenance_time{};
+  TimePoint status_expiry_time{};
   bool is_newly_promoted = start.learner_id.has_value();
   while (!stop_token.stop_requested()) {
     const std::optional<etcd::Status> status = member->client->query_status(status_timeout);
@@ -79,11 +83,14 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     if (status && start.learner_id && status->member_id != *start.learner_id) {
       return "etcd has another member id than the admitted learner";
     }
-    publish_status(status.value_or(etcd::Status()), member);
+    const TimePoint now = state_.read_clock();
+    if (status || now >= status_expiry_time) {
+      publish_status(status.value_or(etcd::Status()), member);
+      status_expiry_time = now + status_lifetime;
+    }
     const bool is_active = status && status->leader_id != 0 && !status->is_learner;
     state_.set_polling_urgent(!is_active);
 
-    const TimePoint now = state_.read_clock();
     const recovery::ClusterView view = state_.get_view();
     if (const auto reason = watchdog.find_stop_reason(
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {

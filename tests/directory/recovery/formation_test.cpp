@@ -14,6 +14,7 @@ class FormationTest : public testing::Test {
  protected:
   FormationTest() {
     for (std::uint32_t index = 0; index < 3; ++index) {
+      get_member(view, index).set_role(ROLE_STOPPED);
       get_offer(index).set_nonce(index + 1);
       *get_offer(index).mutable_generation() = get_member(view, index).generation();
       *get_offer(index).mutable_store() = get_store(view, index).position();
@@ -74,6 +75,26 @@ TEST_F(FormationTest, IsUnanimousOnlyOnTheSameOffers) {
   EXPECT_TRUE(is_plan_unanimous(*plan_formation(view), view));
   get_offer(2).set_nonce(9);
   EXPECT_FALSE(is_plan_unanimous(*plan_formation(view), view));
+}
+
+TEST_F(FormationTest, AStartedParticipantProvesUnanimity) {
+  const FormationPlan plan = *plan_formation(view);
+  get_member(view, 1).set_role(ROLE_FORMING);
+  EXPECT_FALSE(is_plan_unanimous(plan, view));
+  get_member(view, 1).set_plan_id(plan.id);
+  EXPECT_TRUE(is_plan_unanimous(plan, view));
+}
+
+TEST_F(FormationTest, StartsFromTheOriginAgainOnlyIfNoStoreHasLeftIt) {
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    get_offer(index).clear_log();
+    get_offer(index).mutable_generation()->set_is_origin(index != 0);
+  }
+  get_offer(0).mutable_generation()->mutable_seed_position();
+  get_offer(0).set_is_log_damaged(true);
+  EXPECT_TRUE(plan_formation(view));
+  get_offer(0).mutable_store()->set_generation_id(generation_id + 1);
+  EXPECT_THAT(plan_formation(view).error(), HasSubstr("no replica has a log"));
 }
 
 TEST_F(FormationTest, FaultyMajorityNeedsEveryReplicasOverride) {

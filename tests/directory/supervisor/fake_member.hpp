@@ -27,6 +27,9 @@ class FakeMember {
   /// Returns whether the request succeeded, once this member has applied it.
   std::optional<bool> get_result(std::uint64_t request_id) const { return results_.at(request_id); }
 
+  /// As while etcd syncs its database.
+  bool is_status_blocked = false;
+
  private:
   struct Progress {
     std::size_t match_count = 0;

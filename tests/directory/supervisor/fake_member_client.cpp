@@ -14,7 +14,8 @@ class FakeMemberClient final : public etcd::MemberClient {
       : scheduler_(scheduler), member_(std::move(member)) {}
 
   std::optional<etcd::Status> query_status(Duration timeout) override {
-    return scheduler_.wait_until([&] { return member_->is_ready(); }, timeout)
+    return scheduler_.wait_until([&] { return member_->is_ready() && !member_->is_status_blocked; },
+                                 timeout)
                ? std::optional(member_->get_status())
                : std::nullopt;
   }

@@ -72,6 +72,16 @@ TEST_F(ThreeReplicaTest, ParticipantRestartsAfterOnlyTheSourceSawUnanimity) {
   expect_recovery();
 }
 
+TEST_F(ThreeReplicaTest, OnlyCopyOfTheFirstSeedIsCorrupted) {
+  start_formation_on_one_replica(0);
+  tier.kill_replica(1);
+  tier.kill_replica(2);
+  run_until_role(0, recovery::ROLE_VOTER);
+  tier.kill_replica(0);
+  tier.machines[0].disk.member->is_corrupt = true;
+  expect_recovery();
+}
+
 TEST_F(ThreeReplicaTest, DelayedAdmissionReplacesALearnerBeforeItsEtcdStarts) {
   expect_recovery();
   tier.machines[0].disk_latency_max = 1s;
@@ -82,6 +92,13 @@ TEST_F(ThreeReplicaTest, DelayedAdmissionReplacesALearnerBeforeItsEtcdStarts) {
   });
   tier.run_for(1s);
   expect_recovery();
+}
+
+TEST_F(ThreeReplicaTest, StatusTimeoutIsNotReportedAsALostLeaderAtFirst) {
+  expect_recovery();
+  tier.machines[0].member->is_status_blocked = true;
+  EXPECT_FALSE(tier.scheduler.run_until([&] { return !tier.is_serving(0); }, 2s));
+  run_until([&] { return !tier.is_serving(0); });
 }
 
 TEST_F(FiveReplicaTest, SponsorIsIsolatedBetweenPromotionAndRemovalOfThePredecessor) {
