@@ -28,7 +28,8 @@ class SlowLogTest : public testing::TestWithParam<Duration>, private ReplicatedL
 
   TimePoint now{1min};
   std::uint64_t entry_count = 0;
-  const DirectoryConfig config{};
+  const Policy policy{};
+  const DirectoryConfig config{.policy = policy};
   test::MemoryKeyValueStore store;
   ReplicatedState state{now, store, 0, 1};
   Proposer proposer{now, config, 1, state, *this};
