@@ -143,4 +143,5 @@ def check_exit_status(process: Process) -> None:
 def sum_results(results: list[Figures]) -> Figures:
     return {"offered": sum(result["offered"] for result in results),
             "succeeded": sum(result["succeeded"] for result in results),
+            "server_datagrams": sum(result.get("server_datagrams", 0) for result in results),
             "p99_ms": round(max(result["latency_ms"]["p99"] for result in results), 2)}

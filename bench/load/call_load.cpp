@@ -19,9 +19,11 @@ class CallLoad {
   Totals generate_load() {
     wait_for_start(group_.loop);
     end_time_ = runtime::read_boot_clock() + options_.duration;
+    take_server_datagram_count();
     start_calls();
     group_.loop.run_for(options_.duration);
     wait_until(group_.loop, reply_deadline, [this] { return open_call_count_ == 0; });
+    totals_.server_datagram_count = take_server_datagram_count();
     return totals_;
   }
 
@@ -34,6 +36,14 @@ class CallLoad {
     int ended_count = 0;
     bool has_failed = false;
   };
+
+  std::uint64_t take_server_datagram_count() {
+    std::uint64_t count = 0;
+    for (User& user : group_.users) {
+      count += user.take_server_datagram_count();
+    }
+    return count;
+  }
 
   User& take_random_user(std::vector<User*>& users) {
     std::swap(users[random_.draw_below(users.size())], users.back());

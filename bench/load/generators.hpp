@@ -28,6 +28,8 @@ struct Options {
 struct Totals {
   std::uint64_t offered_count = 0;
   std::uint64_t succeeded_count = 0;
+  /// Sent to supernodes and to the directory. Only the call generator counts them.
+  std::uint64_t server_datagram_count = 0;
   harness::LatencyHistogram latency;
 };
 

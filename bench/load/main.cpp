@@ -26,6 +26,7 @@ void print_totals(const Totals& totals) {
   std::cout << nlohmann::json{{"event", "measured"},
                               {"offered", totals.offered_count},
                               {"succeeded", totals.succeeded_count},
+                              {"server_datagrams", totals.server_datagram_count},
                               {"latency_ms",
                                {{"p99", to_seconds(totals.latency.get_quantile(0.99)) * 1000}}}}
             << '\n';

@@ -4,6 +4,7 @@
 
 #include "config/network_file.hpp"
 #include "harness/workload/population.hpp"
+#include "wire/datagram.hpp"
 
 namespace cedarline::bench {
 namespace {
@@ -71,6 +72,7 @@ void User::check_call(CallId call_id) const {
 // A peer that gets a late answer falls back to TCP, but only UDP is compared.
 void User::send(const Endpoint& destination, ByteView datagram) {
   if (destination.protocol == Protocol::udp) {
+    server_datagram_count_ += wire::parse_header(datagram)->family != wire::Family::media ? 1 : 0;
     // Deferred, so that encryption does not space out the packets of a burst.
     loop_.post(
         [this, destination, bytes = to_bytes(datagram)] { transport_.send(destination, bytes); });

@@ -26,6 +26,8 @@ class User final : overlay::Observer, overlay::PasswordHasher, Transport {
   void hang_up();
   void send_audio(ByteView frame);
   Status get_status() const { return peer_->get_status(); }
+  /// Returns the count of datagrams sent to servers, and resets it.
+  std::uint64_t take_server_datagram_count() { return std::exchange(server_datagram_count_, 0); }
 
   /// `ended` means that one end hung up.
   std::function<void(CallProgress)> on_call_progress;
@@ -54,6 +56,7 @@ class User final : overlay::Observer, overlay::PasswordHasher, Transport {
   std::optional<peer::Peer> peer_;
   std::optional<runtime::NodeDriver> driver_;
   std::uint64_t command_count_ = 0;
+  std::uint64_t server_datagram_count_ = 0;
   CallId call_id_{};
   std::string other_user_;
 };
