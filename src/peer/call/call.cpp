@@ -68,7 +68,7 @@ void Call::send_audio(TimePoint now, ByteView frame) {
   }
 }
 
-void Call::update(Schedule& schedule) {
+void Call::update_call(Schedule& schedule) {
   const TimePoint now = schedule.now;
   if (stage_ != Stage::ended && connection != nullptr) {
     apply_remote_phase(now);
@@ -88,7 +88,7 @@ void Call::update(Schedule& schedule) {
   if (stage_ != Stage::ended && connection->is_lost(schedule)) {
     end_call(now, call::EndState::CONNECTION_LOST);
   }
-  connection->update(schedule);
+  connection->update_connection(schedule);
   if (stage_ == Stage::connected) {
     trace_path();
   }

@@ -36,7 +36,7 @@ class Call {
 
   void handle_session_seen(TimePoint now, const link::SessionId& session);
   void send_audio(TimePoint now, ByteView frame);
-  void update(Schedule& schedule);
+  void update_call(Schedule& schedule);
 
   void connect_call(TimePoint now);
   void end_call(TimePoint now, EndCause cause);

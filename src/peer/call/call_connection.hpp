@@ -38,7 +38,7 @@ class CallConnection {
   bool handle_routed_packet(TimePoint now, ByteView payload, const ReturnRoute* route);
 
   void send_audio(TimePoint now, ByteView payload);
-  void update(Schedule& schedule);
+  void update_connection(Schedule& schedule);
 
   void start_ringing(TimePoint now);
   void set_answered() { local_.phase = call::EndState::ANSWERED; }
@@ -106,6 +106,8 @@ class CallConnection {
   call::Reservation::Purpose get_reservation_purpose();
   /// Returns the path that the other end asks for, or null if packets go on all.
   Path* get_send_path();
+
+  // call_connection_send.cpp
   Probe create_probe(TimePoint now, const Path& path, const Address& destination) const;
   wire::Writer encode_state(TimePoint now, const Path& path, std::optional<Probe> probe,
                             std::optional<Probe> echo) const;

@@ -1,4 +1,4 @@
-// What the parts of a call share. Each part records its inputs and acts in update(), which
+// What the parts of a call share. Each part records its inputs and acts in an update, which
 // CallManager calls after every input and at the time that the parts last asked for.
 #pragma once
 

@@ -37,7 +37,7 @@ void CallManager::update_calls(TimePoint now) {
   Schedule schedule(now);
   context_.update_time = no_deadline;
   for (const auto& call : calls_) {
-    call->update(schedule);
+    call->update_call(schedule);
   }
   context_.update_time = std::min(context_.update_time, schedule.get_next_deadline());
   std::size_t call_count = calls_.size();

@@ -68,7 +68,7 @@ TimePoint PathSelector::get_silence_deadline(const Path& path, const RemoteSende
                   std::min(audio_time_ + audio_silence_timeout, path_deadline));
 }
 
-void PathSelector::update(Schedule& schedule, const RemoteSender& sender) {
+void PathSelector::update_selection(Schedule& schedule, const RemoteSender& sender) {
   const TimePoint now = schedule.now;
   if (is_searching_) {
     continue_search(schedule);

@@ -28,7 +28,7 @@ class PathSelector {
   void handle_audio(TimePoint now);
   /// Takes the other end's statement of whether it is sending audio.
   void handle_streaming_state(TimePoint now, bool is_streaming);
-  void update(Schedule& schedule, const RemoteSender& sender);
+  void update_selection(Schedule& schedule, const RemoteSender& sender);
 
   /// Returns nothing during a search.
   std::optional<PathId> get_selected_path() const {

@@ -148,7 +148,7 @@ bool RelayReserver::is_healthy(Schedule& schedule, const CallState& state, const
                            2 * path.rtt.get_retransmit_timeout() + probe_loss_margin));
 }
 
-void RelayReserver::update(Schedule& schedule, const CallState& state) {
+void RelayReserver::update_reservations(Schedule& schedule, const CallState& state) {
   if (std::exchange(purpose_, state.purpose) < state.purpose) {
     attempt_count_ = 0;
   }

@@ -31,7 +31,7 @@ class RelayReserver {
   void add_provisional_relay(TimePoint now, const Address& supernode);
   void request_reservation(TimePoint now, Path& path);
   void release_relays(TimePoint now);
-  void update(Schedule& schedule, const CallState& state);
+  void update_reservations(Schedule& schedule, const CallState& state);
 
  private:
   using PathList = absl::InlinedVector<Path*, relays_per_end_max>;
