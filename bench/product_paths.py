@@ -19,7 +19,7 @@ PASSWORD_SIGN_IN_RATE = 3000 if HAS_ONE_CORE else 14_000
 CALL_SUPERNODE_COUNT = 3
 # A call costs its two ends about ten times what it costs the servers, so every load core has a
 # generator. These users keep each below its limits on lookups and signals.
-CALL_USERS_PER_GENERATOR = 500
+CALL_USERS_PER_GENERATOR = 200
 CALLS_IN_FLIGHT_PER_GENERATOR = 40
 COLD_CALLS_IN_FLIGHT_PER_GENERATOR = 4
 # A relay forwards at most 266 packets a second from one user, which must not be the limit.

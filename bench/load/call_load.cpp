@@ -5,13 +5,13 @@ namespace cedarline::bench {
 namespace {
 
 /// A closed loop of calls between random idle users. The caller hangs up when both ends have
-/// connected, and the call succeeds when both have seen that. Half of the users only place calls.
+/// connected, and the call succeeds when both have seen that.
 class CallLoad {
  public:
   explicit CallLoad(const Options& options)
       : options_(options), group_(options, !options.is_relay_only) {
     for (User& user : group_.users) {
-      (idle_callers_.size() > idle_callees_.size() ? idle_callees_ : idle_callers_)
+      (get_idle_callers().size() > idle_users_.size() ? idle_users_ : get_idle_callers())
           .push_back(&user);
     }
   }
@@ -19,11 +19,11 @@ class CallLoad {
   Totals generate_load() {
     wait_for_start(group_.loop);
     end_time_ = runtime::read_boot_clock() + options_.duration;
-    take_server_datagram_count();
+    group_.take_server_datagram_count();
     start_calls();
     group_.loop.run_for(options_.duration);
     wait_until(group_.loop, reply_deadline, [this] { return open_call_count_ == 0; });
-    totals_.server_datagram_count = take_server_datagram_count();
+    totals_.server_datagram_count = group_.take_server_datagram_count();
     return totals_;
   }
 
@@ -37,12 +37,9 @@ class CallLoad {
     bool has_failed = false;
   };
 
-  std::uint64_t take_server_datagram_count() {
-    std::uint64_t count = 0;
-    for (User& user : group_.users) {
-      count += user.take_server_datagram_count();
-    }
-    return count;
+  /// A restart outdates a user's location, so callers that restart are never called.
+  std::vector<User*>& get_idle_callers() {
+    return options_.restarts_caller ? idle_restarting_callers_ : idle_users_;
   }
 
   User& take_random_user(std::vector<User*>& users) {
@@ -55,7 +52,7 @@ class CallLoad {
   void start_calls() {
     const TimePoint now = runtime::read_boot_clock();
     while (now < end_time_ && open_call_count_ < options_.in_flight_count &&
-           !idle_callees_.empty()) {
+           idle_users_.size() >= 2) {
       start_call(now);
     }
   }
@@ -63,7 +60,7 @@ class CallLoad {
   void start_call(TimePoint dial_time) {
     ++totals_.offered_count;
     const auto call = std::make_shared<Call>(
-        Call{take_random_user(idle_callers_), take_random_user(idle_callees_), dial_time});
+        Call{take_random_user(get_idle_callers()), take_random_user(idle_users_), dial_time});
     call->caller.on_call_progress = call->callee.on_call_progress =
         [this, call](User::CallProgress progress) { advance_call(*call, progress); };
     ++open_call_count_;
@@ -89,8 +86,8 @@ class CallLoad {
     } else if (++call.ended_count == 2) {
       ++totals_.succeeded_count;
       --open_call_count_;
-      idle_callers_.push_back(&call.caller);
-      idle_callees_.push_back(&call.callee);
+      get_idle_callers().push_back(&call.caller);
+      idle_users_.push_back(&call.callee);
     }
     start_calls();
   }
@@ -98,8 +95,8 @@ class CallLoad {
   const Options& options_;
   UserGroup group_;
   crypto::SecureRandom random_;
-  std::vector<User*> idle_callers_;
-  std::vector<User*> idle_callees_;
+  std::vector<User*> idle_restarting_callers_;
+  std::vector<User*> idle_users_;
   std::size_t open_call_count_ = 0;
   TimePoint end_time_;
   Totals totals_;

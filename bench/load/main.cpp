@@ -80,10 +80,13 @@ void wait_for_start(runtime::EventLoop& loop) {
 bool wait_until(runtime::EventLoop& loop, Duration timeout,
                 const std::function<bool()>& condition) {
   const TimePoint deadline = runtime::read_boot_clock() + timeout;
-  while (!condition() && runtime::read_boot_clock() < deadline) {
+  while (!condition()) {
+    if (runtime::read_boot_clock() >= deadline) {
+      return false;
+    }
     loop.run_for(10ms);
   }
-  return condition();
+  return true;
 }
 
 }  // namespace cedarline::bench

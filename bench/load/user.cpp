@@ -12,8 +12,10 @@ namespace {
 /// Twelve generators then stay below the sign-in capacity of one server core.
 constexpr Duration sign_in_interval = 25ms;
 constexpr Duration attach_timeout = 60s;
-/// For standby attachments, list reads and presence records, which are no part of a call.
-constexpr Duration settle_time = 5s;
+/// Twice the rate of keepalives. Standby attachments, list reads and presence records exceed it,
+/// and are no part of a call.
+constexpr double idle_datagrams_per_second_max = 0.5;
+constexpr Duration idle_duration_min = 3s;
 
 }  // namespace
 
@@ -140,7 +142,24 @@ UserGroup::UserGroup(const Options& options, bool allows_direct_media)
                                          count_unattached_users(), users.size(),
                                          to_seconds(attach_timeout)));
   }
-  loop.run_for(settle_time);
+  const auto is_idle = [&] {
+    take_server_datagram_count();
+    loop.run_for(idle_duration_min);
+    return static_cast<double>(take_server_datagram_count()) <=
+           idle_datagrams_per_second_max * to_seconds(idle_duration_min) * options.user_count;
+  };
+  if (!wait_until(loop, attach_timeout, is_idle)) {
+    throw std::runtime_error(
+        fmt::format("the users are not idle after {} s", to_seconds(attach_timeout)));
+  }
+}
+
+std::uint64_t UserGroup::take_server_datagram_count() {
+  std::uint64_t count = 0;
+  for (User& user : users) {
+    count += user.take_server_datagram_count();
+  }
+  return count;
 }
 
 }  // namespace cedarline::bench

@@ -61,9 +61,11 @@ class User final : overlay::Observer, overlay::PasswordHasher, Transport {
   std::string other_user_;
 };
 
-/// The users of one generator, all signed in and attached once the constructor returns.
+/// The users of one generator, all signed in, attached and idle once the constructor returns.
 struct UserGroup {
   UserGroup(const Options& options, bool allows_direct_media);
+
+  std::uint64_t take_server_datagram_count();
 
   runtime::EventLoop loop;
   overlay::PeerConfig config;
