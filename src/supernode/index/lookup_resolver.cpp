@@ -41,14 +41,20 @@ void LookupResolver::start_lookup(TimePoint now, const link::RequestHandle& requ
   send_query(now, key, lookups_[key] = {request, user, now + lookup_timeout});
 }
 
+Lease LookupResolver::select_member(TimePoint now, const Lookup& lookup) {
+  const Group group = membership_.get_group(get_position(lookup.user));
+  if (!lookup.queried_members.empty()) {
+    return membership_.select_member(now, group, lookup.queried_members);
+  }
+  return group == membership_.get_own_group() ? membership_.get_own_lease()
+                                              : sessions_.get_member(now, lookup.user);
+}
+
 void LookupResolver::send_query(TimePoint now, const Key& key, Lookup& lookup) {
   if (lookup.queried_members.size() == queries_max || now >= lookup.deadline) {
     return;
   }
-  const Group group = membership_.get_group(get_position(lookup.user));
-  const Lease member = lookup.queried_members.empty()
-                           ? sessions_.get_member(now, lookup.user)
-                           : membership_.select_member(now, group, lookup.queried_members);
+  const Lease member = select_member(now, lookup);
   lookup.queried_members.push_back(member);
   timers_.emplace_back(now + hedge_delay, key);
   pb::Request query;

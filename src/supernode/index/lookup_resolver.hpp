@@ -31,6 +31,7 @@ class LookupResolver {
     int miss_count = 0;
   };
 
+  Lease select_member(TimePoint now, const Lookup& lookup);
   void send_query(TimePoint now, const Key& key, Lookup& lookup);
   void handle_response(TimePoint now, const Key& key, const pb::Response* response);
 
