@@ -51,7 +51,7 @@ bool Agent::try_dial_probe(const host_message::ProbeRequest& request) {
 void Agent::handle_message(const HostMessage& message) {
   const HostMessage::Body& body = message.body;
   if (const auto* success = std::get_if<host_message::ProbeSucceeded>(&body)) {
-    probe_target_.handle_success(*success);
+    probe_target_.handle_success(*success, calls_.has_call());
   } else if (std::holds_alternative<host_message::StopSubscription>(body)) {
     const auto position = std::ranges::lower_bound(stop_subscribers_, message.sender);
     if (position == stop_subscribers_.end() || *position != message.sender) {

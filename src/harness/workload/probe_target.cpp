@@ -24,6 +24,7 @@ void ProbeTarget::open_probe(CallPurpose purpose) {
     return;
   }
   purpose_ = purpose;
+  has_rung_ = false;
   open_time_ = now;
   next_dial_ = now;
 }
@@ -32,14 +33,19 @@ std::uint32_t ProbeTarget::get_probe_number() const {
   return static_cast<std::uint32_t>(to_milliseconds(open_time_.time_since_epoch()).count());
 }
 
-void ProbeTarget::handle_success(const host_message::ProbeSucceeded& success) {
-  if (success.probe_number == get_probe_number()) {
+void ProbeTarget::handle_success(const host_message::ProbeSucceeded& success, bool has_call) {
+  // Until this device's login replaces it, another device of the user rings or is busy.
+  const bool may_be_from_other_device =
+      !has_rung_ && !has_call &&
+      device_.get_workload().population.has_second_device(device_.get_profile().user);
+  if (success.probe_number == get_probe_number() && !may_be_from_other_device) {
     close_probe();
   }
 }
 
 void ProbeTarget::handle_probe_ring() {
   if (is_open()) {
+    has_rung_ = true;
     next_dial_ = device_.get_time() + success_timeout;
   }
 }

@@ -15,7 +15,7 @@ class ProbeTarget {
   void close_probe() { next_dial_ = no_deadline; }
   bool is_open() const { return next_dial_ != no_deadline; }
 
-  void handle_success(const host_message::ProbeSucceeded& success);
+  void handle_success(const host_message::ProbeSucceeded& success, bool has_call);
   void handle_probe_ring();
   void handle_timeout();
   TimePoint poll_timeout() const { return next_dial_; }
@@ -27,6 +27,7 @@ class ProbeTarget {
   TimePoint open_time_;
   TimePoint next_dial_ = no_deadline;
   CallPurpose purpose_{};
+  bool has_rung_ = false;
 };
 
 /// Sends `request` to a random host, unless it has reached its hop limit.

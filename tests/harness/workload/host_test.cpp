@@ -135,6 +135,19 @@ TEST(HostTest, SampledStartIsProbedUntilADialSucceeds) {
   EXPECT_EQ(test.platform.messages.size(), 3);
 }
 
+TEST(HostTest, DialThatRangAnotherDeviceOfTheUserDoesNotEndTheProbe) {
+  Workload workload = make_test_workload(format_restart("10s", "10s"),
+                                         {"traffic.second_device_logins_per_user_hour=24"});
+  workload.options.probe_sample_fraction = 1;
+  TestHost test(std::move(workload));
+  test.run_until(21s);
+  ASSERT_EQ(test.platform.messages.size(), 3);
+  const auto request = std::get<host_message::ProbeRequest>(test.platform.messages[0].body);
+  test.host->handle_message(test.now, {1, host_message::ProbeSucceeded{request.probe_number}});
+  test.run_until(22s);
+  EXPECT_GT(test.platform.messages.size(), 3);
+}
+
 TEST(HostTest, ArbiterHitsTheStatedShareOfFewSupernodes) {
   TestHost test(make_test_workload(format_restart("10s", "10s") + "supernode_fraction = 0.33",
                                    {"event.0.fraction=0.3"}));
