@@ -146,6 +146,17 @@ TEST_F(ServiceTest, AnswersToAFloodOfNewcomersFitTheUplink) {
   EXPECT_GT(supernode.get_primary_client_count(), 10U);
 }
 
+TEST_F(ServiceTest, UnprovenSupernodeAdmitsItsTargetAtOnceAndItsCapacityLater) {
+  config.supernode.capacity = 20;
+  Machine& supernode = *add_flaky_peers(1).front();
+  ASSERT_TRUE(network.run_until([&] { return supernode.get_role() == Role::supernode; }, 60s));
+  add_clients(19);
+  network.run_for(3s);
+  EXPECT_EQ(supernode.get_primary_client_count(), 16U);
+  network.run_for(4min);
+  EXPECT_EQ(supernode.get_primary_client_count(), 20U);
+}
+
 TEST(QuotaTest, TargetFollowsTheScarcerOfSlotsAndUplink) {
   EXPECT_EQ(compute_target_count({.capacity = 400, .uplink_kbps = 5000}), 200);
   EXPECT_EQ(compute_target_count({.capacity = 100, .uplink_kbps = 5000}), 80);

@@ -156,6 +156,11 @@ TEST_F(ElectionTest, ThresholdFallsUntilEvenFlakyPeersServe) {
   EXPECT_EQ(count_peers_without_primary(), 0U);
 }
 
+TEST_F(ElectionTest, EmptyPoolPromotesAFlakyPeerWithin30Seconds) {
+  add_flaky_peers(8);
+  EXPECT_TRUE(network.run_until([&] { return !get_supernodes().empty(); }, 30s));
+}
+
 TEST_F(ElectionTest, OnlyEligiblePeerServesWithoutHistoryOrDialBack) {
   Machine& peer = *add_machines(1, SupernodeMode::automatic).front();
   add_clients(1);

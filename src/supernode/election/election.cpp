@@ -35,6 +35,8 @@ constexpr Duration threshold_time_constant = 20s;
 constexpr double unproven_threshold = 0.45;
 constexpr double tolerable_deficit = 0.2;
 constexpr double severe_deficit = 0.4;
+/// A shortage that has exhausted every better peer lowers the threshold this much faster.
+constexpr double unproven_decay_factor = 4;
 /// Without history_election, the uptime at which the score is 0.5.
 constexpr Duration neutral_uptime = 1min;
 
@@ -76,9 +78,13 @@ bool Election::is_qualified(TimePoint now) const {
 double Election::get_threshold() const {
   const double severity =
       std::clamp((deficit_ - tolerable_deficit) / (severe_deficit - tolerable_deficit), 0.0, 1.0);
-  return std::max(
-      unproven_threshold * (1 - severity),
-      proven_threshold * std::exp(-shortage_seconds_ / to_seconds(threshold_time_constant)));
+  double threshold =
+      proven_threshold * std::exp(-shortage_seconds_ / to_seconds(threshold_time_constant));
+  if (threshold < unproven_threshold) {
+    threshold =
+        unproven_threshold * std::pow(threshold / unproven_threshold, unproven_decay_factor);
+  }
+  return std::max(unproven_threshold * (1 - severity), threshold);
 }
 
 Duration Election::advance_time(TimePoint now) {

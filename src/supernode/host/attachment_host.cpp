@@ -326,8 +326,11 @@ void AttachmentHost::update_quota() {
   } else if (!config.policy.refuse_when_full) {
     primary_quota_ = UINT32_MAX;
   } else if (config.policy.quota_ramp && parameters_.reliability < 1) {
-    primary_quota_ = compute_primary_quota(compute_capacity(config.supernode),
-                                           parameters_.reliability, ramp_time_);
+    // The pool is sized by the target, so a lower quota would itself cause a shortage.
+    primary_quota_ =
+        std::max(static_cast<std::uint32_t>(std::ceil(compute_target_count(config.supernode))),
+                 compute_primary_quota(compute_capacity(config.supernode), parameters_.reliability,
+                                       ramp_time_));
   } else {
     primary_quota_ = compute_capacity(config.supernode);
   }
