@@ -9,6 +9,8 @@ namespace {
 
 /// How long the index may take to lead to a reply before the directory is asked too.
 constexpr Duration hint_delay = 700ms;
+/// The same while the index has not answered: nine lookups in ten take less.
+constexpr Duration unanswered_index_hint_delay = 300ms;
 /// Lookups repeat, because a user who has just restarted gets a new location at any moment.
 constexpr Duration lookup_interval_min = 250ms;
 constexpr Duration lookup_interval_max = 4s;
@@ -54,8 +56,9 @@ void SignalSender::locate_user(Schedule& schedule, TimePoint start_time) {
         schedule.now, user_,
         callbacks_.wrap_callback(std::bind_front(&SignalSender::handle_index_result, this)));
   }
+  const Duration index_timeout = index_.has_succeeded ? hint_delay : unanswered_index_hint_delay;
   const bool is_early = hint_.request_time < start_time + start_duration;
-  if (uses_hints && (is_index_stale_ || schedule.is_due(start_time + hint_delay)) &&
+  if (uses_hints && (is_index_stale_ || schedule.is_due(start_time + index_timeout)) &&
       schedule.is_due(hint_retry_time_) &&
       try_start(hint_, is_early ? start_hint_interval : lookup_interval_min)) {
     context_.directory.fetch_location_hint(
@@ -104,10 +107,11 @@ void SignalSender::update_routes(TimePoint now) {
         continue;
       }
       const auto existing = std::ranges::find(routes_, address, get_address);
+      const bool is_standby = index > 0 && list != &hint_.supernodes;  // A hint names no primary.
       routes.push_back(existing != routes_.end()
                            ? *existing
                            : Route{.endpoint = {address, context_.peer.preferred_protocol},
-                                   .first_send_time = index == 0 ? now : now + standby_delay});
+                                   .first_send_time = is_standby ? now + standby_delay : now});
     }
   }
   routes_ = std::move(routes);

@@ -18,7 +18,12 @@ LocationLookup::LocationLookup(TimePoint now, link::Port& port, overlay::Address
       user_(user),
       callback_(std::move(callback)),
       deadline_(supernodes_.empty() ? now : now + lookup_deadline),
-      timeout_(now) {}
+      timeout_(now) {
+  // Any attachment resolves a lookup, so the nearest is asked first.
+  std::ranges::stable_sort(supernodes_, {}, [&](const Address& supernode) {
+    return port_.get_rtt(port_.connect(now, supernode));
+  });
+}
 
 void LocationLookup::handle_timeout(TimePoint now) {
   if (now >= deadline_) {
