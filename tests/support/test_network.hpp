@@ -14,6 +14,7 @@ struct Packet {
   Address source;
   Endpoint destination;
   Bytes datagram;
+  Duration extra_delay{};
 };
 
 class TestNetwork {
@@ -34,7 +35,8 @@ class TestNetwork {
 
   void send_packet(Packet packet) {
     if (!filter || filter(packet)) {
-      in_flight_.emplace(now + one_way_delay, std::move(packet));
+      const TimePoint arrival_time = now + one_way_delay + packet.extra_delay;
+      in_flight_.emplace(arrival_time, std::move(packet));
     }
   }
 

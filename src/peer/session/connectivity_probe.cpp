@@ -32,7 +32,13 @@ void ConnectivityProbe::handle_timeout(TimePoint now) {
   };
   client_.probe_supernodes(now, supernodes_per_round, round_duration, callback);
   if (is_disconnected() && round_count_ % rounds_per_directory_probe == 0) {
-    client_.probe_replica(now, rounds_per_directory_probe * round_duration, callback);
+    client_.probe_replica(now, client_.prefer_next_replica(),
+                          rounds_per_directory_probe * round_duration,
+                          [callback](TimePoint now, const DirectoryAnswer& answer) {
+                            if (!answer.failure) {
+                              callback(now, true);
+                            }
+                          });
   }
 }
 

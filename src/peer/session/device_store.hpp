@@ -4,6 +4,7 @@
 
 #include "directory/protocol/plaintext.hpp"
 #include "overlay/component.hpp"
+#include "peer/session/replica_choice.hpp"
 
 namespace cedarline::peer {
 
@@ -18,10 +19,10 @@ struct DeviceRecord {
   std::uint64_t next_resume_token = 0;
 };
 
-/// Keeps the DeviceRecord and Context::preferred_protocol under StateKey::session.
+/// Keeps the DeviceRecord, the ReplicaChoice and the preferred protocol under StateKey::session.
 class DeviceStore {
  public:
-  /// Loads both. Throws InputError if the stored record has an unknown format.
+  /// Loads them. Throws InputError if the stored record has an unknown format.
   explicit DeviceStore(overlay::Context& context);
 
   const DeviceRecord& get_record() const { return record_; }
@@ -33,10 +34,14 @@ class DeviceStore {
   void erase_record();
   void store_protocol_if_changed();
 
+  const ReplicaChoice& get_replica_choice() const { return replica_choice_; }
+  void store_replica_choice(const ReplicaChoice& choice);
+
  private:
   overlay::Context& context_;
   DeviceRecord record_;
   Protocol stored_protocol_;
+  ReplicaChoice replica_choice_;
 };
 
 }  // namespace cedarline::peer

@@ -15,6 +15,9 @@ constexpr std::uint8_t refusal_count_max = 2;
 constexpr Duration tunnelled_retry_after_max = 30s;
 constexpr Duration direct_retry_after_max = 11min;
 constexpr Duration probe_interval = 60s;
+/// What a request takes longer than a probe: it waits for the next log entry.
+constexpr Duration commit_delay = 20ms;
+constexpr Duration replica_search_timeout = 1s;
 
 }  // namespace
 
@@ -56,10 +59,12 @@ DirectoryClient::RequestId DirectoryClient::send_request(TimePoint now, Director
   return request_count_;
 }
 
-void DirectoryClient::restart_request(TimePoint now, RequestId id) {
+void DirectoryClient::restart_request(TimePoint now, RequestId id,
+                                      std::optional<std::uint8_t> replica_index) {
   Exchange& exchange = exchanges_.at(id);
   if (exchange.failure.code == ErrorCode::unavailable) {
     exchange.request.schedule = urgent_schedule;
+    exchange.request.first_replica_index = replica_index;
     exchange.step_index = 0;
     next_timeout_ = exchange.next_step_time = now;
   }
@@ -77,16 +82,28 @@ void DirectoryClient::probe_supernodes(TimePoint now, std::size_t count, Duratio
   }
 }
 
-void DirectoryClient::probe_replica(TimePoint now, Duration timeout,
-                                    const ProbeCallback& callback) {
-  // Each probe goes to the next replica, and so does a request that follows its answer.
+void DirectoryClient::probe_replica(TimePoint now, std::uint8_t replica_index, Duration timeout,
+                                    Callback callback) {
+  DirectoryRequest probe = create_probe_request(now + timeout, single_step_schedule);
+  probe.first_replica_index = replica_index;
+  send_request(now, std::move(probe), std::move(callback));
+}
+
+void DirectoryClient::find_nearest_replica(TimePoint now, Callback callback) {
+  send_request(now, create_probe_request(now + replica_search_timeout, replica_search_schedule),
+               std::move(callback));
+}
+
+std::uint8_t DirectoryClient::prefer_next_replica() {
   preferred_replica_index_ = (preferred_replica_index_ + 1) % replica_rtts_.size();
-  send_request(now, create_probe_request(now + timeout, single_step_schedule),
-               [callback](TimePoint now, const DirectoryAnswer& answer) {
-                 if (!answer.failure) {
-                   callback(now, true);
-                 }
-               });
+  return preferred_replica_index_;
+}
+
+void DirectoryClient::prefer_replica(const ReplicaChoice& choice) {
+  if (choice.rtt_ms != 0 && choice.replica_index < replica_rtts_.size()) {
+    preferred_replica_index_ = choice.replica_index;
+    replica_rtts_[choice.replica_index].add_sample(choice.rtt_ms * 1ms + commit_delay);
+  }
 }
 
 DirectoryRequest DirectoryClient::create_probe_request(TimePoint deadline,
@@ -102,6 +119,14 @@ TransmissionSchedule DirectoryClient::get_schedule(const Exchange& exchange) con
   return context_.config.policy.jittered_backoff ? exchange.request.schedule : fixed_schedule;
 }
 
+std::uint8_t DirectoryClient::select_replica(const Exchange& exchange,
+                                             std::size_t step_index) const {
+  if (step_index == 0) {
+    return exchange.request.first_replica_index.value_or(preferred_replica_index_);
+  }
+  return static_cast<std::uint8_t>((exchange.replica_index + 1U) % replica_rtts_.size());
+}
+
 void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
   const TransmissionSchedule schedule = get_schedule(exchange);
   const std::size_t step_index = exchange.step_index++;
@@ -109,13 +134,12 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
     exchange.next_step_time = no_deadline;
     return;
   }
-  if (step_index == 0) {
-    exchange.first_replica_index = preferred_replica_index_;
-  }
   const TransmissionStep& step = schedule[step_index];
-  const auto replica_index =
-      static_cast<std::uint8_t>((exchange.first_replica_index + step_index) % replica_rtts_.size());
-  exchange.next_step_time = now + std::max(step.delay_min, get_retransmit_timeout({replica_index}));
+  const std::uint8_t replica_index = select_replica(exchange, step_index);
+  exchange.replica_index = replica_index;
+  exchange.next_step_time =
+      now + std::max(step.delay_min,
+                     step.uses_all_replicas ? Duration{} : get_retransmit_timeout({replica_index}));
   if (exchange.request.requires_direct_udp) {
     transmit_request(now, exchange, {replica_index}, udp_cookie_);
     return;
@@ -124,10 +148,14 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
   // Until UDP has worked, a firewall is as likely a cause of silence as a dead replica.
   const bool uses_both_protocols =
       step.uses_other_protocol || (step_index == 1 && !is_udp_confirmed_);
-  for (const Protocol protocol : {Protocol::udp, Protocol::tcp}) {
-    if (uses_both_protocols || protocol == context_.preferred_protocol) {
-      // A sign-in proves with a new cookie that it is still waiting.
-      transmit_request(now, exchange, {replica_index, protocol}, 0);
+  const std::size_t replica_count = step.uses_all_replicas ? replica_rtts_.size() : 1;
+  for (std::size_t offset = 0; offset < replica_count; ++offset) {
+    const auto index = static_cast<std::uint8_t>((replica_index + offset) % replica_rtts_.size());
+    for (const Protocol protocol : {Protocol::udp, Protocol::tcp}) {
+      if (uses_both_protocols || protocol == context_.preferred_protocol) {
+        // A sign-in proves with a new cookie that it is still waiting.
+        transmit_request(now, exchange, {index, protocol}, 0);
+      }
     }
   }
   if (step.uses_tunnel) {
@@ -270,7 +298,7 @@ void DirectoryClient::handle_cookie(TimePoint now, RequestId id, const Transmiss
     udp_cookie_ = path.protocol == Protocol::udp ? cookie : udp_cookie_;
   }
   if (exchange.request.key.type == DatagramType::probe_request) {
-    finish_exchange(now, id, {});
+    finish_exchange(now, id, {.replica_index = path.replica_index});
     return;
   }
   if (!transmission.accepts_cookie) {

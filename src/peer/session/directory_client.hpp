@@ -8,6 +8,7 @@
 #include "base/rtt_estimator.hpp"
 #include "directory/protocol/plaintext.hpp"
 #include "overlay/services.hpp"
+#include "peer/session/replica_choice.hpp"
 #include "peer/session/schedule.hpp"
 
 namespace cedarline::peer {
@@ -21,6 +22,8 @@ struct DirectoryRequest {
   std::size_t reply_size_max = directory::short_reply_size_max;
   TimePoint deadline;
   TransmissionSchedule schedule = urgent_schedule;
+  /// By default, the replica that last answered.
+  std::optional<std::uint8_t> first_replica_index;
   bool requires_direct_udp = false;
   /// A write that gets no definite answer fails with outcome_unknown.
   bool is_write = false;
@@ -35,6 +38,8 @@ struct DirectoryAnswer {
   ByteView body;
   /// The slot for a retry.
   directory::AdmissionToken token;
+  /// The replica that answered a probe.
+  std::uint8_t replica_index = 0;
 
   /// Requires `failure`.
   tl::unexpected<Error> get_error() const;
@@ -58,12 +63,21 @@ class DirectoryClient final : private link::Handler {
   void cancel_request(RequestId id) { exchanges_.erase(id); }
 
   /// Starts the transmissions of an unanswered request again, on urgent_schedule.
-  void restart_request(TimePoint now, RequestId id);
+  void restart_request(TimePoint now, RequestId id, std::optional<std::uint8_t> replica_index = {});
 
-  /// Each calls `callback` for every answer within `timeout`. A replica keeps no state for a probe.
+  /// Calls `callback` for every answer within `timeout`.
   void probe_supernodes(TimePoint now, std::size_t count, Duration timeout,
                         const ProbeCallback& callback);
-  void probe_replica(TimePoint now, Duration timeout, const ProbeCallback& callback);
+  /// Sends one datagram, for which the replica keeps no state.
+  void probe_replica(TimePoint now, std::uint8_t replica_index, Duration timeout,
+                     Callback callback);
+  /// Probes every replica, and passes on the first answer.
+  void find_nearest_replica(TimePoint now, Callback callback);
+
+  /// Each sets the replica that requests start with, until another answers one.
+  void prefer_replica(const ReplicaChoice& choice);
+  std::uint8_t prefer_next_replica();
+  std::size_t get_replica_count() const { return replica_rtts_.size(); }
 
   /// Draws an ephemeral key for the requests of one password sign-in or account creation.
   directory::RequestKey create_password_request_key() const;
@@ -92,7 +106,8 @@ class DirectoryClient final : private link::Handler {
     /// Those that no replica is known to have answered.
     std::vector<Transmission> transmissions;
     std::size_t step_index = 0;
-    std::uint8_t first_replica_index = 0;
+    /// Of the latest step.
+    std::uint8_t replica_index = 0;
     std::uint8_t refusal_count = 0;
     bool is_redirected = false;
     TimePoint next_step_time;
@@ -104,6 +119,7 @@ class DirectoryClient final : private link::Handler {
 
   DirectoryRequest create_probe_request(TimePoint deadline, TransmissionSchedule schedule) const;
   TransmissionSchedule get_schedule(const Exchange& exchange) const;
+  std::uint8_t select_replica(const Exchange& exchange, std::size_t step_index) const;
   void run_step(TimePoint now, Exchange& exchange);
   void transmit_request(TimePoint now, Exchange& exchange, const Path& path, std::uint64_t cookie);
   Duration get_retransmit_timeout(const Path& path) const;

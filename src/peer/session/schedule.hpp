@@ -15,6 +15,8 @@ struct TransmissionStep {
   /// Each is in addition to the preferred protocol.
   bool uses_other_protocol = false;
   bool uses_tunnel = false;
+  /// The nearest replica then answers first, and the next step follows after delay_min alone.
+  bool uses_all_replicas = false;
 };
 
 using TransmissionSchedule = std::span<const TransmissionStep>;
@@ -33,6 +35,13 @@ inline constexpr auto urgent_schedule = std::to_array<TransmissionStep>({
     {.delay_min = 900ms},
     {.delay_min = 1s, .uses_tunnel = true},
     {},
+});
+
+/// For the probes beside a password challenge. At round trips of 20-200 ms, one of three replicas
+/// has answered 95% of the devices that can use UDP before the second step.
+inline constexpr auto replica_search_schedule = std::to_array<TransmissionStep>({
+    {.delay_min = 140ms, .uses_all_replicas = true},
+    {.uses_other_protocol = true, .uses_all_replicas = true},
 });
 
 /// For requests that no call waits for.

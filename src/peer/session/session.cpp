@@ -2,10 +2,20 @@
 
 #include "link/link_table.hpp"
 #include "peer/session/errors.hpp"
+#include "peer/session/replica_survey.hpp"
 
 namespace cedarline::peer {
+namespace {
 
 using overlay::Change;
+
+/// A device moves, and a replica that was down returns, so some sign-ins repeat the survey.
+constexpr double survey_repeat_probability = 1.0 / 32;
+/// The survey waits until the start's urgent requests are done.
+constexpr Duration survey_delay_min = 2s;
+constexpr Duration survey_delay_max = 20s;
+
+}  // namespace
 
 Session::Session(overlay::Context& context, DirectoryClient::SupernodeSampler sample_supernodes)
     : context_(context),
@@ -13,7 +23,9 @@ Session::Session(overlay::Context& context, DirectoryClient::SupernodeSampler sa
       client_(context, std::move(sample_supernodes)),
       sign_in_(context, client_, device_store_, *this),
       queue_(*this, timers_),
-      account_commands_(context, client_, device_store_, queue_, timers_) {}
+      account_commands_(context, client_, device_store_, queue_, timers_) {
+  client_.prefer_replica(device_store_.get_replica_choice());
+}
 
 void Session::handle_command(TimePoint now, CommandId id, const Command& command) {
   if (const Result<> started = start_command(now, id, command); !started) {
@@ -113,6 +125,19 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
       {.kind = EventKind::signed_in, .user = get_user_name(), .epoch = grant.ticket.claims.epoch});
   context_.broadcast.handle_change(now, Change::signed_in);
   queue_.send_next_request(now);
+  if (device_store_.get_replica_choice().rtt_ms == 0 ||
+      context_.random.draw_bernoulli(survey_repeat_probability)) {
+    timers_.schedule_callback(
+        now + context_.random.draw_duration(survey_delay_min, survey_delay_max),
+        std::bind_front(&Session::choose_replica, this));
+  }
+}
+
+void Session::choose_replica(TimePoint now) {
+  survey_replicas(now, client_, context_.random, [this](const ReplicaChoice& choice) {
+    client_.prefer_replica(choice);
+    device_store_.store_replica_choice(choice);
+  });
 }
 
 void Session::handle_final_refusal(TimePoint now, bool was_resume) {

@@ -64,6 +64,7 @@ class Session final : public overlay::Component,
   /// Ends the active session here at once, and replies to `id` when the directory has been told.
   void sign_out(TimePoint now, std::optional<CommandId> id);
   void end_session(TimePoint now, overlay::Change change);
+  void choose_replica(TimePoint now);
   void handle_superseded(TimePoint now);
   void handle_grant(TimePoint now, const directory::SignInGrant& grant) override;
   void handle_final_refusal(TimePoint now, bool was_resume) override;

@@ -61,6 +61,23 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
         }
       });
   start_attempt(now);
+  if (context_.config.policy.jittered_backoff) {
+    client_.find_nearest_replica(now, [this, progress = std::weak_ptr(progress_)](
+                                          TimePoint now, const DirectoryAnswer& answer) {
+      if (!progress.expired() && !answer.failure) {
+        handle_nearest_replica(now, answer.replica_index);
+      }
+    });
+  }
+}
+
+// The request for the challenge goes to a random replica, which keeps admission balanced.
+void SignIn::handle_nearest_replica(TimePoint now, std::uint8_t replica_index) {
+  progress_->nearest_replica_index = replica_index;
+  if (context_.preferred_protocol == Protocol::tcp && !progress_->challenge &&
+      progress_->request != 0) {
+    client_.restart_request(now, progress_->request, replica_index);
+  }
 }
 
 void SignIn::cancel_sign_in(TimePoint now) {
@@ -169,7 +186,9 @@ void SignIn::send_password_step(TimePoint now) {
     request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));
     *request.mutable_sign_in()->mutable_challenge() = *progress_->challenge;
     send_request(now, {.plaintext = wire::serialize_message(request),
-                       .reply_size_max = directory::grant_reply_size_max});
+                       .reply_size_max = directory::grant_reply_size_max,
+                       .first_replica_index =
+                           std::exchange(progress_->nearest_replica_index, std::nullopt)});
   }
 }
 

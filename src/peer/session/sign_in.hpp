@@ -59,6 +59,7 @@ class SignIn {
     /// Until this time, silence is put down to the disconnection that has just ended.
     TimePoint reconnection_expiry = TimePoint::min();
 
+    std::optional<std::uint8_t> nearest_replica_index;
     bool is_counter_stored = false;
     std::optional<directory::PasswordProof> proof;
     std::optional<directory::proto::Challenge> challenge;
@@ -73,6 +74,7 @@ class SignIn {
   TimePoint get_attempt_timer() const;
   void start_connectivity_probe(TimePoint now);
   void handle_reconnection(TimePoint now);
+  void handle_nearest_replica(TimePoint now, std::uint8_t replica_index);
   void send_resume(TimePoint now);
   /// Sends the next request of a password sign-in, unless it waits for the proof.
   void send_password_step(TimePoint now);

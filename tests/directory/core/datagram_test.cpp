@@ -21,6 +21,7 @@ class DatagramTest : public testing::Test, public DirectoryWorld {
                 report_role(device, Role::supernode) && fetch_location(device, "new") &&
                 can_ring(device));
     network.run_for(reply_deadline);
+    device.host.node = nullptr;  // It would go on to survey the replicas.
   }
 
   std::vector<Packet> requests;
@@ -54,6 +55,9 @@ TEST_F(DatagramTest, EveryCorruptedRequestIsDroppedAndCounted) {
   std::size_t corrupted_count = 0;
   for (const Packet& request : requests) {
     const auto envelope = directory::parse_request(request.datagram).value();
+    if (envelope.type == directory::DatagramType::probe_request) {
+      continue;  // It has no key, and is answered only with a cookie.
+    }
     const std::size_t size = envelope.associated_data.size() + envelope.ciphertext.size();
     for (std::size_t index = 0; index < size; ++index, ++corrupted_count) {
       Bytes datagram = request.datagram;

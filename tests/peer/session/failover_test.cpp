@@ -143,6 +143,51 @@ TEST(FailoverTest, ConnectedDeviceKeepsItsBackoffWhileTheDirectoryIsSilent) {
   EXPECT_LE(datagram_count, 7 * (device.attempt_count + 1));
 }
 
+/// Lengthens the round trip to every replica but the last.
+void delay_other_replicas(DistantWorld& world, Duration delay) {
+  world.network.filter = [&world, delay](Packet& packet) {
+    if (world.cluster.is_replica(packet.source) &&
+        packet.source != world.cluster.replicas.back().host.address) {
+      packet.extra_delay = delay;
+    }
+    return true;
+  };
+}
+
+/// Returns how many of the devices of all seeds send their resume to the last replica.
+std::uint64_t count_resumes_at_nearest_replica(Duration rtt_difference) {
+  std::uint64_t count = 0;
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    DistantWorld world(seed);
+    delay_other_replicas(world, rtt_difference);
+    SessionDevice& device = world.add_signed_in_device("ann");
+    world.network.run_for(30s);
+    std::vector<Packet> packets;
+    world.record_packets(device, packets, true);
+    device.restart_process();
+    count +=
+        packets.at(0).destination.address == world.cluster.replicas.back().host.address ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(FailoverTest, ResumeGoesToAMuchNearerReplica) {
+  EXPECT_EQ(count_resumes_at_nearest_replica(40ms), seed_count);
+}
+
+TEST(FailoverTest, ReplicasAtSimilarDistancesShareTheResumes) {
+  EXPECT_LT(count_resumes_at_nearest_replica(10ms), seed_count * 2 / 3);
+}
+
+TEST(FailoverTest, NewDeviceWithoutUdpSendsItsChallengeRequestOverTcpEarly) {
+  DistantWorld world(1);
+  world.network.one_way_delay = 10ms;
+  world.network.filter = is_tcp;
+  const TimePoint start = world.network.now;
+  world.add_signed_in_device("ann");
+  EXPECT_LT(world.network.now - start, 250ms);
+}
+
 TEST(FailoverTest, LearnsAndStoresTcpAndReturnsToUdp) {
   DistantWorld world(1);
   SessionDevice& device = world.add_signed_in_device("ann");

@@ -23,7 +23,7 @@ TEST_F(SignInTest, CreatedAccountSignsInAndGetsVerifiableTicket) {
   EXPECT_EQ(ticket.claims.user, crypto::derive_user_id("new"));
   EXPECT_EQ(ticket.claims.signing_key, device.get_context().keys.signing.public_key);
   EXPECT_THAT(device.changes, ElementsAre(Change::signed_in));
-  network.run_for(reply_deadline);
+  network.run_for(30s);  // The survey of the replicas ends.
   EXPECT_EQ(device.poll_timeout(), no_deadline);
 }
 

@@ -1,0 +1,69 @@
+#include "peer/session/replica_survey.hpp"
+
+#include <memory>
+
+namespace cedarline::peer {
+namespace {
+
+constexpr Duration probe_timeout = 2s;
+/// Replicas this close to the nearest are equally likely, so those of one site share the load.
+constexpr int equal_rtt_margin_ms = 20;
+/// The first probe over TCP includes the connection's handshake, and either may be lost.
+constexpr int probes_per_replica = 2;
+
+struct Survey : std::enable_shared_from_this<Survey> {
+  Survey(DirectoryClient& client, Random& random,
+         std::function<void(const ReplicaChoice&)> callback)
+      : client(client),
+        random(random),
+        callback(std::move(callback)),
+        open_count(client.get_replica_count()) {}
+
+  void send_probe(TimePoint send_time, ReplicaChoice result, int remaining_count) {
+    client.probe_replica(send_time, result.replica_index, probe_timeout,
+                         [self = shared_from_this(), send_time, result, remaining_count](
+                             TimePoint now, const DirectoryAnswer& answer) mutable {
+                           if (!answer.failure && now - send_time <= probe_timeout) {
+                             result.rtt_ms =
+                                 static_cast<std::uint16_t>(1 + (now - send_time) / 1ms);
+                           }
+                           if (remaining_count > 1) {
+                             self->send_probe(now, result, remaining_count - 1);
+                           } else {
+                             self->add_result(result);
+                           }
+                         });
+  }
+
+  void add_result(const ReplicaChoice& result) {
+    if (result.rtt_ms != 0) {
+      results.push_back(result);
+    }
+    if (--open_count > 0 || results.empty()) {
+      return;
+    }
+    const int rtt_ms_max =
+        std::ranges::min(results, {}, &ReplicaChoice::rtt_ms).rtt_ms + equal_rtt_margin_ms;
+    std::erase_if(results, [&](const ReplicaChoice& other) { return other.rtt_ms > rtt_ms_max; });
+    callback(results[random.draw_below(results.size())]);
+  }
+
+  DirectoryClient& client;
+  Random& random;
+  std::function<void(const ReplicaChoice&)> callback;
+  std::size_t open_count;
+  std::vector<ReplicaChoice> results;
+};
+
+}  // namespace
+
+void survey_replicas(TimePoint now, DirectoryClient& client, Random& random,
+                     std::function<void(const ReplicaChoice&)> callback) {
+  const auto survey = std::make_shared<Survey>(client, random, std::move(callback));
+  for (std::size_t index = 0; index < client.get_replica_count(); ++index) {
+    survey->send_probe(now, {.replica_index = static_cast<std::uint8_t>(index)},
+                       probes_per_replica);
+  }
+}
+
+}  // namespace cedarline::peer
