@@ -30,7 +30,7 @@ constexpr std::uint32_t pool_silence_unanswered_count = 3;
 constexpr std::uint32_t isolation_unanswered_count = 16;
 constexpr std::uint32_t partial_isolation_unanswered_count = 40;
 /// The uplink that is set aside for each handshake, five times what its cookie and a refusal take.
-/// Without this limit, the answers to newcomers crowd out the keepalives of attached clients.
+/// Without this limit, the answers to new clients crowd out the keepalives of attached clients.
 constexpr float handshake_kbits = 8;
 constexpr float hello_rate_min = 10;
 constexpr Duration surplus_drain_timeout = 5min;

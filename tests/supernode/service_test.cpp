@@ -41,6 +41,37 @@ TEST_F(ServiceTest, NaiveSupernodeAdmitsEveryoneAndQuits) {
   EXPECT_EQ(supernode.peer->overload_exit_count, 1);
 }
 
+TEST_F(ServiceTest, SlowSupernodeRefusesNewPrimaryClientsAndKeepsItsOwn) {
+  Machine& supernode = *add_supernodes(1).front();
+  const Machines clients = add_clients(4);
+  const auto run_with_queue_delay = [&](Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      supernode.peer->supernode->set_queue_delay(network.now, 150ms);
+      network.run_for(100ms);
+    }
+  };
+  run_with_queue_delay(5s);
+  add_clients(3);
+  run_with_queue_delay(30s);
+  EXPECT_EQ(supernode.get_primary_client_count(), 5U);
+  expect_never_detached(clients);
+  network.run_for(30s);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+}
+
+TEST_F(ServiceTest, LongQueueDropsHandshakesButNotPacketsOfOpenLinks) {
+  Supernode& supernode = *add_supernodes(1).front()->peer->supernode;
+  const auto is_admitted = [&](link::DatagramType type) {
+    return supernode.admit_link_datagram(network.now, to_underlying(type));
+  };
+  supernode.set_queue_delay(network.now, 300ms);
+  EXPECT_FALSE(is_admitted(link::DatagramType::hello));
+  EXPECT_FALSE(is_admitted(link::DatagramType::open));
+  EXPECT_TRUE(is_admitted(link::DatagramType::to_responder));
+  network.run_for(1s);
+  EXPECT_TRUE(is_admitted(link::DatagramType::hello));
+}
+
 TEST_F(ServiceTest, ClientsSpreadToNewSupernodes) {
   config.supernode.capacity = 30;
   add_supernodes(3);

@@ -43,7 +43,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   /// Call about once a second.
   void handle_tick(TimePoint now);
 
-  /// Refuses newcomers and asks clients to leave at their next keepalive.
+  /// Refuses new clients and asks clients to leave at their next keepalive.
   void start_draining();
   /// Asks every client for a keepalive now.
   void request_keepalives(TimePoint now);

@@ -91,9 +91,9 @@ const std::vector<StatusChange>& RunState::apply_record(const Record& record, De
           } else {
             directory_faults_.erase({body.replica, body.fault});
           }
-        } else if constexpr (requires { this->apply(*device, body); }) {
+        } else if constexpr (requires { this->apply_body(*device, body); }) {
           if (device != nullptr) {
-            apply(*device, body);
+            apply_body(*device, body);
             update_statuses(*device->user);
           }
         }
@@ -107,7 +107,7 @@ void RunState::start_phase(Phase phase) {
   phase_starts_.resize(to_underlying(phase_) + 1, now_);
 }
 
-void RunState::apply(Device& device, const record::Started& started) {
+void RunState::apply_body(Device& device, const record::Started& started) {
   device.start = started;
   device.started_at = now_;
   device.has_process = true;
@@ -118,12 +118,12 @@ void RunState::apply(Device& device, const record::Started& started) {
   }
 }
 
-void RunState::apply(Device& device, const record::ShutdownRequested& shutdown) {
+void RunState::apply_body(Device& device, const record::ShutdownRequested& shutdown) {
   device.is_shutting_down = true;
   device.stop_cause = shutdown.cause;
 }
 
-void RunState::apply(Device& device, const record::Stopped& stopped) {
+void RunState::apply_body(Device& device, const record::Stopped& stopped) {
   device.stop_cause = stopped.cause;
   device.stopped_at = now_;
   device.has_process = device.is_shutting_down = device.is_frozen = false;
@@ -131,7 +131,7 @@ void RunState::apply(Device& device, const record::Stopped& stopped) {
   device.active_time.set_running(false, get_stopwatch_time());
   has_lost_host_ |= stopped.cause == StopCause::host_lost;
   pending_commands_.erase(device.index);
-  apply(device, record::PrimaryChanged{});
+  apply_body(device, record::PrimaryChanged{});
   if (const auto clients = attached_clients_.extract(device.index)) {
     for (const auto& [index, client] : clients.mapped().devices) {
       client->primary = {};
@@ -142,20 +142,20 @@ void RunState::apply(Device& device, const record::Stopped& stopped) {
   }
 }
 
-void RunState::apply(Device& device, const record::FreezeChanged& freeze) {
+void RunState::apply_body(Device& device, const record::FreezeChanged& freeze) {
   device.is_frozen = freeze.is_frozen && device.has_process;
   device.active_time.set_running(device.has_process && !device.is_frozen, get_stopwatch_time());
 }
 
-void RunState::apply(Device& device, const record::ImpairmentChanged& impairment) {
+void RunState::apply_body(Device& device, const record::ImpairmentChanged& impairment) {
   device.impairment = impairment;
 }
 
-void RunState::apply(Device& device, const record::Rebound& /*rebound*/) {
+void RunState::apply_body(Device& device, const record::Rebound& /*rebound*/) {
   device.rebound_at = now_;
 }
 
-void RunState::apply(Device& device, const record::CommandSent& command) {
+void RunState::apply_body(Device& device, const record::CommandSent& command) {
   pending_commands_[device.index].push_back({command, now_, get_active_time(device)});
   if (command.kind == CommandKind::sign_in) {
     device.login_password = command.value;
@@ -165,7 +165,7 @@ void RunState::apply(Device& device, const record::CommandSent& command) {
   }
 }
 
-void RunState::apply(Device& device, const record::CommandReplied& reply) {
+void RunState::apply_body(Device& device, const record::CommandReplied& reply) {
   const PendingCommand* pending = find_command(device, reply.id);
   if (pending == nullptr) {
     return;
@@ -183,7 +183,7 @@ void RunState::apply(Device& device, const record::CommandReplied& reply) {
   }
 }
 
-void RunState::apply(Device& device, const record::SignedIn& signed_in) {
+void RunState::apply_body(Device& device, const record::SignedIn& signed_in) {
   device.epoch = signed_in.epoch;
   device.signed_in_at = now_;
   device.login_closed_at = std::min(device.login_closed_at, now_);
@@ -203,7 +203,7 @@ void RunState::apply(Device& device, const record::SignedIn& signed_in) {
   }
 }
 
-void RunState::apply(Device& device, const record::SignInRefused& refusal) {
+void RunState::apply_body(Device& device, const record::SignInRefused& refusal) {
   // `cancelled` ends the attempt that a newer command of this device replaces.
   if (!is_retryable(refusal.error) && refusal.error != ErrorCode::cancelled) {
     device.login_closed_at = std::min(device.login_closed_at, now_);
@@ -214,23 +214,23 @@ void RunState::apply(Device& device, const record::SignInRefused& refusal) {
                               (is_credential_error(refusal.error) && !device.status.is_online);
 }
 
-void RunState::apply(Device& device, const record::Superseded& /*superseded*/) {
+void RunState::apply_body(Device& device, const record::Superseded& /*superseded*/) {
   device.has_ended_session = !device.has_open_login();
 }
 
-void RunState::apply(Device& device, const record::RoleChanged& change) {
+void RunState::apply_body(Device& device, const record::RoleChanged& change) {
   if (device.has_process) {
     device.role = change.role;
   }
 }
 
-void RunState::apply(Device& device, const record::AttemptStarted& attempt) {
+void RunState::apply_body(Device& device, const record::AttemptStarted& attempt) {
   if (attempt.kind != overlay::AttemptKind::reattach) {
     device.attempt_kind = attempt.kind;
   }
 }
 
-void RunState::apply(Device& device, const record::PrimaryChanged& change) {
+void RunState::apply_body(Device& device, const record::PrimaryChanged& change) {
   if (device.primary.supernode != no_device) {
     AttachedClients& clients = attached_clients_.at(device.primary.supernode);
     clients.devices.erase(device.index);

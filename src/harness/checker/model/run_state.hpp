@@ -95,20 +95,20 @@ class RunState {
 
  private:
   void start_phase(Phase phase);
-  void apply(Device& device, const record::Started& started);
-  void apply(Device& device, const record::ShutdownRequested& shutdown);
-  void apply(Device& device, const record::Stopped& stopped);
-  void apply(Device& device, const record::FreezeChanged& freeze);
-  void apply(Device& device, const record::ImpairmentChanged& impairment);
-  void apply(Device& device, const record::Rebound& rebound);
-  void apply(Device& device, const record::CommandSent& command);
-  void apply(Device& device, const record::CommandReplied& reply);
-  void apply(Device& device, const record::SignedIn& signed_in);
-  void apply(Device& device, const record::SignInRefused& refusal);
-  void apply(Device& device, const record::Superseded& superseded);
-  void apply(Device& device, const record::RoleChanged& change);
-  void apply(Device& device, const record::AttemptStarted& attempt);
-  void apply(Device& device, const record::PrimaryChanged& change);
+  void apply_body(Device& device, const record::Started& started);
+  void apply_body(Device& device, const record::ShutdownRequested& shutdown);
+  void apply_body(Device& device, const record::Stopped& stopped);
+  void apply_body(Device& device, const record::FreezeChanged& freeze);
+  void apply_body(Device& device, const record::ImpairmentChanged& impairment);
+  void apply_body(Device& device, const record::Rebound& rebound);
+  void apply_body(Device& device, const record::CommandSent& command);
+  void apply_body(Device& device, const record::CommandReplied& reply);
+  void apply_body(Device& device, const record::SignedIn& signed_in);
+  void apply_body(Device& device, const record::SignInRefused& refusal);
+  void apply_body(Device& device, const record::Superseded& superseded);
+  void apply_body(Device& device, const record::RoleChanged& change);
+  void apply_body(Device& device, const record::AttemptStarted& attempt);
+  void apply_body(Device& device, const record::PrimaryChanged& change);
   void update_statuses(User& user);
   Duration get_stopwatch_time() const;
 
