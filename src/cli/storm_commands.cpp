@@ -16,6 +16,8 @@ struct RunArguments {
     scenario.add_options(command);
     command.add_flag("--pack-eligible", options.packs_eligible_peers,
                      "Run eligible peers in the shared processes too, for the largest runs");
+    command.add_flag("--share-verifications", options.shares_verifications,
+                     "Verify each signature once for all peers, for the largest runs");
     command.add_option("--shards", options.shard_count, "The number of shared processes")
         ->check(CLI::Range(1U, harness::shards_max));
     command.add_option(
@@ -27,6 +29,7 @@ struct RunArguments {
   harness::RunOptions get_options(const harness::Scenario& loaded_scenario) const {
     harness::RunOptions result = options;
     result.workload = scenario.get_workload_options(loaded_scenario);
+    result.workload.shapes_start_rate = true;
     result.output_directory = scenario.get_output_directory();
     return result;
   }

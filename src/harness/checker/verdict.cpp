@@ -150,6 +150,7 @@ void VerdictRules::add_findings(Findings& findings) {
   findings.counters["generator_actions"] = action_count_;
   findings.counters["generator_late_actions"] = late_action_count_;
   findings.counters["generator_lag_max_ms"] = lag_max_ms_;
+  findings.counters["reused_verifications"] = reused_verification_count_;
   add_invalid_reasons(findings.invalid_reasons);
   std::vector<const PromiseResult*> violated_promises;
   for (PromiseResult& promise : findings.promises) {

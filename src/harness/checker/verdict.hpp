@@ -14,6 +14,9 @@ class VerdictRules : public Analyzer {
   void validate_record(const Record& record, const Device* device);
 
   void handle_run_record(const record::ProcessSampled& sample);
+  void handle_run_record(const record::VerificationsReused& reused) {
+    reused_verification_count_ += reused.count;
+  }
   void handle_run_record(const record::DirectoryFaultChanged& change);
   void handle_record(const Device& device, const record::Stopped& stopped);
   void add_findings(Findings& findings);
@@ -32,6 +35,7 @@ class VerdictRules : public Analyzer {
   std::vector<std::string> defects_;
   std::uint64_t action_count_ = 0;
   std::uint64_t late_action_count_ = 0;
+  std::uint64_t reused_verification_count_ = 0;
   std::uint32_t lag_max_ms_ = 0;
   std::uint32_t whole_run_lag_max_ms_ = 0;
   bool has_faulted_majority_ = false;

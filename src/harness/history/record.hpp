@@ -79,6 +79,12 @@ enum class CallPurpose : std::uint8_t { traffic, start_probe, orphan_probe };
 
 namespace record {
 
+/// The signatures that a process's devices have not verified since its last such record, because
+/// the machine already had (`--share-verifications`).
+struct VerificationsReused {
+  std::uint32_t count = 0;
+};
+
 // Ground truth about the run. Record::device is no_device.
 
 /// Once for each phase after `warm_up`, from each host's main process.
@@ -317,7 +323,7 @@ struct Record {
       record::Ringing, record::CallConnected, record::CallEnded, record::PresenceSeen,
       record::RoleChanged, record::AudioStarted, record::AudioGap, record::AudioSummary,
       record::AttemptStarted, record::AttemptDatagramsSent, record::PrimaryChanged,
-      record::MediaPathChanged, record::OverloadExit>;
+      record::MediaPathChanged, record::OverloadExit, record::VerificationsReused>;
 
   /// The harness's true time (not a peer's drifting clock) since an origin that all processes and
   /// hosts of the run share. It may be negative. Histories keep whole microseconds.

@@ -73,6 +73,10 @@ inline constexpr auto schema<ProcessSampled> =
            Field("idle_client_bytes", &ProcessSampled::idle_client_bytes));
 
 template <>
+inline constexpr auto schema<VerificationsReused> =
+    Schema("verifications_reused", Field("count", &VerificationsReused::count));
+
+template <>
 inline constexpr auto schema<Started> =
     Schema("started", Field("user", &Started::user), Field("cause", &Started::cause),
            Field("nat", &Started::nat), Field("has_state", &Started::has_state),

@@ -96,6 +96,9 @@ std::string format_summary(const Scenario& scenario, const Findings& findings) {
     text += fmt::format("Media was sampled: {} of {} connected calls carried audio throughout.\n",
                         sampled_count, connected_count);
   }
+  if (const std::uint64_t count = findings.counters.at("reused_verifications"); count > 0) {
+    text += fmt::format("Signature verifications were shared: peers reused {} results.\n", count);
+  }
   for (const std::string& reason : findings.invalid_reasons) {
     text += fmt::format("Invalid run: {}\n", reason);
   }

@@ -79,8 +79,9 @@ void run_launcher(const std::filesystem::path& plan_file) {
   const Workload workload(std::move(scenario), plan.options, network,
                           wait_for_start_time(table.get_control()));
   const Layout layout(plan.deployment, plan.processes, workload.scenario, workload.population);
+  VerificationCache verification_cache;
   if (const auto assignment = supervise_workers(layout.list_workers(plan.machine_index), table)) {
-    run_worker(plan, workload, layout, table, *assignment);
+    run_worker(plan, workload, layout, table, verification_cache, *assignment);
   }
 }
 

@@ -60,6 +60,13 @@ std::uint32_t count_hosts_per_machine(const Deployment& deployment, const Popula
   return (population.get_host_count() + machine_count - 1) / machine_count;
 }
 
+std::uint32_t choose_shard_count(std::uint32_t host_count) {
+  const auto count_shards = [&](std::uint32_t size) { return (host_count + size - 1) / size; };
+  const std::uint32_t preferred_count =
+      std::min(count_shards(default_hosts_per_shard), preferred_shards_max);
+  return std::min(std::max(preferred_count, count_shards(hosts_per_shard_max)), shards_max);
+}
+
 std::string WorkerAssignment::get_name() const {
   return standalone_host ? fmt::format("peer-{}", *standalone_host)
                          : fmt::format("shard-{}", index);

@@ -10,8 +10,12 @@
 
 namespace cedarline::harness {
 
-/// A process may open 20,000 files, and a host that finds no supernode dials several over TCP.
-inline constexpr std::uint32_t hosts_per_shard_max = 1000;
+/// A process may open 20,000 files. A host needs one to three, and about ten while the network has
+/// collapsed, because it then dials supernodes over TCP.
+inline constexpr std::uint32_t default_hosts_per_shard = 1000;
+inline constexpr std::uint32_t hosts_per_shard_max = 4000;
+/// Waking a shard on every tick takes 1% of a core, so beyond this count shards grow instead.
+inline constexpr std::uint32_t preferred_shards_max = 96;
 inline constexpr std::uint32_t shards_max = 512;
 /// The ports from `base_port` that a single-machine run uses, on each of its addresses.
 inline constexpr std::uint16_t loopback_port_count = 8;
@@ -46,6 +50,9 @@ struct ProcessPlan {
   /// SIGKILL. On, it saves a process for each: use it when those do not fit in memory
   /// (journal/real-process-harness.md).
   bool packs_eligible_peers = false;
+  /// Off: each peer verifies every signature itself, as in production. On, the machine verifies
+  /// each once, and the report says so: use it when the CPU cannot keep up (journal/storm-cpu.md).
+  bool shares_verifications = false;
 };
 
 struct WorkerAssignment {
@@ -94,5 +101,7 @@ class Layout {
 
 /// Returns the most hosts that one machine runs.
 std::uint32_t count_hosts_per_machine(const Deployment& deployment, const Population& population);
+
+std::uint32_t choose_shard_count(std::uint32_t host_count);
 
 }  // namespace cedarline::harness

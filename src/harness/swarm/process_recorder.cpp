@@ -41,6 +41,10 @@ void ProcessRecorder::record_totals(TimePoint now) {
     totals = {.lag_max_ms = totals.lag_max_ms};
   }
   add_record({.time = now - measurement_start_, .body = totals});
+  if (reused_verifications_.count > 0) {
+    add_record(
+        {.time = now - measurement_start_, .body = std::exchange(reused_verifications_, {})});
+  }
 }
 
 void ProcessRecorder::close_file() {

@@ -21,6 +21,7 @@ class ProcessRecorder final : public RecordSink {
   /// Actions that fell due before `time` are not late: the scenario had stopped the process.
   void exclude_lag_before(TimePoint time) { lag_origin_ = time; }
   record::ProcessSampled& get_totals() { return totals_; }
+  record::VerificationsReused& get_reused_verifications() { return reused_verifications_; }
   void close_file();
 
  private:
@@ -30,6 +31,7 @@ class ProcessRecorder final : public RecordSink {
   TimePoint measurement_start_;
   TimePoint lag_origin_ = runtime::read_boot_clock();
   record::ProcessSampled totals_;
+  record::VerificationsReused reused_verifications_;
   bool is_measuring_;
   runtime::Timer flush_timer_;
   runtime::Timer sample_timer_;

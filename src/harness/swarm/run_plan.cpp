@@ -19,10 +19,12 @@ struct nlohmann::adl_serializer<cedarline::Duration> {
 namespace cedarline::harness {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkloadOptions, warm_up, media_sample_fraction,
-                                   probe_sample_fraction, presence_sample_fraction)
+                                   probe_sample_fraction, presence_sample_fraction,
+                                   shapes_start_rate)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Deployment, machine_ips, base_port, first_client_machine, run_id,
                                    has_external_directory)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessPlan, shard_count, packs_eligible_peers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessPlan, shard_count, packs_eligible_peers,
+                                   shares_verifications)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, scenario_toml, options, deployment, processes,
                                    machine_index, rejoin_count, clock_error_bound, output_directory,
                                    state_directory)

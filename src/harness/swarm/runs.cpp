@@ -42,11 +42,6 @@ runtime::Descriptor claim_storm_ports(Random& random) {
   runtime::throw_system_error("cannot bind a port on 127.15.0.0");
 }
 
-std::uint32_t choose_shard_count(const Deployment& deployment, const Population& population) {
-  const std::uint32_t host_count = count_hosts_per_machine(deployment, population);
-  return std::min((host_count + hosts_per_shard_max - 1) / hosts_per_shard_max, shards_max);
-}
-
 void check_rejoin(const RunPlan& plan, const Scenario& scenario, const SwarmShare& share) {
   if (share.machine_count == 1 || !list_local_replicas(plan, scenario).empty()) {
     throw InputError("--rejoin needs one of several hosts, and one that runs no replica");
@@ -66,9 +61,9 @@ class Run {
         plan_{.scenario_toml = scenario.resolved_toml,
               .options = options.workload,
               .deployment = deployment,
-              .processes = {options.shard_count.value_or(
-                                choose_shard_count(deployment, workload_.population)),
-                            options.packs_eligible_peers},
+              .processes = {options.shard_count.value_or(choose_shard_count(
+                                count_hosts_per_machine(deployment, workload_.population))),
+                            options.packs_eligible_peers, options.shares_verifications},
               .machine_index = share.machine_index,
               .clock_error_bound = share.clock_error_bound,
               .output_directory = fs::absolute(options.output_directory),

@@ -19,6 +19,7 @@ struct RunOptions {
   std::optional<std::filesystem::path> work_directory;
   std::optional<std::uint32_t> shard_count;
   bool packs_eligible_peers = false;
+  bool shares_verifications = false;
   bool keeps_state = false;
 };
 

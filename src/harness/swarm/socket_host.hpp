@@ -38,7 +38,7 @@ class SocketHost final : private HostPlatform {
   std::uint32_t get_public_ip() const override { return address_.ip; }
   RecordSink& get_record_sink() override { return context_.recorder; }
   record::ProcessSampled& get_process_totals() override { return context_.recorder.get_totals(); }
-  const crypto::Suite& get_suite() override { return crypto::get_sodium_suite(); }
+  const crypto::Suite& get_suite() override { return context_.suite; }
   Random& get_random() override { return context_.random; }
   overlay::StateStore& get_state_store() override { return *state_store_; }
   void erase_state() override;

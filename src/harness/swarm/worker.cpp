@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "harness/heap/thread_heap.hpp"
 #include "harness/swarm/message_codec.hpp"
 #include "harness/swarm/socket_host.hpp"
 #include "runtime/files.hpp"
@@ -99,7 +100,8 @@ class Worker {
 }  // namespace
 
 void run_worker(const RunPlan& plan, const Workload& workload, const Layout& layout,
-                const WorkerTable& table, const WorkerAssignment& assignment) {
+                const WorkerTable& table, VerificationCache& verification_cache,
+                const WorkerAssignment& assignment) {
   WorkerStatus& status = table.get_statuses()[assignment.index];
   std::string part_name = assignment.get_name();
   std::vector<DeviceIndex> hosts;
@@ -112,6 +114,7 @@ void run_worker(const RunPlan& plan, const Workload& workload, const Layout& lay
   }
   const Duration tick = choose_tick(workload.scenario.link);
 
+  BlockCache block_cache;
   runtime::EventLoop loop;
   ProcessRecorder recorder(loop, plan.get_part_path(part_name), plan.make_header(),
                            workload.measurement_start, assignment.standalone_host ? 60s : 10s);
@@ -121,9 +124,12 @@ void run_worker(const RunPlan& plan, const Workload& workload, const Layout& lay
                                                  .socket_buffer_size = message_buffer_size,
                                                  .bind_timeout = runtime::process_exit_timeout});
   crypto::SecureRandom random;
+  const CachingSuite caching_suite(verification_cache, recorder.get_reused_verifications().count);
+  const crypto::Suite& suite =
+      plan.processes.shares_verifications ? caching_suite : crypto::get_sodium_suite();
   const WorkerContext context{
       plan, workload, layout,      tick,           status, table.get_host_slots(),
-      loop, recorder, delay_queue, message_socket, random};
+      loop, recorder, delay_queue, message_socket, random, suite};
   Worker worker(context, table.get_control(), hosts);
   loop.run(tick);
   recorder.close_file();

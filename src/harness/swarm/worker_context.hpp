@@ -20,6 +20,7 @@ struct WorkerContext {
   DelayQueue& delay_queue;
   runtime::SocketTransport& message_socket;
   crypto::SecureRandom& random;
+  const crypto::Suite& suite;
 };
 
 }  // namespace cedarline::harness

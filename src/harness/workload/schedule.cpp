@@ -1,6 +1,7 @@
 #include "harness/workload/schedule.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "harness/workload/sessions.hpp"
 
@@ -58,6 +59,31 @@ void visit_churn(const Workload& workload, DeviceIndex host, TimePoint end, Visi
   }
 }
 
+/// Returns the start rate at `progress`, from 0 to 1, of the warm-up's starts, relative to its
+/// peak. It rises while the pool grows from one supernode, and then falls, because the hosts that
+/// already run take more and more of the CPU.
+double get_relative_start_rate(double progress) {
+  constexpr double initial_rate = 0.05;
+  constexpr double peak_progress = 0.15;
+  constexpr double final_rate = 0.5;
+  return progress < peak_progress
+             ? std::lerp(initial_rate, 1.0, progress / peak_progress)
+             : std::lerp(final_rate, 1.0, (1 - progress) / (1 - peak_progress));
+}
+
+/// Returns how long before the measured period a host of the initial population starts.
+Duration draw_initial_uptime(const WorkloadOptions& options, Random& random) {
+  const Duration uptime_min = std::min(options.warm_up / 2, settling_duration_max);
+  if (!options.shapes_start_rate) {
+    return random.draw_duration(uptime_min, options.warm_up);
+  }
+  double progress = random.draw_fraction();
+  while (!random.draw_bernoulli(get_relative_start_rate(progress))) {
+    progress = random.draw_fraction();
+  }
+  return options.warm_up - from_seconds(progress * to_seconds(options.warm_up - uptime_min));
+}
+
 class ScheduleBuilder {
  public:
   ScheduleBuilder(const Workload& workload, DeviceIndex host)
@@ -107,10 +133,7 @@ class ScheduleBuilder {
       return;
     }
     if (host_ < workload_.scenario.population.online) {
-      const Duration warm_up = workload_.options.warm_up;
-      add_start(
-          origin - random.draw_duration(std::min(warm_up / 2, settling_duration_max), warm_up),
-          StartCause::initial);
+      add_start(origin - draw_initial_uptime(workload_.options, random), StartCause::initial);
     }
     visit_churn(workload_, host_, workload_.measurement_end, [&](TimePoint time, bool is_arrival) {
       if (is_arrival) {

@@ -58,10 +58,17 @@ TEST(LayoutTest, EveryHostIsInExactlyOneProcessOfOneMachine) {
   EXPECT_EQ(hosts.size(), 2000);
 }
 
+TEST(LayoutTest, ShardsGrowInNumberThenInSizeThenInNumberAgain) {
+  EXPECT_EQ(choose_shard_count(1), 1);
+  EXPECT_EQ(choose_shard_count(20'001), 21);
+  EXPECT_EQ(choose_shard_count(330'000), preferred_shards_max);
+  EXPECT_EQ(choose_shard_count(1'000'000), 250);
+}
+
 TEST(LayoutTest, RefusesHostsThatDoNotFit) {
   const Workload workload = make_large_workload();
   const Deployment loopback{.base_port = 24'000};
-  EXPECT_THROW(Layout(loopback, {.shard_count = 299}, workload.scenario, workload.population),
+  EXPECT_THROW(Layout(loopback, {.shard_count = 74}, workload.scenario, workload.population),
                InputError);
   const Deployment one_address{.machine_ips = {0x7f00'0001}, .base_port = 7000};
   EXPECT_THROW(Layout(one_address, {.shard_count = 300}, workload.scenario, workload.population),
