@@ -13,9 +13,10 @@ static_assert(reserved_duration < burst_duration);
 /// How far the holders of slots, whose arrivals jitter, may run ahead of the rate.
 constexpr Duration overcommit_duration = 1s;
 
-/// The socket queue delays above which a sign-in is refused, without and with a slot.
+/// The socket queue delays above which a sign-in is refused, without and with a slot. A later grant
+/// would not reach the client before it retransmits to another replica.
 constexpr Duration unbooked_queue_delay_max = 100ms;
-constexpr Duration booked_queue_delay_max = 500ms;
+constexpr Duration booked_queue_delay_max = 200ms;
 
 /// Covers the drift of a client's clock, and the difference between replicas' log clocks.
 constexpr Duration slot_early_tolerance = 250ms;
@@ -25,11 +26,16 @@ constexpr Duration backlog_max = 10min;
 /// Bounds the work that replaying an admitted request causes.
 constexpr std::uint32_t uncharged_count_max = 6;
 
+/// CPU time, relative to a resume (journal/directory-admission.md).
+constexpr double resume_work = 1;
+constexpr double password_work = 6;
+constexpr double refusal_work = 0.45;
+
 }  // namespace
 
 AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& policy,
                                               const AdmissionRequest& request) {
-  const auto& [client_id, token, has_cookie, is_authenticated, queue_delay] = request;
+  const auto& [client_id, token, has_cookie, is_resume, queue_delay] = request;
   const std::optional<Slot> slot = verify_token(now, client_id, token);
   const bool is_continuation = slot && slot->is_continuation;
   const std::scoped_lock lock(mutex_);
@@ -45,24 +51,28 @@ AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& polic
   if ((is_continuation || now < client.admission_expiry) &&
       client.uncharged_count < uncharged_count_max) {
     ++client.uncharged_count;
+    charge_overhead(now, resume_work);
     return {Verdict::admit};
   }
   const bool has_slot = slot && !is_continuation;
   if (has_slot && slot->time > now + slot_early_tolerance) {
+    charge_overhead(now, refusal_work);
     return {Verdict::refuse, slot->time - now, token};
   }
+  const double work = is_resume ? resume_work : password_work;
   // A slot gives priority once.
   if (has_capacity(now, has_slot && now >= client.admission_expiry)) {
-    consume_capacity(now);
+    consume_capacity(now, work);
     client.admission_expiry = now + reply_deadline;
     return {Verdict::admit};
   }
+  charge_overhead(now, refusal_work);
   // Only a client that is still waiting returns a cookie, so abandoned attempts book nothing.
   // A saturated replica cannot afford the second exchange, which doubles the cost of a refusal.
-  if (!has_cookie && !has_slot && !(is_authenticated && estimator_.is_saturated(now))) {
+  if (!has_cookie && !has_slot && !(is_resume && estimator_.is_saturated(now))) {
     return {Verdict::demand_cookie};
   }
-  return book_slot(now, client);
+  return book_slot(now, client, work);
 }
 
 TimePoint Admission::get_service_time() const {
@@ -75,7 +85,7 @@ bool Admission::try_consume_capacity(TimePoint now) {
   if (service_time_ > now) {
     return false;
   }
-  consume_capacity(now);
+  consume_capacity(now, resume_work);
   return true;
 }
 
@@ -97,28 +107,38 @@ bool Admission::has_capacity(TimePoint now, bool has_slot) const {
          service_time_ <= (last_slot_ > now ? now - reserved_duration : now);
 }
 
-void Admission::consume_capacity(TimePoint now) {
-  service_time_ = std::max(service_time_, now - burst_duration) + from_seconds(1 / get_rate());
-  estimator_.count_admission();
+void Admission::consume_capacity(TimePoint now, double work) {
+  service_time_ = std::max(service_time_, now - burst_duration) +
+                  from_seconds(1 / limit_rate(estimator_.get_rate() / work));
+  estimator_.add_work(work);
 }
 
-AdmissionDecision Admission::book_slot(TimePoint now, RecentClient& client) {
+// It takes capacity from clients without a slot, but never from those with one.
+void Admission::charge_overhead(TimePoint now, double work) {
+  if (service_time_ <= now - reserved_duration) {
+    service_time_ =
+        std::max(service_time_, now - burst_duration) + from_seconds(work / estimator_.get_rate());
+  }
+  estimator_.add_work(work);
+}
+
+AdmissionDecision Admission::book_slot(TimePoint now, RecentClient& client, double work) {
   if (client.slot <= now) {
     if (last_slot_ > now + backlog_max) {
       SeededRandom random(hash_integers(client.client_id, now.time_since_epoch().count()));
       return {Verdict::refuse, random.draw_duration(1s, backlog_max)};
     }
-    last_slot_ =
-        std::max({last_slot_, service_time_, now + queue_delay_}) + from_seconds(1 / get_rate());
+    last_slot_ = std::max({last_slot_, service_time_, now + queue_delay_}) +
+                 from_seconds(1 / limit_rate(estimator_.get_booking_rate() / work));
     client.slot = last_slot_;
   }
   return {Verdict::refuse, client.slot - now, encode_token(now, client.client_id, {client.slot})};
 }
 
-double Admission::get_rate() const {
+double Admission::limit_rate(double sign_ins_per_second) const {
   return tier_capacity_ > 0
-             ? std::min(estimator_.get_rate(), tier_capacity_ / state_.get_live_replica_count())
-             : estimator_.get_rate();
+             ? std::min(sign_ins_per_second, tier_capacity_ / state_.get_live_replica_count())
+             : sign_ins_per_second;
 }
 
 AdmissionToken Admission::issue_continuation_token(TimePoint now, std::uint64_t client_id) const {
@@ -145,7 +165,7 @@ std::optional<Admission::Slot> Admission::verify_token(TimePoint now, std::uint6
 void Admission::fill_status(TimePoint now, ReplicaStatus& status) const {
   const std::scoped_lock lock(mutex_);
   status.is_shedding = last_slot_ > now;
-  status.admission_rate = static_cast<std::uint32_t>(get_rate());
+  status.admission_rate = static_cast<std::uint32_t>(limit_rate(estimator_.get_rate()));
   status.backlog_ms =
       static_cast<std::uint32_t>(to_milliseconds(std::max(last_slot_, now) - now).count());
 }

@@ -15,7 +15,8 @@ struct AdmissionRequest {
   std::uint64_t client_id = 0;
   AdmissionToken token;
   bool has_cookie = false;
-  bool is_authenticated = false;
+  /// A resume is authenticated before admission; a password request is not.
+  bool is_resume = false;
   /// In the socket and before the log.
   Duration queue_delay{};
 };
@@ -72,13 +73,15 @@ class Admission {
     bool is_continuation = false;
   };
 
-  double get_rate() const;
-  void consume_capacity(TimePoint now);
+  /// Lowers a measured rate of sign-ins to this replica's share of the configured capacity.
+  double limit_rate(double sign_ins_per_second) const;
+  void consume_capacity(TimePoint now, double work);
+  void charge_overhead(TimePoint now, double work);
   AdmissionToken encode_token(TimePoint now, std::uint64_t client_id, const Slot& slot) const;
   std::optional<Slot> verify_token(TimePoint now, std::uint64_t client_id,
                                    const AdmissionToken& token) const;
   bool has_capacity(TimePoint now, bool has_slot) const;
-  AdmissionDecision book_slot(TimePoint now, RecentClient& client);
+  AdmissionDecision book_slot(TimePoint now, RecentClient& client, double work);
 
   const Authority& authority_;
   const ReplicatedState& state_;

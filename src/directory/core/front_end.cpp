@@ -163,7 +163,7 @@ bool FrontEnd::try_admit(TimePoint now, const Input& input, std::uint64_t client
       {.client_id = client_id,
        .token = input.envelope.header.token,
        .has_cookie = has_valid_cookie(now, input),
-       .is_authenticated = input.envelope.type == DatagramType::resume_request,
+       .is_resume = input.envelope.type == DatagramType::resume_request,
        .queue_delay = socket_queue_delay_ + core_.proposer.get_queue_delay(now)});
   switch (decision.verdict) {
     case AdmissionDecision::Verdict::admit:

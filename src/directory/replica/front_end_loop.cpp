@@ -41,13 +41,24 @@ FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const Repli
       driver_(loop_, front_end_) {
   transport_.set_receiver([&](TimePoint now, const runtime::ReceivedDatagram& datagram) {
     if (is_caught_up) {
-      front_end_.set_queue_delay(now - datagram.arrival_time);
+      front_end_.set_queue_delay(measure_queue_delay(now, datagram));
       driver_.handle_datagram(now, datagram.source, datagram.bytes);
     } else {
       redirector_.handle_datagram(now, datagram.source, datagram.bytes);
     }
-    schedule_sleep(datagram.arrival_time);
+    if (datagram.source.protocol == Protocol::udp) {
+      schedule_sleep(datagram.arrival_time);
+    }
   });
+}
+
+// TCP has no arrival times. Taking its delay for 0 would hide an overload from the admission.
+Duration FrontEndLoop::measure_queue_delay(TimePoint now,
+                                           const runtime::ReceivedDatagram& datagram) {
+  if (datagram.source.protocol == Protocol::udp) {
+    backlog_end_time_ = now + (now - datagram.arrival_time);
+  }
+  return std::max(backlog_end_time_ - now, Duration{});
 }
 
 // The sleep follows the current batch of datagrams. With a backlog, its end has already passed.

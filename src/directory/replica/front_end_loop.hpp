@@ -31,6 +31,7 @@ class FrontEndLoop {
   DirectoryStatistics get_statistics() const { return statistics_.load(); }
 
  private:
+  Duration measure_queue_delay(TimePoint now, const runtime::ReceivedDatagram& datagram);
   void schedule_sleep(TimePoint arrival_time);
 
   Policy policy_;
@@ -42,6 +43,8 @@ class FrontEndLoop {
   runtime::NodeDriver driver_;
   Guarded<DirectoryStatistics> statistics_;
   TimePoint last_arrival_time_;
+  /// When the datagrams that are now in the UDP socket will have been read, by estimate.
+  TimePoint backlog_end_time_;
   bool is_sleep_scheduled_ = false;
   std::atomic<std::uint32_t> posted_answer_count_ = 0;
 };

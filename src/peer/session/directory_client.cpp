@@ -137,9 +137,12 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
   const TransmissionStep& step = schedule[step_index];
   const std::uint8_t replica_index = select_replica(exchange, step_index);
   exchange.replica_index = replica_index;
+  // A token may come from a refusal, whose round trip is much shorter than a busy replica's grant.
+  const Duration retransmit_timeout = exchange.request.token.tag != 0
+                                          ? directory_retransmit_timeout_max
+                                          : get_retransmit_timeout({replica_index});
   exchange.next_step_time =
-      now + std::max(step.delay_min,
-                     step.uses_all_replicas ? Duration{} : get_retransmit_timeout({replica_index}));
+      now + std::max(step.delay_min, step.uses_all_replicas ? Duration{} : retransmit_timeout);
   if (exchange.request.requires_direct_udp) {
     transmit_request(now, exchange, {replica_index}, udp_cookie_);
     return;

@@ -19,7 +19,7 @@ TEST(CapacityEstimatorTest, KeepsSaturatedServerBusyWithShortQueue) {
     credit += std::min(estimator.get_rate(), offered_rate) / 1000;
     for (auto count = static_cast<int>(credit); count > 0; --count) {
       --credit;
-      estimator.count_admission();
+      estimator.add_work(1);
       queue_delay += service_duration;
       admission_count += is_settled ? 1 : 0;
     }
@@ -30,12 +30,27 @@ TEST(CapacityEstimatorTest, KeepsSaturatedServerBusyWithShortQueue) {
   EXPECT_LT(queue_delay_max, 100ms);
 }
 
+TEST(CapacityEstimatorTest, OverflowingSocketLowersNeitherTheBookingRateNorTheLaterRate) {
+  constexpr double capacity = 20'000;
+  CapacityEstimator estimator;
+  TimePoint now;
+  for (; now < TimePoint(5s); now += 1ms) {
+    estimator.add_queue_delay(now, 300ms);
+    estimator.add_work(capacity / 1000);
+  }
+  EXPECT_LT(estimator.get_rate(), capacity);
+  EXPECT_GE(estimator.get_booking_rate(), capacity);
+  EXPECT_LT(estimator.get_booking_rate(), 1.3 * capacity);
+  estimator.add_queue_delay(now + 100ms, 0ms);
+  EXPECT_GT(estimator.get_rate(), 0.8 * capacity);
+}
+
 TEST(CapacityEstimatorTest, PauseUnderLightLoadDoesNotLowerTheRate) {
   CapacityEstimator estimator;
   const double initial_rate = estimator.get_rate();
   for (TimePoint now; now < TimePoint(2s); now += 10ms) {
     estimator.add_queue_delay(now, 1s);
-    estimator.count_admission();
+    estimator.add_work(1);
   }
   EXPECT_EQ(estimator.get_rate(), initial_rate);
 }
