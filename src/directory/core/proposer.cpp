@@ -19,7 +19,12 @@ static_assert(batch_size_max + 2 * datagram_size_max <= log_entry_size_max);
 
 /// A batch expires as a whole, so its requests must be of similar age.
 constexpr Duration batch_open_duration_max = 100ms;
-/// An entry costs the tier as much CPU time as 300 resumes (journal/directory-performance.md).
+/// An entry costs the tier as much CPU time as 300 resumes (journal/log-cost.md), so entries are
+/// further apart when CPU time is short. busy_request_rate takes about a third of a front end's
+/// time.
+constexpr double busy_request_rate = 22'000;
+constexpr Duration load_window = 200ms;
+constexpr Duration busy_batch_interval = 30ms;
 constexpr Duration saturated_batch_interval = 60ms;
 static_assert(saturated_batch_interval < batch_open_duration_max);
 /// By then the client has retransmitted, or has passed its deadline.
@@ -43,6 +48,17 @@ Proposer::Proposer(TimePoint now, const DirectoryConfig& config, std::uint64_t p
       timeout_(now),
       last_append_time_(now - heartbeat_interval) {}
 
+void Proposer::update_batch_interval(TimePoint now, bool is_saturated) {
+  if (const Duration elapsed = now - load_window_start_; elapsed >= load_window) {
+    is_busy_ = static_cast<double>(std::exchange(load_window_request_count_, 0)) >
+               busy_request_rate * config_.front_end_count * to_seconds(elapsed);
+    load_window_start_ = now;
+  }
+  batch_interval_ =
+      std::max<Duration>({config_.batch_interval, is_busy_ ? busy_batch_interval : 0ms,
+                          is_saturated ? saturated_batch_interval : 0ms});
+}
+
 void Proposer::open_batch(TimePoint now) {
   Batch batch{.creation_time = now,
               .due_time = now,
@@ -50,8 +66,8 @@ void Proposer::open_batch(TimePoint now) {
   if (batch_interval_ > 0s &&
       std::max(last_append_time_, last_entry_time_) + batch_interval_ > now) {
     const Duration log_time = state_.get_log_time(now);
-    batch.tick = (log_time / batch_interval_ + 1) * batch_interval_;
-    batch.due_time += *batch.tick - log_time;
+    batch.tick = {(log_time / batch_interval_ + 1) * batch_interval_, batch_interval_};
+    batch.due_time += batch.tick->time - log_time;
   }
   waiting_.push_back(std::move(batch));
 }
@@ -65,6 +81,7 @@ Proposer::Batch& Proposer::add_command(TimePoint now, ByteView command) {
   }
   append_elements(waiting_.back().commands, command);
   ++waiting_.back().request_count;
+  ++load_window_request_count_;
   return waiting_.back();
 }
 
@@ -79,6 +96,8 @@ RequestsByFrontEnd Proposer::complete_entry(TimePoint now, std::span<const Batch
   const auto batch = std::ranges::find(in_flight_, header->sequence,
                                        [](const Batch& other) { return other.header.sequence; });
   if (batch == in_flight_.end()) {
+    // A second copy shows that the repeated batch was late, not lost.
+    last_repeat_time_ = TimePoint::min();
     return {};
   }
   last_commit_time_ = now;
@@ -120,8 +139,7 @@ void Proposer::handle_timeout(TimePoint now, bool is_saturated) {
 
 std::vector<Proposer::DueEntry> Proposer::collect_due_entries(TimePoint now, bool is_saturated) {
   const std::scoped_lock lock(mutex_);
-  batch_interval_ =
-      std::max<Duration>(config_.batch_interval, is_saturated ? saturated_batch_interval : 0ms);
+  update_batch_interval(now, is_saturated);
   std::vector<DueEntry> entries;
   for (std::deque<Batch>* batches : {&in_flight_, &waiting_}) {
     while (!batches->empty() && now - batches->front().creation_time > batch_lifetime) {

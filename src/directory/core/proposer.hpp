@@ -83,7 +83,7 @@ class Proposer {
   Duration get_queue_delay(TimePoint now) const;
 
   bool has_recent_commit(TimePoint now) const;
-  /// A saturated replica spaces its entries further apart.
+  /// A busy or saturated replica spaces its entries further apart.
   void handle_timeout(TimePoint now, bool is_saturated);
   TimePoint poll_timeout() const { return timeout_; }
   DirectoryStatistics get_statistics() const;
@@ -92,8 +92,7 @@ class Proposer {
   struct Batch {
     TimePoint creation_time;
     TimePoint due_time;
-    /// `due_time` in log time, if the batch waits for a multiple of the batch interval.
-    std::optional<Duration> tick;
+    std::optional<Tick> tick;
     TimePoint first_append_time;
     TimePoint repeat_time;
     BatchHeader header;
@@ -104,10 +103,11 @@ class Proposer {
 
   struct DueEntry {
     Bytes bytes;
-    std::optional<Duration> tick;
+    std::optional<Tick> tick;
   };
 
   TimePoint get_next_append_time() const;
+  void update_batch_interval(TimePoint now, bool is_saturated);
   void open_batch(TimePoint now);
   Batch& add_command(TimePoint now, ByteView command);
   std::vector<DueEntry> collect_due_entries(TimePoint now, bool is_saturated);
@@ -134,6 +134,9 @@ class Proposer {
   /// Of any proposer.
   TimePoint last_entry_time_ = TimePoint::min();
   TimePoint last_repeat_time_ = TimePoint::min();
+  TimePoint load_window_start_;
+  std::size_t load_window_request_count_ = 0;
+  bool is_busy_ = false;
   RttEstimator commit_latency_;
 };
 

@@ -17,6 +17,12 @@ enum class Revision : std::uint64_t {};
 /// Before concatenation.
 inline constexpr std::size_t log_entry_size_max = std::size_t{256} * 1024;
 
+/// When a batch is due: `time` is a multiple of `interval`, on the log clock.
+struct Tick {
+  Duration time{};
+  Duration interval{};
+};
+
 /// Every replica is given each committed entry once, in revision order, through
 /// Directory::handle_log_entry, starting after its store's revision.
 class ReplicatedLog {
@@ -27,9 +33,9 @@ class ReplicatedLog {
   /// never; the proposer learns of a commit only by receiving the entry.
   virtual void append_entry(Bytes entry) = 0;
 
-  /// The same for an entry that was due at `tick`, in log time, as those of other replicas may be.
+  /// The same for an entry that was due at `tick`, as those of other replicas may be.
   /// The log may concatenate them: the result is an entry too.
-  virtual void append_scheduled_entry(Bytes entry, Duration /*tick*/) {
+  virtual void append_scheduled_entry(Bytes entry, const Tick& /*tick*/) {
     append_entry(std::move(entry));
   }
 };

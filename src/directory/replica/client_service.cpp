@@ -104,7 +104,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     }
   }
 
-  void append_scheduled_entry(Bytes entry, Duration tick) override {
+  void append_scheduled_entry(Bytes entry, const Tick& tick) override {
     if (is_caught_up_) {
       router_.route_batch(entry, tick);
     }

@@ -7,15 +7,13 @@
 namespace cedarline::directory {
 namespace {
 
-/// A replica whose last batch is older is idle or down, and is not waited for.
-constexpr Duration source_lifetime = 100ms;
+/// A replica whose next batch is overdue by this much is idle or down, and is not waited for.
+constexpr Duration source_lifetime = 50ms;
 
 }  // namespace
 
-BatchCombiner::BatchCombiner(std::size_t replica_count, std::function<void(ByteView)> append_entry,
-                             Duration timeout)
+BatchCombiner::BatchCombiner(std::size_t replica_count, std::function<void(ByteView)> append_entry)
     : append_entry_(std::move(append_entry)),
-      timeout_(timeout),
       sources_(replica_count),
       thread_([this](const std::stop_token& stop_token) { flush_late_entries(stop_token); }) {}
 
@@ -30,15 +28,16 @@ void BatchCombiner::add_batch(const rpc::ScheduledBatch& batch) {
   }
   const bool is_first = entry_.empty();
   const Duration tick(batch.tick_ns());
-  source = {.last_tick = tick, .is_in_entry = true};
+  const Duration interval(batch.interval_ns());
+  source = {.next_tick = tick + interval, .is_in_entry = true};
   entry_ += batch.data();
   const auto is_awaited = [&](const Source& other) {
-    return other.last_tick < tick && tick - other.last_tick < source_lifetime;
+    return other.next_tick <= tick && tick - other.next_tick < source_lifetime;
   };
   if (std::ranges::none_of(sources_, is_awaited)) {
     flush_entry();
   } else if (is_first) {
-    deadline_ = runtime::read_boot_clock() + timeout_;
+    deadline_ = runtime::read_boot_clock() + interval / 3;
     entry_opened_.notify_one();
   }
 }

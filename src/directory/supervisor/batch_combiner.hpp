@@ -16,20 +16,17 @@ namespace cedarline::directory {
 /// entry (journal/log-cost.md). An entry gets at most one batch of each replica. Thread-safe.
 class BatchCombiner {
  public:
-  /// Covers the difference between the replicas' log clocks, and a late timer.
-  static constexpr Duration default_timeout = 5ms;
-
-  /// A batch waits up to `timeout` for those of the replicas that have lately sent one.
   /// `append_entry` must not block.
-  BatchCombiner(std::size_t replica_count, std::function<void(ByteView)> append_entry,
-                Duration timeout = default_timeout);
+  BatchCombiner(std::size_t replica_count, std::function<void(ByteView)> append_entry);
 
-  /// Drops a batch whose replica_index is out of range.
+  /// The batch waits for those of the replicas that have lately sent one, up to a third of its
+  /// interval. That covers the difference between their log clocks, and a late timer. A batch whose
+  /// replica_index is out of range is dropped.
   void add_batch(const rpc::ScheduledBatch& batch);
 
  private:
   struct Source {
-    Duration last_tick = Duration::max();
+    Duration next_tick = Duration::max();
     bool is_in_entry = false;
   };
 
@@ -37,7 +34,6 @@ class BatchCombiner {
   void flush_late_entries(const std::stop_token& stop_token);
 
   const std::function<void(ByteView)> append_entry_;
-  const Duration timeout_;
   std::mutex mutex_;
   std::condition_variable_any entry_opened_;
   std::vector<Source> sources_;

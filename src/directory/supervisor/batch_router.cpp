@@ -26,10 +26,11 @@ void BatchRouter::update_leader() {
                       : view.own_index;
 }
 
-void BatchRouter::route_batch(ByteView data, Duration tick) {
+void BatchRouter::route_batch(ByteView data, const Tick& tick) {
   rpc::ScheduledBatch batch;
   batch.set_replica_index(state_.options.replica_index);
-  batch.set_tick_ns(tick.count());
+  batch.set_tick_ns(tick.time.count());
+  batch.set_interval_ns(tick.interval.count());
   batch.set_data(data.data(), data.size());
   if (leader_index_ == state_.options.replica_index) {
     state_.batch_combiner.add_batch(batch);

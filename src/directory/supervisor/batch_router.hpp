@@ -15,7 +15,7 @@ class BatchRouter {
 
   void update_leader();
   /// Does not block.
-  void route_batch(ByteView data, Duration tick);
+  void route_batch(ByteView data, const Tick& tick);
 
  private:
   void forward_batches(const std::stop_token& stop_token);
