@@ -18,6 +18,7 @@ struct LogFaults {
   double duplicate_probability = 0;
   /// Entries are delayed independently, so they are reordered too.
   Duration delay_max = 3ms;
+  bool loses_scheduled_entries = false;
 };
 
 class DirectoryCluster final : private Node {
@@ -29,6 +30,11 @@ class DirectoryCluster final : private Node {
         cluster.propose_entry(entry);
       }
     }
+    void append_scheduled_entry(Bytes entry, const directory::Tick& tick) override {
+      if (!is_isolated && !cluster.log_faults.loses_scheduled_entries) {
+        cluster.combine_entry(entry, tick.time, *this);
+      }
+    }
 
     DirectoryCluster& cluster;
     TestNetwork::Host& host;
@@ -36,6 +42,7 @@ class DirectoryCluster final : private Node {
     std::unique_ptr<directory::Directory> directory;
     /// Cut off from the log, but not from clients.
     bool is_isolated = false;
+    Duration last_tick{};
   };
 
   explicit DirectoryCluster(TestNetwork& network, std::uint32_t replica_count = 3,
@@ -106,9 +113,24 @@ class DirectoryCluster final : private Node {
   /// Its policy is that of the replicas too.
   overlay::PeerConfig config;
   LogFaults log_faults;
+  std::size_t combined_batch_count = 0;
   std::deque<Replica> replicas;
 
  private:
+  void combine_entry(const Bytes& entry, Duration tick, Replica& source) {
+    const bool is_new_source = std::exchange(source.last_tick, tick) < tick;
+    const auto pending = std::ranges::find_if(
+        proposed_, [&](const auto& proposal) { return proposal.second == combined_entry_; });
+    if (std::exchange(combined_tick_, tick) == tick && is_new_source &&
+        pending != proposed_.end()) {
+      combined_entry_.insert(combined_entry_.end(), entry.begin(), entry.end());
+      pending->second = combined_entry_;
+      ++combined_batch_count;
+    } else {
+      propose_entry(combined_entry_ = entry);
+    }
+  }
+
   void propose_entry(const Bytes& entry) {
     if (random.draw_bernoulli(log_faults.loss_probability)) {
       return;
@@ -138,6 +160,8 @@ class DirectoryCluster final : private Node {
 
   std::multimap<TimePoint, Bytes> proposed_;
   std::vector<Bytes> committed_;
+  Bytes combined_entry_;
+  Duration combined_tick_{};
 };
 
 }  // namespace cedarline::test

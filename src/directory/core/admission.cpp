@@ -30,6 +30,7 @@ constexpr std::uint32_t uncharged_count_max = 6;
 constexpr double resume_work = 1;
 constexpr double password_work = 6;
 constexpr double refusal_work = 0.45;
+constexpr double drop_work = 0.1;
 
 }  // namespace
 
@@ -73,6 +74,16 @@ AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& polic
     return {Verdict::demand_cookie};
   }
   return book_slot(now, client, work);
+}
+
+bool Admission::try_shed_request(TimePoint now, const Policy& policy, Duration queue_delay) {
+  const std::scoped_lock lock(mutex_);
+  if (!policy.booked_retries || !estimator_.is_flooded(now)) {
+    return false;
+  }
+  estimator_.add_queue_delay(now, queue_delay);
+  charge_overhead(now, drop_work);
+  return true;
 }
 
 TimePoint Admission::get_service_time() const {

@@ -45,6 +45,9 @@ class Admission {
   AdmissionDecision decide_admission(TimePoint now, const Policy& policy,
                                      const AdmissionRequest& request);
 
+  /// Returns whether sign-ins saturate the replica, and then accounts for dropping one request.
+  bool try_shed_request(TimePoint now, const Policy& policy, Duration queue_delay);
+
   /// Admits the second step of a password sign-in, whose first step has been charged.
   AdmissionToken issue_continuation_token(TimePoint now, std::uint64_t client_id) const;
 

@@ -18,6 +18,8 @@ class CapacityEstimator {
   double get_booking_rate() const { return std::max(rate_, overbooking_factor * saturated_rate_); }
   /// Returns whether a queue has lately persisted, which means that CPU or disk is the limit.
   bool is_saturated(TimePoint now) const { return now < saturation_end_time_; }
+  /// The same, while there was enough work for sign-ins to be the cause.
+  bool is_flooded(TimePoint now) const { return now < flood_end_time_; }
   void add_work(double work) { work_ += work; }
 
   void add_queue_delay(TimePoint now, Duration queue_delay) {
@@ -35,6 +37,7 @@ class CapacityEstimator {
       rate_ =
           std::min(std::max(rate_ * increase_factor, recovery_factor * saturated_rate_), rate_max);
     } else if (work_rate > rate_min && queue_growth > -drain_rate_min) {
+      flood_end_time_ = saturation_end_time_;
       const double service_rate = work_rate / (1 + queue_growth);
       saturated_rate_ =
           std::midpoint(saturated_rate_ > 0 ? saturated_rate_ : service_rate, service_rate);
@@ -68,6 +71,7 @@ class CapacityEstimator {
   double rate_ = rate_max;
   TimePoint window_start_;
   TimePoint saturation_end_time_ = TimePoint::min();
+  TimePoint flood_end_time_ = TimePoint::min();
   /// The rate of work while a queue persisted; 0 until one has.
   double saturated_rate_ = 0;
   double work_ = 0;

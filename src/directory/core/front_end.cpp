@@ -5,6 +5,10 @@ namespace {
 
 /// The client of an older request has tried every other replica, or has ended its attempt.
 constexpr Duration queue_delay_max = 2s;
+/// A replica that sign-ins saturate drops an older sign-in that has no slot. The client would
+/// retransmit before the refusal arrives, and each copy costs five times as much to refuse as to
+/// drop.
+constexpr Duration refusal_queue_delay_max = 150ms;
 /// Above this delay, reading lists yields to permits and to booked sign-ins.
 constexpr Duration list_read_queue_delay_max = 200ms;
 /// Bounds the memory of the arrival queue to about 100 MB.
@@ -56,6 +60,12 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
   const auto envelope = parse_request(tunnelled ? tunnelled->datagram : datagram);
   if (!envelope) {
     ++statistics_.drops.malformed;
+    return;
+  }
+  if (socket_queue_delay_ > refusal_queue_delay_max &&
+      envelope->type <= DatagramType::resume_request && envelope->header.token.tag == 0 &&
+      core_.admission.try_shed_request(now, policy_, socket_queue_delay_)) {
+    ++statistics_.expired_request_count;
     return;
   }
   const std::size_t answer_size_max =

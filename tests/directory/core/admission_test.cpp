@@ -127,5 +127,40 @@ TEST_F(AdmissionTest, SaturatedReplicaRefusesAResumeWithoutACookie) {
             previous.overload_refusal_count + user_count / 10);
 }
 
+TEST_F(AdmissionTest, FloodedReplicaDropsOnlyTheSignInsThatAreTooOldToRefuse) {
+  cluster.set_sign_in_capacity(0);
+  std::vector<Packet> packets;
+  record_packets(devices[0], packets, false);
+  devices[0].restart_process();
+  const Packet packet = packets.at(0);
+  directory::Directory& replica = *cluster.replicas[0].directory;
+  const auto count_drops = [&](Duration queue_delay) {
+    const auto previous_count = replica.get_statistics().expired_request_count;
+    replica.set_queue_delay(queue_delay);
+    for (int count = 0; count < 2000; ++count) {
+      replica.handle_datagram(network.now, {packet.source, Protocol::udp}, packet.datagram);
+      network.run_for(200us);
+    }
+    return replica.get_statistics().expired_request_count - previous_count;
+  };
+  EXPECT_EQ(count_drops(120ms), 0);
+  EXPECT_EQ(count_drops(200ms), 2000);
+}
+
+TEST_F(AdmissionTest, BusyReplicasShareEntriesAndBypassACombinerThatLosesThem) {
+  cluster.set_sign_in_capacity(0);
+  for (const bool loses_scheduled_entries : {false, true}) {
+    cluster.log_faults.loses_scheduled_entries = loses_scheduled_entries;
+    cluster.combined_batch_count = 0;
+    for (std::size_t index = 0; index < user_count; ++index) {
+      devices[index].restart_process();
+      network.run_for(2ms);
+    }
+    network.run_for(2 * network.one_way_delay + 2 * directory::default_batch_interval);
+    EXPECT_EQ(count_signed_in(), user_count);
+    EXPECT_EQ(cluster.combined_batch_count > 10, !loses_scheduled_entries);
+  }
+}
+
 }  // namespace
 }  // namespace cedarline::test
