@@ -57,6 +57,11 @@ class ClientPool::Client final : private Transport, private peer::SignIn::Owner 
 
   void start_resume(TimePoint now, const peer::DeviceRecord& record) {
     CEDARLINE_CHECK(device_store_.store_record(record));
+    // A device remembers its nearest replica. The shortest round trip gives the most
+    // retransmissions.
+    directory_client_.prefer_replica(
+        {.replica_index = static_cast<std::uint8_t>(id_ % pool_.config_.network.replicas.size()),
+         .rtt_ms = 1});
     sign_in_.start_resume(now);
   }
   void handle_datagram(TimePoint now, ByteView datagram) {
