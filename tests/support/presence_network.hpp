@@ -278,7 +278,7 @@ struct PresenceNetwork : PresenceWorld {
   std::deque<PresenceDevice> devices;
 };
 
-/// A signed-in stranger that sends hand-built requests.
+/// A signed-in attacker that sends hand-built requests.
 struct PresenceRequester final : PresenceNode, link::Handler {
   using PresenceNode::PresenceNode;
 

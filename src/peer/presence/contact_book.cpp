@@ -25,7 +25,7 @@ void ContactBook::Observation::set_timers(const Timers& values) {
   timers = is_set ? std::make_unique<Timers>(values) : nullptr;
 }
 
-void ContactBook::reset(TimePoint now, UserId owner) {
+void ContactBook::reset_contacts(TimePoint now, UserId owner) {
   for (Observation& observation : observations_) {
     show_presence(now, contacts_.find_contact(observation.user)->user_name, observation,
                   Presence::offline);

@@ -15,7 +15,7 @@ class ContactBook {
   explicit ContactBook(overlay::Context& context) : context_(context) {}
 
   /// Shows every contact as offline and forgets the list.
-  void reset(TimePoint now, UserId owner);
+  void reset_contacts(TimePoint now, UserId owner);
 
   /// Ignores a list older than the one held.
   void replace_list(TimePoint now, overlay::ContactList list);

@@ -24,10 +24,10 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
     end_session(now);
   }
   flush_cache();
-  book_.reset(now, user);
+  book_.reset_contacts(now, user);
   book_.load_cache();
   if (book_.get_list_version() > session.list_version) {
-    book_.reset(now, user);  // The directory has been restored from a backup.
+    book_.reset_contacts(now, user);  // The directory has been restored from a backup.
   }
   if (!book_.has_list() || book_.get_list_version() != session.list_version) {
     schedule_list_read(now);
@@ -36,7 +36,7 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
 
 void ListSynchronizer::end_session(TimePoint now) {
   flush_cache();
-  book_.reset(now, {});
+  book_.reset_contacts(now, {});
   ++generation_;
   read_failure_count_ = 0;
   is_reading_list_ = false;

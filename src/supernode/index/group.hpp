@@ -17,7 +17,14 @@ using Position = std::uint64_t;
 /// Suits a pool of up to 1.8 million supernodes.
 inline constexpr std::uint32_t depth_max = 11;
 
+inline constexpr Duration maintenance_interval = 250ms;
 inline constexpr Duration garbage_collection_interval = 30s;
+
+/// Periodic work that is due at such times shares one wake-up.
+constexpr TimePoint round_down_to_maintenance(TimePoint time) {
+  return time - (time.time_since_epoch() % maintenance_interval + maintenance_interval) %
+                    maintenance_interval;
+}
 
 /// A user id is already a hash.
 constexpr Position get_position(UserId user) { return to_underlying(user); }

@@ -62,8 +62,11 @@ void GroupSessions::mark_watch_changed(TimePoint now, UserId user) {
   Session& session = get_session(user);
   if (session.member != Lease{}) {
     session.subscription.mark_changed(user);
-    session.poll_time = std::min(session.poll_time, now + get_poll_cycle(session.group.depth) /
-                                                              subscription_polls_per_cycle);
+    session.poll_time =
+        std::min(session.poll_time,
+                 round_down_to_maintenance(
+                     now + get_poll_cycle(session.group.depth) / subscription_polls_per_cycle +
+                     maintenance_interval / 2));
     schedule_session(now, session);
   }
 }
@@ -107,6 +110,7 @@ bool GroupSessions::is_member_suitable(TimePoint now, const Session& session) co
 void GroupSessions::open_session(TimePoint now, Session& session) {
   session.member = membership_.select_member(now, session.group, {&session.member, 1});
   session.subscription = Subscription(context_.random);
+  messenger_.charge_handshake(now);
   session.publications = {};
   session.detachments_in_flight_count = 0;
   session.poll_time = now;
@@ -163,7 +167,9 @@ bool GroupSessions::send_next(TimePoint now) {
 void GroupSessions::send_poll(TimePoint now, Session& session) {
   // The jitter spreads the polls of sessions that were opened together.
   const Duration cycle = get_poll_cycle(session.group.depth);
-  session.poll_time = now + context_.random.draw_duration(cycle * 4 / 5, cycle);
+  session.poll_time =
+      round_down_to_maintenance(now + cycle) -
+      context_.random.draw_duration({}, cycle / 8) / maintenance_interval * maintenance_interval;
   pb::Request request = session.subscription.take_request(
       [this](UserId user) { return watches_.get_held_version(user); });
   pb::Subscribe& subscribe = *request.mutable_subscribe();

@@ -9,6 +9,9 @@ namespace {
 constexpr std::size_t members_max = 200'000;
 /// A roster fills at most one message. Groups have fewer members in pools of up to 100,000.
 constexpr std::size_t roster_size_max = batch_size_max / sizeof(Lease);
+/// A ping shows each end that the other is live. Its sender repeats it this early, so that the
+/// receiver need not send its own.
+constexpr Duration ping_lead = 250ms;
 constexpr Duration discovery_interval = 1s;
 constexpr std::size_t discovery_sample_size = 4;
 /// Bounds the traffic that false addresses in rosters can direct at third parties.
@@ -69,7 +72,6 @@ Membership::Membership(TimePoint now, overlay::Context& context, overlay::Supern
       own_position_(get_position(host.get_public_address())),
       start_time_(now),
       view_(context.record_pool, compute_depth_min(host.get_supernode_count())),
-      last_ping_time_(now),
       discovery_time_(now),
       depth_supported_time_(now) {
   add_member(now, own_lease_);
@@ -81,21 +83,22 @@ void Membership::run_maintenance(TimePoint now) {
     discovery_time_ = now + discovery_interval;
     discover_members(now);
     update_depth(now);
+    absl::erase_if(ping_times_, [now](const auto& entry) { return entry.second < now; });
     absl::erase_if(exclusion_end_times_, [now](const auto& entry) { return entry.second <= now; });
     churn_count_ *= 1 - to_seconds(discovery_interval) / to_seconds(churn_period);
   }
 }
 
-// Each member has its own phase in the interval, which spreads the pings evenly.
 void Membership::ping_own_group(TimePoint now) {
   for (const Lease member : view_.get_roster(own_position_).leases) {
-    const Duration phase((get_lease_position(member) ^ own_position_) % ping_interval.count());
-    if ((now - start_time_ + phase) / ping_interval !=
-        (last_ping_time_ - start_time_ + phase) / ping_interval) {
+    const auto [entry, is_new] = ping_times_.try_emplace(member);
+    if (is_new) {
+      entry->second = now + context_.random.draw_duration({}, ping_interval - ping_lead);
+    } else if (entry->second <= now) {
+      entry->second = round_down_to_maintenance(now + ping_interval - ping_lead);
       send_ping(now, get_address(member), get_own_group());
     }
   }
-  last_ping_time_ = now;
 }
 
 void Membership::discover_members(TimePoint now) {
@@ -150,6 +153,9 @@ void Membership::send_ping(TimePoint now, const Address& address, Group group) {
 pb::Response Membership::handle_ping(TimePoint now, const Address& sender, const pb::Ping& ping) {
   if (!is_live(make_lease(sender, ping.incarnation()))) {
     ping_candidate(now, sender);
+  } else if (ping.roster_digest() == compute_digest(get_own_group()) && is_in_own_group(sender) &&
+             get_position(sender) < own_position_) {
+    ping_times_[make_lease(sender, ping.incarnation())] = now + ping_interval;
   }
   const Group group = Group::from_position(ping.position(), std::min(ping.depth(), depth_max));
   pb::Response response;
@@ -311,9 +317,11 @@ void Membership::verify_member(TimePoint now, const Address& address) {
   }
 }
 
-bool Membership::has_high_churn() const {
-  return churn_count_ >
-         std::max(high_churn_count_min, high_churn_fraction * static_cast<double>(view_.size()));
+double Membership::compute_churn_level() const {
+  const auto member_count = static_cast<double>(view_.size());
+  // The square root keeps the random fluctuation in a small pool from counting as a storm.
+  return churn_count_ / std::max({high_churn_count_min, high_churn_fraction * member_count,
+                                  0.75 * std::sqrt(member_count)});
 }
 
 bool Membership::is_live(Lease lease) const {

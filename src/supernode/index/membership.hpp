@@ -41,8 +41,8 @@ class Membership {
   std::size_t get_member_count() const { return view_.size(); }
   Group get_group(Position position) const { return Group::from_position(position, get_depth()); }
   Group get_own_group() const { return get_group(own_position_); }
-  /// Returns whether a large part of the pool has lately joined or left.
-  bool has_high_churn() const;
+  /// Returns the recent joins and departures, in multiples of the least that counts as a storm.
+  double compute_churn_level() const;
   std::uint32_t compute_digest(Group group) const { return view_.compute_digest(group); }
   bool is_live(Lease lease) const;
   bool is_in_own_group(const Address& address) const;
@@ -95,7 +95,8 @@ class Membership {
   RateLimiter failure_limiter_;
   /// The joins and departures of about the last churn_period.
   double churn_count_ = 0;
-  TimePoint last_ping_time_;
+  /// When each member of the own group is next pinged.
+  absl::flat_hash_map<Lease, TimePoint> ping_times_;
   TimePoint discovery_time_;
   /// When the view was last large enough for the depth.
   TimePoint depth_supported_time_;

@@ -47,6 +47,11 @@ void Messenger::send_response(TimePoint now, const link::RequestHandle& handle,
   supernode_receiver_.port.send_response(now, handle, payload.get_view());
 }
 
+void Messenger::charge_handshake(TimePoint now) {
+  constexpr std::size_t hello_and_cookie_size = 100;
+  budget_.charge_datagram(now, hello_and_cookie_size + crypto::ticket_size_max);
+}
+
 bool Messenger::deliver_loopback_request(TimePoint now) {
   if (loopback_requests_.empty()) {
     return false;

@@ -44,6 +44,9 @@ class Messenger {
   void send_response(TimePoint now, const link::RequestHandle& handle,
                      const pb::Response& response);
 
+  /// Charges both ends of a link's handshake, since a supernode accepts as many as it starts.
+  void charge_handshake(TimePoint now);
+
   /// Handles one request that this supernode has sent to itself. Returns false if there is none.
   bool deliver_loopback_request(TimePoint now);
 

@@ -11,8 +11,6 @@ using presence::garbage_collection_interval;
 using presence::pb::Request;
 using presence::pb::Response;
 
-constexpr Duration maintenance_interval = 250ms;
-
 std::optional<Response> acknowledge_if(bool is_accepted) {
   return is_accepted ? std::optional(Response{}) : std::nullopt;
 }
@@ -127,9 +125,9 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
   void handle_timeout(TimePoint now) {
     clients.get_lookups().handle_timeout(now);
     if (now >= maintenance_time) {
-      maintenance_time = now + maintenance_interval;
+      maintenance_time = presence::round_down_to_maintenance(now + presence::maintenance_interval);
       membership.run_maintenance(now);
-      budget.update_rate(now, membership.has_high_churn());
+      budget.update_rate(now, membership.compute_churn_level());
       clients.get_sessions().update_groups(now);
       clients.run_maintenance(now);
       replica.get_gossip().update_neighbors(now);

@@ -45,6 +45,9 @@ std::optional<pb::Request> ReplicationStream::take_request(TimePoint now,
     }
   }
   unoffered_users_.erase(unoffered_users_.begin(), user);
+  if (unoffered_users_.empty() && unoffered_users_.capacity() > 2 * offer_size_max) {
+    unoffered_users_.shrink_to_fit();
+  }
   offer_time_ = now + offer_interval;
   return offered_users_.empty() ? std::nullopt : std::optional(std::move(request));
 }

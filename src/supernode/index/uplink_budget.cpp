@@ -1,6 +1,7 @@
 #include "supernode/index/uplink_budget.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace cedarline::presence {
 namespace {
@@ -9,11 +10,15 @@ namespace {
 constexpr double normal_rate_kbps = 380;
 /// Clears the backlog of the loss of half the pool within the presence bound.
 constexpr double storm_rate_kbps = 2500;
+/// Reaches storm_rate_kbps at 1.6 times the churn that first raises the rate.
+constexpr double churn_exponent = 4;
 /// Replaces storm_rate_kbps on a large uplink.
 constexpr double storm_uplink_share = 0.25;
 /// The most that a burst adds to the delay of media in the uplink queue.
 constexpr Duration queue_delay_max = 10ms;
 constexpr Duration lasting_backlog_duration = 12s;
+/// After that, each such period adds the normal rate.
+constexpr Duration backlog_ramp_period = 1s;
 /// A backlog has ended once nothing has had to wait for this long.
 constexpr Duration backlog_gap_max = 500ms;
 /// The IP, UDP and link headers of one datagram.
@@ -27,12 +32,15 @@ UplinkBudget::UplinkBudget(std::uint32_t uplink_kbps)
     : uplink_kbps_(std::max(uplink_kbps, 1U)),
       rate_kbps_(std::min(uplink_share * uplink_kbps_, normal_rate_kbps)) {}
 
-void UplinkBudget::update_rate(TimePoint now, bool has_high_churn) {
-  const bool has_lasting_backlog =
-      now < backlog_end_time_ && now >= backlog_start_time_ + lasting_backlog_duration;
-  is_raised_ = has_high_churn || has_lasting_backlog;
-  const double ceiling_kbps = std::max(storm_rate_kbps, storm_uplink_share * uplink_kbps_);
-  rate_kbps_ = std::min(uplink_share * uplink_kbps_, is_raised_ ? ceiling_kbps : normal_rate_kbps);
+void UplinkBudget::update_rate(TimePoint now, double churn_level) {
+  const Duration backlog_duration =
+      now < backlog_end_time_ ? now - backlog_start_time_ : Duration{};
+  const double backlog_level =
+      1 + to_seconds(backlog_duration - lasting_backlog_duration) / to_seconds(backlog_ramp_period);
+  const double level = std::max({1.0, std::pow(churn_level, churn_exponent), backlog_level});
+  is_raised_ = level > 1;
+  rate_kbps_ = std::min({uplink_share * uplink_kbps_, level * normal_rate_kbps,
+                         std::max(storm_rate_kbps, storm_uplink_share * uplink_kbps_)});
 }
 
 void UplinkBudget::charge_datagram(TimePoint now, std::size_t payload_size) {

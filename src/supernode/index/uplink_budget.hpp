@@ -11,12 +11,13 @@ namespace cedarline::presence {
 inline constexpr double uplink_share = 0.8;
 
 /// Paces the index. It runs at a low normal rate, which spreads out the work of replacing one
-/// supernode, and at its ceiling in a storm or after a lasting backlog.
+/// supernode, and faster the sharper a storm is, or for as long as a backlog lasts.
 class UplinkBudget {
  public:
   explicit UplinkBudget(std::uint32_t uplink_kbps);
 
-  void update_rate(TimePoint now, bool has_high_churn);
+  /// A `churn_level` above 1 raises the rate.
+  void update_rate(TimePoint now, double churn_level);
   bool is_raised() const { return is_raised_; }
   double get_rate_kbps() const { return rate_kbps_; }
 

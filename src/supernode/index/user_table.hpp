@@ -32,7 +32,8 @@ class UserTable {
     const std::size_t index = find_chunk(entry.user);
     Chunk& chunk = chunks_[index];
     if (chunk.size() == chunk.capacity()) {
-      chunk.reserve(chunk.size() + chunk.size() / 8 + 2);
+      const std::size_t step_count = ((chunk.size() + 1) * sizeof(Entry) - 1) / growth_size + 1;
+      chunk.reserve(step_count * growth_size / sizeof(Entry));
     }
     const auto position = std::ranges::upper_bound(chunk, get_user(entry), {}, get_user);
     chunk.insert(position, std::move(entry));
@@ -77,7 +78,7 @@ class UserTable {
         std::ranges::move(chunk, std::back_inserter(chunks_[kept_count - 1]));
         continue;
       }
-      if (chunk.capacity() > chunk.size() * 5 / 4) {
+      if ((chunk.capacity() - chunk.size()) * sizeof(Entry) > growth_size) {
         chunk.shrink_to_fit();
       }
       first_users_[kept_count] = first_users_[index];
@@ -118,6 +119,8 @@ class UserTable {
 
   /// Few enough cache lines that all load at once. The entries of one user may exceed it.
   static constexpr std::size_t chunk_size_max = 14 * cache_line_size / sizeof(Entry);
+  /// In bytes: the distance between allocators' size classes at the size of a chunk.
+  static constexpr std::size_t growth_size = 128;
   static constexpr auto get_user = [](const Entry& entry) -> UserId { return entry.user; };
 
   static std::span<const Entry> find_in_chunk(const Chunk& chunk, UserId user) {

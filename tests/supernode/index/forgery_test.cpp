@@ -15,11 +15,11 @@ struct PresenceForgeryTest : testing::Test, PresenceNetwork {
     link_accounts("ann", "bob");
     add_device("ann");
     add_device("bob");
-    stranger.emplace(*this, allocate_address(), "eve");
+    attacker.emplace(*this, allocate_address(), "eve");
     network.run_for(3s);
   }
 
-  /// Returns two newer records of bob that the stranger has signed: one with bob's ticket, and one
+  /// Returns two newer records of bob that the attacker has signed: one with bob's ticket, and one
   /// with an altered ticket.
   Bytes make_forged_batch() {
     Bytes batch;
@@ -27,9 +27,9 @@ struct PresenceForgeryTest : testing::Test, PresenceNetwork {
       Record record{.version = {epoch, 100}, .ticket = devices[1].ticket};
       if (epoch != record.ticket.claims.epoch) {
         record.ticket.claims.epoch = epoch;
-        record.ticket.claims.signing_key = stranger->keys.signing.public_key;
+        record.ticket.claims.signing_key = attacker->keys.signing.public_key;
       }
-      record.signature = presence::sign_body(*suite, stranger->keys.signing, record.get_user(),
+      record.signature = presence::sign_body(*suite, attacker->keys.signing, record.get_user(),
                                              record.version, record.body);
       presence::append_update(batch, record, {});
     }
@@ -37,12 +37,12 @@ struct PresenceForgeryTest : testing::Test, PresenceNetwork {
   }
 
   void send_as_attacker(const Request& request) {
-    stranger->send_request(pool[0], link::Channel::presence_index,
+    attacker->send_request(pool[0], link::Channel::presence_index,
                            wire::serialize_message(request));
     network.run_for(presence_lag_max);
   }
 
-  std::optional<PresenceRequester> stranger;
+  std::optional<PresenceRequester> attacker;
 };
 
 TEST_F(PresenceForgeryTest, GroupRejectsForgedRecords) {
@@ -125,10 +125,10 @@ TEST_F(PresenceForgeryTest, UnverifiedRedundantRecordHidesNoLaterOne) {
     return book.get_shown_presence(user);
   };
   EXPECT_EQ(deliver_record(2, Presence::away, bob.keys), Presence::away);
-  // The stranger has the presence key, as any mutual contact does.
-  EXPECT_EQ(deliver_record(100, Presence::away, stranger->keys), Presence::away);
-  EXPECT_EQ(deliver_record(102, Presence::busy, stranger->keys), Presence::away);
-  EXPECT_EQ(deliver_record(2, Presence::busy, stranger->keys), Presence::away);
+  // The attacker has the presence key, as any mutual contact does.
+  EXPECT_EQ(deliver_record(100, Presence::away, attacker->keys), Presence::away);
+  EXPECT_EQ(deliver_record(102, Presence::busy, attacker->keys), Presence::away);
+  EXPECT_EQ(deliver_record(2, Presence::busy, attacker->keys), Presence::away);
   EXPECT_EQ(deliver_record(4, Presence::online, bob.keys), Presence::online);
 }
 
@@ -161,8 +161,8 @@ struct GossipForgeryTest : testing::TestWithParam<std::pair<Epoch, std::uint32_t
     request.set_lookup(to_underlying(device.ticket.claims.user));
     std::size_t count = 0;
     for (const Address& address : pool) {
-      stranger.port.send_request(
-          network.now, stranger.port.connect(network.now, address), link::Channel::presence_index,
+      attacker.port.send_request(
+          network.now, attacker.port.connect(network.now, address), link::Channel::presence_index,
           wire::serialize_message(request), 1s, [&](TimePoint, std::optional<ByteView> payload) {
             const auto response = presence::parse_response(payload).value();
             count += std::cmp_equal(response.supernodes_size(), attachments_max) &&
@@ -173,7 +173,7 @@ struct GossipForgeryTest : testing::TestWithParam<std::pair<Epoch, std::uint32_t
     return count;
   }
 
-  PresenceRequester stranger{*this, allocate_address(), "eve"};
+  PresenceRequester attacker{*this, allocate_address(), "eve"};
 };
 
 TEST_P(GossipForgeryTest, ForgedRecordDisplacesNoTrueOne) {
