@@ -20,6 +20,8 @@ pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link,
     open_stream(now, stream);
   }
   const auto entry = indexes_.find(stream);
+  const bool is_new_request =
+      entry != indexes_.end() && request.sequence() == subscribers_[entry->second].next_sequence;
   if (entry == indexes_.end() || !apply_changes(now, entry->second, request)) {
     close_stream(stream);
     return make_refusal();
@@ -27,9 +29,30 @@ pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link,
   Subscriber& subscriber = subscribers_[entry->second];
   subscriber.link = link;
   subscriber.request_time = now;
-  subscriber.is_released = !subscriber.updates.is_empty();
-  schedule_subscriber(entry->second);
-  return {};
+  if (is_new_request) {
+    if (std::exchange(subscriber.returned_updates, nullptr)) {
+      subscriber.updates.acknowledge_batch();
+    }
+    if (pb::Updates updates; options_.is_polled && subscriber.updates.has_only_small_batch() &&
+                             take_updates(subscriber, updates)) {
+      subscriber.returned_updates = std::make_unique<pb::Updates>(std::move(updates));
+    }
+    subscriber.is_released = !subscriber.updates.is_empty();
+    schedule_subscriber(entry->second);
+  }
+  pb::Response response;
+  if (subscriber.returned_updates) {
+    *response.mutable_updates() = *subscriber.returned_updates;
+  }
+  return response;
+}
+
+bool Feed::take_updates(Subscriber& subscriber, pb::Updates& updates) {
+  const Bytes batch = subscriber.updates.take_batch(owner_);
+  updates.set_stream_id(to_underlying(subscriber.stream));
+  updates.set_round(subscriber.updates.get_round());
+  updates.mutable_batch()->assign(as_string_view(batch));
+  return !batch.empty();
 }
 
 void Feed::open_stream(TimePoint now, StreamId stream) {
@@ -142,13 +165,8 @@ bool Feed::send_next(TimePoint now) {
     return true;
   }
   subscriber->is_queued = false;
-  const Bytes batch =
-      subscriber->updates.can_send() ? subscriber->updates.take_batch(owner_) : Bytes{};
-  if (!batch.empty()) {
-    pb::Request request;
-    request.mutable_updates()->set_stream_id(to_underlying(subscriber->stream));
-    request.mutable_updates()->set_round(subscriber->updates.get_round());
-    request.mutable_updates()->set_batch(batch.data(), batch.size());
+  if (pb::Request request;
+      subscriber->updates.can_send() && take_updates(*subscriber, *request.mutable_updates())) {
     messenger_.send_request(now, subscriber->link, options_.destination, request,
                             [this, id](TimePoint time, const pb::Response* response) {
                               handle_batch_response(time, id, response);

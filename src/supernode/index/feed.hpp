@@ -78,10 +78,14 @@ class Feed {
     bool is_queued = false;
     TimePoint request_time;
     UpdateStream updates;
+    /// Those in the response to the last poll, which may be repeated.
+    std::unique_ptr<pb::Updates> returned_updates;
   };
 
   Subscriber* find_subscriber(SubscriberId id);
   bool apply_changes(TimePoint now, SubscriberIndex index, const pb::Subscribe& request);
+  /// Returns false if the queued updates were obsolete.
+  bool take_updates(Subscriber& subscriber, pb::Updates& updates);
   void schedule_subscriber(SubscriberIndex index);
   void open_stream(TimePoint now, StreamId stream);
   void erase_closed_subscriptions(TimePoint now);

@@ -218,12 +218,14 @@ void GroupSessions::handle_response(TimePoint now, Session& session,
 void GroupSessions::handle_poll_response(TimePoint now, Session& session,
                                          const pb::Response& response) {
   session.subscription.acknowledge_request();
+  const bool has_invalid_updates =
+      response.has_updates() && handle_updates(now, response.updates()).is_refused();
   session.redirection_count = response.is_loading() ? session.redirection_count + 1 : 0;
   const bool is_redirected = response.is_loading() && session.redirection_count <= redirections_max;
   if (is_redirected || session.subscription.has_changes()) {
     session.poll_time = now;
   }
-  if (response.is_loading() || response.is_overloaded()) {
+  if (response.is_loading() || response.is_overloaded() || has_invalid_updates) {
     session.expiry = now;
   }
   membership_.handle_summary(now, session.member, session.group, response);

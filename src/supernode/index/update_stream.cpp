@@ -1,10 +1,15 @@
 #include "supernode/index/update_stream.hpp"
 
+#include "protocol/presence/constants.hpp"
+
 namespace cedarline::presence {
 namespace {
 
 /// About 100 complete records a second at a round-trip time of 200 ms.
 constexpr std::uint32_t batches_in_flight_max = 8;
+/// Leaves room for the other fields of the response to a poll.
+constexpr std::size_t small_batch_updates_max = 2;
+static_assert(small_batch_updates_max * sizeof(Update) + 200 < batch_size_max);
 
 }  // namespace
 
@@ -26,8 +31,13 @@ bool UpdateStream::can_send() const {
   return in_flight_count_ == 0 || pending_.rbegin()->first > last_sent_user_;
 }
 
+bool UpdateStream::has_only_small_batch() const {
+  return in_flight_count_ == 0 && !pending_.empty() && pending_.size() <= small_batch_updates_max;
+}
+
 Bytes UpdateStream::take_batch(const RecordSource& source) {
   Bytes batch;
+  batch.reserve(std::min(pending_.size() * sizeof(Update), batch_size_max));
   auto entry = pending_.upper_bound(last_sent_user_);
   // Resuming after the last user, and wrapping around, serves every user in turn.
   const bool may_wrap = in_flight_count_ == 0;

@@ -26,6 +26,8 @@ class UpdateStream {
   bool is_empty() const { return pending_.empty(); }
   bool is_idle() const { return is_empty() && in_flight_count_ == 0; }
   bool can_send() const;
+  /// Returns whether nothing is in flight, and the queued updates fill at most part of one batch.
+  bool has_only_small_batch() const;
 
   /// Returns the next batch, which must be acknowledged unless it is empty. Requires can_send.
   Bytes take_batch(const RecordSource& source);
