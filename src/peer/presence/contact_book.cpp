@@ -126,7 +126,7 @@ bool ContactBook::handle_update(TimePoint now, const Update& update) {
     absence_deadline = std::min(observation->get_timers().absence_deadline, now + timeout);
   } else if (observation != nullptr && is_redundant(update, contact->access, *observation)) {
     // The unverified version is not kept, so it cannot hide a later record.
-    observation->revision |= update.record.version.is_detached() ? 1U : 0U;
+    observation->is_detached |= update.record.version.is_detached();
     observation->has_ignored_record |= !update.record.version.has_same_body(held);
   } else if (!is_applicable(update, held)) {
     return false;
@@ -155,24 +155,25 @@ bool ContactBook::is_redundant(const Update& update, const overlay::ContactAcces
   const RecordContent& content = update.record.body;
   const std::optional<overlay::PresenceKey>& key = access.presence_key;
   return key && content.key_version == key->version &&
-         observation.content.key_version == key->version &&
+         observation.record->content.key_version == key->version &&
          decrypt_presence(context_.suite, *key, version, content) ==
-             decrypt_presence(context_.suite, *key, held, observation.content);
+             decrypt_presence(context_.suite, *key, held, observation.record->content);
 }
 
 ContactBook::Observation* ContactBook::accept_record(Update update, Observation* held) {
   const Record& record = update.record;
-  const bool is_new_epoch = held == nullptr || held->epoch != record.version.epoch;
-  const crypto::PublicKey key = is_new_epoch ? record.ticket.claims.signing_key : held->signing_key;
+  const bool is_new_epoch = held == nullptr || held->record->version.epoch != record.version.epoch;
+  const crypto::PublicKey key =
+      is_new_epoch ? record.ticket.claims.signing_key : held->record->signing_key;
   update.kind = is_new_epoch ? UpdateKind::complete : UpdateKind::body;
   if (!verify_update(context_, update, key)) {
     return nullptr;
   }
   Observation& observation = held != nullptr ? *held : insert_observation(update.user);
-  observation.epoch = record.version.epoch;
-  observation.revision = record.version.revision;
-  observation.content = record.body;
-  observation.signing_key = key;
+  const Version signed_version{record.version.epoch, 2 * record.version.get_sequence()};
+  observation.record =
+      share_record(context_.record_pool, VerifiedRecord{signed_version, record.body, key});
+  observation.is_detached = record.version.is_detached();
   observation.has_ignored_record = false;
   return &observation;
 }
@@ -198,7 +199,7 @@ std::uint32_t ContactBook::postpone_access_read(UserId user, TimePoint read_time
   Observation& observation = *find_observation(user);
   observation.set_timers({observation.get_timers().absence_deadline, read_time});
   timeout_ = std::min(timeout_, read_time);
-  return observation.content.list_version;
+  return observation.record->content.list_version;
 }
 
 void ContactBook::apply_access(TimePoint now, const overlay::ContactAccess& access) {
@@ -216,7 +217,7 @@ void ContactBook::apply_access(TimePoint now, const overlay::ContactAccess& acce
 void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
                                    Observation& observation) {
   const Version version = observation.get_version();
-  const RecordContent& content = observation.content;
+  const RecordContent& content = observation.record->content;
   const std::optional<overlay::PresenceKey>& key = contact.access.presence_key;
   Timers timers = observation.get_timers();
   const bool is_offline = version.is_detached() || timers.absence_deadline <= now;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "peer/presence/contact_table.hpp"
+#include "protocol/presence/record_pool.hpp"
 #include "protocol/presence/update.hpp"
 
 namespace cedarline::presence {
@@ -54,20 +55,19 @@ class ContactBook {
     TimePoint access_read_time = no_deadline;
   };
 
-  /// A contact's latest verified record, without its leases and signatures.
   struct Observation {
     UserId user{};
-    Epoch epoch{};
-    std::uint32_t revision = 0;
-    RecordContent content;
-    crypto::PublicKey signing_key{};
+    Shared<VerifiedRecord> record;
+    bool is_detached = false;
     Presence shown_presence = Presence::offline;
     /// The server has sent a later record, which was ignored because it changes nothing.
     bool has_ignored_record = false;
     /// Null while neither timer is set.
     std::unique_ptr<Timers> timers;
 
-    Version get_version() const { return {epoch, revision}; }
+    Version get_version() const {
+      return is_detached ? record->version.to_detached() : record->version;
+    }
     Timers get_timers() const { return timers ? *timers : Timers{}; }
     void set_timers(const Timers& values);
   };

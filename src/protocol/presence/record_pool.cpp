@@ -16,6 +16,12 @@ SharedRecord share_record(RecordPool* pool, const Record& record) {
   return pool != nullptr ? pool->records.intern_value(hash, record) : SharedRecord(record);
 }
 
+Shared<VerifiedRecord> share_record(RecordPool* pool, const VerifiedRecord& record) {
+  const std::uint64_t hash = hash_integers(wire::Reader(record.signing_key).read<std::uint64_t>(),
+                                           record.version.epoch, record.version.revision);
+  return pool != nullptr ? pool->verified_records.intern_value(hash, record) : Shared(record);
+}
+
 SharedRoster share_roster(RecordPool* pool, std::vector<Lease> leases) {
   const Roster roster{compute_roster_digest(leases), std::move(leases)};
   return pool != nullptr ? pool->rosters.intern_value(roster.digest, roster) : SharedRoster(roster);

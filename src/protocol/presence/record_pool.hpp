@@ -13,13 +13,23 @@ struct Roster {
   bool operator==(const Roster&) const = default;
 };
 
+/// What a watching client keeps of a record that it has verified.
+struct VerifiedRecord {
+  Version version;  ///< Without the detached bit.
+  RecordContent content;
+  crypto::PublicKey signing_key{};
+
+  bool operator==(const VerifiedRecord&) const = default;
+};
+
 using SharedRecord = Shared<Record>;
 using SharedRoster = Shared<Roster>;
 
-/// Lets the supernodes of one process store equal records and equal rosters once.
+/// Lets the peers of one process store equal records and equal rosters once.
 class RecordPool {
  public:
   InternPool<Record> records;
+  InternPool<VerifiedRecord> verified_records;
   InternPool<Roster> rosters;
 };
 
@@ -28,6 +38,7 @@ std::uint32_t compute_roster_digest(std::span<const Lease> leases);
 
 /// Each returns an immutable copy, interned in `pool` unless that is null.
 SharedRecord share_record(RecordPool* pool, const Record& record);
+Shared<VerifiedRecord> share_record(RecordPool* pool, const VerifiedRecord& record);
 SharedRoster share_roster(RecordPool* pool, std::vector<Lease> leases);
 
 }  // namespace cedarline::presence
