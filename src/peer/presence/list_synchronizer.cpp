@@ -14,6 +14,8 @@ constexpr Duration unknown_outcome_duration = 20s;
 constexpr std::size_t access_reads_max = 16;
 /// Bounds the directory load that a contact can cause by publishing false list versions.
 constexpr Rate access_read_rate{.units_per_second = 1, .burst_units = access_reads_max};
+/// Without it, a stream of changes would read the whole list after every batch.
+constexpr Duration read_delay_during_changes = 2s;
 
 }  // namespace
 
@@ -95,7 +97,7 @@ void ListSynchronizer::handle_change_result(TimePoint now, CommandKind kind,
   // Of overlapping commands, one without effect may return the version that another has made.
   if (!book_.has_list() || result->list_version != book_.get_list_version() + 1 ||
       open_change_count_ > 0 || is_reading_list_ || list_read_time_ != no_deadline) {
-    schedule_list_read(now);
+    schedule_list_read(open_change_count_ > 0 ? now + read_delay_during_changes : now);
     return;
   }
   book_.apply_change(now, kind, user_name, *result);
