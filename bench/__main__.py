@@ -16,6 +16,7 @@ PATHS: dict[str, dict[str, Callable[[Testbed], Figures]]] = {
     "password_sign_in": {"peer": peer_paths.measure_tls_register,
                          "cedarline": product_paths.measure_password_sign_in},
     "call_setup": {"peer": peer_paths.measure_invite,
+                   "peer_all_cores": peer_paths.measure_invite_on_all_cores,
                    "cedarline": product_paths.measure_warm_calls,
                    "cedarline_relayed": product_paths.measure_relayed_calls,
                    "cedarline_cold": product_paths.measure_cold_calls},

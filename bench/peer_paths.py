@@ -5,8 +5,8 @@ import shutil
 import subprocess
 import time
 
-from bench.testbed import (ACCOUNT_COUNT, BENCH_LOAD, LOAD_CORES, OVERLOAD_RATE, PACKETS_IN_FLIGHT,
-                           PEER_FILES, Command, Figures, Testbed)
+from bench.testbed import (ACCOUNT_COUNT, BENCH_LOAD, CALL_LOAD_CORES, LOAD_CORES, OVERLOAD_RATE,
+                           PACKETS_IN_FLIGHT, PEER_FILES, SERVER_CORES, Command, Figures, Testbed)
 from driver import REPLY_DEADLINE, START_TIMEOUT, wait_until
 
 SERVER_PORT = 5060
@@ -24,19 +24,20 @@ def wait_for_port(ip: str, port: int) -> None:
     wait_until(lambda: subprocess.check_output(command), START_TIMEOUT)
 
 
-def start_server(testbed: Testbed, name: str, command: Command) -> None:
-    testbed.start_server(name, command)
+def start_server(testbed: Testbed, name: str, command: Command, core_count: int = 1) -> None:
+    testbed.start_server(name, command, core_count=core_count)
     wait_for_port(testbed.server_ip, SERVER_PORT)
     time.sleep(WORKER_START_SECONDS)
 
 
-def start_kamailio(testbed: Testbed, protocol: str, *options: str) -> None:
+def start_kamailio(testbed: Testbed, protocol: str, *options: str, worker_count: int = 1) -> None:
     # Kamailio finds its certificate relative to this file.
     config_file = shutil.copy(PEER_FILES / "kamailio.cfg", testbed.directory)
     start_server(testbed, "kamailio", [
         "/usr/sbin/kamailio", "-f", config_file, "-DD", "-E", "-m", 2048, "-M", 32, "-x", "tlsf",
         "-X", "tlsf", "-Y", testbed.directory, "-w", testbed.directory,
-        "-A", f"LISTEN_ADDRESS={protocol}:{testbed.server_ip}:{SERVER_PORT}", *options])
+        "-A", f"LISTEN_ADDRESS={protocol}:{testbed.server_ip}:{SERVER_PORT}",
+        "-A", f"WORKER_COUNT={worker_count}", *options], worker_count)
 
 
 def get_sipp_ip(testbed: Testbed, index: int) -> str:
@@ -67,7 +68,7 @@ def read_tables(testbed: Testbed, pattern: str) -> list[list[dict[str, str]]]:
 def measure_sipp(testbed: Testbed, commands: list[Command], drain_seconds: float = 0) -> Figures:
     """SIPp counts an operation as successful only if it got every response of its scenario."""
     def generate_load() -> Figures:
-        generators = [testbed.start_process(LOAD_CORES, [
+        generators = [testbed.start_process(testbed.load_cores, [
             *command, "-trace_rtt", "-rtt_freq", 50, "-trace_stat", "-stf", f"totals{index}.csv"])
             for index, command in enumerate(commands)]
         time.sleep(testbed.seconds + drain_seconds)
@@ -114,18 +115,24 @@ def measure_tls_register(testbed: Testbed) -> Figures:
                                       users=4000, in_flight=32)
 
 
-def measure_invite(testbed: Testbed) -> Figures:
-    start_kamailio(testbed, "udp")
-    count = max(len(LOAD_CORES) // 3, 1)
+def measure_invite(testbed: Testbed, worker_count: int = 1) -> Figures:
+    start_kamailio(testbed, "udp", worker_count=worker_count)
+    count = max(len(testbed.load_cores) // 3, 1)
     for index in range(count):
         testbed.run_command([
             *make_client_command(testbed, "register", index, CALLEES_PER_GENERATOR),
             "-m", CALLEES_PER_GENERATOR, "-r", 20000, "-l", 20])
-        testbed.start_process(LOAD_CORES, make_sipp_command(testbed, "callee", index, CALLEE_PORT))
+        testbed.start_process(testbed.load_cores,
+                              make_sipp_command(testbed, "callee", index, CALLEE_PORT))
         wait_for_port(get_sipp_ip(testbed, index), CALLEE_PORT)
     return measure_sipp(testbed, [
         [*make_client_command(testbed, "caller", index, CALLEES_PER_GENERATOR),
-         "-users", 48 // count] for index in range(count)])
+         "-users", 48 * worker_count // count] for index in range(count)])
+
+
+def measure_invite_on_all_cores(testbed: Testbed) -> Figures:
+    testbed.load_cores = CALL_LOAD_CORES
+    return measure_invite(testbed, len(SERVER_CORES))
 
 
 def measure_packets(testbed: Testbed, generator: str) -> Figures:

@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from bench.testbed import (ACCOUNT_COUNT, GENERATOR_COUNT, LOAD_CORES, OVERLOAD_RATE,
+from bench.testbed import (ACCOUNT_COUNT, CALL_LOAD_CORES, GENERATOR_COUNT, OVERLOAD_RATE,
                            PACKETS_IN_FLIGHT, REPLICA_COUNT, SERVER_CORES, Figures, Testbed,
                            sum_results)
 from driver import CEDARLINE, START_TIMEOUT, wait_until
@@ -17,11 +17,10 @@ RESUME_RATE = 12_000 if HAS_ONE_CORE else 110_000
 PASSWORD_SIGN_IN_RATE = 3000 if HAS_ONE_CORE else 14_000
 # Every user then has all its attachments.
 CALL_SUPERNODE_COUNT = 3
-# A call costs its two ends about ten times what it costs the servers, so every load core has a
-# generator. These users keep each below its limits on lookups and signals.
+# Keeps each user below its limits on lookups and signals.
 CALL_USERS_PER_GENERATOR = 200
-CALLS_IN_FLIGHT_PER_GENERATOR = 40
-COLD_CALLS_IN_FLIGHT_PER_GENERATOR = 4
+CALLS_IN_FLIGHT_PER_GENERATOR = 24
+COLD_CALLS_IN_FLIGHT_PER_GENERATOR = 2
 # A relay forwards at most 266 packets a second from one user, which must not be the limit.
 RELAY_USER_COUNT = 1200
 
@@ -50,9 +49,8 @@ def start_directory(testbed: Testbed, core_count: int = REPLICA_COUNT) -> None:
     wait_for_status(testbed, 0)
 
 
-def start_network(testbed: Testbed, supernode_count: int, *options: str,
-                  core_count: int = REPLICA_COUNT) -> None:
-    start_directory(testbed, core_count)
+def start_network(testbed: Testbed, supernode_count: int, *options: str) -> None:
+    start_directory(testbed)
     for index in range(supernode_count):
         account_file = testbed.directory / f"supernode{index}.toml"
         account_file.touch(0o600)
@@ -60,7 +58,7 @@ def start_network(testbed: Testbed, supernode_count: int, *options: str,
         testbed.start_server("supernodes", [
             CEDARLINE, "peer", NETWORK_OPTION, f"--state-dir=supernode{index}",
             f"--listen={testbed.subnet}.{index + 1}.1:7500", f"--account-file={account_file}",
-            "--supernode=always", "--supernode-uplink-kbps=10000000", *options], index % core_count)
+            "--supernode=always", "--supernode-uplink-kbps=10000000", *options], index)
     wait_for_status(testbed, supernode_count)
 
 
@@ -93,11 +91,10 @@ def measure_password_sign_in(testbed: Testbed) -> Figures:
 
 
 def measure_calls(testbed: Testbed, in_flight_per_generator: int, *options: str) -> Figures:
-    """Like Kamailio, all servers share one core, and a closed loop saturates it."""
-    count = len(LOAD_CORES)
+    testbed.load_cores = CALL_LOAD_CORES
+    count = len(CALL_LOAD_CORES)
     user_count = count * CALL_USERS_PER_GENERATOR
-    start_network(testbed, CALL_SUPERNODE_COUNT, f"--supernode-capacity={2 * user_count}",
-                  core_count=1)
+    start_network(testbed, CALL_SUPERNODE_COUNT, f"--supernode-capacity={2 * user_count}")
     return testbed.measure_bench_load(["calls", NETWORK_OPTION, *options], count, users=user_count,
                                       in_flight=count * in_flight_per_generator)
 

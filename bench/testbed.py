@@ -28,6 +28,8 @@ CORES = sorted(os.sched_getaffinity(0))
 # Where the machine allows it, each replica has a core, as each peer's single worker does.
 SERVER_CORES = CORES[:REPLICA_COUNT if len(CORES) >= 8 else 1]
 LOAD_CORES = CORES[len(SERVER_CORES):][-LOAD_CORE_COUNT_MAX:] or CORES
+# A call costs its two ends about eight times what it costs the servers.
+CALL_LOAD_CORES = CORES[len(SERVER_CORES):][-8 * len(SERVER_CORES):] or CORES
 # 1, 2 or 4, so that users and packets divide evenly.
 GENERATOR_COUNT = max(count for count in (1, 2, 4) if count <= len(LOAD_CORES))
 
@@ -58,6 +60,7 @@ class Testbed(contextlib.ExitStack):
         # The end-to-end tests use 127.1.0.0/16.
         self.subnet = f"127.{2 + get_claim_index()}"
         self.server_ip = f"{self.subnet}.0.1"
+        self.load_cores = LOAD_CORES
         self._servers: list[tuple[str, Process]] = []
         self._log_file = self.directory / "output.log"
         self._log_file.touch()
@@ -72,18 +75,19 @@ class Testbed(contextlib.ExitStack):
             run_process_group(pin_command(cores, command), self._log_file, self.directory))
 
     def start_generator(self, command: Command) -> JsonProcess:
-        generator = JsonProcess(pin_command(LOAD_CORES, [*command, f"--seconds={self.seconds}"]),
-                                self.directory)
+        generator = JsonProcess(
+            pin_command(self.load_cores, [*command, f"--seconds={self.seconds}"]), self.directory)
         self.callback(generator.stop_process, signal.SIGKILL)
         return generator
 
     def run_command(self, command: Command) -> None:
         check_exit_status(self.start_process(LOAD_CORES, command))
 
-    def start_server(self, name: str, command: Command, core_index: int = 0) -> None:
+    def start_server(self, name: str, command: Command, core_index: int = 0,
+                     core_count: int = 1) -> None:
         """Start a process whose CPU time counts, under `name`."""
-        core = SERVER_CORES[core_index % len(SERVER_CORES)]
-        self._servers.append((name, self.start_process([core], command)))
+        cores = SERVER_CORES[core_index % len(SERVER_CORES):][:core_count]
+        self._servers.append((name, self.start_process(cores, command)))
 
     def read_cpu_seconds(self) -> dict[str, float]:
         totals: dict[str, float] = {}
@@ -130,7 +134,7 @@ class Testbed(contextlib.ExitStack):
         shares = {name: total // generator_count for name, total in totals.items()}
         options = [f"--{name.replace('_', '-')}={share}" for name, share in shares.items()]
         return self.measure_generators(
-            [[BENCH_LOAD, *arguments, *options, f"--first-ip={self.subnet}.{16 * (index + 2)}.1",
+            [[BENCH_LOAD, *arguments, *options, f"--first-ip={self.subnet}.{8 * (index + 2)}.1",
               f"--first-account={index * shares['users']}"] for index in range(generator_count)],
             sum_results)
 
