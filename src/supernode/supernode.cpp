@@ -117,7 +117,7 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
   } else if (change == shutdown_requested) {
     is_shutting_down_ = true;
     election_.get_uptime_tracker().finish_run(now);
-  } else if (change == attachments_silent && role_ == Role::candidate) {
+  } else if (change == attachments_silent && !service_ && reachability_.is_reachable()) {
     mass_failure_deadline_ = now + mass_failure_answer_timeout;
   }
   // Roles change only in ticks, because a broadcast may come from a component of the service.

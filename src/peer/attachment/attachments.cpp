@@ -21,7 +21,7 @@ constexpr int backoff_exponent_max = 7;
 /// A standby normally replaces a lost primary within a round trip, so a longer wait means that the
 /// pool is short. The broadcast repeats once the supernodes that it promoted have had time to fill.
 constexpr Duration shortage_delay = 2s;
-constexpr Duration shortage_interval = 8s;
+constexpr Duration shortage_interval = 4s;
 /// After this many unanswered attempts in a row, the client's own network is the likely cause. Its
 /// attempts then load nobody, and the back-off stops at 2 s.
 constexpr std::uint8_t disconnected_attempt_count = 12;

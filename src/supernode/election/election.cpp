@@ -133,7 +133,9 @@ bool Election::evaluate_empty_pool(TimePoint now) {
   return random_.draw_bernoulli(rate * to_seconds(elapsed));
 }
 
+// The survivors are too congested to answer gossip, so the failure itself lowers the threshold.
 bool Election::evaluate_mass_failure(TimePoint now) {
+  shortage_seconds_ += to_seconds(promotion_time_constant);
   return is_qualified(now) && random_.draw_bernoulli(mass_failure_promotion_probability);
 }
 
