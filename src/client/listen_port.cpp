@@ -45,6 +45,7 @@ std::unique_ptr<runtime::SocketTransport> open_transport(runtime::EventLoop& loo
   const auto bind_port = [&](std::uint16_t port, Duration timeout) {
     runtime::TransportOptions transport{.address = {address->ip, port},
                                         .batches_sends = true,
+                                        .coalesces_receives = true,
                                         .uses_kernel_timestamps = true,
                                         .socket_buffer_size = runtime::peer_socket_buffer_size,
                                         .bind_timeout = timeout};

@@ -18,6 +18,8 @@ struct TransportOptions {
   bool reuses_port = false;
   /// Collects the UDP sends of one loop iteration into sendmmsg calls. It costs 80 KB.
   bool batches_sends = false;
+  /// A busy UDP socket is read once a millisecond, so that many datagrams share a wake-up.
+  bool coalesces_receives = false;
   /// Takes ReceivedDatagram::arrival_time from the kernel, so that it shows the queue delay.
   bool uses_kernel_timestamps = false;
   /// Of the UDP socket, in each direction; 0 keeps the system's default.

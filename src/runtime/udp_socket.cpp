@@ -9,6 +9,9 @@ namespace {
 
 /// Amortizes a system call, and bounds how long one socket keeps the loop.
 constexpr unsigned batch_size_max = 64;
+/// Above this rate of datagrams, wake-ups take a large share of the CPU time.
+constexpr Rate uncoalesced_rate{.units_per_second = 3000, .burst_units = 2 * batch_size_max};
+constexpr Duration coalescing_interval = 1ms;
 /// Per generation; about 1.7 MB.
 constexpr std::size_t local_ip_entries_max = 100'000;
 /// Covers preemption between a system call and the reads of the two clocks.
@@ -167,6 +170,10 @@ void UdpSocket::receive_batch() {
   }
   if (batch->size < batch_size_max && first_delivery_time != no_deadline) {
     last_empty_time_ = first_delivery_time;
+    if (transport_.options_.coalesces_receives &&
+        !uncoalesced_limiter_.try_consume(first_delivery_time, uncoalesced_rate, batch->size)) {
+      transport_.loop_.defer_input(first_delivery_time + coalescing_interval);
+    }
   }
   flush_sends();
 }

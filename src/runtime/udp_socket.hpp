@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/rate_limiter.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/descriptor_watcher.hpp"
 #include "runtime/socket_transport.hpp"
@@ -33,6 +34,7 @@ class UdpSocket {
   Descriptor socket_;
   DescriptorWatcher watcher_;
   std::shared_ptr<Batch> send_batch_;
+  RateLimiter uncoalesced_limiter_;
   bool is_flush_pending_ = false;
   TimePoint last_empty_time_ = read_boot_clock();
   /// On a wildcard socket, the local IP that each remote address last sent to: its NAT accepts

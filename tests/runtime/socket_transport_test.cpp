@@ -61,6 +61,23 @@ Descriptor connect_raw_socket(int type, const Host& host) {
   return raw_socket;
 }
 
+TEST_F(SocketTransportTest, CoalescingSocketAnswersEveryDatagramOfALongExchange) {
+  constexpr std::size_t round_trip_count = 100;
+  SocketTransport server(
+      loop, {.address = first_host, .batches_sends = true, .coalesces_receives = true});
+  server.set_receiver([&](TimePoint, const ReceivedDatagram& datagram) {
+    server.send(datagram.source, datagram.bytes);
+  });
+  Host client(loop, {.address = second_host});
+  for (std::size_t index = 0; index < round_trip_count; ++index) {
+    for (int copy = 0; copy < 8; ++copy) {
+      client.send_text({server.get_local_address()}, std::to_string(index));
+    }
+    wait_for_messages(client, 8 * (index + 1));
+    ASSERT_EQ(client.messages.back(), std::to_string(index));
+  }
+}
+
 TEST_F(SocketTransportTest, ExchangesDatagramsOverBothProtocols) {
   for (const Protocol protocol : {Protocol::udp, Protocol::tcp}) {
     Host server(loop, {.address = first_host});
