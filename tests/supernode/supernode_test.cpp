@@ -81,6 +81,7 @@ TEST_F(ElectionTest, CandidatesReplaceALostPoolWithin4Seconds) {
 TEST_F(ElectionTest, CandidatesReplaceAPoolWhoseMembersRestartAndRefuse) {
   config.supernode.capacity = 400;
   const Machines supernodes = add_supernodes(4);
+  config.supernode.capacity = 16;  // The 64 peers then need at least four replacements.
   const Machines candidates = add_stable_peers(60);
   network.run_for(30s);
   for (Machine* supernode : supernodes) {
@@ -244,6 +245,16 @@ TEST_F(ElectionRulesTest, PromotionIsProportionalToTheDeficitInSlotsOrUplink) {
   EXPECT_NEAR(count_promotions({.slot_load = 1.8}), 2 * base_count, 0.3 * base_count);
   EXPECT_NEAR(count_promotions({.slot_load = 0.3, .uplink_utilization = 0.98}), base_count,
               0.2 * base_count);
+}
+
+TEST_F(ElectionRulesTest, LastingLackOfAPrimaryQualifiesAPeerWithoutHistory) {
+  test::RecordMap empty_store;
+  Election unproven(config, random, empty_store);
+  unproven.get_uptime_tracker().start_run(now);
+  EXPECT_FALSE(unproven.evaluate_mass_failure(now));
+  EXPECT_FALSE(unproven.is_qualified(now));
+  unproven.evaluate_mass_failure(now);
+  EXPECT_TRUE(unproven.is_qualified(now));
 }
 
 TEST_F(ElectionRulesTest, FreeSlotsAreNoSurplusWhileUplinkIsShort) {
