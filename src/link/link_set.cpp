@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/prefetch.hpp"
 
@@ -14,27 +14,46 @@ constexpr std::size_t unindexed_links_max = 12;
 /// Indexes are rebuilt when they have this many slots for each link.
 constexpr std::size_t slots_per_link_max = 3;
 
+Address get_remote_address(const Link* link) { return link->remote.address; }
+
+/// Hashes and compares links by `Projection`, so that a table's slot holds only the pointer.
+template <auto Projection>
+struct LinkKey {
+  using is_transparent = void;
+  using Key = std::decay_t<std::invoke_result_t<decltype(Projection), Link*>>;
+
+  static Key get_key(const Link* link) { return std::invoke(Projection, link); }
+  static Key get_key(const Key& key) { return key; }
+  std::size_t operator()(const auto& value) const { return absl::Hash<Key>()(get_key(value)); }
+  bool operator()(const auto& first, const auto& second) const {
+    return get_key(first) == get_key(second);
+  }
+};
+
+template <auto Projection>
+using LinkIndex = absl::flat_hash_set<Link*, LinkKey<Projection>, LinkKey<Projection>>;
+
 }  // namespace
 
 struct LinkSet::Indexes {
-  absl::flat_hash_map<LinkId, Link*> by_id;
-  absl::flat_hash_map<Address, Link*> initiated_by_address;
-  absl::flat_hash_map<ConnectionId, Link*> initiated;
-  absl::flat_hash_map<ConnectionId, Link*> accepted;
+  LinkIndex<&Link::id> by_id;
+  LinkIndex<get_remote_address> initiated_by_address;
+  LinkIndex<&Link::connection_id> initiated;
+  LinkIndex<&Link::connection_id> accepted;
 };
 
 LinkSet::LinkSet() = default;
 LinkSet::~LinkSet() = default;
 
 void LinkSet::index_link(Link& link) {
-  indexes_->by_id[link.id] = &link;
+  indexes_->by_id.insert(&link);
   if (!link.is_initiator) {
-    indexes_->accepted[link.connection_id] = &link;
+    indexes_->accepted.insert(&link);
     return;
   }
-  indexes_->initiated_by_address[link.remote.address] = &link;
+  indexes_->initiated_by_address.insert(&link);
   if (link.state != Link::State::idle) {
-    indexes_->initiated[link.connection_id] = &link;
+    indexes_->initiated.insert(&link);
   }
 }
 
@@ -86,7 +105,7 @@ void LinkSet::start_handshake(Link& link, ConnectionId connection_id) {
   link.connection_id = connection_id;
   link.hello_count = 0;
   if (indexes_) {
-    indexes_->initiated[connection_id] = &link;
+    indexes_->initiated.insert(&link);
   }
 }
 
@@ -116,8 +135,8 @@ Link* LinkSet::search_links(auto index, const auto& key, const auto& is_match) c
   if (entry == table.end()) {
     return nullptr;
   }
-  prefetch_object(entry->second);
-  return recent_link_ = entry->second;
+  prefetch_object(*entry);
+  return recent_link_ = *entry;
 }
 
 Link* LinkSet::find_link(LinkId id) const {

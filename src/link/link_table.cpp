@@ -28,12 +28,12 @@ void LinkTable::send_message(TimePoint now, Link& link, Channel destination, Byt
 
 void LinkTable::start_transmission(TimePoint now, Transmission transmission) {
   CEDARLINE_CHECK(transmission.payload.size() <= payload_size_max);
-  transmissions_[++request_count_] = std::move(transmission);
-  transmit(now, request_count_);
+  transmissions_[++request_count_] = std::make_unique<Transmission>(std::move(transmission));
+  send_transmission(now, request_count_);
 }
 
-void LinkTable::transmit(TimePoint now, std::uint32_t request_id) {
-  Transmission& transmission = transmissions_.at(request_id);
+void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
+  Transmission& transmission = *transmissions_.at(request_id);
   Link* link = connections_.find_link(transmission.link);
   timers_.erase({transmission.timer, request_id});
   transmission.timer =
@@ -69,19 +69,19 @@ void LinkTable::transmit(TimePoint now, std::uint32_t request_id) {
 
 ResponseCallback LinkTable::finish_transmission(std::uint32_t request_id) {
   auto entry = transmissions_.extract(request_id);
-  timers_.erase({entry.mapped().timer, request_id});
-  awaiting_handshake_.erase({entry.mapped().link, request_id});
-  return std::move(entry.mapped().callback);
+  timers_.erase({entry.mapped()->timer, request_id});
+  awaiting_handshake_.erase({entry.mapped()->link, request_id});
+  return std::move(entry.mapped()->callback);
 }
 
 void LinkTable::handle_timeout(TimePoint now) {
   connections_.erase_idle_links(now);
   while (poll_timeout() <= now) {
     const std::uint32_t request_id = timers_.begin()->second;
-    Transmission& transmission = transmissions_.at(request_id);
+    Transmission& transmission = *transmissions_.at(request_id);
     if (now < transmission.deadline) {
       increment_saturating(transmission.timeout_count);
-      transmit(now, request_id);
+      send_transmission(now, request_id);
       continue;
     }
     if (Link* link = connections_.find_link(transmission.link)) {
@@ -99,17 +99,17 @@ void LinkTable::handle_link_writable(TimePoint now, Link& link) {
     if (entry == awaiting_handshake_.end() || entry->first != link.id) {
       return;
     }
-    transmit(now, awaiting_handshake_.extract(entry).value().second);
+    send_transmission(now, awaiting_handshake_.extract(entry).value().second);
   }
 }
 
 void LinkTable::handle_response(TimePoint now, Link& link, const RequestHandle& request,
                                 ByteView payload) {
   const auto entry = transmissions_.find(request.request_id);
-  if (entry == transmissions_.end() || entry->second.link != link.id) {
+  if (entry == transmissions_.end() || entry->second->link != link.id) {
     return;
   }
-  const Transmission& transmission = entry->second;
+  const Transmission& transmission = *entry->second;
   if (request.attempt == 1) {
     link.rtt.add_sample(now - transmission.first_send_time);
   } else if (request.attempt > 1 && request.attempt == transmission.attempt) {

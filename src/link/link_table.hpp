@@ -2,10 +2,11 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <utility>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
-#include <absl/container/node_hash_map.h>
 
 #include "link/connections.hpp"
 
@@ -37,11 +38,7 @@ class LinkTable final : public Node, private Connections::Owner {
     return timers_.empty() ? no_deadline : timers_.begin()->first;
   }
 
-  /// Starts to load a client's links and requests. Its table is so small that any key will do.
-  void prefetch_tables() const {
-    connections_.prefetch_links();
-    transmissions_.prefetch(request_count_);
-  }
+  void prefetch_links() const { connections_.prefetch_links(); }
 
  private:
   friend class Port;
@@ -64,7 +61,7 @@ class LinkTable final : public Node, private Connections::Owner {
 
   void send_message(TimePoint now, Link& link, Channel destination, ByteView payload);
   void start_transmission(TimePoint now, Transmission transmission);
-  void transmit(TimePoint now, std::uint32_t request_id);
+  void send_transmission(TimePoint now, std::uint32_t request_id);
   /// Removes the transmission and returns its callback.
   ResponseCallback finish_transmission(std::uint32_t request_id);
   void handle_response(TimePoint now, Link& link, const RequestHandle& request, ByteView payload);
@@ -75,7 +72,8 @@ class LinkTable final : public Node, private Connections::Owner {
   Connections connections_;
   DropCounters& drops_;
   std::array<Handler*, channel_count> handlers_{};
-  absl::node_hash_map<std::uint32_t, Transmission> transmissions_;
+  /// Unlike a hash table, a B-tree takes no memory while it is empty.
+  absl::btree_map<std::uint32_t, std::unique_ptr<Transmission>> transmissions_;
   absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;
   absl::btree_set<std::pair<LinkId, std::uint32_t>> awaiting_handshake_;
   std::uint32_t request_count_ = 0;

@@ -18,8 +18,8 @@ Port::Port(LinkTable& table, Channel channel, Handler& handler) : table_(table),
 Port::~Port() {
   table_.handlers_[to_underlying(channel_)] = nullptr;
   for (auto& [request_id, transmission] : table_.transmissions_) {
-    if (transmission.source == channel_) {
-      transmission.callback = nullptr;
+    if (transmission->source == channel_) {
+      transmission->callback = nullptr;
     }
   }
 }

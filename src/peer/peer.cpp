@@ -198,7 +198,7 @@ void Peer::prefetch_state(int depth) const {
   if (depth == 0) {
     prefetch_object(components_.get());
   } else {
-    components_->links.prefetch_tables();
+    components_->links.prefetch_links();
     components_->attachments.prefetch_entries();
     prefetch_object(components_->supernode.get());
   }
