@@ -8,6 +8,8 @@
 
 #include <absl/base/config.h>
 
+#include "harness/heap/best_fit_arena.hpp"
+
 namespace cedarline::harness {
 
 /// AddressSanitizer keeps its own operator new, so neither layer then has an effect.
@@ -21,12 +23,13 @@ inline constexpr bool has_thread_heap = true;
 /// cache. mimalloc reuses a page's oldest free blocks first, each a cache miss in a large heap.
 class BlockCache {
  public:
-  BlockCache();
+  /// With `arena`, which outlives its blocks, the thread takes new blocks of medium size from it.
+  explicit BlockCache(BestFitArena* arena = nullptr);
   ~BlockCache();
   BlockCache(const BlockCache&) = delete;
   BlockCache& operator=(const BlockCache&) = delete;
 
-  /// Returns null if no block of `size` is cached.
+  /// Returns null if the block must come from malloc.
   void* take_block(std::size_t size);
   bool try_add_block(void* block, std::size_t size);
 
@@ -44,6 +47,7 @@ class BlockCache {
   Stack* find_stack(std::size_t size);
 
   std::array<Stack, size_max / size_step> stacks_;
+  BestFitArena* arena_;
 };
 
 /// While it exists, adds the bytes that the thread allocates to `*byte_count`, and subtracts those

@@ -15,7 +15,7 @@ struct ThreadHeapTest : testing::Test {
     }
   }
 
-  BlockCache cache;
+  BlockCache block_cache;
   std::vector<char> first;
   std::vector<char> second;
 };
