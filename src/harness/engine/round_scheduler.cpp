@@ -10,10 +10,6 @@
 namespace cedarline::harness {
 namespace {
 
-/// Threads take them in rotation. A task's blocks may outlive its scheduler.
-constinit std::array<BestFitArena, 64> arenas;
-std::atomic<std::size_t> arena_user_count = 0;
-
 class RoundScheduler {
  public:
   RoundScheduler(std::size_t thread_count, std::size_t task_count, const RoundTask& run_task,
@@ -25,7 +21,7 @@ class RoundScheduler {
         next_rounds_(task_count) {}
 
   void run_thread(std::size_t thread_index) {
-    BlockCache block_cache(&arenas[arena_user_count++ % arenas.size()]);
+    BlockCache block_cache;
     for (std::uint32_t round = round_index_; is_running_; round = round_index_) {
       for (std::size_t task_index = thread_index; task_index < task_count_;
            task_index += thread_count_) {

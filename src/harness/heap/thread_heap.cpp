@@ -10,35 +10,18 @@
 namespace cedarline::harness {
 namespace {
 
-/// Up to this size, malloc's rounding costs no more than an arena's header.
-constexpr std::size_t small_block_size_max = 256;
-
 [[gnu::tls_model("initial-exec")]] thread_local BlockCache* thread_cache = nullptr;
 [[gnu::tls_model("initial-exec")]] thread_local std::int64_t* thread_byte_count = nullptr;
 
-[[maybe_unused]] std::int64_t get_block_size(void* block) {
-  return static_cast<std::int64_t>(BestFitArena::owns_block(block)
-                                       ? BestFitArena::get_block_size(block)
-                                       : malloc_usable_size(block));
-}
-
-void free_block(void* block) {
-  if (BestFitArena::owns_block(block)) {
-    BestFitArena::free_block(block);
-  } else {
-    std::free(block);
-  }
-}
-
 }  // namespace
 
-BlockCache::BlockCache(BestFitArena* arena) : arena_(arena) { thread_cache = this; }
+BlockCache::BlockCache() { thread_cache = this; }
 
 BlockCache::~BlockCache() {
   thread_cache = nullptr;
   for (const Stack& stack : stacks_) {
     for (void* block : std::span(stack.blocks).first(stack.count)) {
-      free_block(block);
+      std::free(block);
     }
   }
 }
@@ -48,10 +31,8 @@ BlockCache::Stack* BlockCache::find_stack(std::size_t size) {
 }
 
 void* BlockCache::take_block(std::size_t size) {
-  if (Stack* stack = find_stack(size); stack != nullptr && stack->count > 0) {
-    return stack->blocks[--stack->count];
-  }
-  return arena_ != nullptr && size > small_block_size_max ? arena_->allocate_block(size) : nullptr;
+  Stack* stack = find_stack(size);
+  return stack == nullptr || stack->count == 0 ? nullptr : stack->blocks[--stack->count];
 }
 
 bool BlockCache::try_add_block(void* block, std::size_t size) {
@@ -72,8 +53,6 @@ HeapAccountingScope::~HeapAccountingScope() { thread_byte_count = enclosing_byte
 
 #ifndef ABSL_HAVE_ADDRESS_SANITIZER
 
-using cedarline::harness::free_block;
-using cedarline::harness::get_block_size;
 using cedarline::harness::thread_byte_count;
 using cedarline::harness::thread_cache;
 
@@ -83,7 +62,7 @@ void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
     block = std::malloc(size);
   }
   if (thread_byte_count != nullptr) {
-    *thread_byte_count += get_block_size(block);
+    *thread_byte_count += static_cast<std::int64_t>(malloc_usable_size(block));
   }
   return block;
 }
@@ -98,10 +77,10 @@ void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
 // `size` is 0 if the caller does not know it.
 void operator delete(void* block, std::size_t size) noexcept {
   if (thread_byte_count != nullptr) {
-    *thread_byte_count -= get_block_size(block);
+    *thread_byte_count -= static_cast<std::int64_t>(malloc_usable_size(block));
   }
   if (thread_cache == nullptr || !thread_cache->try_add_block(block, size)) {
-    free_block(block);
+    std::free(block);
   }
 }
 

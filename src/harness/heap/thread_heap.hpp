@@ -8,8 +8,6 @@
 
 #include <absl/base/config.h>
 
-#include "harness/heap/best_fit_arena.hpp"
-
 namespace cedarline::harness {
 
 /// AddressSanitizer keeps its own operator new, so neither layer then has an effect.
@@ -23,13 +21,12 @@ inline constexpr bool has_thread_heap = true;
 /// cache. mimalloc reuses a page's oldest free blocks first, each a cache miss in a large heap.
 class BlockCache {
  public:
-  /// With `arena`, which outlives its blocks, the thread takes new blocks of medium size from it.
-  explicit BlockCache(BestFitArena* arena = nullptr);
+  BlockCache();
   ~BlockCache();
   BlockCache(const BlockCache&) = delete;
   BlockCache& operator=(const BlockCache&) = delete;
 
-  /// Returns null if the block must come from malloc.
+  /// Returns null if no block of `size` is cached.
   void* take_block(std::size_t size);
   bool try_add_block(void* block, std::size_t size);
 
@@ -47,7 +44,6 @@ class BlockCache {
   Stack* find_stack(std::size_t size);
 
   std::array<Stack, size_max / size_step> stacks_;
-  BestFitArena* arena_;
 };
 
 /// While it exists, adds the bytes that the thread allocates to `*byte_count`, and subtracts those

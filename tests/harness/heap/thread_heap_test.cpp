@@ -15,7 +15,7 @@ struct ThreadHeapTest : testing::Test {
     }
   }
 
-  BlockCache block_cache;
+  BlockCache cache;
   std::vector<char> first;
   std::vector<char> second;
 };
