@@ -52,10 +52,11 @@ std::optional<std::string_view> MemberWatchdog::find_stop_reason(
     stall_deadline_ = no_deadline;
     return std::nullopt;
   }
-  // The founders of a forced generation are its quorum, even if they are a minority.
-  const std::uint32_t quorum_size = own.is_forced_founder()
-                                        ? std::min(participant_count, view.get_majority_size())
-                                        : view.get_majority_size();
+  // The founders of a forced generation are its quorum, even if they are a minority. A
+  // predecessor that is not yet removed enlarges the quorum.
+  const std::uint32_t quorum_size =
+      own.is_forced_founder() ? std::min(participant_count, view.get_majority_size())
+                              : std::max(view.get_majority_size(), own.voter_count() / 2 + 1);
   if (active_voters.empty() && voter_count < quorum_size) {
     return "too few voters remain for a quorum";
   }

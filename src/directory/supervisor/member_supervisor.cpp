@@ -32,6 +32,17 @@ bool has_missed_own_proposal(const SupervisorState& state, MemberIo& io, Running
   return false;
 }
 
+std::uint32_t count_voters(etcd::MemberClient& client) {
+  return std::ranges::count(client.list_members(), false, &recovery::Member::is_learner);
+}
+
+/// Returns 0 if the member does not answer.
+std::uint32_t try_count_voters(etcd::MemberClient& client) try {
+  return count_voters(client);
+} catch (const rpc::RpcError&) {
+  return 0;
+}
+
 /// Needs no quorum, unlike remove_predecessors.
 bool has_predecessor(etcd::MemberClient& client, std::uint32_t replica_index) {
   return std::ranges::count(
@@ -89,7 +100,6 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
       status_expiry_time = now + status_lifetime;
     }
     const bool is_active = status && status->leader_id != 0 && !status->is_learner;
-    state_.set_polling_urgent(!is_active);
 
     const recovery::ClusterView view = state_.get_view();
     if (const auto reason = watchdog.find_stop_reason(
@@ -125,13 +135,16 @@ void MemberSupervisor::publish_status(const etcd::Status& etcd_status,
                                       const std::shared_ptr<VotingMember>& member) {
   const bool is_voter = etcd_status.member_id != 0 && !etcd_status.is_learner;
   const bool has_leader = etcd_status.leader_id != 0;
+  state_.set_polling_urgent(!is_voter || !has_leader);
   if (is_voter) {
     state_.voting_member.store(member);
   }
   if (has_leader) {
     state_.operator_override.store(std::nullopt);
   }
+  const std::uint32_t voter_count = is_voter && !has_leader ? try_count_voters(*member->client) : 0;
   state_.member_status.modify([&](recovery::MemberStatus& status) {
+    status.set_voter_count(voter_count);
     status.set_has_leader(has_leader);
     status.set_is_leader(has_leader && etcd_status.leader_id == etcd_status.member_id);
     status.set_is_forced_founder(status.is_forced_founder() && !has_leader);
@@ -161,10 +174,8 @@ void MemberSupervisor::maintain_log(const VotingMember& member, const recovery::
   const std::uint64_t base = member.generation.revision_base();
   const std::uint64_t known_trimmed_revision = std::max(status.trimmed_revision(), base);
   if (status.is_leader()) {
-    const auto voter_count =
-        std::ranges::count(member.client->list_members(), false, &recovery::Member::is_learner);
     const std::uint64_t revision =
-        recovery::choose_trim_revision(view, voter_count, log_retention_size_);
+        recovery::choose_trim_revision(view, count_voters(*member.client), log_retention_size_);
     // etcd keeps the revision that it is told to compact to.
     if (revision > base + member.client->find_trimmed_revision(known_trimmed_revision - base) + 1) {
       member.client->trim_log(revision - base);

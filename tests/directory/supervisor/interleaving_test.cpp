@@ -48,7 +48,22 @@ class InterleavingTest : public testing::Test {
 };
 
 using ThreeReplicaTest = InterleavingTest<3>;
-using FiveReplicaTest = InterleavingTest<5>;
+
+class FiveReplicaTest : public InterleavingTest<5> {
+ protected:
+  /// Returns the leader's index. The next replica is missing, and the one after that is joining.
+  std::uint32_t start_successor_in_second_slot() {
+    expect_recovery();
+    const std::uint32_t leader = find_leader();
+    const std::uint32_t missing = (leader + 1) % 5;
+    const std::uint32_t joining = (leader + 2) % 5;
+    tier.restart_replica(missing);
+    run_until_role(missing, recovery::ROLE_LEARNER);
+    tier.kill_replica(missing);
+    tier.restart_replica(joining);
+    return leader;
+  }
+};
 
 TEST_F(ThreeReplicaTest, LearnerOutlivesEveryVoter) {
   expect_recovery();
@@ -102,14 +117,7 @@ TEST_F(ThreeReplicaTest, StatusTimeoutIsNotReportedAsALostLeaderAtFirst) {
 }
 
 TEST_F(FiveReplicaTest, SponsorIsIsolatedBetweenPromotionAndRemovalOfThePredecessor) {
-  expect_recovery();
-  const std::uint32_t leader = find_leader();
-  const std::uint32_t missing = (leader + 1) % 5;
-  const std::uint32_t joining = (leader + 2) % 5;
-  tier.restart_replica(missing);
-  run_until_role(missing, recovery::ROLE_LEARNER);
-  tier.kill_replica(missing);
-  tier.restart_replica(joining);
+  const std::uint32_t leader = start_successor_in_second_slot();
   const auto has_promotion = [&](std::uint32_t index) {
     return std::ranges::count(tier.machines[index % 5].disk.member->entries,
                               RaftEntry::Type::promote, &RaftEntry::type) > 0;
@@ -117,6 +125,22 @@ TEST_F(FiveReplicaTest, SponsorIsIsolatedBetweenPromotionAndRemovalOfThePredeces
   run_until([&] { return has_promotion(leader + 3) && has_promotion(leader + 4); });
   tier.isolate_replica(leader);
   tier.run_for(5s);
+  expect_recovery();
+}
+
+TEST_F(FiveReplicaTest, ThreeOfSixVotersRemain) {
+  const std::uint32_t leader = start_successor_in_second_slot();
+  ASSERT_TRUE(tier.run_until_serving(step_timeout));
+  tier.run_for(1s);
+  // Stands for a successor that stopped before it had removed its predecessor.
+  tier.scheduler.start_task(leader, [&] {
+    const auto client = tier.machines[leader].supervisor->voting_member.load()->client;
+    for (const std::uint32_t slot : {0, 1}) {
+      client->promote_learner(client->add_learner({(leader + 1) % 5, slot}).back().id);
+    }
+  });
+  tier.run_for(1s);
+  tier.kill_replica((leader + 2) % 5);
   expect_recovery();
 }
 
