@@ -54,7 +54,8 @@ class MemberIo {
   virtual rpc::Manifest request_seed(std::uint32_t source_index,
                                      const rpc::SeedRequest& request) = 0;
   virtual rpc::AdmitResponse request_admission(std::uint32_t sponsor_index,
-                                               const rpc::AdmitRequest& request) = 0;
+                                               const rpc::AdmitRequest& request,
+                                               Duration timeout) = 0;
   virtual void request_promotion(std::uint32_t sponsor_index,
                                  const rpc::PromoteRequest& request) = 0;
 };

@@ -102,6 +102,7 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     const bool is_active = status && status->leader_id != 0 && !status->is_learner;
 
     const recovery::ClusterView view = state_.get_view();
+    state_.set_polling_urgent(recovery::list_active_voters(view).empty());
     if (const auto reason = watchdog.find_stop_reason(
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {
       return std::string(*reason);
@@ -135,7 +136,6 @@ void MemberSupervisor::publish_status(const etcd::Status& etcd_status,
                                       const std::shared_ptr<VotingMember>& member) {
   const bool is_voter = etcd_status.member_id != 0 && !etcd_status.is_learner;
   const bool has_leader = etcd_status.leader_id != 0;
-  state_.set_polling_urgent(!is_voter || !has_leader);
   if (is_voter) {
     state_.voting_member.store(member);
   }

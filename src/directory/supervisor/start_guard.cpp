@@ -10,6 +10,10 @@ namespace {
 constexpr int damage_reports_max = 3;
 /// How long another replica's learner may exist without being seen to run.
 constexpr Duration learner_eviction_delay = 2s;
+/// A repeated admission removes the learner that the previous one added, so with a slow log only a
+/// growing timeout lets one finish.
+constexpr Duration admission_timeout_min = 3s;
+constexpr Duration admission_timeout_max = 12s;
 constexpr const char* disk_full_activity = "the disk is full";
 
 }  // namespace
@@ -25,6 +29,7 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
     refresh_offer(offer);
     const recovery::ClusterView view = state_.get_view();
     const std::vector<std::uint32_t> voters = recovery::list_active_voters(view);
+    state_.set_polling_urgent(voters.empty());
     auto start = voters.empty()
                      ? try_formation(stop_token)
                      : try_admission(view, voters[admission_failure_count_ % voters.size()]);
@@ -143,7 +148,9 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
   }
   rpc::AdmitResponse response;
   try {
-    response = io_.request_admission(sponsor_index, request);
+    response = io_.request_admission(
+        sponsor_index, request,
+        std::min((admission_failure_count_ + 1) * admission_timeout_min, admission_timeout_max));
   } catch (const rpc::RpcError& error) {
     if (error.get_code() != grpc::ABORTED) {
       log_failure("admission_failed", error.what());

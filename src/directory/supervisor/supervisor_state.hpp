@@ -29,7 +29,7 @@ class SupervisorState {
   virtual TimePoint read_clock() const = 0;
   /// Returns false, at once, if a stop is requested.
   virtual bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) = 0;
-  /// While recovery waits for the other replicas, they are polled much more often.
+  /// While no voter has a leader, the other replicas are polled much more often.
   virtual void set_polling_urgent(bool is_urgent) = 0;
 
   recovery::ReplicaStatus get_own_status() const;

@@ -120,8 +120,10 @@ class SystemMemberIo final : public MemberIo {
   }
 
   rpc::AdmitResponse request_admission(std::uint32_t sponsor_index,
-                                       const rpc::AdmitRequest& request) override {
-    return get_client(sponsor_index)->call_method(&ControlClient::Stub::AdmitLearner, request);
+                                       const rpc::AdmitRequest& request,
+                                       Duration timeout) override {
+    return get_client(sponsor_index)
+        ->call_method(&ControlClient::Stub::AdmitLearner, request, timeout);
   }
 
   void request_promotion(std::uint32_t sponsor_index, const rpc::PromoteRequest& request) override {

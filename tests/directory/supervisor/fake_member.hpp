@@ -29,6 +29,8 @@ class FakeMember {
 
   /// As while etcd syncs its database.
   bool is_status_blocked = false;
+  /// Added to each blocking call that needs a quorum.
+  Duration request_delay{};
 
  private:
   struct Progress {

@@ -103,6 +103,7 @@ class FakeMemberClient final : public etcd::MemberClient {
   /// An empty entry stands for the read index of a linearizable read.
   const FakeDatabase& commit_entry(const RaftEntry& entry) {
     const TimePoint request_time = scheduler_.get_time();
+    scheduler_.sleep_for(member_->request_delay);
     wait_for_member([&] { return member_->get_status().leader_id != 0; }, request_time);
     const std::uint64_t request_id = member_->propose_entry(entry);
     wait_for_member([&] { return member_->get_result(request_id).has_value(); }, request_time);

@@ -107,11 +107,14 @@ class FakeMemberIo final : public MemberIo {
   }
 
   rpc::AdmitResponse request_admission(std::uint32_t sponsor_index,
-                                       const rpc::AdmitRequest& request) override {
-    return query_replica(environment_, index_, sponsor_index,
-                         [=](auto& state, const auto& is_cancelled) {
-                           return admit_learner(state, request, is_cancelled);
-                         });
+                                       const rpc::AdmitRequest& request,
+                                       Duration timeout) override {
+    return query_replica(
+        environment_, index_, sponsor_index,
+        [=](auto& state, const auto& is_cancelled) {
+          return admit_learner(state, request, is_cancelled);
+        },
+        timeout);
   }
 
   void request_promotion(std::uint32_t sponsor_index, const rpc::PromoteRequest& request) override {

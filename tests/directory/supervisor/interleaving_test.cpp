@@ -109,6 +109,15 @@ TEST_F(ThreeReplicaTest, DelayedAdmissionReplacesALearnerBeforeItsEtcdStarts) {
   expect_recovery();
 }
 
+TEST_F(ThreeReplicaTest, AdmissionTakesLongerThanItsFirstTimeout) {
+  expect_recovery();
+  for (const Machine& machine : tier.machines) {
+    machine.member->request_delay = 550ms;
+  }
+  tier.restart_replica((find_leader() + 1) % 3);
+  EXPECT_TRUE(tier.run_until_serving(30s)) << tier.describe_replicas();
+}
+
 TEST_F(ThreeReplicaTest, StatusTimeoutIsNotReportedAsALostLeaderAtFirst) {
   expect_recovery();
   tier.machines[0].member->is_status_blocked = true;
