@@ -59,6 +59,25 @@ TEST_F(ServiceTest, SlowSupernodeRefusesNewPrimaryClientsAndKeepsItsOwn) {
   EXPECT_EQ(count_peers_without_primary(), 0U);
 }
 
+TEST_F(ServiceTest, CopyOfAKeepaliveThatWaitedBehindItsOriginalIsNotAnswered) {
+  config.policy.forwarding_checks = false;
+  Machine& supernode = *add_supernodes(1).front();
+  const Machine& client = *add_clients(1).front();
+  network.run_for(60s);
+  int response_count = 0;
+  network.filter = [&](test::Packet& packet) {
+    const bool is_response = packet.destination.address == client.host.address;
+    response_count += is_response ? 1 : 0;
+    return !is_response;
+  };
+  ASSERT_TRUE(network.run_until([&] { return response_count == 1; }, 10s));
+  supernode.peer->supernode->set_queue_delay(network.now, 300ms);
+  network.run_for(190ms);
+  EXPECT_EQ(response_count, 1);
+  network.run_for(300ms);
+  EXPECT_GT(response_count, 1);
+}
+
 TEST_F(ServiceTest, LongQueueDropsHandshakesButNotPacketsOfOpenLinks) {
   Supernode& supernode = *add_supernodes(1).front()->peer->supernode;
   const auto is_admitted = [&](link::DatagramType type) {

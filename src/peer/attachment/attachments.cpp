@@ -26,6 +26,8 @@ constexpr Duration shortage_interval = 4s;
 /// attempts then load nobody, and the back-off stops at 2 s.
 constexpr std::uint8_t disconnected_attempt_count = 12;
 constexpr int disconnected_backoff_exponent_max = 3;
+/// Probes load the other supernodes, which may make their answers overdue in turn.
+constexpr Duration probe_interval_min = 4s;
 constexpr Duration leaving_retry_delay = 30s;
 constexpr Duration dropping_retry_delay = 30min;
 
@@ -192,7 +194,10 @@ void Attachments::mark_overdue_requests(TimePoint now) {
     entry.is_overdue = true;
     silent_request_count_ += is_disconnected() ? 0 : 1;
     if (entry.is_confirmed()) {
-      probe_attachments(now);
+      if (now >= next_probe_time_) {
+        next_probe_time_ = now + probe_interval_min;
+        probe_attachments(now);
+      }
     } else if (context_.config.policy.jittered_backoff &&
                entries_.count_entries(&Attachment::is_healthy) == 0 &&
                unanswered_attempt_count_ < SupernodeCache::entries_max) {

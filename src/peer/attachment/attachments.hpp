@@ -76,6 +76,7 @@ class Attachments final : public overlay::Component,
   TimePoint deadline_ = no_deadline;
   KeepaliveSchedule keepalives_;
   TimePoint next_search_time_;
+  TimePoint next_probe_time_ = TimePoint::min();
   TimePoint next_referral_time_;
   /// Up to here, the client had a primary or has reported that it had none.
   TimePoint waiting_report_time_;

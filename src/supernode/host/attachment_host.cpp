@@ -41,6 +41,10 @@ void add_referrals(Random& random, const PoolView& view, attachment::AttachRespo
   }
 }
 
+Duration get_client_timeout(bool is_primary) {
+  return is_primary ? attachment::primary_client_timeout : attachment::standby_client_timeout;
+}
+
 Bytes encode_keepalive_request(const Address& target) {
   attachment::ClientMessage message;
   message.set_keepalive_target(target.to_integer());
@@ -86,6 +90,16 @@ void AttachmentHost::handle_request(TimePoint now, const link::Message& message,
   }
 }
 
+// A queue delay makes clients retransmit. A copy that arrived before the response left needs none.
+bool AttachmentHost::is_answered(TimePoint now, const link::RequestHandle& request,
+                                 const ClientTable::Entry& entry) const {
+  const TimePoint response_time = entry.expiry - get_client_timeout(entry.client.is_primary);
+  const Duration queue_delay = queue_delay_meter_.get_delay(now);
+  return request.request_id < entry.request_id ||
+         (request.request_id == entry.request_id && queue_delay > Duration{} &&
+          now - queue_delay < response_time);
+}
+
 void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
                                    const attachment::AttachRequest& request) {
   if (clients_.is_superseded(*message.session)) {
@@ -96,7 +110,7 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   }
   clients_.detach_superseded(now, *message.session);
   const ClientTable::Entry* previous = clients_.find_entry(message.session->user);
-  if (previous != nullptr && message.request->request_id < previous->request_id) {
+  if (previous != nullptr && is_answered(now, *message.request, *previous)) {
     return;
   }
   const bool was_primary = previous != nullptr && previous->client.is_primary;
@@ -159,8 +173,7 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
                            ? previous->attachment_id
                            : static_cast<std::uint32_t>(1 + context_.random.draw_below(UINT32_MAX)),
       .request_id = message.request->request_id,
-      .expiry = now + (is_primary ? attachment::primary_client_timeout
-                                  : attachment::standby_client_timeout)};
+      .expiry = now + get_client_timeout(is_primary)};
   const int other_count =
       std::min<int>(request.other_attachments_size(), entry.other_attachments.size());
   std::transform(request.other_attachments().begin(),

@@ -65,6 +65,8 @@ class AttachmentHost final : public overlay::SupernodeHost {
   void set_relay_utilization(double utilization) override { relay_utilization_ = utilization; }
 
  private:
+  bool is_answered(TimePoint now, const link::RequestHandle& request,
+                   const ClientTable::Entry& entry) const;
   void handle_attach(TimePoint now, const link::Message& message,
                      const attachment::AttachRequest& request);
   /// Returns the entry that the request results in, or nothing for a refusal.
