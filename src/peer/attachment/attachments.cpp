@@ -218,10 +218,10 @@ bool Attachments::is_disconnected() const {
 void Attachments::handle_reconnection(TimePoint now) {
   cache_.cancel_short_deferrals(now);
   cache_.add_supernodes(now, entries_.location_hint);
-  for (const Address& address : entries_.location_hint) {
-    if (Attachment* entry = entries_.find_entry(address); entry != nullptr && entry->is_overdue) {
-      entry->is_overdue = false;
-      entry->keepalive_time = now;
+  // Open attempts would take the hinted supernodes' entries, or wait for a late retransmission.
+  for (const Address& address : entries_.get_addresses()) {
+    if (!entries_.find_entry(address)->is_confirmed()) {
+      entries_.erase_entry(address);
     }
   }
   directory_fallback_.handle_reconnection();
