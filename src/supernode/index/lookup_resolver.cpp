@@ -75,7 +75,13 @@ void LookupResolver::handle_response(TimePoint now, const Key& key, const pb::Re
   Lookup& lookup = entry->second;
   const bool is_miss = response != nullptr && response->epoch() == 0;
   lookup.miss_count += is_miss && !response->is_loading() ? 1 : 0;
-  if (is_miss && lookup.miss_count < misses_max && now < lookup.deadline &&
+  // The usual cause is a user who is just starting, and the caller waits for this answer to ask the
+  // directory. It repeats the lookup, which then goes on to a second member.
+  const bool is_first_miss =
+      is_miss && !response->is_loading() &&
+      std::exchange(missed_users_[to_underlying(lookup.user) % missed_users_.size()],
+                    lookup.user) != lookup.user;
+  if (is_miss && !is_first_miss && lookup.miss_count < misses_max && now < lookup.deadline &&
       ++lookup.response_count < queries_max) {
     send_query(now, key, lookup);
     return;

@@ -40,6 +40,8 @@ class LookupResolver {
   GroupSessions& sessions_;
   absl::flat_hash_map<Key, Lookup> lookups_;
   std::deque<std::pair<TimePoint, Key>> timers_;
+  /// The users of recent misses, indexed by user id modulo the size.
+  std::array<UserId, 16> missed_users_{};
   Rate rate_;
   RateLimiter limiter_;
 };
