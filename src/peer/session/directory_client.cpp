@@ -17,6 +17,9 @@ constexpr Duration direct_retry_after_max = 11min;
 constexpr Duration probe_interval = 60s;
 /// What a request takes longer than a probe: it waits for the next log entry.
 constexpr Duration commit_delay = 20ms;
+/// A replica grants a sign-in without a slot after at most 100 ms in its socket and 60 ms in a
+/// batch.
+constexpr Duration sign_in_retransmit_timeout_min = 220ms;
 constexpr Duration replica_search_timeout = 1s;
 
 }  // namespace
@@ -127,6 +130,17 @@ std::uint8_t DirectoryClient::select_replica(const Exchange& exchange,
   return static_cast<std::uint8_t>((exchange.replica_index + 1U) % replica_rtts_.size());
 }
 
+// A busy replica's grant takes much longer than the probe or refusal whose round trip was measured,
+// and retransmitting meanwhile would multiply its load.
+Duration DirectoryClient::get_step_timeout(const Exchange& exchange) const {
+  if (exchange.request.token.tag != 0) {
+    return directory_retransmit_timeout_max;
+  }
+  const bool starts_sign_in = exchange.request.attempt_kind && exchange.step_index == 1;
+  return std::max(get_retransmit_timeout({exchange.replica_index}),
+                  starts_sign_in ? sign_in_retransmit_timeout_min : Duration{});
+}
+
 void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
   const TransmissionSchedule schedule = get_schedule(exchange);
   const std::size_t step_index = exchange.step_index++;
@@ -137,12 +151,9 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
   const TransmissionStep& step = schedule[step_index];
   const std::uint8_t replica_index = select_replica(exchange, step_index);
   exchange.replica_index = replica_index;
-  // A token may come from a refusal, whose round trip is much shorter than a busy replica's grant.
-  const Duration retransmit_timeout = exchange.request.token.tag != 0
-                                          ? directory_retransmit_timeout_max
-                                          : get_retransmit_timeout({replica_index});
   exchange.next_step_time =
-      now + std::max(step.delay_min, step.uses_all_replicas ? Duration{} : retransmit_timeout);
+      now +
+      std::max(step.delay_min, step.uses_all_replicas ? Duration{} : get_step_timeout(exchange));
   if (exchange.request.requires_direct_udp) {
     transmit_request(now, exchange, {replica_index}, udp_cookie_);
     return;

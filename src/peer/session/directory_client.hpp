@@ -120,6 +120,7 @@ class DirectoryClient final : private link::Handler {
   DirectoryRequest create_probe_request(TimePoint deadline, TransmissionSchedule schedule) const;
   TransmissionSchedule get_schedule(const Exchange& exchange) const;
   std::uint8_t select_replica(const Exchange& exchange, std::size_t step_index) const;
+  Duration get_step_timeout(const Exchange& exchange) const;
   void run_step(TimePoint now, Exchange& exchange);
   void transmit_request(TimePoint now, Exchange& exchange, const Path& path, std::uint64_t cookie);
   Duration get_retransmit_timeout(const Path& path) const;
