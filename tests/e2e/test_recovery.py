@@ -232,6 +232,9 @@ def test_replica_with_a_full_disk_returns_when_there_is_space(tmp_path: Path) ->
         while not full.count_events("store_failed") + full.count_events("member_stopped"):
             cluster.write_contacts(other)
         cluster.write_contacts(other)
+        # The replica tries to reopen its store several times meanwhile.
+        time.sleep(2.0)
+        assert full.get_health()
         filler.unlink()
         cluster.check_durability()
 

@@ -15,6 +15,14 @@ constexpr const char* position_key = "";
 constexpr char position_format_version = 1;
 constexpr double filter_bits_per_key = 10;
 
+/// Debian's RocksDB has assertions, and its own logger fails one when it writes to a full disk for
+/// the second time. Every error also reaches the caller as a status.
+class NullLogger final : public rocksdb::Logger {
+ public:
+  using Logger::Logv;
+  void Logv(const char*, va_list) override {}
+};
+
 }  // namespace
 
 void check_status(const rocksdb::Status& status) {
@@ -43,9 +51,7 @@ rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thr
   options.bytes_per_sync = std::uint64_t{1} << 20;
   options.allow_fallocate = false;
   options.track_and_verify_wals_in_manifest = true;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = std::size_t{16} << 20;
+  options.info_log = std::make_shared<NullLogger>();
   return options;
 }
 
