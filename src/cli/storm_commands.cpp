@@ -18,6 +18,8 @@ struct RunArguments {
                      "Run eligible peers in the shared processes too, for the largest runs");
     command.add_flag("--share-verifications", options.shares_verifications,
                      "Verify each signature once for all peers, for the largest runs");
+    command.add_option("--directory-cores", options.directory_core_count,
+                       "Reserve this many cores for the replicas, for the largest runs");
     command.add_option("--shards", options.shard_count, "The number of shared processes")
         ->check(CLI::Range(1U, harness::shards_max));
     command.add_option(

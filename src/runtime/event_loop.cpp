@@ -37,6 +37,7 @@ struct EventLoop::State {
       std::this_thread::sleep_for(std::min(input_time, deadline) - now);
     }
     poller.wait_for_events(deadline);
+    batch_time = read_boot_clock();
     is_waiting.store(false, std::memory_order_relaxed);
   }
 
@@ -73,12 +74,14 @@ struct EventLoop::State {
     }
   }
 
+  // Only timers that were due when the sockets were polled fire, so a reply that arrived before its
+  // timeout is handled first.
   void fire_due_timers() {
-    batch_time = read_boot_clock();
+    const TimePoint end_time = read_boot_clock() + timer_batch_duration_max;
     const std::pair end_key(batch_time, next_sequence);
     while (!timers.empty() && timers.begin()->first < end_key && !is_stopped) {
       const TimePoint now = read_boot_clock();
-      if (now > batch_time + timer_batch_duration_max) {
+      if (now > end_time) {
         break;
       }
       Timer& timer = *timers.begin()->second;

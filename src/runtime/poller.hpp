@@ -36,7 +36,7 @@ class Poller {
   bool has_backlog() const { return has_backlog_; }
 
  private:
-  static constexpr int event_batch_size_max = 256;
+  static constexpr int event_batch_size_max = 1024;
 
   void arm_timer(TimePoint deadline);
 

@@ -5,10 +5,10 @@
 namespace cedarline::harness {
 
 DelayQueue::DelayQueue(runtime::EventLoop& loop, ProcessRecorder& recorder, Duration tick)
-    : recorder_(recorder), tick_(tick), timer_(loop, [this](TimePoint now) {
-        released_sockets_.clear();
-        send_due_packets(now);
-      }) {}
+    : loop_(loop),
+      recorder_(recorder),
+      tick_(tick),
+      timer_(loop, [this](TimePoint now) { handle_timeout(now); }) {}
 
 void DelayQueue::send_packet(TimePoint time, Socket socket, const Endpoint& destination,
                              ByteView datagram) {
@@ -27,6 +27,20 @@ void DelayQueue::send_packet(TimePoint time, Socket socket, const Endpoint& dest
 void DelayQueue::release_socket(Socket socket) {
   released_sockets_.push_back(std::move(socket));
   timer_.set_deadline(TimePoint{});
+}
+
+void DelayQueue::expedite_packets(TimePoint now) {
+  if (timer_.get_deadline() <= now && !std::exchange(is_send_posted_, true)) {
+    loop_.post([this] {
+      is_send_posted_ = false;
+      handle_timeout(runtime::read_boot_clock());
+    });
+  }
+}
+
+void DelayQueue::handle_timeout(TimePoint now) {
+  released_sockets_.clear();
+  send_due_packets(now);
 }
 
 void DelayQueue::send_due_packets(TimePoint now) {

@@ -22,6 +22,10 @@ class DelayQueue {
   /// Drops the reference later: a socket must not be destroyed from its own receiver.
   void release_socket(Socket socket);
 
+  /// Sends the packets that are due in this turn of the loop, ahead of any backlog of timers. Late
+  /// packets would cause retransmissions, and so lengthen the backlog.
+  void expedite_packets(TimePoint now);
+
   /// Blocks until the packets that are due within `timeout` have been sent.
   void flush_packets(Duration timeout);
 
@@ -38,14 +42,17 @@ class DelayQueue {
     Bytes datagrams;
   };
 
+  void handle_timeout(TimePoint now);
   void send_due_packets(TimePoint now);
 
+  runtime::EventLoop& loop_;
   ProcessRecorder& recorder_;
   Duration tick_;
   absl::btree_map<TimePoint, Batch> batches_;
   /// The buffers of the batch last sent, for reuse.
   Batch spare_batch_;
   std::vector<Socket> released_sockets_;
+  bool is_send_posted_ = false;
   runtime::Timer timer_;
 };
 

@@ -10,6 +10,7 @@
 
 #include "config/network_file.hpp"
 #include "harness/scenario/parser.hpp"
+#include "harness/swarm/core_partition.hpp"
 #include "harness/swarm/worker.hpp"
 #include "runtime/process.hpp"
 
@@ -71,6 +72,7 @@ std::optional<WorkerAssignment> supervise_workers(std::vector<WorkerAssignment> 
 
 void run_launcher(const std::filesystem::path& plan_file) {
   const RunPlan plan = load_run_plan(plan_file);
+  restrict_thread(plan.processes.directory_core_count, &CorePartition::worker_cores);
   Scenario scenario = parse_scenario(plan.scenario_toml, plan_file.string());
   const overlay::NetworkConfig network = config::load_network_file(plan.get_network_file());
   const WorkerTable table{runtime::Descriptor(STDIN_FILENO)};

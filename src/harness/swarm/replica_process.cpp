@@ -1,7 +1,5 @@
 #include "harness/swarm/replica_process.hpp"
 
-#include <sys/resource.h>
-
 #include <csignal>
 #include <thread>
 
@@ -18,8 +16,6 @@ namespace fs = std::filesystem;
 /// Signals are asynchronous: after this time, no process of the group writes to the disk.
 constexpr Duration signal_delivery_delay = 30ms;
 constexpr Duration reload_health_timeout = 100ms;
-/// A real replica has a machine to itself, so it should not queue behind hundreds of workers.
-constexpr int nice_decrement = 10;
 
 void copy_data_directory(const fs::path& source, const fs::path& destination) {
   fs::create_directory(destination, source);
@@ -50,8 +46,6 @@ void ReplicaProcess::start_process() {
       .command = {get_program_path(), "directory", "--config", config_file_.string()},
       .log_file = log_file_,
       .has_own_process_group = true});
-  // Without CAP_SYS_NICE this fails, and the run only needs more spare CPU.
-  setpriority(PRIO_PGRP, child_->get_pid(), getpriority(PRIO_PROCESS, 0) - nice_decrement);
   needs_reload_ = false;
   if (pause_count_ > 0) {
     send_signal(SIGSTOP);

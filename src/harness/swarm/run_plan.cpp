@@ -24,7 +24,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkloadOptions, warm_up, media_sample_fracti
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Deployment, machine_ips, base_port, first_client_machine, run_id,
                                    has_external_directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessPlan, shard_count, packs_eligible_peers,
-                                   shares_verifications)
+                                   shares_verifications, directory_core_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunPlan, scenario_toml, options, deployment, processes,
                                    machine_index, rejoin_count, clock_error_bound, output_directory,
                                    state_directory)

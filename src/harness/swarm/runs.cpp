@@ -10,6 +10,7 @@
 #include "directory/replica/bulk_import.hpp"
 #include "directory/replica/cluster_files.hpp"
 #include "harness/history/merger.hpp"
+#include "harness/swarm/core_partition.hpp"
 #include "harness/swarm/directory_controller.hpp"
 #include "harness/swarm/rejoin.hpp"
 #include "harness/swarm/run_directories.hpp"
@@ -63,13 +64,16 @@ class Run {
               .deployment = deployment,
               .processes = {options.shard_count.value_or(choose_shard_count(
                                 count_hosts_per_machine(deployment, workload_.population))),
-                            options.packs_eligible_peers, options.shares_verifications},
+                            options.packs_eligible_peers, options.shares_verifications,
+                            options.directory_core_count},
               .machine_index = share.machine_index,
               .clock_error_bound = share.clock_error_bound,
               .output_directory = fs::absolute(options.output_directory),
               .state_directory =
                   get_state_directory(options.work_directory.value_or(options.output_directory))},
         layout_(plan_.deployment, plan_.processes, scenario, workload_.population) {
+    // Refuses an invalid count before the import.
+    partition_cores(get_thread_cores(), options.directory_core_count);
     if (share.is_rejoining) {
       check_rejoin(plan_, scenario, share);
       plan_.rejoin_count = count_earlier_supervisors(plan_);

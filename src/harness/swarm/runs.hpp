@@ -20,6 +20,7 @@ struct RunOptions {
   std::optional<std::uint32_t> shard_count;
   bool packs_eligible_peers = false;
   bool shares_verifications = false;
+  std::uint32_t directory_core_count = 0;
   bool keeps_state = false;
 };
 

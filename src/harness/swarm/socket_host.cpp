@@ -12,6 +12,10 @@ namespace {
 
 /// Packets that have left a machine arrive even if it stops, so its process sends them first.
 constexpr Duration in_flight_timeout = 200ms;
+/// A shard that lags by more than this postpones the first starts of the warm-up, which are most of
+/// its load, but not into the last seconds before the measured period.
+constexpr Duration initial_start_lag_max = 40ms;
+constexpr Duration postponed_start_lead_min = 10s;
 
 /// Stops this process with SIGSTOP until `wake_time`, or until another process continues it.
 void stop_process_until(TimePoint wake_time) {
@@ -124,13 +128,27 @@ void SocketHost::begin_phase(TimePoint now, Phase phase) {
 void SocketHost::handle_timeout(TimePoint now) {
   now_ = now;
   context_.recorder.add_action(now, due_time_);
-  host_.handle_timeout(now);
-  finish_input();
+  if (!try_postpone_initial_start()) {
+    host_.handle_timeout(now);
+    finish_input();
+  }
+}
+
+bool SocketHost::try_postpone_initial_start() {
+  const Duration delay_max = context_.workload.measurement_start - postponed_start_lead_min - now_;
+  if (delay_max <= 0s || now_ - due_time_ <= initial_start_lag_max || is_standalone_ ||
+      host_.get_state().boot_count > 0) {
+    return false;
+  }
+  due_time_ = round_up_to_tick(now_ + context_.random.draw_duration({}, delay_max), context_.tick);
+  timer_.set_deadline(due_time_);
+  return true;
 }
 
 // A timer that is overdue keeps its deadline, so that other inputs neither starve it nor hide its
 // lag.
 void SocketHost::finish_input() {
+  context_.delay_queue.expedite_packets(now_);
   // Only one of several machines can lose power and rejoin.
   if (!context_.plan.deployment.is_loopback()) {
     slot_ = {host_.get_state(), now_ - context_.workload.measurement_start};

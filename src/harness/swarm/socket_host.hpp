@@ -30,6 +30,7 @@ class SocketHost final : private HostPlatform {
   void open_state_store();
   std::filesystem::path get_state_directory() const;
   void handle_timeout(TimePoint now);
+  bool try_postpone_initial_start();
   void finish_input();
 
   void send_packet(MappingId mapping, const Endpoint& destination, Duration delay,

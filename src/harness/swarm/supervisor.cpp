@@ -7,6 +7,7 @@
 
 #include "base/ids.hpp"
 #include "harness/history/writer.hpp"
+#include "harness/swarm/core_partition.hpp"
 #include "harness/swarm/directory_controller.hpp"
 #include "harness/swarm/worker_pool.hpp"
 
@@ -33,8 +34,10 @@ class Supervisor {
       : plan_(plan),
         scenario_(scenario),
         writer_(plan.get_part_path("supervisor"), make_header(plan)),
-        directory_(plan, scenario),
         workers_(loop_, plan, layout) {
+    // The launcher has inherited all cores, and takes the other part of them.
+    restrict_thread(plan.processes.directory_core_count, &CorePartition::directory_cores);
+    directory_ = std::make_unique<DirectoryController>(plan, scenario);
     loop_.watch_signals({SIGINT, SIGTERM}, [](int signal_number) {
       throw std::runtime_error(fmt::format("interrupted by signal {}", signal_number));
     });
@@ -43,7 +46,7 @@ class Supervisor {
   /// Returns when the warm-up can begin.
   TimePoint wait_until_ready() {
     if (!wait_until(read_boot_clock() + start_timeout,
-                    [this] { return workers_.is_ready() && directory_.is_serving(); })) {
+                    [this] { return workers_.is_ready() && directory_->is_serving(); })) {
       throw std::runtime_error(fmt::format("the processes were not ready within {} s; see {}",
                                            start_timeout / 1s, plan_.get_log_directory().string()));
     }
@@ -58,7 +61,7 @@ class Supervisor {
     // Directory faults block on disks and health queries, which must not delay a peer's restart.
     const std::jthread directory_thread([this](const std::stop_token& stop_token) {
       try {
-        directory_.run_schedule(measurement_start_, stop_token);
+        directory_->run_schedule(measurement_start_, stop_token);
       } catch (...) {
         loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });
       }
@@ -126,7 +129,7 @@ class Supervisor {
   const Scenario& scenario_;
   runtime::EventLoop loop_;
   HistoryWriter writer_;
-  DirectoryController directory_;
+  std::unique_ptr<DirectoryController> directory_;
   WorkerPool workers_;
   TimePoint measurement_start_;
   TimePoint next_progress_time_ = no_deadline;

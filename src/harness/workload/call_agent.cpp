@@ -108,10 +108,11 @@ double CallAgent::get_call_rate() const {
 // Durations are exponential, so the steady state needs only the right share of callers in a call.
 void CallAgent::schedule_first_arrival() {
   const Workload& workload = device_.get_workload();
-  const Duration ramp = workload.options.warm_up / 4;
-  const TimePoint ramp_start = workload.measurement_start - ramp;
-  schedule_arrival(std::max(device_.get_time(), ramp_start));
-  if (device_.get_time() >= ramp_start) {
+  const TimePoint ramp_start =
+      std::max(device_.get_time(), workload.measurement_start - workload.options.warm_up / 4);
+  const Duration ramp = workload.measurement_start - ramp_start;
+  schedule_arrival(ramp_start);
+  if (ramp <= Duration{}) {
     return;
   }
   const double offered_load =

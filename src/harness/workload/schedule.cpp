@@ -65,7 +65,7 @@ void visit_churn(const Workload& workload, DeviceIndex host, TimePoint end, Visi
 double get_relative_start_rate(double progress) {
   constexpr double initial_rate = 0.05;
   constexpr double peak_progress = 0.15;
-  constexpr double final_rate = 0.5;
+  constexpr double final_rate = 0.35;
   return progress < peak_progress
              ? std::lerp(initial_rate, 1.0, progress / peak_progress)
              : std::lerp(final_rate, 1.0, (1 - progress) / (1 - peak_progress));
@@ -73,7 +73,11 @@ double get_relative_start_rate(double progress) {
 
 /// Returns how long before the measured period a host of the initial population starts.
 Duration draw_initial_uptime(const WorkloadOptions& options, Random& random) {
-  const Duration uptime_min = std::min(options.warm_up / 2, settling_duration_max);
+  // A falling start rate leaves a smaller backlog.
+  constexpr Duration shaped_settling_duration_max = 25s;
+  const Duration uptime_min =
+      std::min(options.warm_up / 2,
+               options.shapes_start_rate ? shaped_settling_duration_max : settling_duration_max);
   if (!options.shapes_start_rate) {
     return random.draw_duration(uptime_min, options.warm_up);
   }
