@@ -4,13 +4,18 @@ namespace cedarline::presence {
 namespace {
 
 constexpr std::size_t neighbors_min = 3;
-constexpr std::size_t neighbors_max = 6;
+constexpr std::size_t neighbors_max = 8;
+/// Up to this many neighbors, a member that sends an offer becomes one.
+constexpr std::size_t symmetric_neighbors_max = 5;
+/// One neighbor would take a minute to send this many records, so more neighbors take part.
+constexpr std::size_t long_transfer_size_min = 4000;
 /// For a neighbor that is further behind, a new pass is cheaper than the queue.
 constexpr std::size_t unoffered_users_max = 100'000;
 
 }  // namespace
 
 void Gossip::update_neighbors(TimePoint now) {
+  record_count_ = records_.count_entries(membership_.get_own_group());
   // After a merge, the old neighbors are all in one half of the group.
   if (std::exchange(depth_, membership_.get_depth()) > membership_.get_depth()) {
     neighbors_.clear();
@@ -20,7 +25,8 @@ void Gossip::update_neighbors(TimePoint now) {
   members.erase(members.begin());
   std::erase_if(neighbors_, [&](const Neighbor& neighbor) {
     return std::ranges::find(members, neighbor.lease) == members.end() ||
-           neighbor.stream.get_unoffered_count() > unoffered_users_max;
+           neighbor.stream.get_unoffered_count() + neighbor.transferred_users.size() >
+               unoffered_users_max;
   });
   if (!members.empty()) {
     add_neighbor(members.front());
@@ -33,11 +39,14 @@ void Gossip::update_neighbors(TimePoint now) {
   }
 }
 
-void Gossip::handle_offer_received(TimePoint now, const Address& sender) {
+void Gossip::handle_offer_received(TimePoint now, const Address& sender,
+                                   std::size_t sender_record_count) {
   const Group group = membership_.get_own_group();
   // One slot stays free for a new successor, which would otherwise displace a neighbor.
-  if (neighbors_.size() + 1 >= neighbors_max || !group.contains(get_position(sender)) ||
-      has_neighbor(sender)) {
+  const std::size_t limit = record_count_ >= sender_record_count + long_transfer_size_min
+                                ? neighbors_max - 1
+                                : symmetric_neighbors_max;
+  if (neighbors_.size() >= limit || !group.contains(get_position(sender)) || has_neighbor(sender)) {
     return;
   }
   for (const Lease lease : membership_.list_selectable(now, group)) {
@@ -66,6 +75,16 @@ void Gossip::spread_record(UserId user, const Address& source) {
   }
 }
 
+void Gossip::spread_transferred_record(UserId user, const Address& source) {
+  for (Neighbor& neighbor : neighbors_) {
+    const bool is_ahead_of_pass =
+        neighbor.pass_offset && get_position(user) - neighbor.pass_start >= *neighbor.pass_offset;
+    if (get_address(neighbor.lease) != source && !is_ahead_of_pass) {
+      neighbor.transferred_users.push_back(user);
+    }
+  }
+}
+
 void Gossip::restart_passes() {
   for (Neighbor& neighbor : neighbors_) {
     neighbor.pass_start += std::exchange(neighbor.pass_offset, 0).value_or(0);
@@ -87,6 +106,14 @@ bool Gossip::continue_pass(TimePoint now, Neighbor& neighbor) {
   const auto has_room = [&] {
     return neighbor.stream.get_unoffered_count() < ReplicationStream::full_offer_size;
   };
+  if (!neighbor.transferred_users.empty() && has_room()) {
+    neighbor.stream.queue_offer(neighbor.transferred_users.back());
+    neighbor.transferred_users.pop_back();
+    if (neighbor.transferred_users.empty()) {
+      neighbor.transferred_users.shrink_to_fit();
+    }
+    return true;
+  }
   if (!neighbor.pass_offset || !has_room()) {
     return false;
   }
@@ -108,11 +135,14 @@ bool Gossip::continue_pass(TimePoint now, Neighbor& neighbor) {
 bool Gossip::send_next(TimePoint now) {
   for (std::size_t count = 0; count < neighbors_.size(); ++count) {
     Neighbor& neighbor = neighbors_[++turn_ % neighbors_.size()];
+    while (neighbor.is_pass_urgent && continue_pass(now, neighbor)) {
+    }
     if (neighbor.stream.get_ready_time() > now) {
       continue;
     }
     if (auto request = neighbor.stream.take_request(now, records_)) {
       const bool is_offer = request->has_offer();
+      request->set_record_count(is_offer ? static_cast<std::uint32_t>(record_count_) : 0);
       messenger_.send_to_supernode(
           now, get_address(neighbor.lease), std::move(*request),
           [this, id = neighbor.id, is_offer](TimePoint time, const pb::Response* response) {
@@ -131,6 +161,7 @@ void Gossip::handle_response(TimePoint now, std::uint64_t id, bool is_offer,
     return;
   }
   if (response != nullptr) {
+    neighbor->is_pass_urgent = is_offer ? response->is_loading() : neighbor->is_pass_urgent;
     neighbor->stream.handle_response(is_offer, *response);
   } else {
     membership_.report_failure(now, neighbor->lease);

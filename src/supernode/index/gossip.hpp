@@ -18,9 +18,13 @@ class Gossip {
 
   void update_neighbors(TimePoint now);
   /// Makes the mesh symmetric where there is room, so a new member loads from several neighbors.
-  void handle_offer_received(TimePoint now, const Address& sender);
+  void handle_offer_received(TimePoint now, const Address& sender, std::size_t sender_record_count);
   /// Offers the record of `user` to every neighbor but `source`.
   void spread_record(UserId user, const Address& source);
+  /// The same for a record of a table transfer, which has the low priority of a pass.
+  void spread_transferred_record(UserId user, const Address& source);
+  /// Returns the number of records of the own group, as of the last update_neighbors.
+  std::size_t get_record_count() const { return record_count_; }
 
   /// Offers the whole table to every neighbor again.
   void restart_passes();
@@ -38,6 +42,9 @@ class Gossip {
     Position pass_start = 0;
     /// The distance from pass_start that the pass has covered; nothing once it is complete.
     std::optional<Position> pass_offset = 0;
+    /// Transferred records that arrived after the pass had covered their positions.
+    std::vector<UserId> transferred_users;
+    bool is_pass_urgent = false;
     ReplicationStream stream;
   };
 
@@ -54,6 +61,7 @@ class Gossip {
   std::vector<Neighbor> neighbors_;
   std::uint32_t depth_ = 0;
   std::uint64_t last_neighbor_id_ = 0;
+  std::size_t record_count_ = 0;
   std::size_t turn_ = 0;
 };
 

@@ -21,10 +21,8 @@ constexpr Duration unused_record_timeout = 2 * presence_lag_max;
 /// A sweep reads every record, so a large table is swept less often.
 constexpr Duration sweep_interval_per_record = 8ms;
 
-/// A member is loading until no offer has had this many unknown users for loading_idle_timeout.
-constexpr std::size_t loading_offer_size_min = ReplicationStream::full_offer_size / 4;
-constexpr Duration loading_idle_timeout = 8s;
-constexpr Duration loading_duration_max = 3min;
+/// Fewer pollers reach a loading member by chance, and soon leave it.
+constexpr std::size_t urgent_poller_count_min = 4;
 
 bool names_supernode(const Record& record, const Address& address) {
   return std::ranges::any_of(record.body.leases,
@@ -44,14 +42,13 @@ GroupReplica::GroupReplica(TimePoint now, overlay::Context& context, Messenger& 
             {.destination = link::Channel::presence_index,
              .is_polled = true,
              .stream_users_max = stream_users_max}),
-      start_time_(now),
-      loading_end_time_(now + loading_idle_timeout),
+      load_(now),
       sweep_time_(now) {}
 
 pb::Response GroupReplica::handle_poll(TimePoint now, link::LinkId link,
                                        const pb::Subscribe& request) {
   pb::Response response;
-  if (now < loading_end_time_ && request.requires_loaded_member()) {
+  if (load_.is_loading(now) && request.requires_loaded_member()) {
     response.set_is_loading(true);
   } else {
     response = feed_.handle_subscribe(now, link, request);
@@ -66,24 +63,35 @@ bool GroupReplica::should_shed_poller(TimePoint now) {
   if (now >= poller_count_time_) {
     const Duration cycle = get_poll_cycle(membership_.get_depth());
     poller_count_time_ = now + cycle / 2;
-    shedding_probability_ =
-        membership_.compute_shedding_probability(feed_.count_streams_active_since(now - cycle));
+    const std::size_t poller_count = feed_.count_streams_active_since(now - cycle);
+    if (poller_count >= urgent_poller_count_min) {
+      urgency_end_time_ = now + missing_record_timeout;
+    }
+    // A poller must leave a loading member well within missing_record_timeout.
+    shedding_probability_ = load_.is_loading_slowly(now)
+                                ? to_seconds(cycle) / to_seconds(poll_cycle_max)
+                                : membership_.compute_shedding_probability(poller_count);
   }
   return shedding_probability_ > 0 && context_.random.draw_bernoulli(shedding_probability_);
 }
 
 pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
-                                        const pb::VersionList& offer) {
-  gossip_.handle_offer_received(now, sender);
+                                        const pb::Request& message) {
+  gossip_.handle_offer_received(now, sender, message.record_count());
   if (requested_records_.size() > requested_records_max) {
     requested_records_.clear();
   }
   // The response is smaller than the offer, because a held epoch is at most the offered one.
   pb::Response response;
-  const std::vector<UserVersion> offered = read_versions(offer);
+  const std::vector<UserVersion> offered = read_versions(message.offer());
   std::vector<UserId> users(offered.size());
   std::ranges::transform(offered, users.begin(), &UserVersion::user);
   const std::vector<Version> held_versions = store_.get_records().list_versions(users);
+  const std::size_t unknown_count = std::ranges::count(held_versions, Version{});
+  load_.handle_offer(now, unknown_count, message.record_count(), gossip_.get_record_count());
+  response.set_is_loading(load_.is_loading(now) && now < urgency_end_time_);
+  const bool is_transfer =
+      load_.is_loading(now) && unknown_count >= LoadTracker::transfer_offer_size_min;
   for (std::uint32_t index = 0; index < offered.size(); ++index) {
     const auto& [user, version] = offered[index];
     const Version held = resolve_conflict(now, offered[index], held_versions[index]);
@@ -96,15 +104,10 @@ pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
       response.add_deferred(index);
       continue;
     }
-    request = {version, sender, now + requested_record_timeout};
+    request = {version, sender, now + requested_record_timeout, is_transfer};
     response.add_requested(index);
     response.add_held_epochs(to_underlying(held.epoch));
     response.add_held_revisions(held.revision);
-  }
-  if (now < loading_end_time_ &&
-      std::cmp_greater_equal(std::ranges::count(held_versions, Version{}),
-                             loading_offer_size_min)) {
-    loading_end_time_ = std::min(now + loading_idle_timeout, start_time_ + loading_duration_max);
   }
   return response;
 }
@@ -218,7 +221,7 @@ void GroupReplica::handle_detachments(TimePoint now, const Address& sender,
 
 pb::Response GroupReplica::handle_lookup(TimePoint now, UserId user) {
   pb::Response response;
-  response.set_is_loading(now < loading_end_time_);
+  response.set_is_loading(load_.is_loading(now));
   if (const Record* record = find_verified_record(now, user)) {
     response.set_epoch(to_underlying(record->version.epoch));
     for (const Lease lease : record->body.leases) {
@@ -234,8 +237,12 @@ void GroupReplica::store_entry(TimePoint now, RecordEntry entry, const Address& 
   const UserId user = entry.user;
   feed_.mark_changed(user, get_version(find_record(user)));
   store_.store_entry(now, std::move(entry));
-  requested_records_.erase(user);
-  gossip_.spread_record(user, source);
+  const auto request = requested_records_.extract(user);
+  if (request && request.mapped().is_transferred && request.mapped().sender == source) {
+    gossip_.spread_transferred_record(user, source);
+  } else {
+    gossip_.spread_record(user, source);
+  }
 }
 
 void GroupReplica::notify_replaced_session(TimePoint now, const crypto::Ticket& ticket) {

@@ -2,6 +2,7 @@
 
 #include "supernode/index/feed.hpp"
 #include "supernode/index/gossip.hpp"
+#include "supernode/index/load_tracker.hpp"
 #include "supernode/index/replica_store.hpp"
 
 namespace cedarline::presence {
@@ -15,7 +16,7 @@ class GroupReplica final : private Feed::Owner {
                Membership& membership);
 
   pb::Response handle_poll(TimePoint now, link::LinkId link, const pb::Subscribe& request);
-  pb::Response handle_offer(TimePoint now, const Address& sender, const pb::VersionList& offer);
+  pb::Response handle_offer(TimePoint now, const Address& sender, const pb::Request& message);
   /// Returns false if the batch must not be acknowledged.
   bool handle_batch(TimePoint now, const Address& sender, ByteView batch, bool is_publication);
   void handle_detachments(TimePoint now, const Address& sender, const pb::VersionList& sessions);
@@ -33,6 +34,7 @@ class GroupReplica final : private Feed::Owner {
     Version version;
     Address sender;
     TimePoint expiry;
+    bool is_transferred = false;
   };
 
   const Record* find_record(UserId user) const override {
@@ -61,13 +63,13 @@ class GroupReplica final : private Feed::Owner {
   absl::flat_hash_map<UserId, RequestedRecord> requested_records_;
   RateLimiter verification_limiter_;
   RateLimiter alert_limiter_;
-  TimePoint start_time_;
-  /// Until then this new member is presumed to lack records of its group.
-  TimePoint loading_end_time_;
+  LoadTracker load_;
   /// Until then no verification is deferred.
   TimePoint alert_end_time_ = TimePoint::min();
   TimePoint sweep_time_;
   TimePoint poller_count_time_ = TimePoint::min();
+  /// Until then, pollers have lately found no member that has loaded the group.
+  TimePoint urgency_end_time_ = TimePoint::min();
   double shedding_probability_ = 0;
   bool needs_repair_pass_ = false;
 };

@@ -45,7 +45,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
       case Request::kUpdates:
         return clients.get_sessions().handle_updates(now, request.updates());
       case Request::kOffer:
-        return replica.handle_offer(now, sender, request.offer());
+        return replica.handle_offer(now, sender, request);
       case Request::kPublication:
         return acknowledge_if(
             replica.handle_batch(now, sender, as_byte_view(request.publication()), true));
@@ -93,9 +93,9 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
         source_index = (source_index + 1) % source_count;
         idle_count = send_from_source(now) ? 0 : idle_count + 1;
         // Outside a storm, table transfers use only spare budget, and never raise the rate.
-        if (idle_count == source_count && replica.get_gossip().continue_passes(now)) {
-          budget.end_backlog();
-          idle_count = 0;
+        if (idle_count == source_count) {
+          budget.record_idle();
+          idle_count = replica.get_gossip().continue_passes(now) ? 0 : idle_count;
         }
       } else {
         budget.record_backlog(now);

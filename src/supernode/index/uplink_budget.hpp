@@ -26,7 +26,8 @@ class UplinkBudget {
   bool is_available(TimePoint now) const { return paid_time_ <= now + get_burst_duration(); }
   /// Records that bulk traffic has to wait.
   void record_backlog(TimePoint now);
-  void end_backlog() { backlog_end_time_ = TimePoint::min(); }
+  /// Records that nothing urgent is waiting. At a raised rate that may hold only for a moment.
+  void record_idle() { backlog_end_time_ = is_raised_ ? backlog_end_time_ : TimePoint::min(); }
   /// Returns when half of the burst is available again.
   TimePoint get_refill_time() const { return paid_time_ - get_burst_duration() / 2; }
 

@@ -100,6 +100,24 @@ class UserTable {
     }
   }
 
+  /// Takes time in proportion to the entries outside `group`.
+  std::size_t count_entries(Group group) const {
+    const UserId first{group.get_first()};
+    const UserId last{group.get_last()};
+    std::size_t count = size_;
+    for (const Chunk& chunk : std::span(chunks_).first(find_chunk(first))) {
+      count -= chunk.size();
+    }
+    for (const Chunk& chunk : std::span(chunks_).subspan(find_chunk(last) + 1)) {
+      count -= chunk.size();
+    }
+    const Chunk& first_chunk = chunks_[find_chunk(first)];
+    const Chunk& last_chunk = chunks_[find_chunk(last)];
+    return count -
+           (std::ranges::lower_bound(first_chunk, first, {}, get_user) - first_chunk.begin()) -
+           (last_chunk.end() - std::ranges::upper_bound(last_chunk, last, {}, get_user));
+  }
+
   /// Returns the distinct users of `group`, in order.
   std::vector<UserId> list_users(Group group) const {
     std::vector<UserId> users;

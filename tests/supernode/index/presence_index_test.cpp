@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "supernode/index/group.hpp"
+#include "supernode/index/load_tracker.hpp"
 #include "supernode/index/uplink_budget.hpp"
 #include "support/presence_network.hpp"
 
@@ -73,6 +74,20 @@ TEST_F(PresenceIndexTest, PollersLeaveTheMemberThatAllDiscoveredFirst) {
   std::ranges::fill(pool, Address(pool.back()));
   network.run_for(120s);
   EXPECT_LE(supernodes.back().index.get_statistics().poller_count, 60);
+}
+
+TEST(PresenceLoadTest, MemberLoadsUntilItHoldsAsManyRecordsAsItsNeighbors) {
+  TimePoint now;
+  presence::LoadTracker load(now);
+  for (; now < TimePoint(5min); now += 1s) {
+    load.handle_offer(now, 0, 15'000, 10'000);
+  }
+  EXPECT_TRUE(load.is_loading(now));
+  for (; now < TimePoint(6min); now += 1s) {
+    load.handle_offer(now, 0, 15'000, 14'900);
+  }
+  load.handle_offer(now, 100, 60'000, 15'000);
+  EXPECT_FALSE(load.is_loading(now));
 }
 
 TEST_F(PresenceIndexTest, OneSupernodeServesEveryone) {

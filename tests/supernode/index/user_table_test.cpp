@@ -48,6 +48,9 @@ TEST(UserTableTest, MatchesAMultimap) {
     entries.push_back(entry);
     return true;
   });
+  EXPECT_EQ(table.count_entries(group), std::ranges::count_if(entries, [&](const Entry& entry) {
+              return group.contains(get_position(entry.user));
+            }));
   EXPECT_EQ(entries, expected_entries);
   EXPECT_EQ(table.list_users(group), expected_users);
 }
