@@ -47,6 +47,7 @@ GroupReplica::GroupReplica(TimePoint now, overlay::Context& context, Messenger& 
 
 pb::Response GroupReplica::handle_poll(TimePoint now, link::LinkId link,
                                        const pb::Subscribe& request) {
+  last_poll_time_ = now;
   pb::Response response;
   if (load_.is_loading(now) && request.requires_loaded_member()) {
     response.set_is_loading(true);
@@ -67,8 +68,8 @@ bool GroupReplica::should_shed_poller(TimePoint now) {
     if (poller_count >= urgent_poller_count_min) {
       urgency_end_time_ = now + missing_record_timeout;
     }
-    // A poller must leave a loading member well within missing_record_timeout.
-    shedding_probability_ = load_.is_loading_slowly(now)
+    // Pollers leave a loading member, unless their number shows that most members are loading.
+    shedding_probability_ = load_.is_loading_slowly(now) && now >= urgency_end_time_
                                 ? to_seconds(cycle) / to_seconds(poll_cycle_max)
                                 : membership_.compute_shedding_probability(poller_count);
   }

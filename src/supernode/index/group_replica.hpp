@@ -40,6 +40,7 @@ class GroupReplica final : private Feed::Owner {
   const Record* find_record(UserId user) const override {
     return store_.get_records().find_record(user);
   }
+  bool is_incomplete() const override { return load_.is_loading(last_poll_time_); }
   void prepare_record(TimePoint now, UserId user) override { find_verified_record(now, user); }
 
   bool should_shed_poller(TimePoint now);
@@ -67,6 +68,7 @@ class GroupReplica final : private Feed::Owner {
   /// Until then no verification is deferred.
   TimePoint alert_end_time_ = TimePoint::min();
   TimePoint sweep_time_;
+  TimePoint last_poll_time_;
   TimePoint poller_count_time_ = TimePoint::min();
   /// Until then, pollers have lately found no member that has loaded the group.
   TimePoint urgency_end_time_ = TimePoint::min();

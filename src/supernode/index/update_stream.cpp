@@ -74,9 +74,9 @@ bool UpdateStream::append_change(Bytes& batch, UserId user, const RecordSource& 
   const bool was_absent = absent_.contains(user);
   if (get_version(record) < base) {
     const UpdateKind kind = source.is_lapsed(user, base) ? UpdateKind::lapsed : UpdateKind::missing;
-    const bool is_known = was_absent && kind == UpdateKind::missing;
+    const bool is_omitted = (was_absent || source.is_incomplete()) && kind == UpdateKind::missing;
     // The receiver already shows a detached session as offline.
-    if (!is_known && !base.is_detached() && !append_absence(batch, kind, user, base)) {
+    if (!is_omitted && !base.is_detached() && !append_absence(batch, kind, user, base)) {
       return false;
     }
     absent_[user] = base;

@@ -13,6 +13,8 @@ class RecordSource {
   virtual const Record* find_record(UserId user) const = 0;
   /// Returns whether the absent record of `user` has lapsed at `version` or a higher one.
   virtual bool is_lapsed(UserId /*user*/, const Version& /*version*/) const { return false; }
+  /// Returns whether an absent record may only be late, so that it must not be reported.
+  virtual bool is_incomplete() const { return false; }
 };
 
 /// The updates that are due to one receiver. It queues users, not records, so any number of changes
