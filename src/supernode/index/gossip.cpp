@@ -4,11 +4,10 @@ namespace cedarline::presence {
 namespace {
 
 constexpr std::size_t neighbors_min = 3;
-constexpr std::size_t neighbors_max = 8;
-/// Up to this many neighbors, a member that sends an offer becomes one.
-constexpr std::size_t symmetric_neighbors_max = 5;
-/// One neighbor would take a minute to send this many records, so more neighbors take part.
-constexpr std::size_t long_transfer_size_min = 4000;
+constexpr std::size_t neighbors_max = 6;
+constexpr std::size_t temporary_neighbors_max = 4;
+/// One neighbor takes several seconds to send this many records, so more take part.
+constexpr std::size_t long_transfer_size_min = 1000;
 /// For a neighbor that is further behind, a new pass is cheaper than the queue.
 constexpr std::size_t unoffered_users_max = 100'000;
 
@@ -25,17 +24,18 @@ void Gossip::update_neighbors(TimePoint now) {
   members.erase(members.begin());
   std::erase_if(neighbors_, [&](const Neighbor& neighbor) {
     return std::ranges::find(members, neighbor.lease) == members.end() ||
+           (neighbor.is_temporary && !neighbor.pass_offset && neighbor.stream.is_idle()) ||
            neighbor.stream.get_unoffered_count() + neighbor.transferred_users.size() >
                unoffered_users_max;
   });
   if (!members.empty()) {
     add_neighbor(members.front());
   }
-  while (neighbors_.size() < std::min(neighbors_min, members.size())) {
+  while (count_permanent_neighbors() < std::min(neighbors_min, members.size())) {
     add_neighbor(members[random_.draw_below(members.size())]);
   }
-  if (neighbors_.size() > neighbors_max) {
-    neighbors_.erase(neighbors_.begin());
+  if (count_permanent_neighbors() > neighbors_max) {
+    neighbors_.erase(std::ranges::find(neighbors_, false, &Neighbor::is_temporary));
   }
 }
 
@@ -43,15 +43,16 @@ void Gossip::handle_offer_received(TimePoint now, const Address& sender,
                                    std::size_t sender_record_count) {
   const Group group = membership_.get_own_group();
   // One slot stays free for a new successor, which would otherwise displace a neighbor.
-  const std::size_t limit = record_count_ >= sender_record_count + long_transfer_size_min
-                                ? neighbors_max - 1
-                                : symmetric_neighbors_max;
-  if (neighbors_.size() >= limit || !group.contains(get_position(sender)) || has_neighbor(sender)) {
+  const bool is_full = count_permanent_neighbors() + 1 >= neighbors_max;
+  const bool can_transfer =
+      record_count_ >= sender_record_count + long_transfer_size_min &&
+      neighbors_.size() < count_permanent_neighbors() + temporary_neighbors_max;
+  if ((is_full && !can_transfer) || !group.contains(get_position(sender)) || has_neighbor(sender)) {
     return;
   }
   for (const Lease lease : membership_.list_selectable(now, group)) {
     if (get_address(lease) == sender && lease != membership_.get_own_lease()) {
-      add_neighbor(lease);
+      add_neighbor(lease, is_full);
     }
   }
 }
@@ -61,15 +62,27 @@ bool Gossip::has_neighbor(const Address& address) const {
       neighbors_, [&](const Neighbor& neighbor) { return get_address(neighbor.lease) == address; });
 }
 
-void Gossip::add_neighbor(Lease lease) {
-  if (!has_neighbor(get_address(lease))) {
-    neighbors_.push_back({.id = ++last_neighbor_id_, .lease = lease, .pass_start = random_()});
+std::size_t Gossip::count_permanent_neighbors() const {
+  return std::ranges::count(neighbors_, false, &Neighbor::is_temporary);
+}
+
+void Gossip::add_neighbor(Lease lease, bool is_temporary) {
+  // A temporary neighbor has missed changes, so it needs a new pass to become permanent.
+  std::erase_if(neighbors_, [lease](const Neighbor& neighbor) {
+    return neighbor.lease == lease && neighbor.is_temporary;
+  });
+  if (has_neighbor(get_address(lease))) {
+    return;
   }
+  neighbors_.push_back({.id = ++last_neighbor_id_,
+                        .lease = lease,
+                        .pass_start = random_(),
+                        .is_temporary = is_temporary});
 }
 
 void Gossip::spread_record(UserId user, const Address& source) {
   for (Neighbor& neighbor : neighbors_) {
-    if (get_address(neighbor.lease) != source) {
+    if (!neighbor.is_temporary && get_address(neighbor.lease) != source) {
       neighbor.stream.queue_offer(user);
     }
   }
@@ -79,7 +92,7 @@ void Gossip::spread_transferred_record(UserId user, const Address& source) {
   for (Neighbor& neighbor : neighbors_) {
     const bool is_ahead_of_pass =
         neighbor.pass_offset && get_position(user) - neighbor.pass_start >= *neighbor.pass_offset;
-    if (get_address(neighbor.lease) != source && !is_ahead_of_pass) {
+    if (!neighbor.is_temporary && get_address(neighbor.lease) != source && !is_ahead_of_pass) {
       neighbor.transferred_users.push_back(user);
     }
   }
@@ -142,7 +155,7 @@ bool Gossip::send_next(TimePoint now) {
     }
     if (auto request = neighbor.stream.take_request(now, records_)) {
       const bool is_offer = request->has_offer();
-      request->set_record_count(is_offer ? static_cast<std::uint32_t>(record_count_) : 0);
+      request->set_record_count(is_offer ? std::max<std::uint32_t>(record_count_, 1) : 0);
       messenger_.send_to_supernode(
           now, get_address(neighbor.lease), std::move(*request),
           [this, id = neighbor.id, is_offer](TimePoint time, const pb::Response* response) {

@@ -17,7 +17,7 @@ class Gossip {
       : random_(random), messenger_(messenger), membership_(membership), records_(records) {}
 
   void update_neighbors(TimePoint now);
-  /// Makes the mesh symmetric where there is room, so a new member loads from several neighbors.
+  /// Makes the mesh symmetric where there is room, and lets a new member load from several others.
   void handle_offer_received(TimePoint now, const Address& sender, std::size_t sender_record_count);
   /// Offers the record of `user` to every neighbor but `source`.
   void spread_record(UserId user, const Address& source);
@@ -45,11 +45,14 @@ class Gossip {
     /// Transferred records that arrived after the pass had covered their positions.
     std::vector<UserId> transferred_users;
     bool is_pass_urgent = false;
+    /// It gets one pass and no changes, and does not count toward neighbors_max.
+    bool is_temporary = false;
     ReplicationStream stream;
   };
 
   bool has_neighbor(const Address& address) const;
-  void add_neighbor(Lease lease);
+  std::size_t count_permanent_neighbors() const;
+  void add_neighbor(Lease lease, bool is_temporary = false);
   bool continue_pass(TimePoint now, Neighbor& neighbor);
   void handle_response(TimePoint now, std::uint64_t id, bool is_offer,
                        const pb::Response* response);

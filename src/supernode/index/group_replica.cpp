@@ -24,6 +24,9 @@ constexpr Duration sweep_interval_per_record = 8ms;
 /// Fewer pollers reach a loading member by chance, and soon leave it.
 constexpr std::size_t urgent_poller_count_min = 4;
 
+/// Not shorter, because in a cold start the next member is loading too.
+constexpr Duration loading_session_duration_mean = 2 * poll_cycle_max;
+
 bool names_supernode(const Record& record, const Address& address) {
   return std::ranges::any_of(record.body.leases,
                              [&](Lease lease) { return get_address(lease) == address; });
@@ -68,9 +71,8 @@ bool GroupReplica::should_shed_poller(TimePoint now) {
     if (poller_count >= urgent_poller_count_min) {
       urgency_end_time_ = now + missing_record_timeout;
     }
-    // Pollers leave a loading member, unless their number shows that most members are loading.
-    shedding_probability_ = load_.is_loading_slowly(now) && now >= urgency_end_time_
-                                ? to_seconds(cycle) / to_seconds(poll_cycle_max)
+    shedding_probability_ = load_.is_loading_slowly(now)
+                                ? to_seconds(cycle) / to_seconds(loading_session_duration_mean)
                                 : membership_.compute_shedding_probability(poller_count);
   }
   return shedding_probability_ > 0 && context_.random.draw_bernoulli(shedding_probability_);
@@ -78,7 +80,10 @@ bool GroupReplica::should_shed_poller(TimePoint now) {
 
 pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
                                         const pb::Request& message) {
-  gossip_.handle_offer_received(now, sender, message.record_count());
+  // A publisher's offer has no count.
+  if (message.record_count() > 0) {
+    gossip_.handle_offer_received(now, sender, message.record_count());
+  }
   if (requested_records_.size() > requested_records_max) {
     requested_records_.clear();
   }

@@ -23,7 +23,7 @@ constexpr Rate failure_ping_rate{.units_per_second = 20, .burst_units = 2 * fail
 /// Several poll cycles of a group's changes, unless most of the pool restarts at once.
 constexpr std::size_t roster_changes_max = 16;
 /// A member sheds the pollers beyond this multiple of its even share.
-constexpr double poller_share_max = 2;
+constexpr double poller_share_max = 3;
 /// Few enough that their whole subscriptions are sent in a few seconds.
 constexpr double stream_limit_min = 48;
 /// Until then the view is incomplete, so it does not limit the depth.
