@@ -1,7 +1,5 @@
 #include "supernode/index/feed.hpp"
 
-#include "supernode/index/group.hpp"
-
 namespace cedarline::presence {
 namespace {
 
@@ -149,7 +147,7 @@ Feed::Subscriber* Feed::find_subscriber(SubscriberId id) {
 
 void Feed::schedule_subscriber(SubscriberIndex index) {
   Subscriber& subscriber = subscribers_[index];
-  if (!subscriber.is_queued && (subscriber.is_released || !options_.is_polled || pushes_pairwise) &&
+  if (!subscriber.is_queued && (subscriber.is_released || !options_.is_polled) &&
       subscriber.updates.can_send()) {
     subscriber.is_queued = true;
     ready_subscribers_.push_back({index, subscriber.generation});

@@ -14,14 +14,8 @@ namespace cedarline::presence {
 
 using Position = std::uint64_t;
 
-/// On: each record has about one home supernode, which pushes every change at once to each watching
-/// supernode, and subscriptions are only kept alive. Off: groups are polled. It is off because
-/// every supernode then has a subscription with most others; turn it on only to repeat the
-/// comparison in journal/presence-index.md.
-inline constexpr bool pushes_pairwise = false;
-
 /// Suits a pool of up to 1.8 million supernodes.
-inline constexpr std::uint32_t depth_max = pushes_pairwise ? 16 : 11;
+inline constexpr std::uint32_t depth_max = 11;
 
 inline constexpr Duration maintenance_interval = 250ms;
 inline constexpr Duration garbage_collection_interval = 30s;
@@ -58,15 +52,14 @@ struct Group {
 /// pool has 1.5 to 3 times sqrt(supernode_count) groups, which balances gossip against polling.
 inline std::uint32_t compute_depth_min(std::size_t supernode_count) {
   const auto count = static_cast<double>(std::max<std::size_t>(supernode_count, 1));
-  const auto group_count = static_cast<std::uint32_t>(
-      std::ceil(pushes_pairwise ? count / 2 : std::min(count / 16, 1.5 * std::sqrt(count))));
+  const auto group_count =
+      static_cast<std::uint32_t>(std::ceil(std::min(count / 16, 1.5 * std::sqrt(count))));
   return std::min<std::uint32_t>(std::bit_width(group_count - 1), depth_max);
 }
 
 /// The cycle grows with the group count, so a small network shows changes sooner.
 constexpr Duration get_poll_cycle(std::uint32_t depth) {
-  return pushes_pairwise ? poll_cycle_max
-                         : std::clamp<Duration>(125ms * (1 << depth), 500ms, poll_cycle_max);
+  return std::clamp<Duration>(125ms * (1 << depth), 500ms, poll_cycle_max);
 }
 
 }  // namespace cedarline::presence

@@ -4,7 +4,7 @@ namespace cedarline::presence {
 namespace {
 
 /// Batches the subscriptions of clients that arrive together.
-constexpr int subscription_polls_per_cycle = pushes_pairwise ? 40 : 4;
+constexpr int subscription_polls_per_cycle = 4;
 /// Gives the pings that a failure triggers time to update the view.
 constexpr Duration reopen_delay = 250ms;
 constexpr std::size_t session_detachments_max = 10'000;
