@@ -18,7 +18,9 @@ USERS = [f"user{index}" for index in range(LIST_SIZE_MAX + 1)]
 PEER = "peer --network network.toml --state-dir state"
 IMPORT = "import --config replica-0/replica.toml accounts.jsonl"
 SIMULATE = "simulate demo.toml --out output"
-STORM = "storm demo.toml --out output --set population.accounts=1000000"
+# The work directory cannot be created, so no run starts even if its limit has been raised.
+LARGE_RUN = "demo.toml --out output --work-dir network.toml --set population.accounts=3000000"
+STORM = f"storm {LARGE_RUN}"
 NO_FURTHER_HOSTS = ("--set population.mean_session=0s "
                     "--set traffic.second_device_logins_per_user_hour=0")
 
@@ -56,13 +58,13 @@ def test_options() -> None:
         ("init --dir output --replica 127.0.0.1:7400 127.0.0.2:7400", "1, 3 or 5"),
         ("init --dir output --replica 127.0.0.1:65532", "port"),
         (f"{SIMULATE} --media-sample 1.01", "--media-sample"),
-        (f"{STORM} --set directory.replicas=7", "1, 3 or 5"),
+        ("storm demo.toml --out output --set directory.replicas=7", "1, 3 or 5"),
     ]:
         check_refusal(command_line, expected_cause)
 
 
 def test_sizes_of_a_run() -> None:
-    check_refusal(f"{STORM} {NO_FURTHER_HOSTS} --set population.online=512001", "512001 client")
+    check_refusal(f"{STORM} {NO_FURTHER_HOSTS} --set population.online=2048001", "2048001 client")
     check_refusal(f"{STORM} {NO_FURTHER_HOSTS} --set population.online=196609 "
                   "--set population.regions=64", "addresses for 196608")
     check_refusal(f"{STORM} {NO_FURTHER_HOSTS} --set population.online=1000000 --set duration=1h "
@@ -73,7 +75,7 @@ def test_sizes_of_a_run() -> None:
     hosts = [f"127.2.{index // 256}.{index % 256}" for index in range(1, 10_002)]
     check_refusal("prepare-swarm --dir prepared --hosts", "to 10000", *hosts)
     run_successfully("prepare-swarm", "--dir=prepared", "--base-port=32000", "--hosts", hosts[0])
-    check_refusal("swarm demo.toml --out output --dir prepared --host-index 0 --host-count 1 "
+    check_refusal(f"swarm {LARGE_RUN} --dir prepared --host-index 0 --host-count 1 "
                   f"--start-at 4000000000 {NO_FURTHER_HOSTS} --set population.online=97",
                   "addresses for 96")
 
