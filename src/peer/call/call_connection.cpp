@@ -9,6 +9,9 @@ namespace {
 constexpr Duration state_hedge_delay = 40ms;
 /// Retries back off with the time that they have been unanswered.
 constexpr Duration state_retry_interval_min = 150ms;
+/// For a state on which no audio depends. Retries within a round trip would multiply the load on a
+/// relay whose uplink is already full.
+constexpr Duration idle_state_retry_interval_min = 400ms;
 constexpr Duration probe_retry_interval_min = 100ms;
 constexpr Duration routing_interval_min = 200ms;
 constexpr Duration retry_interval_max = 1s;
@@ -160,12 +163,12 @@ bool CallConnection::is_punch_pending(Schedule& schedule) {
 // A call needs two paths. The direct one and the first relay suffice for as long as the relay is
 // known to have worked within a probe interval.
 bool CallConnection::needs_caller_relay(Schedule& schedule) {
+  if (local_.phase == call::EndState::CONFIRMED) {
+    return false;  // Call routers can carry the ring.
+  }
   const Path* first_relay = paths_.find_path(PathId::first_relay);
   if (first_relay == nullptr || first_relay->is_draining || !local_.requested_path) {
     return true;
-  }
-  if (local_.phase == call::EndState::CONFIRMED) {
-    return receive_time_ == never && schedule.is_due(start_time_ + first_routing_delay);
   }
   return local_.requested_path == PathId::direct
              ? schedule.is_due(start_time_ + slow_probe_interval)
@@ -221,12 +224,12 @@ void CallConnection::retransmit_state(Schedule& schedule) {
         paths_.find_path(PathId::direct);  // The other end's request for it may be in transit.
   }
   paths_.visit_paths(only_path, [&](Path& path) { send_probe(now, path, path.remote); });
-  // Before the ring there is no second path for a hedge.
-  const bool is_hedged =
-      std::exchange(is_first_transmission_, false) && local_.phase != call::EndState::CONFIRMED;
-  retransmit_time_ =
-      now + (is_hedged ? state_hedge_delay
-                       : compute_retry_interval(now - publish_time_, state_retry_interval_min));
+  const bool is_urgent = local_.phase != call::EndState::CONFIRMED && !is_closing();
+  const Duration interval_min =
+      is_urgent ? state_retry_interval_min : idle_state_retry_interval_min;
+  retransmit_time_ = now + (std::exchange(is_first_transmission_, false) && is_urgent
+                                ? state_hedge_delay
+                                : compute_retry_interval(now - publish_time_, interval_min));
   schedule.add_deadline(retransmit_time_);
 }
 
@@ -266,9 +269,13 @@ void CallConnection::probe_relay(Schedule& schedule, Path& path) {
   const auto get_deadline = [&] {
     if (path.first_unanswered_probe_time) {
       const TimePoint first_time = *path.first_unanswered_probe_time;
+      const Duration elapsed = path.probe_time - first_time;
+      // Before the ring, the interval doubles.
+      const Duration interval = local_.phase == call::EndState::CONFIRMED
+                                    ? std::max(elapsed, probe_retry_interval_min)
+                                    : compute_retry_interval(elapsed, probe_retry_interval_min);
       return std::max(path.is_confirmed() ? first_time + path.rtt.get_retransmit_timeout() : never,
-                      path.probe_time + compute_retry_interval(path.probe_time - first_time,
-                                                               probe_retry_interval_min));
+                      path.probe_time + interval);
     }
     if (!path.is_confirmed()) {
       return path.creation_time + (path.is_own ? probe_retry_interval_min : Duration{});
@@ -285,7 +292,10 @@ void CallConnection::probe_relay(Schedule& schedule, Path& path) {
 }
 
 void CallConnection::send_heartbeat(Schedule& schedule) {
-  const Duration interval = get_heartbeat_interval(paths_.is_caller(), local_.phase);
+  // A caller that has fallen silent has most likely given up.
+  const Duration interval = selector_.is_isolated()
+                                ? heartbeat_interval
+                                : get_heartbeat_interval(paths_.is_caller(), local_.phase);
   if (!schedule.is_due(send_time_ + interval)) {
     return;
   }

@@ -260,11 +260,45 @@ TEST_F(CallCostTest, PunchedCallOnALocalNetworkSendsSupernodesFourDatagrams) {
 
 TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsOnlyHedges) {
   can_punch = true;
-  EXPECT_LE(count_supernode_datagrams(50ms), 19);
+  EXPECT_LE(count_supernode_datagrams(50ms), 17);
 }
 
 TEST_F(CallCostTest, FailedPunchAddsTheStandbyRelay) {
   EXPECT_LE(count_supernode_datagrams(100us), 18);
+}
+
+TEST_F(CallCostTest, CalleeStopsItsFastHeartbeatsWhenTheCallerIsGone) {
+  start_ringing();
+  network.run_for(1s);
+  caller.host.node = nullptr;
+  network.run_for(4s);
+  int packet_count = 0;
+  filter = [&](const Packet& packet) {
+    packet_count += has_type(packet, wire::Family::relay, call::RelayType::standby_data) &&
+                            packet.destination.address == get_supernode_address(0)
+                        ? 1
+                        : 0;
+    return true;
+  };
+  network.run_for(10s);
+  EXPECT_LT(packet_count, 70);
+}
+
+TEST_F(CallCostTest, CallerBacksOffWhileItsRelayDropsEverything) {
+  sign_in_both();
+  int packet_count = 0;
+  filter = [&](const Packet& packet) {
+    const bool is_bind = has_type(packet, wire::Family::relay, call::RelayType::bind);
+    packet_count += is_bind && packet.source == caller.host.address &&
+                            packet.destination.address == get_supernode_address(3)
+                        ? 1
+                        : 0;
+    return !is_bind &&
+           (packet_count == 0 || !has_type(packet, wire::Family::relay, call::RelayType::signal));
+  };
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::unreachable);
+  EXPECT_LT(packet_count, 20);
+  EXPECT_EQ(count_reservations(), 1);
 }
 
 TEST_F(CallSetupTest, HeldInviteRingsAsSoonAsTheCalleeAttaches) {
