@@ -91,7 +91,7 @@ std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision re
   } while (!entry.empty());
   // This is the only thread that writes, so it may read without the lock.
   sessions_.prefetch_rows(users);
-  const std::scoped_lock lock(mutex_);
+  const auto lock = lock_for_writing();
   for (std::size_t index = 0; index < headers.size(); ++index) {
     advance_clocks(now, headers[index]);
     apply_commands(now, commands[index]);

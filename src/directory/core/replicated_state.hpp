@@ -25,11 +25,16 @@ class ReplicatedState {
   std::vector<BatchHeader> apply_entry(TimePoint now, Revision revision, ByteView entry);
   /// Held around any other write to the store.
   [[nodiscard]] std::unique_lock<std::shared_mutex> lock_for_writing() {
-    return std::unique_lock(mutex_);
+    is_writer_waiting_ = true;
+    std::unique_lock lock(mutex_);
+    is_writer_waiting_ = false;
+    is_writer_waiting_.notify_all();
+    return lock;
   }
 
   /// Held, once, around each use of the next six functions and of what they return.
   [[nodiscard]] std::shared_lock<std::shared_mutex> lock_for_reading() const {
+    is_writer_waiting_.wait(true);
     return std::shared_lock(mutex_);
   }
   const AccountStore& get_accounts() const { return accounts_; }
@@ -57,6 +62,9 @@ class ReplicatedState {
   void apply_list_change(Account& account, const proto::ListChange& change) const;
 
   mutable std::shared_mutex mutex_;
+  /// glibc admits new readers before a waiting writer, so overlapping front ends would stop the
+  /// log.
+  std::atomic<bool> is_writer_waiting_ = false;
   KeyValueStore& store_;
   AccountStore accounts_;
   SessionTable sessions_;
