@@ -11,8 +11,8 @@
 namespace cedarline::directory {
 namespace {
 
-/// A small store is not worth the sync of a file for each partition.
-constexpr std::size_t partitioned_run_size_min = 50'000;
+/// In bytes. A small store is not worth the sync of a file for each partition.
+constexpr std::size_t partitioned_run_size_min = std::size_t{4} << 20;
 
 /// Returns the first 12 bits of `key`. Partitions are merged one at a time, so keys that are a
 /// prefix and a hash need a sixteenth more disk space than the finished store, not twice as much.
@@ -49,7 +49,11 @@ void StoreBuilder::add_run(Run run) {
   }
   std::ranges::sort(run, {}, &Run::value_type::first);
   run.erase(std::ranges::unique(run, {}, &Run::value_type::first).begin(), run.end());
-  if (run.size() >= partitioned_run_size_min) {
+  std::size_t run_size = 0;
+  for (const auto& [key, value] : run) {
+ run_size += key.size() + value.size();
+}
+  if (run_size >= partitioned_run_size_min) {
     is_partitioned_ = true;
   }
   std::vector<std::string> paths;
