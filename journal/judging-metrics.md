@@ -34,6 +34,18 @@ and on the amplification (1,243 attempts over 1,238 starts).
 | The deviation in `recovery_time` | That of the measured baseline, scaled to 30 s. | The Poisson deviation of a 30 s window alone. At 20,000 clients a 10 s baseline holds about 11 attempts, so its own error dominates. |
 | The end of `recovery_time` | The first good window; later bad ones are counted. | Requiring all later windows would fail an estimated 3% of healthy seeds on a low baseline. |
 
+## Probes and users with two devices
+
+A probe dials a user, but measures a device. That gave two wrong samples, with different causes.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A start of 386 s on 100 machines | A replaced device restarted and asked for a probe. The checker opened a sample for the user's current device, from its unprobed start. | The dial's record names the probed device. |
+| Device 10827 "never rang" (sweep, 50% in 20 min, seed 1, commit 1006b62) | It was a second device whose login waited 2.1 s for a permit: its own probe had just rung the first device. The prober reported success, so the probing ended. The device was signed in and attached after 2.5 s. | For a user with two devices, a success counts only if the probed device has rung or is in a call. |
+
+The first guess, that both had one cause, was wrong. The second did not recur at 087bbe6, and was found
+by rebuilding 1006b62 and reading its history.
+
 ## Deliberately broken builds
 
 Unit tests show that each rule rejects a constructed history, but not that the workload produces

@@ -42,7 +42,7 @@ elections on busy machines; that trade was not measured.
 started during a 40 s partition of their machine and were callable 11, 20 and 26 s after it healed:
 they were in the sign-in back-off, of up to 30 s. Those three alone broke `time_to_callable`. The
 back-off protects a directory that is down, but a device that reaches no supernode either could learn
-cheaply from one when its own link is back. Not done.
+cheaply from one when its own link is back. See [partitions.md](partitions.md).
 
 **etcd logs a warning for each request that its caller gave up on**, about 3,900 lines in the run of
 the five replicas. Not fixed.
@@ -84,7 +84,8 @@ records. That run also watched 29,561 presence pairs.
 - **Orphan samples of 130 s and 83 s were the checker's.** Each probe was timed 7 or 8 ms before the
   death that caused it, on another clock, and was matched to an earlier death. Fixed.
 - **A start sample of 386 s is the checker's too.** A replaced first device returned and asked for a
-  probe, which was matched to the unprobed start of the user's second device. Not fixed.
+  probe, which was matched to the unprobed start of the user's second device. Fixed; see
+  [judging-metrics.md](judging-metrics.md).
 - **Single cores were too few.** Ten machines had lagged by at most 0.33 s, which was a poor guide. On
   one of the lagging machines, the tunnel's processes had used about twice the CPU time of the peers.
-  The sixfold rise in control traffic during the partition was not traced.
+  The sixfold rise in control traffic during the partition is traced in [partitions.md](partitions.md).

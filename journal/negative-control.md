@@ -23,5 +23,26 @@ The preset is unchanged. Every reduced batch sets `--warm-up 100s`, and
 
 We expected `quota_ramp` to matter in `flaky-pool`. Every tabulated metric was identical with and
 without it. A proven candidate starts with a quota above the target of 200, so the ramp probably
-never binds there. A pool that must promote flaky peers (`flaky_eligible_fraction=0.85`) is the case
-that could justify it, and has not been run. If it gains nothing there either, it should be removed.
+never binds there.
+
+It binds when the pool must promote flaky peers, and there it did harm. `flaky-pool` with 2,000 clients,
+`flaky_eligible_fraction=1`, 10 contacts and 10 calls of 10 s per user-hour (about 2,700 calls), seed 5
+unless two are given:
+
+| Build | Failed calls | Orphan recovery, p99 | Amplification |
+|---|---|---|---|
+| A ramp from 10% of the capacity | 23 | 12.3 s | 4.3 |
+| The reliability threshold falls four times as fast below 0.45 | 15 | 10.4 s | 4.1 |
+| That, without the ramp | 1 | 2.5 s | 2.2 |
+| That, with a ramp 100 times faster in a shortage (rejected) | 4 | 5.5 s | 3.0 |
+| That, with a ramp that starts at the target (chosen); seeds 5, 6 | 5, 6 | 6.7 s, 8.5 s | 2.1, 2.2 |
+| The same commit without the ramp; seeds 5, 6 | 2, 0 | 3.2 s, 1.2 s | 2.3, 1.9 |
+
+No case was found in which the ramp gains anything: with two standbys, the crash of a full supernode
+costs little, while a refused client costs calls. It now only keeps an unproven peer from filling beyond
+its target, and even that costs a few calls in this extreme. It remains as a named defence that
+scenarios can switch.
+
+The faster threshold matters more when such a pool starts empty. In `demo` with 2,000 clients, failed calls
+fell from 133 of 229 to 7 of 213 with only flaky peers, and from 20 of 211 to 11 of 207 with
+`mean_session=3m`.

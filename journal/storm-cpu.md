@@ -34,7 +34,7 @@ not read as the whole record.
 - Probe dials every 1.5 s instead of 0.5 s were tried and reverted: no gain was measured, and it made
   the workload lighter.
 
-## Not tried
+## Afterwards
 
-Charging supernodes CPU time in the simulator; verifying a presence record only where it is used;
+[supernode-cpu.md](supernode-cpu.md) isolates the loop in the simulator, and adds
 admission by measured processing delay.

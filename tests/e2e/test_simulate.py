@@ -28,3 +28,13 @@ def test_random_fault_schedules_keep_the_safety_promises(tmp_path: Path) -> None
     assert len(lines) == schedule_count
     for line in lines:
         assert min(json.loads(line)["checked"].values()) > 0, line
+
+
+def test_supernodes_that_are_short_of_cpu_time_do_not_collapse(tmp_path: Path) -> None:
+    """Without load shedding, 7% of these calls fail and the amplification is above 5."""
+    overrides = ["population.online=3000", "population.accounts=15000", "duration=120s",
+                 "traffic.calls_per_user_hour=10", "traffic.call_duration_mean=10s"]
+    run_successfully("simulate", REPOSITORY / "scenarios/sharp-storm.toml", "--out", tmp_path,
+                     "--no-history", "--supernode-cpu", "0.04",
+                     *(f"--set={override}" for override in overrides))
+    assert json.loads((tmp_path / "report.json").read_text())["verdict"] == "pass"
