@@ -16,6 +16,12 @@ constexpr Duration udp_confirmation_lifetime = 10s;
 constexpr Duration hello_interval_min = 100ms;
 constexpr Duration sweep_interval = 15s;
 constexpr ByteArray<1> empty_frame{to_underlying(FrameType::empty)};
+/// Set in the nonces of the responder's packets, and in no packet number.
+constexpr std::uint64_t responder_nonce_bit = std::uint64_t{1} << 63;
+
+constexpr std::uint64_t make_nonce(std::uint64_t packet_number, bool is_from_initiator) {
+  return is_from_initiator ? packet_number : packet_number | responder_nonce_bit;
+}
 
 }  // namespace
 
@@ -42,9 +48,11 @@ void Connections::erase_idle_links(TimePoint now) {
     return;
   }
   next_sweep_time_ = now + sweep_interval;
+  // Most clients are behind a NAT, which may have closed the path of a link this idle.
+  const Duration timeout = dependencies_.accepts_links ? link_idle_timeout : nat_timeout_min;
   links_.erase_links([&](const Link& link) {
-    if (now - link.receive_time < link_idle_timeout ||
-        (link.is_initiator && now - link.send_time < link_idle_timeout)) {
+    if (now - link.receive_time < timeout ||
+        (link.is_initiator && now - link.send_time < timeout)) {
       return false;
     }
     if (!link.is_initiator) {
@@ -129,12 +137,14 @@ void Connections::send_frame(TimePoint now, Link& link, ByteView frame,
   send_packet(link, link.remote, datagram, frame, traffic_class);
 }
 
-// The keys depend on the connection id and the direction, so no associated data is needed.
+// The key depends on the connection id and the nonce on the direction, so no associated data is
+// needed.
 void Connections::send_packet(Link& link, const Endpoint& destination, wire::Writer& datagram,
                               ByteView frame, TrafficClass traffic_class) {
   datagram.write(++link.sent_packet_count);
-  dependencies_.suite.encrypt_message(link.send_key, link.sent_packet_count, {}, frame,
-                                      datagram.extend(frame.size() + crypto::aead_tag_size));
+  dependencies_.suite.encrypt_message(link.key,
+                                      make_nonce(link.sent_packet_count, link.is_initiator), {},
+                                      frame, datagram.extend(frame.size() + crypto::aead_tag_size));
   dependencies_.transport.send_in_class(destination, datagram.get_view(), traffic_class);
 }
 
@@ -162,11 +172,7 @@ bool Connections::derive_keys(Link& link, const crypto::PublicKey& remote_key) c
   wire::Writer transcript;
   transcript.write(link.connection_id, link.cookie, link.is_initiator ? local_key : remote_key,
                    link.is_initiator ? remote_key : local_key);
-  link.send_key = suite.derive_key(*secret, "link initiator", transcript.get_view());
-  link.receive_key = suite.derive_key(*secret, "link responder", transcript.get_view());
-  if (!link.is_initiator) {
-    std::swap(link.send_key, link.receive_key);
-  }
+  link.key = suite.derive_key(*secret, "link", transcript.get_view());
   link.sent_packet_count = 0;
   link.replay_window = {};
   return true;
@@ -314,12 +320,13 @@ void Connections::handle_open(TimePoint now, const Endpoint& source, ConnectionI
 bool Connections::decrypt_packet(Link& link, wire::Reader& packet, wire::Writer& frame) {
   const auto packet_number = packet.read<std::uint64_t>();
   const ByteView ciphertext = packet.read_remaining();
-  if (ciphertext.size() <= crypto::aead_tag_size || ciphertext.size() > datagram_size_max) {
+  if (ciphertext.size() <= crypto::aead_tag_size || ciphertext.size() > datagram_size_max ||
+      packet_number >= responder_nonce_bit) {
     ++dependencies_.drops.malformed;
     return false;
   }
   if (!dependencies_.suite.decrypt_message(
-          link.receive_key, packet_number, {}, ciphertext,
+          link.key, make_nonce(packet_number, !link.is_initiator), {}, ciphertext,
           frame.extend(ciphertext.size() - crypto::aead_tag_size)) ||
       !link.replay_window.try_accept(packet_number)) {
     ++dependencies_.drops.unauthenticated;

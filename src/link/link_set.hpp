@@ -41,12 +41,12 @@ struct Link {
   std::uint64_t cookie = 0;
   std::uint64_t sent_packet_count = 0;
   crypto::ReplayWindow replay_window;
-  crypto::Key send_key{};
-  crypto::Key receive_key{};
+  /// Of both directions, whose nonces are disjoint.
+  crypto::Key key{};
   SessionId remote_session;
 };
 
-static_assert(sizeof(Link) <= 160, "a client has six link ends, and the next size class is 192");
+static_assert(sizeof(Link) <= 128, "a link must fit in two cache lines");
 
 /// A peer's links. A client's few are searched linearly; hash tables exist only while there are
 /// many. A reference to a link is valid until the link is erased.

@@ -182,6 +182,36 @@ TEST_F(LinkTest, ReplayedDatagramsAreNotDeliveredAgain) {
   }
 }
 
+TEST_F(LinkTest, ReflectedOrRenumberedPacketIsDropped) {
+  ASSERT_TRUE(exchange_request("first"));
+  capture_packets();
+  ASSERT_TRUE(exchange_request("second"));
+  network.filter = nullptr;
+  const Bytes response = packets.back().datagram;
+  const auto modify_response = [&](DatagramType type, std::uint8_t top_number_byte) {
+    Bytes datagram = response;
+    datagram[wire::header_size - 1] = to_underlying(type);
+    datagram[prefix_size + sizeof(std::uint64_t) - 1] = top_number_byte;
+    return datagram;
+  };
+  client.table.handle_datagram(network.now, {server_address},
+                               modify_response(DatagramType::to_initiator, 0x80));
+  EXPECT_EQ(client.drops.malformed, 1U);
+  server->table.handle_datagram(network.now, {client_address},
+                                modify_response(DatagramType::to_responder, 0x80));
+  EXPECT_EQ(server->drops.malformed, 1U);
+
+  // The client's replay window has not seen the number of this packet, so only its nonce differs.
+  capture_packets();
+  client.port.send_message(network.now, client.port.connect(network.now, server_address),
+                           server_channel, {});
+  network.run_for(1s);
+  Bytes message = packets.back().datagram;
+  message[wire::header_size - 1] = to_underlying(DatagramType::to_initiator);
+  client.table.handle_datagram(network.now, {server_address}, message);
+  EXPECT_EQ(client.drops.unauthenticated, 1U);
+}
+
 TEST_F(LinkTest, SpoofedSourceReceivesNoMoreBytesThanWereSentInItsName) {
   ASSERT_TRUE(exchange_request("before"));
   std::size_t spoofed_size = 0;

@@ -18,7 +18,6 @@ bool contains_address(std::span<const Address> addresses, const Address& address
 }  // namespace
 
 SupernodeCache::SupernodeCache(overlay::StateStore& store) : store_(store) {
-  entries_.reserve(entries_max);
   const Bytes record = store.load_record(overlay::StateKey::supernode_cache).value_or(Bytes{});
   wire::Reader reader(record);
   if (reader.read<std::uint8_t>() != format_version) {
@@ -32,7 +31,7 @@ SupernodeCache::SupernodeCache(overlay::StateStore& store) : store_(store) {
 void SupernodeCache::add_supernodes(TimePoint now, std::span<const Address> addresses) {
   for (std::size_t index = addresses.size(); index-- > 0;) {
     Entry entry{addresses[index]};
-    if (const auto known = std::ranges::find(entries_, entry.address, &Entry::address);
+    if (const auto* known = std::ranges::find(entries_, entry.address, &Entry::address);
         known != entries_.end()) {
       entry = known->retry_time > now ? *known : entry;
       entries_.erase(known);
@@ -58,7 +57,7 @@ void SupernodeCache::evict_entry(TimePoint now) {
 }
 
 void SupernodeCache::defer_supernode(const Address& address, TimePoint retry_time) {
-  if (const auto entry = std::ranges::find(entries_, address, &Entry::address);
+  if (auto* entry = std::ranges::find(entries_, address, &Entry::address);
       entry != entries_.end()) {
     entry->is_deferred = true;
     entry->retry_time = std::max(entry->retry_time, retry_time);
@@ -101,7 +100,7 @@ TimePoint SupernodeCache::get_next_retry_time(std::span<const Address> held) con
 }
 
 std::vector<Address> SupernodeCache::sample_supernodes(Random& random, std::size_t count) const {
-  std::vector<Entry> shuffled = entries_;
+  std::vector<Entry> shuffled(entries_.begin(), entries_.end());
   std::shuffle(shuffled.begin(), shuffled.end(), random);
   std::ranges::partition(shuffled, std::logical_not{}, &Entry::is_deferred);
   shuffled.resize(std::min(count, shuffled.size()));

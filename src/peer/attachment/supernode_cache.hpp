@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include <absl/container/inlined_vector.h>
+
 #include "overlay/environment.hpp"
 
 namespace cedarline::peer {
@@ -51,7 +53,7 @@ class SupernodeCache {
   void evict_entry(TimePoint now);
 
   overlay::StateStore& store_;
-  std::vector<Entry> entries_;
+  absl::InlinedVector<Entry, entries_max> entries_;
   TimePoint next_store_time_ = TimePoint::min();
   bool is_modified_ = false;
 };

@@ -1,7 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <map>
+
+#include <absl/container/btree_map.h>
 
 #include "overlay/services.hpp"
 
@@ -33,7 +34,7 @@ class TimerQueue {
   }
 
  private:
-  std::multimap<TimePoint, std::function<void(TimePoint now)>> callbacks_;
+  absl::btree_multimap<TimePoint, std::function<void(TimePoint now)>> callbacks_;
 };
 
 }  // namespace cedarline::peer

@@ -53,9 +53,9 @@ class GossipActor final : public Actor {
   TimePoint timeout_;
 };
 
-std::vector<Trace> run_gossip(std::size_t thread_count) {
+std::vector<Trace> run_gossip(std::size_t thread_count, ActorIndex busy_actor_count = 0) {
   std::vector<Trace> traces(actor_count);
-  Engine engine(actor_count, window, thread_count);
+  Engine engine(actor_count, window, thread_count, busy_actor_count);
   engine.run(
       {},
       [&](ActorIndex index) { return std::make_unique<GossipActor>(engine, index, traces[index]); },
@@ -75,6 +75,7 @@ TEST(EngineTest, DeliversEveryPacketOnce) {
 
 TEST(EngineTest, InputOrderDoesNotDependOnThreadCount) {
   EXPECT_TRUE(run_gossip(1) == run_gossip(5));
+  EXPECT_TRUE(run_gossip(1) == run_gossip(2, 3));
 }
 
 TEST(EngineTest, RethrowsAnExceptionOfAWorkerThread) {

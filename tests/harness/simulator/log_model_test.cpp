@@ -36,6 +36,17 @@ TEST_F(LogModelTest, CommitsAfterAnElectionAndCatchesUpTheOldLeader) {
   EXPECT_TRUE(has_first_entry(leader));
 }
 
+TEST_F(LogModelTest, TrimmingKeepsTheRevisionsOfLaterEntries) {
+  for (std::uint8_t index = 0; index < 3; ++index) {
+    log.trim_entries(directory::Revision{index});
+    log.propose_entry(now, leader, {index});
+    run_for(10ms);
+    const Bytes* entry = log.find_next_entry(follower, directory::Revision{index});
+    ASSERT_NE(entry, nullptr);
+    EXPECT_EQ(*entry, Bytes{index});
+  }
+}
+
 TEST_F(LogModelTest, CommitsNothingWithoutAQuorum) {
   log.set_connected(now, follower, false);
   log.set_connected(now, (leader + 2) % 3, false);

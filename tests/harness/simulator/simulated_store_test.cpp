@@ -23,5 +23,23 @@ TEST(SimulatedStoreTest, CrashRevertsValuesAndRevisionTogether) {
   EXPECT_EQ(store.get_value(written_key), Bytes{20});
 }
 
+TEST(SimulatedStoreTest, CopiesWriteIndependentlyAndScanInKeyOrder) {
+  SimulatedStore store([](ByteView /*key*/) { return std::nullopt; });
+  const std::vector<Bytes> keys{{2}, {2, 0}, {2, 0, 9}, {2, 1}};
+  for (const Bytes& key : {keys[3], Bytes{3}, keys[1], Bytes{1, 2}, keys[0], keys[2]}) {
+    store.put_value(key, Bytes(10'000, 1));
+  }
+  SimulatedStore copy = store;
+  copy.put_value(keys[0], Bytes(10'000, 2));
+  copy.erase_value(keys[1]);
+  EXPECT_EQ(copy.get_value(keys[0]), Bytes(10'000, 2));
+  std::vector<Bytes> visited_keys;
+  store.scan_prefix(keys[0], [&](ByteView key, ByteView value) {
+    visited_keys.push_back(to_bytes(key));
+    EXPECT_EQ(to_bytes(value), Bytes(10'000, 1));
+  });
+  EXPECT_EQ(visited_keys, keys);
+}
+
 }  // namespace
 }  // namespace cedarline::harness
