@@ -18,6 +18,10 @@ victims do not reach each other.
 On real sockets (`storm`, 1,500 clients, 40 s of partition, a busy machine) none of 289 calls failed, the
 p99 was 1.32 s, and 97% were attached 0.89 s after the heal.
 
+At 2a11da9, a simulated `patch-morning` of 10,000 clients with 1.5 calls of 60 s per user-hour met every expectation with
+both faults added: 5% off from 571 s for 75 s with their state lost, and 10% cut off from 616 s. None of 6,062 calls
+failed. Time to callable had a p99 of 1.44 s and a p99.9 of 5.2 s, and the audio gap a p99 of 0.487 s against 0.5 s.
+
 ## Ending the back-off
 
 | Option | Verdict |
