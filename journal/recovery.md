@@ -74,6 +74,6 @@ reaches it only by timing.
 `test_state_transfer_is_cut_part_way[source]` hung once. By its logs, one replica began a formation and
 waited for the source's seed, while the other two waited for that replica's offer. The inferred cause: the
 third replica changed its offer, and so left the plan, before the source had seen unanimity. The waiting
-replica watched only the source, which still held the plan. It now also gives up when the source has not
-started and the plan is no longer unanimous. No test forces this interleaving yet. The spin model found
-neither this hang nor the previous one, and neither lost data.
+replica watched only the source, which still held the plan. The first fix made it give up when the source
+had not started and the plan was no longer unanimous; [recovery-liveness.md](recovery-liveness.md) has the
+rule that replaced it. The spin model found neither this hang nor the previous one, and neither lost data.

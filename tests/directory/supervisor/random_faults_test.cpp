@@ -7,6 +7,12 @@
 namespace cedarline::directory::simulation {
 namespace {
 
+#ifdef __SANITIZE_ADDRESS__
+/// Sanitized context switches are much slower.
+constexpr std::uint64_t default_seed_count = 10;
+#else
+constexpr std::uint64_t default_seed_count = 200;
+#endif
 constexpr int round_count = 3;
 constexpr int faults_per_round_max = 12;
 /// Covers a checkpoint request to a dead source (10 s) and a lost start-up proposal (5.6 s). It is
@@ -43,7 +49,8 @@ class RandomFaultsTest : public testing::TestWithParam<std::uint32_t> {};
 
 TEST_P(RandomFaultsTest, LosesNoEntryAndServesAfterTheFaultsEnd) {
   const std::uint64_t first_seed = read_setting("CEDARLINE_RECOVERY_FIRST_SEED", 0);
-  const std::uint64_t seed_count = read_setting("CEDARLINE_RECOVERY_SEED_COUNT", 200);
+  const std::uint64_t seed_count =
+      read_setting("CEDARLINE_RECOVERY_SEED_COUNT", default_seed_count);
   std::vector<Duration> recovery_times;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SimulatedTier tier(GetParam(), seed);
