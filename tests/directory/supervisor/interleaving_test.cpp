@@ -112,7 +112,8 @@ TEST_F(ThreeReplicaTest, DelayedAdmissionReplacesALearnerBeforeItsEtcdStarts) {
 TEST_F(ThreeReplicaTest, AdmissionTakesLongerThanItsFirstTimeout) {
   expect_recovery();
   for (const Machine& machine : tier.machines) {
-    machine.member->request_delay = 700ms;
+    // The timeout falls within the last of the six calls, which adds the learner.
+    machine.member->request_delay = 490ms;
   }
   tier.restart_replica((find_leader() + 1) % 3);
   EXPECT_TRUE(tier.run_until_serving(30s)) << tier.describe_replicas();
