@@ -75,7 +75,8 @@ disk were not measured.
 It met the bounds on import, memory, rebuild and log size, and lost nothing. It missed the latency
 bound, on a machine that was too busy to say by how much the directory itself would.
 
-At 817 s, all three members lost their leader repeatedly for 12 s. Disk latency was not being recorded.
+At 817 s, all three replicas reported a lost leader repeatedly for 12 s
+([recovery-liveness.md](recovery-liveness.md) has the probable cause). Disk latency was not being recorded.
 A compaction started during that outage, and one coincided with each of the two other bad intervals
 that we examined (780 s and 850 s). Replicas apply the same log, so they compact at the same moment:
 together they wrote 300-700 MB/s to the one disk, against 45 MB/s otherwise. Separate disks would not

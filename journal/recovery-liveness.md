@@ -33,7 +33,7 @@ Each named test fails without its fix. Afterwards none of 20,000 seeds failed. N
 | The watchdog ignored such a voter | No service for 60 s | Reading, and 2 of 5,000 seeds | `ThreeOfSixVotersRemain` |
 | The only copy of the first seed was damaged | Waits for the operator | 1 of 3,000 seeds | `OnlyCopyOfTheFirstSeedIsCorrupted` |
 | A learner was invisible while it replaced its log | Needless evictions | Reading | `TwoReplicasWithSlowDisksDoNotEvictEachOther` |
-| Each timed-out admission undid the previous one | No join while the log is slow | Processes short of CPU time | `AdmissionTakesLongerThanItsFirstTimeout` |
+| An admission that timed out in its last call was undone by the next | No join while the log stays at that latency | Processes short of CPU time | `AdmissionTakesLongerThanItsFirstTimeout` |
 | A status timeout was published as a lost leader | False "no quorum" | Delayed syncs | `StatusTimeoutIsNotReportedAsALostLeaderAtFirst` |
 | A stopped member's client reconnected to the next etcd, which may be the isolated one | It could apply uncommitted entries; not seen in a run | Reading | `ClientOfAStoppedMemberDoesNotReachTheNextOne` |
 | RocksDB's info log asserts on its second write to a full disk | The replica aborts | Process tests on two cores | `test_replica_with_a_full_disk_returns_when_there_is_space` |
@@ -82,3 +82,5 @@ failed run's logs were not available. Two tiers of five replicas on one core, on
 | Also no fast polling while any voter has a leader, and the growing admission timeout | 51 | 3.4 (2.1-10.0) |
 
 A joining replica had made up to 200 status calls a second, in competition with its own etcd.
+Polling less cost nothing measurable: side by side at a load average of about 100, a wiped replica
+served after 1.38 s before and 1.36 s after (`measure_recovery.py 3 6`, medians).

@@ -90,7 +90,7 @@ struct Environment {
 /// Returns the result of `handler`, which is called as by Environment::call_replica.
 template <typename Handler>
 auto query_replica(Environment& environment, std::uint32_t client_index, std::uint32_t server_index,
-                   Handler handler, Duration timeout = 3s) {
+                   const Handler& handler, Duration timeout = 3s) {
   const auto response =
       std::make_shared<std::invoke_result_t<Handler, SupervisorState&, Scheduler::Predicate>>();
   environment.call_replica(
