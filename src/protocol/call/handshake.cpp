@@ -10,6 +10,9 @@ constexpr std::size_t reply_size_max = sizeof(SignalType) + crypto::ticket_size_
                                        wire::address_size + sizeof(crypto::Signature);
 static_assert(reply_size_max + sizeof(CallId) + sizeof(UserId) + user_name_size_max <=
               signal_payload_size_max);
+/// A call router that holds an invite answers it with a notice, and later with the reply.
+constexpr std::size_t invite_size_min = notice_size + reply_size_max;
+static_assert(invite_size_min <= signal_payload_size_max);
 
 wire::Writer encode_signed_data(const crypto::PublicKey& invite_key, ByteView body) {
   wire::Writer data;
@@ -58,7 +61,7 @@ Bytes sign_invite(const crypto::Suite& suite, const crypto::SigningKeyPair& keys
   body.write(invite.call_id, invite.callee, invite.ephemeral_key,
              static_cast<std::uint8_t>(invite.caller_name.size()))
       .write_bytes(as_byte_view(invite.caller_name))
-      .pad_to(reply_size_max - sizeof(crypto::Signature));
+      .pad_to(invite_size_min - sizeof(crypto::Signature));
   return append_signature(suite, keys, {}, body);
 }
 

@@ -41,7 +41,7 @@ struct CallKeys {
   bool is_caller = false;
 };
 
-/// The result is padded to the size of the largest reply.
+/// The result is padded to the size of a notice and the largest reply.
 Bytes sign_invite(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
                   const Invite& invite);
 

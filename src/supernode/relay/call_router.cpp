@@ -54,10 +54,12 @@ void CallRouter::handle_datagram(TimePoint now, const Endpoint& source, ByteView
     return;
   }
   if (const overlay::AttachedClient* client = host_.find_client(signal->user)) {
-    route_signal(now, source, *signal, *client);
+    route_signal(now, source, *signal, *client, signal->payload.size());
     return;
   }
-  hold_signal(now, source, signal->user, datagram);
+  if (signal->payload.size() >= call::notice_size) {
+    hold_signal(now, source, signal->user, datagram);
+  }
   if (try_consume_uplink(now, not_attached_limiter_, not_attached_uplink_share, 0)) {
     validator_.send_notice(now, source, call::MediaType::not_attached, signal->token);
   }
@@ -82,7 +84,9 @@ void CallRouter::handle_client_attached(TimePoint now, const overlay::AttachedCl
   std::erase_if(held_signals_, [&](const HeldSignal& held) {
     const bool is_deliverable = held.user == client.session.user && now < held.expiry;
     if (is_deliverable) {
-      route_signal(now, held.source, *call::parse_relay_datagram(held.datagram), client);
+      // The source may be forged, and has already been sent a not_attached notice.
+      const call::RelayDatagram signal = *call::parse_relay_datagram(held.datagram);
+      route_signal(now, held.source, signal, client, signal.payload.size() - call::notice_size);
     }
     return is_deliverable || held.expiry <= now;
   });
@@ -90,13 +94,13 @@ void CallRouter::handle_client_attached(TimePoint now, const overlay::AttachedCl
 
 void CallRouter::route_signal(TimePoint now, const Endpoint& source,
                               const call::RelayDatagram& signal,
-                              const overlay::AttachedClient& client) {
+                              const overlay::AttachedClient& client, std::size_t reply_size_max) {
   if (!admit_signal(now, source, signal)) {
     return;
   }
   call::RoutedSignal routed;
-  routed.set_return_id(add_return_route(now, {source, signal.token, signal.user,
-                                              signal.payload.size(), now + return_route_lifetime}));
+  routed.set_return_id(add_return_route(
+      now, {source, signal.token, signal.user, reply_size_max, now + return_route_lifetime}));
   routed.set_payload(signal.payload.data(), signal.payload.size());
   routed.set_observed_address(client.address.to_integer());
   routed.set_can_relay(relay_.can_admit(call::Reservation::FIRST_PATH));

@@ -51,7 +51,7 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   void handle_message(TimePoint now, const link::Message& message) override;
   void hold_signal(TimePoint now, const Endpoint& source, UserId user, ByteView datagram);
   void route_signal(TimePoint now, const Endpoint& source, const call::RelayDatagram& signal,
-                    const overlay::AttachedClient& client);
+                    const overlay::AttachedClient& client, std::size_t reply_size_max);
   bool try_consume_uplink(TimePoint now, RateLimiter& limiter, double share,
                           std::size_t payload_size) const;
   bool admit_signal(TimePoint now, const Endpoint& source, const call::RelayDatagram& signal);

@@ -219,6 +219,18 @@ TEST_F(CallRouterTest, SignalAllowsOneReplyOfAtMostItsSizeFromItsRecipient) {
             call::signal_prefix_size + payload.size());
 }
 
+TEST_F(CallRouterTest, NoticeAndReplyOfAHeldSignalTogetherAreNoLargerThanIt) {
+  CallClient callee(world, guest_address, "eve");
+  send_datagram(third_party_address, {.type = RelayType::signal, .user = callee.user});
+  callee.sign_in({supernode_address});
+  network.run_for(500ms);
+  send_reply(callee, payload.size());
+  send_reply(callee, payload.size() - call::notice_size);
+  const std::vector<Bytes>& answers = received[third_party_address];
+  ASSERT_EQ(answers.size(), 2);
+  EXPECT_LE(answers[0].size() + answers[1].size(), call::signal_prefix_size + payload.size());
+}
+
 TEST_F(CallRouterTest, NoticesForAbsentUsersTakeASmallShareOfTheUplink) {
   world.config.supernode.uplink_kbps = 1000;
   for (std::uint64_t index = 0; index < 3000; ++index) {
