@@ -100,6 +100,7 @@ class SessionDevice final : public Node,
   std::vector<Event> events;
   std::vector<overlay::Change> changes;
   std::size_t attempt_count = 0;
+  std::size_t traced_datagram_count = 0;
   DropCounters drops;
 
  private:
@@ -150,6 +151,7 @@ class SessionDevice final : public Node,
   void handle_audio(CallId /*call_id*/, std::uint32_t /*sequence*/, ByteView /*frame*/) override {}
   void handle_trace(const overlay::Trace& trace) override {
     attempt_count += std::holds_alternative<overlay::DirectoryAttemptStarted>(trace) ? 1 : 0;
+    traced_datagram_count += std::holds_alternative<overlay::DirectoryDatagramSent>(trace) ? 1 : 0;
   }
   void handle_change(TimePoint /*now*/, overlay::Change change) override {
     changes.push_back(change);

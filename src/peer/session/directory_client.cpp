@@ -195,8 +195,8 @@ void DirectoryClient::transmit_request(TimePoint now, Exchange& exchange, const 
   if (path.protocol == Protocol::udp) {
     datagram.pad_to(directory::reply_overhead + request.reply_size_max);
   }
-  if (request.attempt_kind) {
-    context_.observer.handle_trace(overlay::DirectoryDatagramSent{*request.attempt_kind});
+  if (request.attempt_kind || request.key.type == DatagramType::probe_request) {
+    context_.observer.handle_trace(overlay::DirectoryDatagramSent{});
   }
   if (path.tunnel) {
     wire::Writer payload;

@@ -27,6 +27,19 @@ TEST_F(SignInTest, CreatedAccountSignsInAndGetsVerifiableTicket) {
   EXPECT_EQ(device.poll_timeout(), no_deadline);
 }
 
+TEST_F(SignInTest, EveryDatagramOfASignInIsTracedIncludingItsProbes) {
+  SessionDevice& device = add_device();
+  device.run_command({.kind = CommandKind::create_account, .user = "new", .password = password});
+  std::size_t sent_count = 0;
+  network.filter = [&](const Packet& packet) {
+    sent_count += packet.source == device.host.address ? 1 : 0;
+    return true;
+  };
+  ASSERT_FALSE(device.run_command(make_sign_in("new")).error);
+  network.run_for(30s);
+  EXPECT_EQ(device.traced_datagram_count, sent_count);
+}
+
 TEST_F(SignInTest, FinalRefusalNamesCauseAndRetryAfterAndIsNotRetried) {
   SessionDevice& device = add_device();
   const Reply reply = device.run_command(make_sign_in("ann", "wrong"));
