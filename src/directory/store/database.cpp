@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/rate_limiter.h>
 #include <rocksdb/table.h>
 
 #include "base/result.hpp"
@@ -14,6 +15,11 @@ namespace {
 constexpr const char* position_key = "";
 constexpr char position_format_version = 1;
 constexpr double filter_bits_per_key = 10;
+/// Replicas apply the same log, so they all compact at once, and no quorum hides a busy disk.
+constexpr std::int64_t write_bytes_per_second_per_job = std::int64_t{24} << 20;
+constexpr std::int64_t write_refill_period_us = 10'000;
+/// Absorbs a burst while the paced flushes catch up.
+constexpr int write_buffer_count = 4;
 
 /// Debian's RocksDB has assertions, and its own logger fails one when it writes to a full disk for
 /// the second time. Every error also reaches the caller as a status.
@@ -47,8 +53,12 @@ rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thr
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_background_jobs = static_cast<int>(thread_count) + 1;
-  // Steady write-back keeps a compaction's final sync from delaying etcd's on the same disk.
+  options.rate_limiter.reset(rocksdb::NewGenericRateLimiter(
+      write_bytes_per_second_per_job * options.max_background_jobs, write_refill_period_us));
+  options.max_write_buffer_number = write_buffer_count;
+  // Steady write-back keeps a file's final sync from delaying etcd's on the same disk.
   options.bytes_per_sync = std::uint64_t{1} << 20;
+  options.wal_bytes_per_sync = options.bytes_per_sync;
   options.allow_fallocate = false;
   options.track_and_verify_wals_in_manifest = true;
   options.info_log = std::make_shared<NullLogger>();

@@ -26,6 +26,7 @@ StoreBuilder::StoreBuilder(std::filesystem::path directory, std::uint32_t thread
   options.create_if_missing = true;
   options.error_if_exists = true;
   options.disable_auto_compactions = true;
+  options.rate_limiter = nullptr;
   options.max_subcompactions = thread_count;
   database_ = open_database(directory_, options);
 }
@@ -51,8 +52,8 @@ void StoreBuilder::add_run(Run run) {
   run.erase(std::ranges::unique(run, {}, &Run::value_type::first).begin(), run.end());
   std::size_t run_size = 0;
   for (const auto& [key, value] : run) {
- run_size += key.size() + value.size();
-}
+    run_size += key.size() + value.size();
+  }
   if (run_size >= partitioned_run_size_min) {
     is_partitioned_ = true;
   }
