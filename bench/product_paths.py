@@ -3,7 +3,7 @@
 import json
 import subprocess
 
-from bench.testbed import (ACCOUNT_COUNT, CALL_LOAD_CORES, GENERATOR_COUNT, OVERLOAD_RATE,
+from bench.testbed import (ACCOUNT_COUNT, CALL_LOAD_CORES, LOAD_CORES, OVERLOAD_RATE,
                            PACKETS_IN_FLIGHT, REPLICA_COUNT, SERVER_CORES, Figures, Testbed,
                            sum_results)
 from driver import CEDARLINE, START_TIMEOUT, wait_until
@@ -14,6 +14,8 @@ NETWORK_OPTION = "--network=network.toml"
 # rate, so one core has far less than a third of the capacity of three.
 HAS_ONE_CORE = len(SERVER_CORES) == 1
 RESUME_RATE = 12_000 if HAS_ONE_CORE else 110_000
+# A thread offers at most about 30,000 resumes a second, and sends in bursts near that limit.
+SIGN_IN_THREAD_COUNT = min(len(LOAD_CORES), 8)
 PASSWORD_SIGN_IN_RATE = 3000 if HAS_ONE_CORE else 14_000
 # Every user then has all its attachments.
 CALL_SUPERNODE_COUNT = 3
@@ -71,7 +73,7 @@ def measure_sign_ins(testbed: Testbed, kind: str, rate: int) -> Figures:
 
     return testbed.measure_generators([[
         CEDARLINE, "load", NETWORK_OPTION, f"--accounts={ACCOUNT_COUNT}",
-        f"--users={ACCOUNT_COUNT}", f"--sign-ins={rate}", f"--threads={GENERATOR_COUNT}",
+        f"--users={ACCOUNT_COUNT}", f"--sign-ins={rate}", f"--threads={SIGN_IN_THREAD_COUNT}",
         f"--password-share={int(kind == 'password_sign_in')}", "--wait-for-start"]], summarize)
 
 
