@@ -15,6 +15,8 @@ constexpr Duration greeting_retry_delay = 8s;
 
 constexpr Duration expected_record_timeout = 20s;
 static_assert(expected_record_timeout <= client_detection_max);
+/// A goodbye may come from a replaced session, and must not overtake its successor's first record.
+constexpr Duration sign_out_report_delay = 2s;
 
 /// For all senders together. Each ticket costs one signature verification.
 constexpr Rate ticket_rate{.units_per_second = 200, .burst_units = 200};
@@ -65,7 +67,9 @@ void ClientService::handle_client_detached(TimePoint now, const link::SessionId&
   // matters only if the user crashes before publishing it.
   const bool is_record_expected =
       reason == overlay::DetachReason::moved || reason == overlay::DetachReason::superseded;
-  const TimePoint report_time = is_record_expected ? now + expected_record_timeout : now;
+  const Duration delay_min =
+      reason == overlay::DetachReason::signed_out ? sign_out_report_delay : Duration{};
+  const TimePoint report_time = now + (is_record_expected ? expected_record_timeout : delay_min);
   scheduled_detachments_.emplace(report_time, session);
   scheduled_detachments_.emplace(report_time + detachment_repeat_interval, session);
 }
