@@ -11,6 +11,8 @@
 
 namespace cedarline::presence {
 
+// The analyzer loses track of a pointer that is stored as bytes.
+// NOLINTBEGIN(clang-analyzer-cplusplus.NewDelete*, clang-analyzer-core.StackAddressEscape)
 /// A counted reference to an immutable value. It takes 8 unaligned bytes where std::shared_ptr
 /// takes 16 and padding, which is most of an entry in the index's tables.
 template <typename Value>
@@ -50,6 +52,7 @@ class Shared {
 
   Unaligned<Node*> node_;
 };
+// NOLINTEND(clang-analyzer-cplusplus.NewDelete*, clang-analyzer-core.StackAddressEscape)
 
 /// Stores equal values once. A caller gets back only the value that it supplied, so no information
 /// passes between callers. Thread-safe.
