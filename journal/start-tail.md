@@ -43,7 +43,7 @@ probed, so the goal is at most 49 over 1 s. The first row already has held invit
 Costs: a password sign-in sends three probes, and a survey six; `make bench` does not send them. Choosing
 strictly the nearest replica would send every client to one replica of a single site, hence the margin of 20 ms.
 The stored round trip also made a resume retransmit after 80 ms, which overloads a busy directory, so a sign-in's
-first retransmission needs a floor. The figures here predate that floor.
+first retransmission waits at least 220 ms. The other figures here predate that; at 9f9f026 the last row is 58 and 1.02 s.
 
 ## Result
 
