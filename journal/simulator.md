@@ -16,7 +16,8 @@ These were chosen on estimates; the alternatives were not built.
   there is no memory.
 - **Model cryptography.** A real signature check costs tens of microseconds, several client-seconds
   of the budget. Hashes of the same sizes keep the traffic and the failures.
-- **One actor for the directory**, because its replicas are closer together than a window.
+- **One actor for the directory**, because its replicas are closer together than a window. It was later
+  split: 8 million first sign-ins read 400 million accounts, an estimated 1,000 s on one thread.
 
 ## Roofline
 
@@ -70,26 +71,73 @@ histories. Differences under 5% are within the noise. Times are user CPU seconds
   61 and 19 s of wall time with the barrier, and 24, 22 and 16 s without.
 - The first version generated an imported account on each read, to save memory. That took about a
   third of the CPU time, because a fetch of a contact list reads every contact's account. Storing
-  the accounts costs 3 KB for each online client.
+  the accounts cost 3 KB for each online client.
 - Comparing histories caught one mistake: a rewrite had restored an old value of a delay.
+
+## Halving the memory
+
+Live bytes for each client, from sampled jemalloc heap profiles at 40,000 clients. "Size" marks a
+figure computed from `sizeof` and the allocator's size class instead.
+
+| Change | Before | After |
+|---|---|---|
+| Imported accounts keep only their lists, as 4-byte indices, without contacts that no reply can depend on | 2,860 | 590 |
+| Replicas' stores have inline keys and share equal values; no old copy unless a fault needs it | 1,810 | 340 |
+| No hash tables for a client's links | over 510 | 0 |
+| NAT flows and attachments give up spare capacity | 730 | 330 |
+| A link: 32-bit round-trip times, path challenges apart (size, 6 ends) | 1,344 | 960 |
+| A link: one key for both directions (size, 6 ends) | 960 | 768 |
+| The supernode cache in the spare bytes of the peer's allocation (size) | 384 | 0 |
+
+Presence shrank at the same time. With both, at 20,000 clients and side by side, the peak fell from 737
+to 469 MiB and the user CPU time from 68 to 61 s.
+
+Trials, each side by side and once, in user CPU seconds:
+
+| Change | Clients | Before | After | Peak memory | Kept |
+|---|---|---|---|---|---|
+| A cache of each thread's last freed blocks in front of mimalloc | 40,000 | 175 | 166 | Same | Yes |
+| The one key and the inline supernode cache, with other changes of the same hour | 20,000 | 75.0 | 70.4 | -3% | Yes |
+| A client drops idle links after 30 s, not 90 s (runs overlapped only in part) | 20,000 | 70.4 | 69.2 | -1.4% | Yes |
+| tcmalloc instead of mimalloc, before the cache | 15,000 | 46.7; 42.7 | 40.7; 39.1 | -2% | No |
+| jemalloc, likewise | 15,000 | 46.7 | 47.1 | +1% | No |
+| glibc's allocator behind the cache | 40,000 | 166 | 207 | -9% | No |
+| glibc only above 256 bytes (not side by side) | 40,000 | 166 | 180 | -7% | No |
+| A best-fit arena above 256 bytes (commit 590aa3a) | 40,000 | 170 | 177 | -1.5% | No |
+| Link-time optimization | 20,000 | 70.4 | 79.5 | Same | No |
+
+- The allocator's share of the profile fell from over 10% to about 4% with the cache, but the time
+  fell only 5%, probably because the misses moved to the first use of each long-lived block.
+- tcmalloc would replace the allocator of every command, and was not measured on the others.
+- The arena was expected to match glibc's saving, by avoiding size classes. Free fragments took 7% of
+  it instead.
+- Link-time optimization wrote the same history and was slower. The cause was not examined.
+- The cache hands a block to another call site, so a heap profile must be taken without it.
+- A supernode's heap is not in the history, because Abseil's hash tables grow differently in each
+  process. Metering one eligible host in eight cost 2 KB for each client at 100,000, hence the cap.
+- Threads now keep their shards unless another steals them. Its own gain was not measured.
 
 ## What is left
 
-The profile at 300,000 clients is flat. The allocator has 13%, from dozens of call sites, and no
-other function has 4%. Link-time and profile-guided optimization were not tried. The directory's
-actor and the merge of records are serial; their limit on 32 threads was not measured.
+The time between windows was 0.75 s against 549 s of CPU time at 100,000 clients, which would cost 4%
+on 32 threads. No run has had 32 threads, so whether a replica or the checker limits one is unknown.
 
-A sampled heap profile at 40,000 clients had 34 KB for each client:
+An event takes about 9 µs at 60,000 clients, and there are about 1.6 for each client-second. The profile
+is flat: no function has 4%, and the largest are table lookups that miss the cache.
+
+A run at 400,000 under the heap profiler was stopped for lack of CPU time, at 6.6 GiB with 93% of the
+clients started; its events took 17 µs. Its last profile had 15.7 KB for each of the 400,000, before the
+one key, the inline cache and the 30 s timeout:
 
 | Use | KB |
 |---|---|
-| Contact lists: in the client, in its state store | 5.1, 2.0 |
-| Supernodes' watches (then a hash table) and subscriptions | 6.7 |
-| The peer's and the host's fixed state | 4.3 |
-| Links and NAT flows | 3.7 |
-| Imported accounts; the replicas' writes | 2.9, 1.7 |
-| Presence records and their tables | 2.8 |
+| Presence: supernodes' tables, clients' lists, records | 3.3, 1.9, 1.0 |
+| The peer's and the host's fixed state | 3.0, 0.8 |
+| Links: 12.5 ends for each client, against 6.4 after the warm-up at 100,000 | 2.6 |
+| Imported accounts and the replicas | 1.2 |
+| Attachments at both ends, NAT flows, stored state | 1.1 |
+| Checker, engine and the rest | 0.8 |
 
-No single item closes a gap of three times. At 40,000 supernodes two more grow, by estimate: each
-supernode's view of all the others, 64 GiB in all, and larger groups, 33 GiB. A run at one million
-was stopped in its warm-up for lack of CPU time, at 19 GiB with a little over half the clients started.
+The allocator and freed transients add about a tenth. At 40,000 supernodes, 512 groups of 78 members add
+an estimated 3 KB of links, subscriptions and record entries. No remaining item closes the gap to 13 KiB:
+that needs a smaller index and a peer with much less fixed state.

@@ -1,4 +1,4 @@
-#!/usr/bin/python3
+#!/usr/bin/python3 -Xutf8
 """Runs scenarios in parallel, prints Markdown tables of their metrics, and plots them.
 
 Exits with 0 if every run passes, 1 if one fails, and 2 on bad input or an invalid run.
@@ -85,7 +85,7 @@ def run_batch(arguments: argparse.Namespace) -> int:
         all_results |= results
     summary = ("\n\n".join(tables) if arguments.batch
                else format_table(all_results, groups[0].columns))
-    (arguments.out / "summary.md").write_text(summary + "\n")
+    (arguments.out / "summary.md").write_text(summary + "\n", encoding="utf-8")
     print(summary)
     return max(EXIT_STATUSES[load_report(run)["verdict"]] for run in runs)
 

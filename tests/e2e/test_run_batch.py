@@ -74,6 +74,14 @@ def test_curves_and_columns_take_resources(tmp_path: Path) -> None:
     assert (tmp_path / "sizes-curves.png").exists()
 
 
+def test_accented_name_in_an_ascii_locale(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("LC_ALL", "C")
+    monkeypatch.setenv("PYTHONUTF8", "0")
+    result = run_tool(tmp_path, "--batch", tmp_path / "batch.toml",
+                      batch='group = [{name = "temp\\u00eate", scenario = "small.toml"}]')
+    assert result.returncode == 0 and "| temp\u00eate |" in result.stdout, result.stderr
+
+
 def test_failed_and_refused_runs_replace_earlier_reports(tmp_path: Path) -> None:
     arguments = (tmp_path / "small.toml", "--resume", "--set")
     failed = run_tool(tmp_path, *arguments, "expect.ring_latency_p50=1ms")

@@ -18,9 +18,9 @@ Results = dict[str, list[Report]]
 def load_report(run: Run) -> Report:
     """Return report.json with resources.json among its counters, or an invalid report."""
     try:
-        report: Report = json.loads((run.directory / "report.json").read_text())
+        report: Report = json.loads((run.directory / "report.json").read_bytes())
         if (path := run.directory / "resources.json").exists():
-            report["counters"] |= json.loads(path.read_text())
+            report["counters"] |= json.loads(path.read_bytes())
         return report
     except (OSError, ValueError):
         return {"verdict": "invalid", "invalid_reasons": [f"no report in {run.directory}"],
@@ -32,11 +32,11 @@ def execute_run(run: Run, program: list[str], is_resumed: bool) -> None:
     command_line = shlex.join(command) + "\n"
     log_path, report_path = run.directory / "output.log", run.directory / "report.json"
     if (is_resumed and report_path.exists() and log_path.exists()
-            and log_path.read_text().startswith(command_line)):
+            and log_path.read_text(encoding="utf-8").startswith(command_line)):
         return
     run.directory.mkdir(parents=True, exist_ok=True)
     report_path.unlink(missing_ok=True)
-    log_path.write_text(command_line)
+    log_path.write_text(command_line, encoding="utf-8")
     start_time = time.monotonic()
     with log_path.open("a") as log:
         status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)

@@ -29,7 +29,7 @@ Bytes copy_bytes(const absl::Cord& value) {
 class SimulatedStore::ValuePool {
  public:
   absl::Cord share_value(const PaddedKey& key, ByteView value) {
-    const absl::string_view text(as_string_view(value).data(), value.size());
+    const absl::string_view text(reinterpret_cast<const char*>(value.data()), value.size());
     const std::scoped_lock lock(mutex_);
     // A Cord holds a short value inline.
     if (value.size() < sizeof(absl::Cord)) {
