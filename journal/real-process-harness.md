@@ -22,7 +22,8 @@ network would have delivered. So a standalone host sends those packets, closes i
 A guess of two descriptors per host gave shards of 5,000. A shard of 4,750 ran out of its 20,000
 within 25 s, while most clients had no supernode; each connection that they dialled over TCP also held
 an unused UDP socket. A host's dialled connections now share one transport. A shard of 1,900 with
-packed supernodes still ran out once, at a load average of 100, so a shard has at most 1,000 hosts.
+packed supernodes still ran out once, at a load average of 100, so a shard has 1,000 hosts,
+except in [the largest runs](swarm-cost.md).
 
 ## Wake-ups
 

@@ -4,8 +4,8 @@
 10,000 peers. Asio has no `recvmmsg`, `sendmmsg`, `IP_PKTINFO` or receive timestamps, and its timers
 sleep on `CLOCK_MONOTONIC`, which stops during a suspend while a ring permit expires.
 
-**Choice.** Asio provides readiness, posting and signals. The socket calls are direct, and all timers
-of a loop share one `timerfd` on `CLOCK_BOOTTIME`. Receive buffers belong to the thread, not the
+**Choice.** The loop is a level-triggered epoll set; Asio provides signals and thread pools. The
+socket calls are direct, and all timers of a loop share one `timerfd` on `CLOCK_BOOTTIME`. Receive buffers belong to the thread, not the
 socket.
 
 **Measured** on one thread of a shared 32-core AMD EPYC VM at load 23, so only roughly:
@@ -22,8 +22,10 @@ socket.
 
 **A wrong guess.** Batching the sends was expected to matter, and gains 0 to 5%. What a batch really
 saves is the wake-up, about 2.5 µs: `epoll_wait`, a `recvmmsg` that ends on an empty queue, and the
-`epoll_ctl` with which Asio re-arms each wait. A level-triggered epoll set of our own would remove
-the last, which is [under 2% of the CPU time](peer-benchmark.md).
+`epoll_ctl` with which Asio re-arms each wait. The first loop was Asio's, and that call was
+[under 2% of the CPU time](peer-benchmark.md). It was replaced for the swarm, whose hundreds of
+workers also paid a timerfd expiry, a `read` and a `timerfd_settime` on every tick. A busy worker now
+makes one `nanosleep` and one `epoll_wait` ([swarm-cost.md](swarm-cost.md)).
 
 **Decided without measurement.**
 

@@ -38,3 +38,4 @@ not read as the whole record.
 
 [supernode-cpu.md](supernode-cpu.md) isolates the loop in the simulator, and adds
 admission by measured processing delay.
+[swarm-cost.md](swarm-cost.md) continues with the changes that made these runs cheaper.

@@ -93,8 +93,8 @@ void TcpConnections::accept_connections() {
   wait_for_connections();
 }
 
-// At the limit, a newcomer displaces a connection of a host that holds clearly more than its own
-// does, so one host cannot occupy the whole table.
+// At the limit, a new connection displaces a connection of a host that holds clearly more than its
+// own does, so one host cannot occupy the whole table.
 bool TcpConnections::acquire_slot(std::uint32_t remote_ip) {
   const auto count_connections = [this](std::uint32_t ip) {
     const auto entry = accepted_by_ip_.find(ip);

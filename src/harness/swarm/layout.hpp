@@ -51,11 +51,11 @@ struct ProcessPlan {
   /// (journal/real-process-harness.md).
   bool packs_eligible_peers = false;
   /// Off: each peer verifies every signature itself, as in production. On, the machine verifies
-  /// each once, and the report says so: use it when the CPU cannot keep up (journal/storm-cpu.md).
+  /// each once, and the report says so: use it when the CPU cannot keep up (journal/swarm-cost.md).
   bool shares_verifications = false;
   /// With 0, replicas and workers share all cores. Reserve some when the machine is nearly
   /// saturated: the kernel then spreads the shards evenly, and no replica waits for them
-  /// (journal/storm-cpu.md).
+  /// (journal/swarm-cost.md).
   std::uint32_t directory_core_count = 0;
 };
 

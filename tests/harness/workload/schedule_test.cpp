@@ -36,6 +36,20 @@ TEST(ScheduleTest, RestartHitsTheExactFractionWithinItsWindow) {
   EXPECT_EQ(victim_count, 600);
 }
 
+TEST(ScheduleTest, ShapedStartRateRisesThenFallsAndEndsBeforeTheMeasurement) {
+  const Workload workload(make_test_workload().scenario,
+                          {.warm_up = 175s, .shapes_start_rate = true}, {}, TimePoint{});
+  std::array<int, 10> start_counts{};
+  for (DeviceIndex host = 0; host < 2000; ++host) {
+    const Duration time = build_schedule(workload, host)[0].time.time_since_epoch();
+    ASSERT_LT(time, 150s);
+    ++start_counts.at(time / 15s);
+  }
+  EXPECT_GT(start_counts[2], 2 * start_counts.front());
+  EXPECT_GT(2 * start_counts[2], 3 * start_counts.back());
+  EXPECT_GT(start_counts.back(), 80);
+}
+
 TEST(ScheduleTest, EventsDrawTheirVictimsIndependentlyAndByRegion) {
   const std::string event = "[[event]]\nat = \"1s\"\nkind = \"rebind\"\n";
   const Workload workload =
