@@ -67,6 +67,22 @@ Equal treatment of timers and sockets was the wrong guess. A request is repeated
 response was due, so lag that delays packets multiplies them. When only the hosts' timers are late, round
 trips stay short and the retransmissions themselves wait. The checker still sees all of that lag.
 
+## Limits of the full size
+
+`patch-morning` itself was started on the 8 cores and stopped after 25 s. The import of 1,500,000
+accounts took under 20 s and left 2.5 GB on disk. The 96 shards opened their listening sockets, and took
+743 MiB before most peers had started. A shard of the quarter, which has the same size, held up to 5,400
+descriptors. Checking the quarter's 860,000 records took 2.3 s and 74 MiB.
+
+## 20,000 clients, with the default options
+
+| Scenario | Before | After |
+|---|---|---|
+| `sharp-storm` | Saturated from the warm-up on; stopped | Passed, at 4.4 cores on average and 7.0 at the peak. The worst lag was 1.4 s. |
+| `cold-start`, cut to 100 s | Not run | Invalid, with 13 s of lag: saturated for the 25 s in which 20,000 clients return. It needs more cores. |
+
+"After" includes changes of the same period to presence, calls and the directory's log.
+
 ## What else failed
 
 - **User and system time from `/proc/stat`** made 4 ms ticks look 40% cheaper than 10 ms. The states of
