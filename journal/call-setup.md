@@ -46,8 +46,39 @@ after 2.3 s. With faster heartbeats from the ringing callee, the run failed 14 o
 audio. At 150 ms, a unit test that rebinds both ends at the answer still missed the 1 s deadline; at
 100 ms it passes.
 
+## From 23 datagrams to 4
+
+A call that was answered and ended at once sent supernodes 23 datagrams, besides its lookup. Their roofline
+alone was above the target (peer-benchmark.md). The changes depend on each other and were not measured apart:
+
+| Change | Removes |
+|---|---|
+| The routed invite says whether the relay has room, and the reply reserves it | The reservation and its result |
+| An unused reservation is free and expires | The release |
+| The caller's first packet confirms the relay, and the callee's answer waits up to 80 ms for the permit | A probe exchange and a state before the ring |
+| Echoes join the next state | Separate acknowledgements |
+| The first packet has the caller's address, and states wait for a pending punch | The answer, the path requests and the hang-up on the relay |
+| The caller reserves once the punch has failed, audio is relayed, or the call has lasted 5 s | The second relay, for short direct calls only |
+
+| `CallCostTest` | Datagrams to supernodes |
+|---|---|
+| The punch succeeds, local network | 4 |
+| The punch succeeds, round trip of 100 ms | 17 |
+| The punch fails, local network | at most 18 |
+
+The second row is what most real calls cost: invites go to all three attachments, and retries come sooner
+than a round trip, to keep a loss from delaying the ring.
+
+In `sharp-storm` at 3,000 clients (110 s, 20 calls per user-hour, one run each), no call of 1,390 failed before
+or after. The ring's p99 went from 0.91 s to 0.89 s, and the longest audio gap from 0.40 s to 0.43 s. The median
+time to callable went from 0.70 s to 0.65 s, with held invites and faster hints in the same run.
+
+| Not built | Reason |
+|---|---|
+| Ring on the invite and the permit alone, two round trips sooner | A supernode could withhold an invite and ring the callee at any later time |
+| Never give a direct call a second relay | A NAT rebind in a storm could find the only relay dead |
+| A static key exchange instead of the two signatures | It saves an estimated fifth of each end's public-key work, and a stolen key would then impersonate everyone to its owner |
+
 ## Left to do
 
 - An idle callee whose NAT rebinds is unreachable until its next keepalive.
-- A call that is answered and ended at once sends 23 datagrams to supernodes. An estimated 13 are
-  necessary; the rest set up the standby relay and probe paths. CPU per call has not been measured.

@@ -79,12 +79,65 @@ Each row includes those above it. "Half" is 4,000 clients with default settings 
 An idle client wakes twice as often, for the same traffic. Orphans update their hints sooner, which raises
 `directory_amplification` in very sharp storms. A supernode's control traffic peaks higher in a storm.
 
+## Supernodes that forward nothing
+
+Storm seed 2045 broke `call_continuity` in the batch above: 69% of the supernodes restart in 9 s, 9% of the
+eligible peers forward nothing, and a relayed call was silent for 11.7 s. The violation itself did not recur
+at 36b27b9 or at 087bbe6. At 087bbe6 its mechanism did: a call was silent for 6.6 s, until its hang-up,
+while both ends had one dropping supernode as their primary, for 11 and 12 s. Standbys were checked up to
+2 min late, and a verdict took three probes of 1.5 s.
+
+A client that callers cannot find through a verified attachment now probes at once, without a second hop
+(`OrphanWhoseLastAttachmentForwardsNothingLeavesItAtOnce`). With the first three changes below, the seed's
+longest gap went from 6.6 s to 0.6 s, and its failed calls from 26 to 10 of about 920.
+
+## The worst five of the second batch
+
+All have uplinks under 1,700 kbit/s. "Before" is 087bbe6. "After" is the last run of each seed, and includes
+changes to other modules.
+
+| Seed | Events | Failed before | After | What remains |
+|---|---|---|---|---|
+| 111 | 94% of 7 supernodes restart three times, and the directory is down for 17 s | 80 of 232 | 53 of 221 | The outage, in which no restarted peer can sign in or serve |
+| 135 | 88%, and at once 86%, of the supernodes restart; later the directory pauses for 8 s in a call surge | 175 of 649 | 98 of 642 | About 65 are dialled in the pause |
+| 127 | 86% of the supernodes restart in 20 s; 37% of the eligible peers are flaky, and most victims lose their history | 133 of 600 | 74 of 598 | Few peers qualify, so the pool stays at half its target for 12 s |
+| 105 | The directory is down for 11 s; 18% of the peers then have 518 ms of extra delay | 25 of 123 | 25 of 123 | Both; the uplink is not a cause |
+| 131 | 96% of the supernodes restart in 0.4 s | 56 of 308 | 30 of 306 | About 10 s until every client is admitted again |
+
+There were three causes.
+
+- **The pool refilled slowly.** In seed 131 it had 1, 4, 7, 9 and 10 of about 28 supernodes at intervals of
+  4 s. Candidates saw a deficit of 0.2-0.7 while it was 2 or more. The rule for a mass failure needed silent
+  attachments, but these supernodes had restarted and refused
+  (`CandidatesReplaceAPoolWhoseMembersRestartAndRefuse`, `LastingLackOfAPrimaryQualifiesAPeerWithoutHistory`).
+- **Notices bypassed the uplink scheduler**, and had no limit, while most invites were for orphans
+  (`NoticesForAbsentUsersTakeASmallShareOfTheUplink`).
+- **Calls without audio retried as fast as calls with it.** In one second of storm seed 3043, supernodes were
+  offered 7,800 kbit of call setup and dropped 3,400. Relayed packets were the largest part, 3,300
+  (`CallerBacksOffWhileItsRelayDropsEverything`, `CalleeStopsItsFastHeartbeatsWhenTheCallerIsGone`).
+
+Failed calls, one run each. Each row includes the kept rows above it. Unrelated changes moved seed 135 by 38,
+so only the rows for promotion are clearly above the noise.
+
+| Change | 127 | 131 | 135 |
+|---|---|---|---|
+| None | 133 | 56 | 175 |
+| Probes without a second hop | | 73 | |
+| Notices queued and limited, invites held, fewer index lookups (not measured apart) | | 54 | |
+| A promotion draw after 2 s without a primary, then every 8 s | | 30 | 136 |
+| The shorter call setup (call-setup.md) | 79 | 27 | 109 |
+| Changes to other modules | 82 | 22 | 147 |
+| Not kept: admit detached clients three times as fast | 108 | 30 | 151 |
+| Not kept: that, and unproven peers draw too, at the same threshold | 107 | 31 | 162 |
+| The draw every 4 s, by every reachable peer, and each lowers its threshold | 66 | 24 | 106 |
+| Slower retries without audio | 74 | 30 | 98 |
+
+The last row was aimed at storm seeds 3018, 3033 and 3043, where failed calls went from 32 to 14 of about
+1,110. Limiting signals to 12% of the uplink instead of 20% left that at 14, and was not kept. Faster admission
+was a wrong guess: the attachment class was already dropping datagrams.
+
 ## Left to do
 
-- Storm seed 2045 breaks `call_continuity` once: 69% of the supernodes restart in 9 s, 9% of the eligible
-  peers forward nothing, loss is 3.6%, and one relayed call is silent for 11.7 s. The likely cause, not
-  confirmed: a supernode that forwards nothing is lightly loaded, so it is often recommended, and a client
-  that holds only such a one takes itself for callable.
-- The worst fresh mixed runs (111, 135, 131, 105, 127; 19-26%) all have uplinks under 1,700 kbit/s and an
-  event that hits over 85% of the supernodes, or of one region's. Admission is paced by the uplink, and
-  the pool then takes 20-40 s to refill.
+- After the loss of most of a pool with uplinks near 1 Mbit/s, orphans need up to 15-25 s, and a few relayed
+  calls are silent for over 10 s.
+- Standby packets, redundant audio among them, share the call setup class with signals, and still fill it.
