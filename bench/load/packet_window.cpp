@@ -25,8 +25,9 @@ Totals PacketWindow::generate_load() {
     send_packet();
   }
   wait_until(loop_, options_.duration + loss_timeout, [this] {
-    replace_overdue_packets(runtime::read_boot_clock());
-    return totals_.succeeded_count == totals_.offered_count;
+    const TimePoint now = runtime::read_boot_clock();
+    replace_overdue_packets(now);
+    return now >= end_time_ && totals_.succeeded_count == totals_.offered_count;
   });
   return totals_;
 }
