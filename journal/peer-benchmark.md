@@ -5,8 +5,7 @@
 only alternating runs can be compared. [docs/performance.md](../docs/performance.md) has the results.
 
 "Idle" below is an otherwise idle 32-core AMD EPYC virtual machine. Profiles (`perf record -g`) are from
-a shared one at a load average of 45-150, so only their shares mean anything. **No product code changed
-in this work:** the gaps that are large need a protocol change, and those that need none are small.
+a shared one at a load average of 45-150, so only their shares mean anything.
 
 ## Where the servers run
 
@@ -46,7 +45,11 @@ The kernel has 93% of the profile: `sendmmsg` 78%, which on loopback includes th
 | Forbid fragmentation, so that the kernel draws no IP id | 3.7% | Not built: a path with a small MTU would lose large datagrams |
 | UDP segmentation offload | Nothing: it needs consecutive packets for one destination | Not built |
 
-## Call setup: 1,065 µs, 7.3 times the roofline
+Reading a busy socket once a millisecond gave 9.1 and 8.3 µs, against 8.6, 10.1 and 9.3 without and coturn's
+20.3, 17.2 and 15.3 (alternating runs of 3 s on four free cores of a busy machine). That is within the noise,
+so the relay has gained no margin.
+
+## The first call setup: 1,065 µs, 7.3 times the roofline
 
 Datagrams per call, counted at the clients over 1,213 calls:
 
@@ -75,8 +78,34 @@ when a supernode dies; Kamailio's call sets up no relay.
 By itself the longer interval saves 24% of a call and 15% of a resume. It reaches neither target and
 delays every ring and sign-in, so the benchmark uses the default.
 
-Left to try, all of them protocol changes: permits from a leader lease instead of the log (up to
-527 µs), and state on one relay instead of both (an estimated 10 datagrams, 200 µs).
+## The second call setup
+
+call-setup.md records the protocol change. Clients now send servers 6.5-7.2 datagrams per call, keepalives
+included, instead of 26.7. A supernode also answers a lookup for its own group itself.
+
+The benchmark changed too. It had compared one saturated Kamailio worker with twelve supernodes that woke
+for almost every datagram, and with a log whose fixed cost was spread over 2,000 calls a second. It is now a
+closed loop on three supernodes, which needed a lookup limit that follows the uplink. **The gains of the
+protocol and of the method were not measured apart.** These are runs of 4 s at a load average of 70-120, with
+other work on the same cores:
+
+| Socket read once a millisecond, by supernodes and replicas | Load cores | Calls per second | µs per call | Supernodes | Replicas | etcd |
+|---|---|---|---|---|---|---|
+| No | 15 | 5,977 | 367 | 185 | 114 | 67 |
+| Yes | 15 | 7,822 | 214 | 103 | 73 | 39 |
+| Yes | 20 | 9,994 | 228 | 119 | 74 | 35 |
+| No | 20 | 9,557 | 250 | 144 | 71 | 35 |
+| Yes, under `perf` | 20 | 8,779 | 301 | 145 | 101 | 55 |
+
+These used a prototype of the rule, and only peers kept it. The target of 87 µs is missed. `sendmmsg` has 29%
+of the profile, over a quarter of it in waking the receivers; etcd has 19%, libsodium 9% and RocksDB 5%.
+
+With every server on one core, the replicas and etcd took about 60% of it at 1,000-2,000 calls a second, so
+that layout was dropped. With 2,000 users on each supernode, presence was still loading when the calls began,
+and retries made 19-22 datagrams per call; the generators now wait until their users are idle.
+
+Left to try: permits from a leader lease instead of the log, and a flag in the session table for an empty
+block list, which would save a permit's RocksDB read.
 
 ## Sign-ins
 
