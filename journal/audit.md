@@ -74,11 +74,11 @@ file began the default scenario.
 
 - **Late replies without CPU.** Seed 1 had 12 late replies of 69,632, six of them to `sign_in`, while
   storms of a higher priority shared its cores and `get_status` took up to 2.3 s. A concurrent run was
-  late in the same seconds. Its first 100 s, which cover that window, passed at equal priority. But all
-  six delays above 6 s in those two runs (up to 13 s) were of password sign-ins, so starvation may not be
-  the whole cause. An untested guess: mapping Argon2id's 64 MiB blocks the process's other threads.
-- Changes of one contact do not share a request. Of 3,000 pipelined ones, 270 succeeded, 29 had an
-  unknown outcome, and the rest were refused as not sent.
+  late in the same seconds. All six delays above 6 s in those two runs (up to 13 s) were of password
+  sign-ins, which synced the session file twice on the network thread before they replied. That fault
+  is reproduced and fixed: with each sync delayed by 4 s, the reply took 8.0 s; it is now a refusal
+  at 4.5 s, and the retry signs in at 8.1 s. Disk latency was not recorded in the audit,
+  so it is the probable cause, not a proven one.
 - With all four supernodes killed and two new peers left, a call rang again after 41 s.
 - Other keys, such as `supernode.uplink_kbps` and an event's `at`, refuse a range by name.
 

@@ -35,4 +35,28 @@ and judges seconds 10 to 30.
 | The same, down to 50% for a long queue (chosen) | under 100 ms | above 90% |
 
 The first rule reacts too slowly to a tenfold excess, then keeps lowering the rate while the queue is
-already draining. The estimator has not been measured on a saturated real replica.
+already draining.
+
+## Real clients against a saturated replica
+
+80,000 production clients start within 0.4 s (`cedarline load --real-clients`), against three replicas
+and etcd on one core of a busy machine. Single runs; the machine's speed varied by a factor of two.
+
+| Version, each including the earlier ones | Last grant, s | p99, s |
+|---|---|---|
+| Capacity counts only admissions | 13.2 | 13.0 |
+| It counts refusals too, and slots are booked at the saturated rate | 10.8 | 7.9 |
+| TCP requests take the UDP socket's delay; a client with a token waits 300 ms; sign-ins older than 150 ms are dropped | 4.8, 11.0, 6.4 | 4.5, 10.5, 6.1 |
+| The same without dropping | 11.5 | 10.9 |
+
+While refusals took the core, the first version measured a capacity near its minimum, booked every
+slot at that rate, and then left the replica underused. Dropping matters most in the open loop at 72,000
+a second, where the p99 was 1.3 s with it and 3.9 s without.
+
+A client that remembers a near replica used to retransmit, and dial TCP, after 80 ms. At 60,000 starts a
+second on three cores, that collapsed the goodput to 33,000, with a median of 1.1 s and the generator
+saturated too. With a first timeout of at least 220 ms it was 59,000, with a median of 47 ms.
+
+**The limit.** A refusal is a datagram in and out, about 0.45 of a resume. If CPU time is the capacity
+and every client is refused once, goodput is at most 1 / 1.45 = 69% of the peak. Reaching 90% would mean
+leaving the excess to overflow the socket, with no retry time for those clients. That was not built.

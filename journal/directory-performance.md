@@ -83,3 +83,24 @@ together they wrote 300-700 MB/s to the one disk, against 45 MB/s otherwise. Sep
 stagger that, so a quorum may not hide it there either. RocksDB's auto-tuned rate limiter, with four
 write buffers, was inconclusive and is not kept: over 120 s with 1M users, the p99 of each 10 s had a
 median of 58 ms (41-84) with it, and 63 ms (35-123) without.
+
+On five machines at 200,000 resumes a second with 8M session rows, the effect was plain: every 10 s, the
+time to fill four write buffers, the p99 of two or three seconds rose from about 80 ms to 135-180.
+One run each, worst generator:
+
+| Setting | Active users | p99 |
+|---|---|---|
+| Unpaced | 8M | 120 ms |
+| Unpaced, `batch_interval_ms = 25` | 800,000 | 120 ms |
+| A fixed 120 MiB/s, refilled every 10 ms, and steady write-back of RocksDB's WAL (kept) | 800,000 | 85 ms |
+
+Not tried: blob files or a column family of their own, so that session pages are never compacted.
+
+## Two faults that the larger machines showed
+
+- An import of 40M accounts filled 24 GB of disk. Runs were partitioned only from 50,000 accounts on,
+  and the merge of unpartitioned runs rewrites the whole store at once. With 1.5M accounts of 200
+  contacts, the peak was 4,817 MiB for a store of 2,411; with a threshold in bytes it is 2,564.
+- With 8 threads, password sign-ins used only 4.6 cores. The network was nearly saturated, but glibc's
+  reader-writer lock also lets overlapping readers starve the log's thread, which now has priority. The
+  gain of that was not measured.

@@ -13,7 +13,8 @@ class LoadSockets {
   static constexpr std::uint32_t routes_per_socket = 30;
 
   LoadSockets(runtime::EventLoop& loop, const Address& replica,
-              const std::function<void(TimePoint, ByteView)>& handle_datagram) {
+              std::function<void(TimePoint, ByteView)> handle_datagram)
+      : handle_datagram_(std::move(handle_datagram)) {
     const runtime::TransportOptions options{
         .address = {replica.ip >> 24 == 127 ? replica.ip : 0, 0},
         .accepts_tcp = false,
@@ -21,8 +22,8 @@ class LoadSockets {
         .socket_buffer_size = socket_buffer_size};
     while (sockets_.size() < socket_count) {
       sockets_.emplace_back(loop, options)
-          .set_receiver([=](TimePoint now, const runtime::ReceivedDatagram& datagram) {
-            handle_datagram(now, datagram.bytes);
+          .set_receiver([this](TimePoint now, const runtime::ReceivedDatagram& datagram) {
+            handle_datagram_(now, datagram.bytes);
           });
     }
   }
@@ -36,6 +37,7 @@ class LoadSockets {
   static constexpr std::size_t socket_count = 256;
   static constexpr int socket_buffer_size = 1 << 20;
 
+  std::function<void(TimePoint, ByteView)> handle_datagram_;
   std::deque<runtime::SocketTransport> sockets_;
 };
 
