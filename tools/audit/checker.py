@@ -15,7 +15,7 @@ EVENT_FIELDS = {"signed_in": {"epoch"}, "sign_in_refused": {"retry_after_ms"},
                 "presence_changed": {"user", "presence"}, "role_changed": {"role"}}
 REPLY_FIELDS = {"sign_in": {"epoch"}, "call": {"call_id"}, "list_contacts": {"contacts"}}
 REFUSAL_FIELDS = {"error", "message", "retry_after_ms"}
-RETRIED_ERRORS = ("overloaded", "rate_limited", "unavailable")
+RETRIED_ERRORS = ("overloaded", "rate_limited", "storage_failure", "unavailable")
 
 
 def check_interface(process: Process, verdict: Verdict) -> None:

@@ -25,6 +25,8 @@ class Write:
     start_time: float
     end_time: float
     is_acknowledged: bool = True
+    # Set for list changes, which apply in the order in which their process was sent them.
+    process_name: str | None = None
 
 
 @dataclass
@@ -40,6 +42,7 @@ class Read:
 def collect_writes(record: Record) -> dict[Key, list[Write]]:
     writes: dict[Key, list[Write]] = collections.defaultdict(list)
     for process, request in record.list_requests(*LIST_WRITES, *VALUE_WRITES):
+        process_name = process.name if request.command in LIST_WRITES else None
         if request.command in LIST_WRITES:
             field, value = LIST_WRITES[request.command]
             key = (process.user, field, request.arguments["user"])
@@ -47,13 +50,14 @@ def collect_writes(record: Record) -> dict[Key, list[Write]]:
             field, argument = VALUE_WRITES[request.command]
             key, value = (process.user, field, ""), request.arguments[argument]
         if request.outcome == "ok":
-            writes[key].append(Write(value, request.send_time, request.reply_time))
+            writes[key].append(
+                Write(value, request.send_time, request.reply_time, True, process_name))
         elif request.outcome == "outcome_unknown":
             # It may apply until its session is replaced. An account creation has no session.
             end_time = record.get_replacement_time(process.user,
                                                    process.get_epoch(request.reply_time))
             if end_time > request.send_time:
-                writes[key].append(Write(value, request.send_time, end_time, False))
+                writes[key].append(Write(value, request.send_time, end_time, False, process_name))
     return writes
 
 
@@ -87,10 +91,14 @@ def collect_reads(record: Record) -> Iterator[Read]:
 def list_visible_writes(writes: list[Write], read: Read) -> list[Write]:
     """Return the writes that were not certainly overwritten before `read`, nor sent after it."""
     writes = [Write(INITIAL_VALUES[read.key[1]], -math.inf, -math.inf), *writes]
-    overwrite_time = max(write.start_time for write in writes
-                         if write.is_acknowledged and write.end_time < read.request.send_time)
+    finished_writes = [write for write in writes
+                       if write.is_acknowledged and write.end_time < read.request.send_time]
+    overwrite_time = max(write.start_time for write in finished_writes)
+    last_start_times = {write.process_name: write.start_time for write in finished_writes}
+    last_start_times[None] = -math.inf
     return [write for write in writes
-            if write.end_time >= overwrite_time and write.start_time < read.request.reply_time]
+            if write.end_time >= overwrite_time and write.start_time < read.request.reply_time
+            and write.start_time >= last_start_times.get(write.process_name, -math.inf)]
 
 
 def check_durability(record: Record, verdict: Verdict) -> None:

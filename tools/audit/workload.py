@@ -14,6 +14,8 @@ from audit.recorder import RecordedPeer
 from driver import read_clock
 
 LIST_COMMANDS = {"add_contact": 5, "remove_contact": 3, "block_user": 1, "unblock_user": 4}
+# The largest takes several requests to the directory, each with several changes of one entry.
+PIPELINED_CHANGE_COUNTS = (1, 1, 1, 1, 1, 1, 4, 4, 40)
 MEAN_ACTION_INTERVAL = 0.15
 # A device without the session takes it over about every 10 s; each login costs one Argon2id hash.
 TAKEOVER_PROBABILITY = 0.015
@@ -51,7 +53,7 @@ class Device:
             self._change_lists: 25, self._read_account: 25, self._place_call: 15,
             self._update_profile: 10, self._change_password: 0.7, self._sign_out: 0.5,
             self._restart_process: 0.7, self._restore_snapshot: 0.5, self._pause_process: 0.5,
-            self._set_presence: 3}
+            self._set_presence: 3, self._fail_state_writes: 0.5}
         self._create_account()
         self.sign_in()
         while not stop_event.wait(self._random.expovariate(1 / MEAN_ACTION_INTERVAL)):
@@ -118,7 +120,7 @@ class Device:
 
     def _send_list_changes(self) -> list[int]:
         commands = self._random.choices(list(LIST_COMMANDS), list(LIST_COMMANDS.values()),
-                                        k=self._random.choice([1, 1, 1, 4]))
+                                        k=self._random.choice(PIPELINED_CHANGE_COUNTS))
         return [self.peer.send_request(command, user=self._random.choice(self._other_users))
                 for command in commands]
 
@@ -156,12 +158,25 @@ class Device:
         self._send_list_changes()
         self.peer.pause_process(self._random.choice(PAUSE_DURATIONS))
 
+    def _fail_state_writes(self) -> None:
+        """Act while the session file cannot be replaced, because its temporary path is taken."""
+        temporary_path = self._state_directory / "session.tmp"
+        try:
+            temporary_path.mkdir()
+        except FileExistsError:
+            return
+        self._random.choice(
+            [self.sign_in, self._sign_out, self._change_password, self._restart_process])()
+        time.sleep(self._random.uniform(0, 1))
+        temporary_path.rmdir()
+
     def _restart_process(self) -> None:
         self._send_list_changes()
         self.stop_process(self._random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM]))
         snapshot_directory = self._state_directory.with_name(self.records[-1].name)
         logins = self.records[-1].list_logins()
-        shutil.copytree(self._state_directory, snapshot_directory)
+        shutil.copytree(self._state_directory, snapshot_directory,
+                        ignore=shutil.ignore_patterns("session.tmp"))
         self.account.snapshots.append((snapshot_directory, logins))
         self._start_process(logins)
 
