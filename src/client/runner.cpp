@@ -18,7 +18,7 @@ constexpr std::uint32_t supernode_uplink_kbps_max = 100'000'000;
 
 /// Bounds a handover that finds no other supernode.
 constexpr Duration leave_timeout = 10s;
-/// From a command's submission until the peer stops waiting for the disk, so that it can reply.
+/// From the start of a command or sign-in attempt until the peer stops waiting for the disk.
 constexpr Duration storage_timeout = (command_timeout + reply_deadline) / 2;
 constexpr Duration shutdown_poll_interval = 5ms;
 
@@ -74,12 +74,14 @@ Client::Runner::Runner(ClientOptions options)
     }
     driver_.handle_datagram(now, datagram.source, datagram.bytes);
   });
-  peer_.start(runtime::read_boot_clock());
-  driver_.update_timer();
 }
 
 void Client::Runner::start_threads() {
-  network_thread_.emplace(network_loop_);
+  // A resume waits for the disk, and commands must be accepted and timed meanwhile.
+  network_thread_.emplace(network_loop_, [this] {
+    peer_.start(runtime::read_boot_clock());
+    driver_.update_timer();
+  });
   handler_thread_.emplace(handler_loop_);
 }
 
@@ -128,19 +130,23 @@ void Client::Runner::post_command(Command command, ReplyCallback callback) {
     callback(make_shutdown_refusal());
     return;
   }
-  network_loop_.post([this, command = std::move(command), callback = std::move(callback),
-                      submission_time = runtime::read_boot_clock()]() mutable {
-    if (phase_ != Phase::running) {
-      callback(make_shutdown_refusal());
-    } else if (command.kind == CommandKind::get_status) {
-      callback({.status = get_status()});
-    } else {
-      const CommandId id{++command_count_};
-      open_commands_.emplace(id, OpenCommand{std::move(callback), submission_time});
-      peer_.handle_command(runtime::read_boot_clock(), id, std::move(command));
-      driver_.update_timer();
-    }
-  });
+  const std::scoped_lock lock(submission_mutex_);
+  queued_submission_times_.push(runtime::read_boot_clock());
+  network_loop_.post(
+      [this, command = std::move(command), callback = std::move(callback)]() mutable {
+        const TimePoint submission_time = take_submission_time();
+        if (phase_ != Phase::running) {
+          callback(make_shutdown_refusal());
+        } else if (command.kind == CommandKind::get_status) {
+          callback({.status = get_status()});
+        } else {
+          const CommandId id{++command_count_};
+          open_commands_.emplace(id, OpenCommand{std::move(callback), submission_time});
+          const TimePoint now = runtime::read_boot_clock();
+          peer_.handle_command(now, id, std::move(command), now - submission_time);
+          driver_.update_timer();
+        }
+      });
 }
 
 void Client::Runner::post_audio_frame(CallId call_id, Bytes frame) {
@@ -161,9 +167,22 @@ void Client::Runner::post_handler(std::function<void()> handler) {
   });
 }
 
+TimePoint Client::Runner::take_submission_time() {
+  const std::scoped_lock lock(submission_mutex_);
+  const TimePoint submission_time = queued_submission_times_.front();
+  queued_submission_times_.pop();
+  return submission_time;
+}
+
 TimePoint Client::Runner::get_storage_deadline() const {
-  return open_commands_.empty() ? no_deadline
-                                : open_commands_.begin()->second.submission_time + storage_timeout;
+  TimePoint start_time = sign_in_attempt_time_.value_or(runtime::read_boot_clock());
+  if (!open_commands_.empty()) {
+    start_time = std::min(start_time, open_commands_.begin()->second.submission_time);
+  }
+  if (const std::scoped_lock lock(submission_mutex_); !queued_submission_times_.empty()) {
+    start_time = std::min(start_time, queued_submission_times_.front());
+  }
+  return start_time + storage_timeout;
 }
 
 Status Client::Runner::get_status() const {
@@ -189,6 +208,9 @@ void Client::Runner::handle_reply(CommandId id, const Reply& reply) {
 
 void Client::Runner::handle_event(const Event& event) {
   track_call(event);
+  if (event.kind == EventKind::signed_in || event.kind == EventKind::sign_in_refused) {
+    sign_in_attempt_time_.reset();
+  }
   if (!options_.on_event) {
     return;
   }
@@ -229,6 +251,9 @@ void Client::Runner::handle_audio(CallId call_id, std::uint32_t sequence, ByteVi
 void Client::Runner::handle_trace(const overlay::Trace& trace) {
   if (const auto* path = std::get_if<overlay::MediaPathChanged>(&trace)) {
     media_path_ = *path;
+  } else if (const auto* attempt = std::get_if<overlay::DirectoryAttemptStarted>(&trace);
+             attempt != nullptr && attempt->kind != overlay::AttemptKind::reattach) {
+    sign_in_attempt_time_ = runtime::read_boot_clock();
   }
 }
 

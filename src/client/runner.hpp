@@ -3,6 +3,8 @@
 #include <atomic>
 #include <future>
 #include <map>
+#include <mutex>
+#include <queue>
 
 #include "audio/voice_engine.hpp"
 #include "cedarline/client.hpp"
@@ -45,6 +47,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   void handle_trace(const overlay::Trace& trace) override;
 
   Status get_status() const;
+  TimePoint take_submission_time();
   TimePoint get_storage_deadline() const;
   void track_call(const Event& event);
   void report_warning(const std::string& message);
@@ -56,8 +59,12 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   /// It precedes `peer_`, whose construction can queue a warning.
   std::atomic<std::size_t> queued_handler_count_ = 0;
   runtime::EventLoop network_loop_;
-  /// It precedes `state_store_`, which reads it through get_storage_deadline.
+  /// These precede `state_store_`, which reads them through get_storage_deadline.
   std::map<CommandId, OpenCommand> open_commands_;
+  std::optional<TimePoint> sign_in_attempt_time_;
+  mutable std::mutex submission_mutex_;
+  /// Of the commands that are posted to `network_loop_`, in the same order.
+  std::queue<TimePoint> queued_submission_times_;
   runtime::FileStateStore state_store_;
   std::unique_ptr<runtime::SocketTransport> transport_;
   crypto::SecureRandom random_;

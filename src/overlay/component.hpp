@@ -61,6 +61,12 @@ struct Context : Environment {
   Protocol& preferred_protocol;
   /// The `transport` of an eligible peer; otherwise null.
   link::UplinkScheduler* uplink = nullptr;
+  /// While a command is being started, how long it has already waited; otherwise 0.
+  Duration command_queue_delay{};
+
+  TimePoint get_command_deadline(TimePoint now) const {
+    return now - command_queue_delay + command_timeout;
+  }
 
   void emit_event(TimePoint now, Event event) const {
     event.time = now.time_since_epoch();

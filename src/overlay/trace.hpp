@@ -26,10 +26,8 @@ struct DirectoryAttemptStarted {
   AttemptKind kind{};
 };
 
-/// One datagram of an attempt is about to be sent, directly or through a tunnel.
-struct DirectoryDatagramSent {
-  AttemptKind kind{};
-};
+/// A datagram of an attempt, or a probe of a replica, is about to be sent, directly or by a tunnel.
+struct DirectoryDatagramSent {};
 
 struct AttachmentsChanged {
   AddressList supernodes;

@@ -1,5 +1,7 @@
 #include "peer/peer.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/prefetch.hpp"
@@ -114,8 +116,10 @@ void Peer::start(TimePoint now) {
   components_->handle_change(now, overlay::Change::started);
 }
 
-void Peer::handle_command(TimePoint now, CommandId id, Command command) {
+void Peer::handle_command(TimePoint now, CommandId id, Command command, Duration queue_delay) {
   components_->advance_uplink(now);
+  components_->context.command_queue_delay = queue_delay;
+  const absl::Cleanup reset_delay = [this] { components_->context.command_queue_delay = {}; };
   if (has_user_argument(command.kind)) {
     auto user_name = crypto::normalize_user_name(command.user);
     if (!user_name) {

@@ -19,8 +19,8 @@ class Peer final : public Node {
   /// The first input. Resumes the stored session, if there is one.
   void start(TimePoint now);
 
-  /// The reply may be delivered before this returns.
-  void handle_command(TimePoint now, CommandId id, Command command);
+  /// The reply may be delivered before this returns. `queue_delay` counts toward its deadline.
+  void handle_command(TimePoint now, CommandId id, Command command, Duration queue_delay = {});
 
   /// Sends one encoded frame of a connected call; the application calls it every
   /// audio_frame_interval. A call without frames is muted, and stays up on heartbeats.

@@ -9,7 +9,13 @@ namespace cedarline::runtime {
 /// Runs a loop on a new thread. Destruction waits for the callbacks that were posted before it.
 class LoopThread {
  public:
-  explicit LoopThread(EventLoop& loop) : loop_(loop), thread_([&loop] { loop.run(); }) {}
+  /// `initialize` runs on the thread before any input of the loop.
+  explicit LoopThread(
+      EventLoop& loop, const std::function<void()>& initialize = [] {})
+      : loop_(loop), thread_([&loop, initialize] {
+          initialize();
+          loop.run();
+        }) {}
   ~LoopThread() {
     loop_.post([this] { loop_.stop(); });
     thread_.join();

@@ -251,9 +251,11 @@ class Network(contextlib.ExitStack):
         self.replicas: list[Message] = ready["replicas"]
         self.supernodes: list[Message] = ready["supernodes"]
 
-    def start_peer(self, device: str, *options: Argument) -> Peer:
+    def start_peer(self, device: str, *options: Argument,
+                   command_prefix: Sequence[Argument] = ()) -> Peer:
         """Start a peer on the state directory of `device`."""
-        peer = Peer(self.network_file, self.directory / device, *options)
+        peer = Peer(self.network_file, self.directory / device, *options,
+                    command_prefix=command_prefix)
         self.callback(peer.stop_process, signal.SIGKILL)
         return peer
 

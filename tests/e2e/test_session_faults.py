@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from driver import (DEFAULT_TIMEOUT, PRESENCE_DEADLINE, REPLY_DEADLINE, Network, Peer, connect_call,
-                    make_password, wait_for_audio)
+                    make_password, wait_for_audio, wait_until)
 
 HOUR = 3600
 # Above the lifetimes of a permit, a primary attachment and a role report.
@@ -142,6 +142,41 @@ def test_cloned_state_directory_leaves_one_live_session(network: Network) -> Non
     assert not bob.try_command("add_contact", user="ann")["ok"]
     bob.wait_for_event("superseded")
     clone.run_command("add_contact", user="ann")
+
+
+def start_peer_on_slow_disk(network: Network, device: str) -> Peer:
+    """Each durable write has two syncs, and so takes longer than the reply deadline."""
+    return network.start_peer(device, command_prefix=[
+        "strace", "--daemonize", "--follow-forks", "--output=/dev/null", "--trace=fsync",
+        "--inject=fsync:delay_enter=3s"])
+
+
+def test_resume_is_not_sent_before_its_counter_is_synced(network: Network) -> None:
+    network.start_user("ann").stop_process(signal.SIGKILL)
+    ann = start_peer_on_slow_disk(network, "ann")
+    ann.wait_for_event("sign_in_refused", error="storage_failure")
+    ann.stop_process(signal.SIGKILL)
+    assert network.start_peer("second").sign_in("ann")["epoch"] == 2
+
+
+def test_sign_in_on_a_slow_disk_is_refused_in_time_and_then_succeeds(network: Network) -> None:
+    network.start_user("ann")
+    (network.directory / "second").mkdir(mode=0o700)
+    second = start_peer_on_slow_disk(network, "second")
+    second.get_status()
+    reply = second.try_command("sign_in", user="ann", password=make_password("ann"))
+    assert reply["error"] == "storage_failure" and reply["retry_after_ms"] > 0
+    second.wait_for_event("signed_in", epoch=2)
+
+
+def test_command_that_waits_behind_a_slow_disk_is_answered_in_time(network: Network) -> None:
+    network.start_user("ann").stop_process(signal.SIGKILL)
+    for replica in network.replicas:
+        network.signal_node(replica, signal.SIGKILL)
+    ann = start_peer_on_slow_disk(network, "ann")
+    wait_until((network.directory / "ann" / "session.tmp").exists)
+    reply = ann.try_command("sign_in", user="ann", password=make_password("ann"))
+    assert reply["retry_after_ms"] > 0
 
 
 def test_no_password_is_printed_or_stored_and_state_is_private(

@@ -17,6 +17,7 @@ OutgoingCall::OutgoingCall(CallContext& context, TimePoint now, CommandId comman
                            const std::string& callee_name)
     : Call(context, now, id, callee_name, {crypto::derive_user_id(callee_name)}),
       command_id_(command_id),
+      reply_deadline_(context.peer.get_command_deadline(now)),
       signals_(context, remote_session.user),
       ephemeral_keys_(context.peer.suite.derive_exchange_keys(
           context.peer.random.draw_bytes<sizeof(crypto::Key)>())) {}
@@ -26,8 +27,7 @@ void OutgoingCall::update_stage(Schedule& schedule) {
     return;
   }
   const overlay::SessionInfo* session = context.directory.get_session();
-  if (schedule.is_due(creation_time + command_timeout) ||
-      (signals_.is_user_unknown() && connection == nullptr)) {
+  if (schedule.is_due(reply_deadline_) || (signals_.is_user_unknown() && connection == nullptr)) {
     end_call(schedule.now, call::EndState::CONNECTION_LOST);
   } else if (session != nullptr) {
     send_invites(schedule, *session);

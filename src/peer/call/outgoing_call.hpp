@@ -25,6 +25,7 @@ class OutgoingCall final : public Call {
   Error describe_failure(EndCause cause) const;
 
   CommandId command_id_;
+  TimePoint reply_deadline_;
   SignalSender signals_;
   crypto::ExchangeKeyPair ephemeral_keys_;
   Bytes invite_;

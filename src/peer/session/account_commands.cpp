@@ -13,7 +13,7 @@ namespace proto = directory::proto;
 
 Result<> AccountCommands::create_account(TimePoint now, CommandId id, const Command& command) {
   return check_password("password", command.password).map([&] {
-    const PendingCommand pending{id, now + command_timeout, command.user};
+    const PendingCommand pending{id, context_.get_command_deadline(now), command.user};
     derive_proof(pending, command.password, [this, pending](TimePoint now, const auto& proof) {
       send_account_creation(now, pending, proof);
     });
@@ -37,7 +37,8 @@ void AccountCommands::send_account_creation(TimePoint now, const PendingCommand&
 }
 
 Result<> AccountCommands::change_password(TimePoint now, CommandId id, const Command& command) {
-  const PendingCommand pending{id, now + command_timeout, device_store_.get_record().user_name};
+  const PendingCommand pending{id, context_.get_command_deadline(now),
+                               device_store_.get_record().user_name};
   if (pending.user_name.empty()) {
     return make_directory_error(ErrorCode::not_signed_in);
   }
@@ -101,7 +102,7 @@ Result<> AccountCommands::update_profile(TimePoint now, CommandId id, const Comm
     proto::SessionRequest request;
     request.set_update_profile(command.display_name);
     queue_.add_request(
-        now, std::move(request), now + command_timeout,
+        now, std::move(request), context_.get_command_deadline(now),
         [this, id](TimePoint /*now*/, const auto& result) { send_reply(id, result); });
   });
 }
@@ -109,7 +110,7 @@ Result<> AccountCommands::update_profile(TimePoint now, CommandId id, const Comm
 void AccountCommands::get_profile(TimePoint now, CommandId id) {
   proto::SessionRequest request;
   request.mutable_get_profile();
-  queue_.add_request(now, std::move(request), now + command_timeout,
+  queue_.add_request(now, std::move(request), context_.get_command_deadline(now),
                      [this, id](TimePoint /*now*/, const auto& result) { send_reply(id, result); });
 }
 

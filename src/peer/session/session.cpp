@@ -71,7 +71,7 @@ void Session::sign_out(TimePoint now, std::optional<CommandId> id) {
   }
   directory::proto::SessionRequest request;
   request.mutable_sign_out();
-  send_request(now, std::move(request), now + command_timeout,
+  send_request(now, std::move(request), context_.get_command_deadline(now),
                [this, id](TimePoint /*now*/, const auto& /*result*/) {
                  if (id) {
                    context_.observer.handle_reply(*id, {});

@@ -207,7 +207,7 @@ void Session::report_role(TimePoint now, const overlay::RoleReport& report,
 void Session::fetch_contact_list(TimePoint now, overlay::Callback<overlay::ContactList> callback) {
   proto::SessionRequest request;
   request.mutable_get_page();
-  queue_.add_request(now, std::move(request), now + command_timeout,
+  queue_.add_request(now, std::move(request), context_.get_command_deadline(now),
                      adapt_callback(std::move(callback), convert_lists));
 }
 
@@ -239,7 +239,7 @@ void Session::change_list(TimePoint now, CommandKind kind, const std::string& us
                            TimePoint /*now*/, const proto::Response& response) {
     return convert_list_change(kind, target, response);
   };
-  queue_.add_request(now, std::move(request), now + command_timeout,
+  queue_.add_request(now, std::move(request), context_.get_command_deadline(now),
                      adapt_callback(std::move(callback), convert));
 }
 

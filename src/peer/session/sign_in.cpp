@@ -46,8 +46,12 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
   const directory::AdmissionToken token =
       is_repetition ? progress_->token : directory::AdmissionToken{};
   cancel_sign_in(now);
-  progress_ = std::make_shared<Progress>(Progress{
-      .user_name = command.user, .key = key, .command = id, .token = token, .command_time = now});
+  progress_ =
+      std::make_shared<Progress>(Progress{.user_name = command.user,
+                                          .key = key,
+                                          .command = id,
+                                          .token = token,
+                                          .command_time = now - context_.command_queue_delay});
   context_.password_hasher.hash_password(
       command.password, directory::derive_password_salt(context_.suite, command.user),
       context_.config.network.password_cost,
@@ -116,7 +120,7 @@ void SignIn::handle_timeout(TimePoint now) {
 
 void SignIn::start_attempt(TimePoint now) {
   progress_->is_attempt_open = true;
-  progress_->timer = now + command_timeout;
+  progress_->timer = context_.get_command_deadline(now);
   context_.observer.handle_trace(overlay::DirectoryAttemptStarted{progress_->get_kind()});
   if (progress_->is_resume()) {
     send_resume(now);
