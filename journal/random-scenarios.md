@@ -136,8 +136,24 @@ The last row was aimed at storm seeds 3018, 3033 and 3043, where failed calls we
 1,110. Limiting signals to 12% of the uplink instead of 20% left that at 14, and was not kept. Faster admission
 was a wrong guess: the attachment class was already dropping datagrams.
 
+## The third batch
+
+| Batch | Failed calls | Median run | Dropped calls | Overload exits | Runs that break a judged promise |
+|---|---|---|---|---|---|
+| Mixed, seeds 201-250, at 8ae297a | 1,034 of 20,286 (5.1%) | 2.7% | 6 | 0 | 0 |
+| Storms, seeds 3001-3050, before the slower retries | 40 of 15,790 (0.25%) | 0 | 0 | not read | 1 of 50 |
+| Storms, seeds 4001-4050, at 8ae297a | 8 of 14,316 (0.06%) | 0 | 0 | 0 | 1 of 50 |
+
+The 13 mixed runs with uplinks under 1,700 kbit/s failed 6.3% of their calls. The worst four mixed runs (218,
+246, 247, 229; 15-24%) each have faults of the whole directory that add up to 12-15 s of the 90.
+
 ## Left to do
 
+- **Storm seed 4032 breaks `presence_lag`**, with 29 violations and a maximum of 71 s: 60% of the supernodes
+  restart, on uplinks of 1,097 kbit/s. It is a regression. The maximum is 41 s at 087bbe6, 53 s with only the
+  changes up to the shorter call setup, and 60-71 s in four later builds with changes to the index too. The
+  cause is not known. Seed 3043 (1,081 kbit/s) had 34 s at 087bbe6, broke the promise in its batch, and had 52 s
+  and 45 s in later builds.
 - After the loss of most of a pool with uplinks near 1 Mbit/s, orphans need up to 15-25 s, and a few relayed
   calls are silent for over 10 s.
 - Standby packets, redundant audio among them, share the call setup class with signals, and still fill it.
