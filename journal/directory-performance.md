@@ -93,6 +93,11 @@ One run each, worst generator:
 | Unpaced | 8M | 120 ms |
 | Unpaced, `batch_interval_ms = 25` | 800,000 | 120 ms |
 | A fixed 120 MiB/s, refilled every 10 ms, and steady write-back of RocksDB's WAL (kept) | 800,000 | 85 ms |
+| The same, three runs in a row | 8M | 118, 390, 236 ms |
+
+So pacing helped only the smaller load. Each 8M run followed 8M password sign-ins, and the store grew by
+about 1.3 GiB with each, so the paced compactions probably fell behind. The hosts also withheld more time
+in the last two. Unpaced runs were not repeated, and the comparison remains open.
 
 Not tried: blob files or a column family of their own, so that session pages are never compacted.
 
