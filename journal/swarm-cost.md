@@ -67,6 +67,9 @@ Equal treatment of timers and sockets was the wrong guess. A request is repeated
 response was due, so lag that delays packets multiplies them. When only the hosts' timers are late, round
 trips stay short and the retransmissions themselves wait. The checker still sees all of that lag.
 
+A second run of the quarter, on later code, also wiped the leader's disk at 10 s. It passed with 24 ms of
+lag in its measured period, at about 3.7 cores; the rest of the machine was less busy.
+
 ## Limits of the full size
 
 `patch-morning` itself was started on the 8 cores and stopped after 25 s. The import of 1,500,000
