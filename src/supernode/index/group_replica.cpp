@@ -94,7 +94,9 @@ pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
   std::ranges::transform(offered, users.begin(), &UserVersion::user);
   const std::vector<Version> held_versions = store_.get_records().list_versions(users);
   const std::size_t unknown_count = std::ranges::count(held_versions, Version{});
-  load_.handle_offer(now, unknown_count, message.record_count(), gossip_.get_record_count());
+  if (membership_.is_in_own_group(sender)) {
+    load_.handle_offer(now, unknown_count, message.record_count(), gossip_.get_record_count());
+  }
   response.set_is_loading(load_.is_loading(now) && now < urgency_end_time_);
   const bool is_transfer =
       load_.is_loading(now) && unknown_count >= LoadTracker::transfer_offer_size_min;

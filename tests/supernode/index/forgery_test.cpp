@@ -109,6 +109,26 @@ TEST_F(PresenceForgeryTest, MalformedRequestIsCounted) {
   EXPECT_GT(supernodes[0].drops.malformed, 0);
 }
 
+TEST_F(PresenceForgeryTest, OffersOfANonMemberDoNotKeepANewMemberLoading) {
+  Request request;
+  request.mutable_offer();
+  request.set_record_count(60'000);
+  for (int count = 0; count < 10; ++count) {
+    attacker->send_request(pool[0], link::Channel::presence_index,
+                           wire::serialize_message(request));
+    network.run_for(3s);
+  }
+  request.set_lookup(1);
+  std::optional<bool> is_loading;
+  attacker->port.send_request(network.now, attacker->port.connect(network.now, pool[0]),
+                              link::Channel::presence_index, wire::serialize_message(request), 1s,
+                              [&](TimePoint, std::optional<ByteView> payload) {
+                                is_loading = presence::parse_response(payload).value().is_loading();
+                              });
+  network.run_for(1s);
+  EXPECT_EQ(is_loading, false);
+}
+
 TEST_F(PresenceForgeryTest, UnverifiedRedundantRecordHidesNoLaterOne) {
   const PresenceDevice& bob = devices[1];
   const UserId user = bob.ticket.claims.user;
