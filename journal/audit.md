@@ -65,13 +65,79 @@ and `storm`; restarting all replicas at once without waiting; a `data_dir` copie
 Of 29 ways to save a scenario, 22 gave the same metrics, 6 were refused with the line, and the empty
 file began the default scenario.
 
-## Repeat after the last fixes
+## Repeat after those fixes
 
 `make audit` (seed 1) at 8e1b2cc, on four cores of its own: no violation of any rule, and none of
 81,054 replies late. That does not explain the first item below; it suggests that it needs contention.
 
+## Repeat after the speed work
+
+About 130 commits after 087bbe6 changed batching, admission, recovery, call setup, presence
+verification, state writes, the event loop and the harness. They were reviewed against the promises,
+and the audit got three new cases: 40 pipelined list changes, a rule that a process's list changes
+apply in order, and a state directory that cannot be written.
+
+`tools/run_audit.py` (seed 1, 8 cores) and `--seed 5 --replicas 5` (5 cores) at 9438159, summed, while
+storms ran on other cores. They ran 1,319 peer processes, harmed 34 disks and refused 151 sign-in
+attempts with `storage_failure`. Neither had a violation.
+
+| Promise | Checked |
+|---|---|
+| `durability` | 72,607 list entries, 2,140 profiles, 1,016 passwords |
+| `sign_in_deadline` | 1,272 replies, 1,050 refusals, 257 automatic retries |
+| `single_session` | 1,047 grants, 810 logins in order, 27,408 commands |
+| `no_stale_ring` | 440 rings, each with its end; 439 successful calls |
+| Interface | 266,461 other replies within 5 s |
+
+At the same commit:
+
+- 300 simulated fault schedules of 120 clients passed.
+- The audit never saturates a replica, so `tools/measure_directory.py --accounts 100000 --users 100000
+  --set threads=2 --kill-leader-at 8 32 --wipe-at 20 --sign-ins 100000 --writes 2000 --permits 200
+  --threads 4 --seconds 45` ran with the replicas on three cores. None of 1,236,667 grants and 63,717
+  acknowledged writes was wrong, nor was any answer of the read-back. The generator lagged by up to
+  6.2 s, so its latencies and timeouts say nothing about the directory.
+
+The review found these; the random runs found nothing.
+
+| Finding and evidence | Fix | Test |
+|---|---|---|
+| **`sign_in_deadline`.** A command that was queued while the peer waited up to 4.5 s for its disk then got a full 4.5 s. With syncs of 3 s and no directory, a `sign_in` had no reply after 5 s. | Deadlines count from the submission, and queued commands and automatic retries bound the wait. Ending the wait at each new command was rejected: it would fail writes on any slow disk. | `test_command_that_waits_behind_a_slow_disk_is_answered_in_time` |
+| **Amplification.** A held signal got a notice and then a full-size reply: 175 bytes to a forged source for 152. | The notice counts against the reply, and invites are padded for both. | `CallRouterTest.NoticeAndReplyOfAHeldSignalTogetherAreNoLargerThanIt` |
+| **A loosened metric.** `directory_datagrams_per_start` omitted the new probes of replicas, so its values since they were added were too low. | Every probe counts. | `SignInTest.EveryDatagramOfASignInIsTracedIncludingItsProbes` |
+| Any signed-in peer could keep a new index member loading for 10 minutes. | Only offers of known members count. That ignored 277 of the 7,521 gossip offers that extended a load, in the warm-up and first 90 s of a 20,000-client `sharp-storm` with a capacity of 60. At 8,000 clients, presence p99 went from 25.9 to 22.9 s in `cascade` and from 34.6 to 34.9 s in `cold-start`. | `PresenceForgeryTest.OffersOfANonMemberDoNotKeepANewMemberLoading` |
+
+Suspected, and found sound:
+
+| Mechanism | Why |
+|---|---|
+| The resume counter, now written by a thread | It is synced before it is sent: `test_resume_is_not_sent_before_its_counter_is_synced` |
+| Forwarded batches | One may be committed twice, but each command's effect makes its own condition false |
+| Held invites | A ring still needs the caller's fresh packet and a permit |
+| Unverified presence records | Only a verified ticket ends a session, and a member verifies before it serves |
+| One key for both directions of a link | The nonces are disjoint, and a packet number with the direction bit is refused |
+
+The definitions of the other metrics, the limits of the lag rule and the existing scenarios are
+unchanged. These changes to the harness and to existing tests were examined:
+
+| Change | Judgement |
+|---|---|
+| A probe names its device, not its user | As strict: it no longer opens a sample for a device that was not probed |
+| Ticks of up to 10 ms instead of 4 | Coarser. By reading, a packet reaches a replica or an idle worker 5 ms early on average, and a busy worker about 5 ms late. Not measured |
+| `SignInTest.CreatedAccountSignsInAndGetsVerifiableTicket` waits 30 s, not 5, before it requires that no timer is set | Weaker in time, as the survey requires. It injects no fault, and still catches a timer that is never cleared |
+| `DatagramTest` does not corrupt probes | As strict: every request with a key is still corrupted, and a probe has none |
+| `CallCostTest` replaces a bound of 23 datagrams by exactly 4 | Stricter |
+| Cases moved to `ScenarioLimits` and `test_limits.py` | All are still there |
+| The benchmark's sign-in load no longer makes the servers wake it, and sends no probes | It favours Cedarline; [performance.md](../docs/performance.md) now says so |
+
 ## Open
 
+- A forged record with a true record's exact version delays that record at a member until its first use
+  raises an alert. Digests in offers would prevent it, at a cost in every offer; a member can already
+  withhold records.
+- A replaced session's goodbye shows the user offline if the new session takes over 2 s to publish.
+  Excluding that needs the directory's word before each goodbye.
+- A ring cannot end while the peer waits for its own disk, which takes at most 4.5 s each time.
 - **Late replies without CPU.** Seed 1 had 12 late replies of 69,632, six of them to `sign_in`, while
   storms of a higher priority shared its cores and `get_status` took up to 2.3 s. A concurrent run was
   late in the same seconds. All six delays above 6 s in those two runs (up to 13 s) were of password
