@@ -150,7 +150,7 @@ bool ContactBook::is_redundant(const Update& update, const overlay::ContactAcces
     return false;
   }
   if (update.kind == UpdateKind::status) {
-    return observation.has_ignored_record;
+    return observation.has_ignored_record || version.has_same_content(held);
   }
   const RecordContent& content = update.record.body;
   const std::optional<overlay::PresenceKey>& key = access.presence_key;

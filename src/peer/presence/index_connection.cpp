@@ -77,6 +77,7 @@ void IndexConnection::handle_own_update(TimePoint now, const Update& update) {
 
 void IndexConnection::mark_record_changed(TimePoint now) {
   state_.is_record_changed = true;
+  state_.is_content_changed = state_.version.revision != 0;
   if (state_.server != Lease{}) {
     schedule_send(now);
   } else if (state_.version.revision == 0) {
@@ -166,7 +167,7 @@ void IndexConnection::select_server(const Leases& leases, UserId own_user) {
 
 void IndexConnection::publish_record(TimePoint now, const crypto::Ticket& ticket,
                                      const Leases& leases) {
-  state_.version.revision += 2;
+  state_.version = state_.version.to_next(std::exchange(state_.is_content_changed, false));
   state_.published_leases = leases;
   state_.is_record_changed = false;
   state_.publication_time = now;

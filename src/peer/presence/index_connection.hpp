@@ -68,6 +68,7 @@ class IndexConnection {
     /// The first attachment when the server was selected.
     Lease primary{};
     Subscription subscription;
+    bool is_content_changed = false;
     bool is_record_changed = false;
     std::uint8_t unconfirmed_count = 0;
     TimePoint publication_time = TimePoint::min();

@@ -30,6 +30,18 @@ struct Version {
   bool is_detached() const { return revision % 2 != 0; }
   Version to_detached() const { return {epoch, revision | 1U}; }
   bool has_same_body(const Version& other) const { return to_detached() == other.to_detached(); }
+
+  /// A new RecordContent starts a new block of this many revisions, so the records of one block
+  /// differ only in their leases.
+  static constexpr std::uint32_t content_block_size = 32;
+  bool has_same_content(const Version& other) const {
+    return epoch == other.epoch &&
+           revision / content_block_size == other.revision / content_block_size;
+  }
+  Version to_next(bool is_content_changed) const {
+    const std::uint32_t step = is_content_changed ? content_block_size : 2;
+    return {epoch, revision - revision % step + step};
+  }
 };
 
 /// Element i is the tag of the user whom the change to `list_version - i` concerned; 0 if unknown.

@@ -59,7 +59,7 @@ bool append_update(Bytes& batch, const Record& record, const Version& base) {
   return append_bytes(batch, writer.get_view());
 }
 
-bool append_absence(Bytes& batch, UpdateKind kind, UserId user, const Version& base) {
+bool append_header(Bytes& batch, UpdateKind kind, UserId user, const Version& base) {
   wire::Writer writer;
   writer.write(kind, user, base.epoch, base.revision);
   return append_bytes(batch, writer.get_view());

@@ -26,7 +26,7 @@ struct Update {
 /// Appends `record` for a receiver that holds `base`. Returns false, and appends nothing, if
 /// `batch` would exceed batch_size_max.
 bool append_update(Bytes& batch, const Record& record, const Version& base);
-bool append_absence(Bytes& batch, UpdateKind kind, UserId user, const Version& base);
+bool append_header(Bytes& batch, UpdateKind kind, UserId user, const Version& base);
 
 /// Returns nothing if any update is malformed.
 std::optional<std::vector<Update>> parse_updates(ByteView batch);

@@ -17,6 +17,9 @@ constexpr Duration expected_record_timeout = 20s;
 static_assert(expected_record_timeout <= client_detection_max);
 /// A goodbye may come from a replaced session, and must not overtake its successor's first record.
 constexpr Duration sign_out_report_delay = 2s;
+/// A member ignores a report unless it holds a record that names the reporter. In a storm that
+/// record can arrive after the first two reports, and would then stay live indefinitely.
+constexpr auto late_report_delays = std::to_array<Duration>({20s, 30s, 60s, 120s});
 
 /// For all senders together. Each ticket costs one signature verification.
 constexpr Rate ticket_rate{.units_per_second = 200, .burst_units = 200};
@@ -72,6 +75,11 @@ void ClientService::handle_client_detached(TimePoint now, const link::SessionId&
   const TimePoint report_time = now + (is_record_expected ? expected_record_timeout : delay_min);
   scheduled_detachments_.emplace(report_time, session);
   scheduled_detachments_.emplace(report_time + detachment_repeat_interval, session);
+  if (!is_record_expected) {
+    for (const Duration delay : late_report_delays) {
+      scheduled_detachments_.emplace(report_time + delay, session);
+    }
+  }
 }
 
 bool ClientService::send_next(TimePoint now) {
@@ -115,7 +123,7 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
       break;
     case pb::Request::kSubscribe:
       if (client.subscription_limiter.try_consume(now, subscription_rate)) {
-        return handle_subscribe(now, client, message.link, request.subscribe());
+        return handle_subscribe(now, entry->first, client, message.link, request.subscribe());
       }
       break;
     case pb::Request::kLookup:
@@ -148,13 +156,13 @@ bool ClientService::handle_publication(TimePoint now, const link::SessionId& ses
   return true;
 }
 
-pb::Response ClientService::handle_subscribe(TimePoint now, Client& client, link::LinkId link,
-                                             const pb::Subscribe& request) {
+pb::Response ClientService::handle_subscribe(TimePoint now, UserId user, Client& client,
+                                             link::LinkId link, const pb::Subscribe& request) {
   if (const StreamId stream{request.stream_id()};
       request.sequence() == 0 && stream != client.stream) {
     feed_.close_stream(std::exchange(client.stream, stream));
   }
-  return feed_.handle_subscribe(now, link, request);
+  return feed_.handle_subscribe(now, link, request, user);
 }
 
 void ClientService::handle_user_added(TimePoint now, UserId user) {

@@ -56,7 +56,7 @@ class ClientService final : private Feed::Owner {
 
   void send_greeting(TimePoint now, const Greeting& greeting);
   bool handle_publication(TimePoint now, const link::SessionId& session, ByteView batch);
-  pb::Response handle_subscribe(TimePoint now, Client& client, link::LinkId link,
+  pb::Response handle_subscribe(TimePoint now, UserId user, Client& client, link::LinkId link,
                                 const pb::Subscribe& request);
 
   overlay::Context& context_;

@@ -12,8 +12,8 @@ constexpr Duration stream_idle_timeout = 3 * poll_cycle_max;
 
 }  // namespace
 
-pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link,
-                                    const pb::Subscribe& request) {
+pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link, const pb::Subscribe& request,
+                                    UserId client) {
   const StreamId stream{request.stream_id()};
   if (request.sequence() == 0 && stream != StreamId{} && !indexes_.contains(stream) &&
       indexes_.size() < streams_max) {
@@ -29,9 +29,13 @@ pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link,
   Subscriber& subscriber = subscribers_[entry->second];
   subscriber.link = link;
   subscriber.request_time = now;
+  subscriber.updates.set_client(client);
   if (is_new_request) {
     if (std::exchange(subscriber.returned_updates, nullptr)) {
       subscriber.updates.acknowledge_batch();
+    }
+    if (!owner_.is_incomplete()) {
+      subscriber.updates.queue_unreported_absences();
     }
     if (pb::Updates updates; options_.is_polled && subscriber.updates.has_only_small_batch() &&
                              take_updates(subscriber, updates)) {

@@ -35,7 +35,9 @@ class Feed {
   Feed(Messenger& messenger, Owner& owner, const Options& options)
       : messenger_(messenger), owner_(owner), options_(options) {}
 
-  pb::Response handle_subscribe(TimePoint now, link::LinkId link, const pb::Subscribe& request);
+  /// `client` is the subscribing user, or 0 for a supernode.
+  pb::Response handle_subscribe(TimePoint now, link::LinkId link, const pb::Subscribe& request,
+                                UserId client = {});
   void set_link(StreamId stream, link::LinkId link);
   void close_stream(StreamId stream);
   /// These two count a closed stream until collect_garbage.

@@ -14,6 +14,7 @@ static_assert(small_batch_updates_max * sizeof(Update) + 200 < batch_size_max);
 }  // namespace
 
 void UpdateStream::mark_changed(UserId user, const Version& previous_version) {
+  pending_.insert(unreported_.extract(user));
   const auto absent = absent_.find(user);
   pending_.try_emplace(user, absent != absent_.end() ? absent->second : previous_version);
 }
@@ -21,6 +22,7 @@ void UpdateStream::mark_changed(UserId user, const Version& previous_version) {
 void UpdateStream::erase_user(UserId user) {
   pending_.erase(user);
   absent_.erase(user);
+  unreported_.erase(user);
 }
 
 bool UpdateStream::can_send() const {
@@ -68,20 +70,33 @@ void UpdateStream::acknowledge_batch() {
   is_wrapped_batch_in_flight_ = false;
 }
 
+// A client has no use for leases, but its own record confirms its publication.
+bool UpdateStream::needs_record(const Record& record, const Version& base) const {
+  return client_ == UserId{} || client_ == record.get_user() || base.is_detached() ||
+         record.version.is_detached() || !record.version.has_same_content(base);
+}
+
 bool UpdateStream::append_change(Bytes& batch, UserId user, const RecordSource& source,
                                  const Version& base) {
   const Record* record = source.find_record(user);
   const bool was_absent = absent_.contains(user);
   if (get_version(record) < base) {
     const UpdateKind kind = source.is_lapsed(user, base) ? UpdateKind::lapsed : UpdateKind::missing;
-    const bool is_omitted = (was_absent || source.is_incomplete()) && kind == UpdateKind::missing;
+    if (kind == UpdateKind::missing && !was_absent && source.is_incomplete()) {
+      unreported_[user] = base;
+      return true;
+    }
+    const bool is_omitted = was_absent && kind == UpdateKind::missing;
     // The receiver already shows a detached session as offline.
-    if (!is_omitted && !base.is_detached() && !append_absence(batch, kind, user, base)) {
+    if (!is_omitted && !base.is_detached() && !append_header(batch, kind, user, base)) {
       return false;
     }
     absent_[user] = base;
   } else if (record != nullptr && (was_absent || record->version > base)) {
-    if (!append_update(batch, *record, base)) {
+    const bool has_room = needs_record(*record, base)
+                              ? append_update(batch, *record, base)
+                              : !was_absent || append_header(batch, UpdateKind::status, user, base);
+    if (!has_room) {
       return false;
     }
     absent_.erase(user);

@@ -13,7 +13,7 @@ class RecordSource {
   virtual const Record* find_record(UserId user) const = 0;
   /// Returns whether the absent record of `user` has lapsed at `version` or a higher one.
   virtual bool is_lapsed(UserId /*user*/, const Version& /*version*/) const { return false; }
-  /// Returns whether an absent record may only be late, so that it must not be reported.
+  /// Returns whether an absent record may only be late, so that it must not be reported yet.
   virtual bool is_incomplete() const { return false; }
 };
 
@@ -21,9 +21,14 @@ class RecordSource {
 /// to one record cost one entry and one update.
 class UpdateStream {
  public:
+  /// Omits the changes of leases alone, except in the record of `client`, which is the receiver.
+  void set_client(UserId client) { client_ = client; }
+
   /// Queues `user`, whose record had `previous_version` before it changed.
   void mark_changed(UserId user, const Version& previous_version);
   void erase_user(UserId user);
+  /// Queues the absences that were not reported while the source was incomplete.
+  void queue_unreported_absences() { pending_.merge(unreported_); }
 
   bool is_empty() const { return pending_.empty(); }
   bool is_idle() const { return is_empty() && in_flight_count_ == 0; }
@@ -38,6 +43,7 @@ class UpdateStream {
   std::uint64_t get_round() const { return round_; }
 
  private:
+  bool needs_record(const Record& record, const Version& base) const;
   /// Returns false if `batch` has no room for the update.
   bool append_change(Bytes& batch, UserId user, const RecordSource& source, const Version& base);
 
@@ -45,9 +51,12 @@ class UpdateStream {
   absl::btree_map<UserId, Version> pending_;
   /// The same, of each user that has been reported absent.
   absl::btree_map<UserId, Version> absent_;
+  /// The same, of each user that an incomplete source lacked. Disjoint from pending_.
+  absl::btree_map<UserId, Version> unreported_;
   /// The last user of the batches in flight. Only later users may join them, so two updates of one
   /// user are never reordered.
   UserId last_sent_user_{};
+  UserId client_{};  ///< 0 if the receiver is a supernode.
   std::uint64_t round_ = 0;
   std::uint32_t in_flight_count_ = 0;
   bool is_wrapped_batch_in_flight_ = false;

@@ -193,6 +193,84 @@ TEST_F(PresenceIndexTest, FalseDetachmentIsRefuted) {
   EXPECT_EQ(devices[1].shown_presence["user0"], online);
 }
 
+TEST_F(PresenceIndexTest, DetachmentAppliesToARecordThatArrivesLate) {
+  add_supernodes(1);
+  PresenceDevice& ann = add_device("ann");
+  PresenceDevice& bob = add_device("bob");
+  network.run_for(3s);
+  bob.host.node = nullptr;
+  detach_everywhere(bob, DetachReason::timed_out);
+  network.run_for(presence::detachment_repeat_interval + 2s);
+
+  presence::Record record{.version = {bob.ticket.claims.epoch, 100}, .ticket = bob.ticket};
+  record.body.leases[0] = presence::make_lease(pool[0], 1);
+  record.signature =
+      presence::sign_body(*suite, bob.keys.signing, record.get_user(), record.version, record.body);
+  Bytes batch;
+  presence::append_update(batch, record, {});
+  presence::pb::Request request;
+  request.set_publication(batch.data(), batch.size());
+  PresenceRequester slow_server(*this, allocate_address(), "server");
+  slow_server.send_request(pool[0], link::Channel::presence_index,
+                           wire::serialize_message(request));
+  network.run_for(1s);
+  ASSERT_THAT(ann.find_user("bob").value().supernodes, testing::SizeIs(1));
+  network.run_for(presence::detachment_repeat_interval);
+  EXPECT_THAT(ann.find_user("bob").value().supernodes, testing::IsEmpty());
+}
+
+TEST_F(PresenceIndexTest, RecordLostWithItsGroupIsReportedMissingAfterTheLoad) {
+  add_supernodes(20);
+  network.run_for(20s);
+  expect_converged_views(2);
+  const auto group =
+      presence::Group::from_position(presence::get_position(crypto::derive_user_id("bob")), 1);
+  const auto is_member = [group](const Address& address) {
+    return group.contains(presence::get_position(address));
+  };
+  const std::size_t server = std::ranges::find_if_not(pool, is_member) - pool.begin();
+  link_accounts("ann", "bob");
+  PresenceDevice& ann = add_device("ann", {server});
+  PresenceDevice& bob = add_device("bob", {server});
+  ASSERT_TRUE(ann.wait_until_shown("bob", online, 5s));
+  bob.host.node = nullptr;
+  for (const Address& address : std::vector(pool)) {
+    if (is_member(address)) {
+      supernodes[address.ip - 1].crash_process();
+      supernodes.emplace_back(*this, address);
+    }
+  }
+  detach_everywhere(bob, DetachReason::timed_out);
+  EXPECT_TRUE(ann.wait_until_shown("bob", offline, presence_lag_max));
+}
+
+TEST_F(PresenceIndexTest, ChangeOfAttachmentsCostsWatchingClientsNoTraffic) {
+  add_supernodes(4);
+  link_accounts("ann", "bob");
+  PresenceDevice& ann = add_device("ann", {0});
+  PresenceDevice& bob = add_device("bob", {1});
+  network.run_for(20s);
+  int datagram_count = 0;
+  network.filter = [&](Packet& packet) {
+    datagram_count += packet.destination.address == ann.host.address ? 1 : 0;
+    return true;
+  };
+  bob.attach_to(pool[2]);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(datagram_count, 0);
+  EXPECT_EQ(ann.find_user("bob").value().supernodes, bob.attachments);
+
+  bob.run_command({.kind = CommandKind::set_presence, .presence = busy});
+  EXPECT_TRUE(ann.wait_until_shown("bob", busy, 5s));
+  bob.attach_to(pool[3]);
+  network.run_for(5s);
+  bob.host.node = nullptr;
+  datagram_count = 0;
+  detach_everywhere(bob, DetachReason::timed_out);
+  EXPECT_TRUE(ann.wait_until_shown("bob", offline, 5s));
+  EXPECT_EQ(datagram_count, 1);
+}
+
 TEST_F(PresenceIndexTest, PartitionedHalvesMergeAgain) {
   add_supernodes(20);
   link_accounts("ann", "bob");
