@@ -16,6 +16,8 @@ using Position = std::uint64_t;
 
 /// Suits a pool of up to 1.8 million supernodes.
 inline constexpr std::uint32_t depth_max = 11;
+/// The mean size at which the groups of a small pool split.
+inline constexpr std::size_t small_group_size = 16;
 
 inline constexpr Duration maintenance_interval = 250ms;
 inline constexpr Duration garbage_collection_interval = 30s;
@@ -52,8 +54,8 @@ struct Group {
 /// pool has 1.5 to 3 times sqrt(supernode_count) groups, which balances gossip against polling.
 inline std::uint32_t compute_depth_min(std::size_t supernode_count) {
   const auto count = static_cast<double>(std::max<std::size_t>(supernode_count, 1));
-  const auto group_count =
-      static_cast<std::uint32_t>(std::ceil(std::min(count / 16, 1.5 * std::sqrt(count))));
+  const auto group_count = static_cast<std::uint32_t>(
+      std::ceil(std::min(count / small_group_size, 1.5 * std::sqrt(count))));
   return std::min<std::uint32_t>(std::bit_width(group_count - 1), depth_max);
 }
 

@@ -76,6 +76,21 @@ TEST_F(PresenceIndexTest, PollersLeaveTheMemberThatAllDiscoveredFirst) {
   EXPECT_LE(supernodes.back().index.get_statistics().poller_count, 60);
 }
 
+TEST_F(PresenceIndexTest, NewMembersShareThePollersOfSurvivorsWithSmallUplinks) {
+  config.supernode.uplink_kbps = 1000;
+  add_supernodes(30);
+  network.run_for(40s);
+  // The split makes every supernode draw its members while the new half is loading.
+  add_supernodes(30);
+  network.run_for(70s);
+  expect_converged_views(4);
+  std::size_t poller_count = 0;
+  for (std::size_t index = 30; index < supernodes.size(); ++index) {
+    poller_count += supernodes[index].index.get_statistics().poller_count;
+  }
+  EXPECT_GE(poller_count, 80);
+}
+
 TEST(PresenceLoadTest, MemberLoadsUntilItHoldsAsManyRecordsAsItsNeighbors) {
   TimePoint now;
   presence::LoadTracker load(now);
