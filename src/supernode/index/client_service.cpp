@@ -160,6 +160,12 @@ pb::Response ClientService::handle_subscribe(TimePoint now, UserId user, Client&
                                              link::LinkId link, const pb::Subscribe& request) {
   if (const StreamId stream{request.stream_id()};
       request.sequence() == 0 && stream != client.stream) {
+    // A late copy must not reopen a stream: the feed would not know what it has reported missing.
+    if (std::ranges::count(client.replaced_streams, stream) > 0) {
+      return make_refusal();
+    }
+    std::shift_right(client.replaced_streams.begin(), client.replaced_streams.end(), 1);
+    client.replaced_streams.front() = client.stream;
     feed_.close_stream(std::exchange(client.stream, stream));
   }
   return feed_.handle_subscribe(now, link, request, user);

@@ -36,6 +36,7 @@ class ClientService final : private Feed::Owner {
     link::LinkId link{};
     std::uint32_t registration = 0;
     StreamId stream{};
+    std::array<StreamId, 3> replaced_streams{};  ///< The latest first.
     RateLimiter publication_limiter;
     RateLimiter subscription_limiter;
     RateLimiter lookup_limiter;

@@ -286,6 +286,24 @@ TEST_F(PresenceIndexTest, ChangeOfAttachmentsCostsWatchingClientsNoTraffic) {
   EXPECT_EQ(datagram_count, 1);
 }
 
+TEST_F(PresenceIndexTest, LateCopyOfASubscriptionDoesNotReopenAReplacedStream) {
+  add_supernodes(1);
+  PresenceDevice& ann = add_device("ann");
+  network.run_for(3s);
+  std::vector<bool> refusals;
+  for (const int stream_id : {1, 2, 1, 2}) {
+    presence::pb::Request request;
+    request.mutable_subscribe()->set_stream_id(stream_id);
+    ann.port.send_request(
+        network.now, ann.port.connect(network.now, pool[0]), link::Channel::presence_server,
+        wire::serialize_message(request), 1s, [&](TimePoint, std::optional<ByteView> payload) {
+          refusals.push_back(presence::parse_response(payload).value().is_refused());
+        });
+    network.run_for(1s);
+  }
+  EXPECT_THAT(refusals, testing::ElementsAre(false, false, true, false));
+}
+
 TEST_F(PresenceIndexTest, PartitionedHalvesMergeAgain) {
   add_supernodes(20);
   link_accounts("ann", "bob");
