@@ -98,6 +98,9 @@ At the same commit:
   acknowledged writes was wrong, nor was any answer of the read-back. The generator lagged by up to
   6.2 s, so its latencies and timeouts say nothing about the directory.
 
+After three more presence fixes, `--seed 6 --seconds 120` at 2e23ae1 had no violation either, in 22,603
+reads, 353 sign-ins and 116 rings.
+
 The review found these; the random runs found nothing.
 
 | Finding and evidence | Fix | Test |
