@@ -16,7 +16,7 @@ inline constexpr Duration gossip_delay_max = 5s;
 inline constexpr Duration poll_cycle_max = 10s;
 /// How often a supernode checks the leases that its watched records name.
 inline constexpr Duration lease_check_interval = 2s;
-/// A detachment is reported twice, in case the first report is lost with a member.
+/// A detachment is reported again, in case the first report is lost with a member.
 inline constexpr Duration detachment_repeat_interval = 10s;
 /// How long a client still shows a contact whose record has lapsed, so that a contact that has lost
 /// every supernode can attach again.

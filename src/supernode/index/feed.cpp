@@ -9,6 +9,9 @@ static_assert(2 * streams_max <= UINT16_MAX);
 /// Thirty times the mean, in about 4 MiB.
 constexpr std::size_t subscriptions_max = 300'000;
 constexpr Duration stream_idle_timeout = 3 * poll_cycle_max;
+/// A shorter queue costs less to send than a new subscription, so it is no backlog.
+constexpr std::size_t backlog_size_min = 8;
+constexpr std::size_t subscribed_users_per_update = 16;
 
 }  // namespace
 
@@ -31,6 +34,11 @@ pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link, const pb::
   subscriber.request_time = now;
   subscriber.updates.set_client(client);
   if (is_new_request) {
+    if (!subscriber.is_released ||
+        subscriber.updates.get_pending_count() <
+            std::max(backlog_size_min, subscriber.user_count / subscribed_users_per_update)) {
+      subscriber.backlog_start_time = now;
+    }
     if (std::exchange(subscriber.returned_updates, nullptr)) {
       subscriber.updates.acknowledge_batch();
     }
@@ -133,6 +141,15 @@ std::size_t Feed::count_streams_active_since(TimePoint time) const {
   return std::ranges::count_if(subscribers_, [time](const Subscriber& subscriber) {
     return subscriber.stream != StreamId{} && subscriber.request_time >= time;
   });
+}
+
+Duration Feed::get_backlog_duration(StreamId stream) const {
+  const auto entry = indexes_.find(stream);
+  if (entry == indexes_.end()) {
+    return {};
+  }
+  const Subscriber& subscriber = subscribers_[entry->second];
+  return subscriber.request_time - subscriber.backlog_start_time;
 }
 
 void Feed::mark_changed(UserId user, const Version& previous_version) {

@@ -45,6 +45,8 @@ class Feed {
   std::vector<UserId> list_users(Group group) const { return subscriptions_.list_users(group); }
   std::size_t get_stream_count() const { return indexes_.size(); }
   std::size_t count_streams_active_since(TimePoint time) const;
+  /// Returns how long the released updates of `stream` have been backlogged.
+  Duration get_backlog_duration(StreamId stream) const;
 
   /// Queues an update for each subscriber of `user`.
   void mark_changed(UserId user, const Version& previous_version);
@@ -79,6 +81,8 @@ class Feed {
     bool is_released = false;
     bool is_queued = false;
     TimePoint request_time;
+    /// Of the last request that found no backlog.
+    TimePoint backlog_start_time;
     UpdateStream updates;
     /// Those in the response to the last poll, which may be repeated.
     std::unique_ptr<pb::Updates> returned_updates;

@@ -26,6 +26,8 @@ constexpr std::size_t urgent_poller_count_min = 4;
 
 /// Not shorter, because in a cold start the next member is loading too.
 constexpr Duration loading_session_duration_mean = 2 * poll_cycle_max;
+/// A poller that has waited this long for a member with a small uplink draws another.
+constexpr Duration backlog_duration_max = 4s;
 
 bool names_supernode(const Record& record, const Address& address) {
   return std::ranges::any_of(record.body.leases,
@@ -56,7 +58,11 @@ pb::Response GroupReplica::handle_poll(TimePoint now, link::LinkId link,
     response.set_is_loading(true);
   } else {
     response = feed_.handle_subscribe(now, link, request);
-    response.set_is_overloaded(should_shed_poller(now));
+    const bool is_backlogged =
+        link != loopback_link &&
+        feed_.get_backlog_duration(StreamId{request.stream_id()}) >= backlog_duration_max &&
+        membership_.is_uplink_limited(membership_.get_own_group());
+    response.set_is_overloaded(should_shed_poller(now) || is_backlogged);
   }
   membership_.write_summary(request.roster_digest(), response);
   return response;

@@ -13,8 +13,6 @@ constexpr Duration session_lifetime_min = 3min;
 constexpr Duration session_lifetime_max = 10min;
 /// After this many members that are loading, the whole group may be new.
 constexpr std::uint32_t redirections_max = 2;
-/// Below this uplink, the survivors of a storm cannot serve every poller within the presence bound.
-constexpr std::uint32_t redirection_uplink_kbps_min = 2000;
 
 }  // namespace
 
@@ -110,7 +108,13 @@ bool GroupSessions::is_member_suitable(TimePoint now, const Session& session) co
 }
 
 void GroupSessions::open_session(TimePoint now, Session& session) {
-  session.member = membership_.select_member(now, session.group, {&session.member, 1});
+  // Gossip brings the own group's records anyway, so a subscription to itself costs no uplink.
+  const bool selects_itself = session.group == membership_.get_own_group() &&
+                              session.member != membership_.get_own_lease() &&
+                              membership_.is_uplink_limited(session.group);
+  session.member = selects_itself
+                       ? membership_.get_own_lease()
+                       : membership_.select_member(now, session.group, {&session.member, 1});
   session.subscription = Subscription(context_.random);
   messenger_.charge_handshake(now);
   session.publications = {};
@@ -166,14 +170,6 @@ bool GroupSessions::send_next(TimePoint now) {
   return true;
 }
 
-// A new member of a small group loads its table sooner than a backlogged survivor sends a whole
-// subscription. The own uplink serves as the estimate of the members' uplinks.
-bool GroupSessions::requires_loaded_member(TimePoint now, const Session& session) const {
-  return session.redirection_count < redirections_max &&
-         (context_.config.supernode.uplink_kbps >= redirection_uplink_kbps_min ||
-          membership_.list_selectable(now, session.group).size() > 2 * small_group_size);
-}
-
 void GroupSessions::send_poll(TimePoint now, Session& session) {
   // The jitter spreads the polls of sessions that were opened together.
   const Duration cycle = get_poll_cycle(session.group.depth);
@@ -185,7 +181,8 @@ void GroupSessions::send_poll(TimePoint now, Session& session) {
   pb::Subscribe& subscribe = *request.mutable_subscribe();
   subscribe.set_roster_digest(membership_.compute_digest(session.group));
   subscribe.set_requires_loaded_member(subscribe.sequence() == 0 &&
-                                       requires_loaded_member(now, session));
+                                       session.redirection_count < redirections_max &&
+                                       !membership_.is_uplink_limited(session.group));
   send_request(now, session, std::move(request));
 }
 

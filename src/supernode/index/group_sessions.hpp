@@ -69,7 +69,6 @@ class GroupSessions {
   bool is_member_suitable(TimePoint now, const Session& session) const;
   void open_session(TimePoint now, Session& session);
   void schedule_session(TimePoint now, Session& session);
-  bool requires_loaded_member(TimePoint now, const Session& session) const;
   void send_poll(TimePoint now, Session& session);
   void send_publications(TimePoint now, Session& session);
   void send_detachments(TimePoint now, Session& session);

@@ -30,6 +30,8 @@ constexpr double stream_limit_min = 48;
 constexpr Duration join_duration = 5s;
 /// Outlasts a short partition, which would otherwise merge groups only to split them again.
 constexpr Duration merge_delay = 30s;
+/// Below this uplink, the survivors of a storm cannot serve every poller within the presence bound.
+constexpr std::uint32_t large_uplink_kbps_min = 2000;
 
 constexpr Duration churn_period = 20s;
 /// Four times the churn of a pool that replaces a third of its supernodes in 20 minutes.
@@ -336,6 +338,11 @@ bool Membership::is_selectable(TimePoint now, Lease lease) const {
 bool Membership::is_in_own_group(const Address& address) const {
   const Position position = get_position(address);
   return get_own_group().contains(position) && view_.find_lease(position) != Lease{};
+}
+
+bool Membership::is_uplink_limited(Group group) const {
+  return context_.config.supernode.uplink_kbps < large_uplink_kbps_min &&
+         view_.get_roster(group.get_first()).leases.size() <= 2 * small_group_size;
 }
 
 std::optional<Lease> Membership::find_live_lease(const Record& record) const {

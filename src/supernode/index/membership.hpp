@@ -46,6 +46,9 @@ class Membership {
   std::uint32_t compute_digest(Group group) const { return view_.compute_digest(group); }
   bool is_live(Lease lease) const;
   bool is_in_own_group(const Address& address) const;
+  /// Returns whether the members' uplinks, and not the loading of new members, limit `group` in a
+  /// storm. The own uplink serves as the estimate of theirs.
+  bool is_uplink_limited(Group group) const;
   /// Returns the first live lease that `record` names.
   std::optional<Lease> find_live_lease(const Record& record) const;
   /// Returns the leases that have left the view since the last call. Some may be live again.

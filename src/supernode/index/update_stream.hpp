@@ -31,6 +31,7 @@ class UpdateStream {
   void queue_unreported_absences() { pending_.merge(unreported_); }
 
   bool is_empty() const { return pending_.empty(); }
+  std::size_t get_pending_count() const { return pending_.size(); }
   bool is_idle() const { return is_empty() && in_flight_count_ == 0; }
   bool can_send() const;
   /// Returns whether nothing is in flight, and the queued updates fill at most part of one batch.

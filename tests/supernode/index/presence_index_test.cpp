@@ -91,6 +91,51 @@ TEST_F(PresenceIndexTest, NewMembersShareThePollersOfSurvivorsWithSmallUplinks) 
   EXPECT_GE(poller_count, 80);
 }
 
+TEST_F(PresenceIndexTest, SupernodeWithASmallUplinkPollsItselfForItsOwnGroup) {
+  config.supernode.uplink_kbps = 1000;
+  add_supernodes(10);
+  network.run_for(70s);
+  for (const PresenceSupernode& supernode : supernodes) {
+    EXPECT_EQ(supernode.index.get_statistics().poller_count, 1);
+  }
+}
+
+struct AcknowledgingPoller final : PresenceNode, link::Handler {
+  using PresenceNode::PresenceNode;
+
+  void handle_message(TimePoint now, const link::Message& message) override {
+    port.send_response(now, message.request.value(), {});
+  }
+
+  link::Port port{links, link::Channel::presence_index, *this};
+};
+
+TEST_F(PresenceIndexTest, MemberWithASmallUplinkShedsABackloggedPoller) {
+  config.supernode.uplink_kbps = 20;
+  add_supernodes(1);
+  presence::pb::Request request;
+  presence::pb::Subscribe& subscribe = *request.mutable_subscribe();
+  subscribe.set_stream_id(1);
+  presence::VersionListWriter added(*subscribe.mutable_added());
+  for (int index = 0; index < 70; ++index) {
+    added.append_version(add_device("user" + std::to_string(index)).ticket.claims.user, {});
+  }
+  network.run_for(2min);
+  AcknowledgingPoller poller(*this, allocate_address(), "poller");
+  std::vector<bool> overloads;
+  for (int sequence = 0; sequence < 3; ++sequence) {
+    subscribe.set_sequence(sequence);
+    poller.port.send_request(
+        network.now, poller.port.connect(network.now, pool[0]), link::Channel::presence_index,
+        wire::serialize_message(request), 1s, [&](TimePoint, std::optional<ByteView> payload) {
+          overloads.push_back(presence::parse_response(payload).value().is_overloaded());
+        });
+    subscribe.clear_added();
+    network.run_for(2500ms);
+  }
+  EXPECT_THAT(overloads, testing::ElementsAre(false, false, true));
+}
+
 TEST(PresenceLoadTest, MemberLoadsUntilItHoldsAsManyRecordsAsItsNeighbors) {
   TimePoint now;
   presence::LoadTracker load(now);
