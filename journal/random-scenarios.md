@@ -147,13 +147,59 @@ was a wrong guess: the attachment class was already dropping datagrams.
 The 13 mixed runs with uplinks under 1,700 kbit/s failed 6.3% of their calls. The worst four mixed runs (218,
 246, 247, 229; 15-24%) each have faults of the whole directory that add up to 12-15 s of the 90.
 
+## Presence lag on small uplinks
+
+Storm seed 4032 (1,097 kbit/s, 60% of the supernodes restart) had a maximum lag of 41 s at 087bbe6, and
+60-85 s in later builds. Temporary counters showed two phases. For about 15 s, call setup and attaches fill
+the uplinks, and the index sends little but responses and retransmissions. Then it works off a backlog for
+35-45 s. Since 45afe5f pollers passed over loading members, so survivors had up to 14 pollers beside 200-350
+clients, while the new members had none.
+
+Maximum lag in seconds, one run each. 4032.1 is that seed's `scenario.toml` run with `--seed 1`, and so on.
+Unrelated changes move a figure by 10-15 s, so only a gain in every column counts.
+
+| Version | 4032.1 | 4032.2 | 3043.1 | 3043.2 |
+|---|---|---|---|---|
+| Before | 59 | 54 | 41 | 48 |
+| A: pollers accept loading members | 55 | 43 | 48 | 38 |
+| B: a member sheds a poller after a backlog of 4 s | 67 | 50 | 55 | 52 |
+| B, and a shed poller accepts a loading member | 57 | 43 | 48 | 49 |
+| That, and C: a supernode polls itself for its own group | 50 | 40 | 42 | 34 |
+| A and C | 62 | 46 | 43 | |
+| D: no records to clients that change only leases | 61 | 48 | 43 | |
+| A and D | 50 | 42 | 48 | |
+| Not kept: groups split at 8 members | Never shown | 51 | 43 | |
+| Not kept: table transfers use only spare budget in a storm too | 74 | 60 | 50 | |
+| Not kept: D, and more turns for publications and clients | 60 | 48 | 76 | |
+| Kept: A, B, C and D | 49 | 34 | 36 | |
+
+Seed 4032 itself had 53 s and 69 s in two builds with A and D, and 51 s with all four. A, B and C apply only
+under 2,000 kbit/s and in small groups: a large table loads slowly (presence-scale.md), and they were not
+measured on larger uplinks. B alone was the first guess, and wrong: the pollers moved among the survivors.
+
+Three of these runs showed a wrong presence until their end. Each was a separate fault:
+
+| Fault | Test |
+|---|---|
+| Both reports of a crash reached members that did not yet hold the record, which then stayed live | `DetachmentAppliesToARecordThatArrivesLate` |
+| A loading member omitted a missing record, and did not report it after the load | `RecordLostWithItsGroupIsReportedMissingAfterTheLoad` |
+| A report of a missing record was never withdrawn. The trace points to late copies of two subscriptions, which reopened each other's streams | `LateCopyOfASubscriptionDoesNotReopenAReplacedStream` |
+
+Afterwards, 43 storms with uplinks under 1,700 kbit/s were taken from the new seeds 5001-5300:
+
+| Version | Runs that break a promise | Maximum lag: median run, worst run | Mean of the failure rates |
+|---|---|---|---|
+| A and D, before the third fix | 0 of 43 | 25 s, 55 s | 0.53% |
+| 0077c7f | 0 of 43 | 22 s, 37 s | 0.31% |
+
+At 2e23ae1, which has D and the three fixes, `sharp-storm`, `cascade` and `cold-start` passed at 4,000 clients,
+with maximum lags of 26, 33 and 44 s. The shortened `patch-morning` of presence-scale.md, at 20,000 clients, had
+at most 404 kbit/s of control traffic, a mean of 104, and a maximum lag of 24 s.
+
 ## Left to do
 
-- **Storm seed 4032 breaks `presence_lag`**, with 29 violations and a maximum of 71 s: 60% of the supernodes
-  restart, on uplinks of 1,097 kbit/s. It is a regression. The maximum is 41 s at 087bbe6, 53 s with only the
-  changes up to the shorter call setup, and 60-71 s in four later builds with changes to the index too. The
-  cause is not known. Seed 3043 (1,081 kbit/s) had 34 s at 087bbe6, broke the promise in its batch, and had 52 s
-  and 45 s in later builds.
+- Seed 4032 keeps `presence_lag` by 9 s, which is within the variation between builds. Near 1 Mbit/s the
+  loss of most of a pool can still break it.
 - After the loss of most of a pool with uplinks near 1 Mbit/s, orphans need up to 15-25 s, and a few relayed
   calls are silent for over 10 s.
 - Standby packets, redundant audio among them, share the call setup class with signals, and still fill it.
