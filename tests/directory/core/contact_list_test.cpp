@@ -120,7 +120,8 @@ TEST_F(ContactListTest, AdditionToFullListIsRefusedAlthoughItsRequestThenRemoves
   std::vector<ErrorCode> errors;
   // The first is sent alone.
   for (int count = 0; count < 2; ++count) {
-    ann.get_session().change_list(network.now, CommandKind::add_contact, "bob",
+    ann.get_session().change_list(
+        network.now, CommandKind::add_contact, "bob",
         [&](TimePoint, const auto& result) { errors.push_back(result.error().code); });
   }
   EXPECT_TRUE(change_list(ann, CommandKind::remove_contact, names.front()));
