@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "cli/scenario_arguments.hpp"
 #include "harness/report/evaluation.hpp"
 
 namespace cedarline::cli {
@@ -44,6 +45,10 @@ void add_check_command(CLI::App& app) {
   add_compare_option(*command, arguments->options.comparison);
   command->add_option("--faults", arguments->options.fault_file,
                       "A TOML file of the faults that were applied to the run from outside");
+  add_duration_option(
+      *command, "--clock-error", {0s, 10s},
+      [arguments](Duration bound) { arguments->options.clock_error_bound_min = bound; },
+      "Raise the bound on the error of each host's wall clock to this value");
   command->callback([arguments] { run_check(*arguments); });
 }
 

@@ -59,6 +59,15 @@ def test_exit_status_follows_the_verdict(tmp_path: Path) -> None:
     assert report["samples"]["call_failure_rate"] == 1
 
 
+def test_clock_error_option_raises_the_bound_in_the_merged_history(tmp_path: Path) -> None:
+    history = write_history(tmp_path / "run", "run", 1)
+    result = run_cedarline("check", history, "--clock-error", "150ms", "--out", tmp_path / "output")
+    assert result.returncode == 0
+    text = subprocess.check_output(["zstdcat", tmp_path / "output/history.jsonl.zst"], text=True)
+    [host] = json.loads(text.splitlines()[0])["merged_hosts"]
+    assert host["clock_error_bound_ns"] == 150_000_000
+
+
 def test_damaged_history_is_named_and_kept(tmp_path: Path) -> None:
     history = tmp_path / "history.jsonl.zst"
     history.write_text("not a zstd stream")

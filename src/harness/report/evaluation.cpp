@@ -86,9 +86,13 @@ int Evaluation::write_reports(std::ostream& output) {
 int evaluate_histories(const std::vector<std::filesystem::path>& inputs,
                        const EvaluationOptions& options, std::ostream& output) {
   HistoryMerger merger(inputs);
-  Evaluation evaluation(merger.get_header(), options);
+  HistoryHeader header = merger.get_header();
+  for (HostClock& clock : header.merged_hosts) {
+    clock.error_bound = std::max(clock.error_bound, options.clock_error_bound_min);
+  }
+  Evaluation evaluation(header, options);
   if (options.fault_file) {
-    ExternalFaultSink sink(*options.fault_file, merger.get_header(), evaluation);
+    ExternalFaultSink sink(*options.fault_file, header, evaluation);
     merger.copy_records(sink);
   } else {
     merger.copy_records(evaluation);

@@ -20,6 +20,8 @@ struct EvaluationOptions {
   std::optional<std::filesystem::path> comparison;
   /// For evaluate_histories: the file of an ExternalFaultSink.
   std::optional<std::filesystem::path> fault_file;
+  /// For evaluate_histories: raises each host's recorded clock error bound to this value.
+  Duration clock_error_bound_min{};
 };
 
 /// Checks a stream of records and writes it as a history, on threads of its own.

@@ -43,6 +43,19 @@ TEST_F(CallContinuity, OnlyAnEarlierInterruptionOfAnEndExcusesTheDrop) {
   expect_metric("dropped_calls", 0, 1);
 }
 
+TEST_F(CallContinuity, ConnectionBeforeTheAnswerBeyondTheClockBoundsInvalidatesTheRun) {
+  constexpr CallId remote_call{2};
+  use_two_hosts();
+  add_record(-10s, 4, record::Started{.user = 4, .cause = StartCause::initial, .host = 1});
+  add_record(-9s, 4, record::SignedIn{Epoch{1}});
+  add_ring(10s, 3, {remote_call, 4, CallPurpose::traffic});
+  add_record(11s, 3, record::CallConnected{remote_call});
+  add_record(11100ms, 4, record::CallCommandSent{remote_call, CommandKind::answer});
+  expect_pass();
+  records.back().time = 11101ms;
+  expect_invalid("clocks differ by at least 0.101 s");
+}
+
 TEST_F(CallContinuity, SilenceOverTenSecondsIsADrop) {
   add_record(30s, 0, record::AudioGap{call, 10'000});
   expect_pass();
