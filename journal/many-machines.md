@@ -89,3 +89,24 @@ records. That run also watched 29,561 presence pairs.
 - **Single cores were too few.** Ten machines had lagged by at most 0.33 s, which was a poor guide. On
   one of the lagging machines, the tunnel's processes had used about twice the CPU time of the peers.
   The sixfold rise in control traffic during the partition is traced in [partitions.md](partitions.md).
+
+The first run's figures (ae2eb91, media in every call): invalid, with five machines 6 to 10 s behind; 8 of
+5,916 calls failed; time to callable p99 2.66 s and p99.9 22.1 s; audio gap p99 6.8 s; one presence never
+shown; 10 late sign-in replies and 2 late dial replies.
+
+## The second run on 100 machines
+
+It had the same faults, the changes of [swarm-cost.md](swarm-cost.md) and [partitions.md](partitions.md),
+and media in 12% of the calls, which is each machine's load at the full size. The gains of these three were
+not measured apart. The worst lag fell from 10 s to 0.9 s, and no call failed.
+
+**The checker reported two dropped calls that were not.** In both, one end recorded `remote_hung_up` 110 to
+120 ms before the other end's user hung up. The first guess was clock drift over the run, but the difference
+was already there when the calls began. Half the difference between the median answer-to-connected delays in
+a machine's two directions estimates its offset: one machine was 129 ms behind, and held an end of both
+calls. Two more were 79 and 64 ms behind, and the rest within 45 ms. The run had declared 50 ms, and nothing
+checked that. A connection that precedes its answer by more than the bounds now invalidates a run; here the
+largest was 168 ms. With a bound of 150 ms, no promise has a violation or an unordered event. Correcting
+the times by the estimated offsets was not built.
+
+The peak of the control traffic rose, from 1,719 to 2,478 kbit/s.

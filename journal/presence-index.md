@@ -25,12 +25,26 @@ is all of a supernode's control traffic; its maximum is over 10 s samples.
 | 60,000 | Groups | 20.4 s | 31.1 s | 0 of 15,875 | 404 | 1,380 |
 | 60,000 | Pairwise | 33.4 s | Not shown by the end | 13 of 15,839 | 485 | 1,426 |
 
-The 13 violations were not traced to a cause. Neither design was run at a million clients.
+The 13 violations were not traced to a cause.
+
+Commit b3f2fd7 restores the switch on a later index. These are single runs of `patch-minute`, which has
+`patch-morning`'s rate of restarts, with `--media-sample 0.002`:
+
+| Clients | Design | Lag p99 | Lag max | Violations | Mean kbit/s | Max kbit/s | Failed calls |
+|---|---|---|---|---|---|---|---|
+| 20,000 | Groups | 12.0 s | 16.0 s | 0 | 148 | 380 | 0 of 180 |
+| 20,000 | Pairwise | 12.7 s | 20.5 s | 0 | 136 | 359 | 0 of 180 |
+| 1,000,000 | Groups | 19.2 s | 22.7 s | 0 of 2,154 | 170 | 773 | 0 of 9,160 |
+| 1,000,000 | Pairwise | Not shown by the end | The same | 180 of 4,104 | 802 | 4,468 | 8 of 9,161 |
+
+The first violations at a million date from the start of the measured period, so pairwise had not cleared
+the warm-up's backlog. The uplink budget and the other tuning were those of the groups, which is unfair to
+pairwise's lag but does not explain its traffic.
 
 ## Decision
 
-Groups. Pairwise sends less with 100 supernodes, because it replicates little, but more with 300,
-and its tail is longer at both sizes. An estimate for 40,000 supernodes: each has a subscription with
+Groups. Pairwise sends less with 100 supernodes, because it replicates little, but more with 300
+and 4.7 times as much with 5,400. Its tail is longer at every size. An estimate for 40,000 supernodes: each has a subscription with
 about 8,600 homes, whose keepalives alone (160 bytes in 10 s) take 1.1 Mbit/s; 512 groups take
 65 kbit/s.
 

@@ -38,4 +38,15 @@ not read as the whole record.
 
 [supernode-cpu.md](supernode-cpu.md) isolates the loop in the simulator, and adds
 admission by measured processing delay.
-[swarm-cost.md](swarm-cost.md) continues with the changes that made these runs cheaper.
+[swarm-cost.md](swarm-cost.md) continues with the changes that made these runs cheaper. With them, at
+0864a7a unless noted:
+
+| Set-up | Runs | Result |
+|---|---|---|
+| Six runs at a time on 18 to 22 cores, the other cores busy | 3 `flaky-pool`, 3 `cascade` | `flaky-pool` passed. `cascade` lagged by 3.4, 6.6 and 12 s; the first run was invalid and the others were stopped. |
+| A new run every 130 to 185 s on 24 cores, beside low-priority work | 3 each of `cascade` (the same seeds), `cold-start` and `retry-flood` | Eight passed. `cold-start` seed 5 met its expectations but was invalid: 1.8 s of lag and five late dial replies. |
+| Alone during its peak, at da6ff93 | `cold-start` seed 5 | Passed |
+
+A run now averages 3.3 to 4.3 cores. Sizing by that mean was wrong a third time. The virtual cores also slow
+each other: the peak of `cold-start` lagged by 1.2 to 1.8 s on 24 cores while 8 others were busy, and by
+under 0.1 s alone.
