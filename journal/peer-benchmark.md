@@ -107,7 +107,7 @@ and retries made 19-22 datagrams per call; the generators now wait until their u
 Left to try: permits from a leader lease instead of the log, and a flag in the session table for an empty
 block list, which would save a permit's RocksDB read.
 
-## Sign-ins
+## Sign-ins at `b37f18a`
 
 A resume takes 25.4 µs, 2.3 times its estimated roofline: 19.0 in the replicas and 6.4 in etcd. The
 target is 18.5 µs. A password sign-in takes 165 µs, twice its roofline: 125 in the replicas and 39 in
@@ -116,3 +116,45 @@ etcd.
 Under overload on one core, a request costs 14 µs on average, so 72,000 a second leave time to grant
 only 5,000. `sendmmsg` and `recvmmsg` have 41% of that profile and libsodium 9%. Dropping requests
 would raise the goodput, and break the promise of an answer within 5 s.
+
+## Before and after the speed work
+
+`087bbe6` and `042e402` ran alternately on one idle machine: three rounds each of the measurements of
+`python3 -m bench`, with a process for each path. Figures are µs per operation; each ratio is of medians,
+against the peer's runs in the same rounds.
+
+| Path | `087bbe6` | `042e402` | Change of the median | Ratio to the peer, before and after |
+|---|---|---|---|---|
+| `resume` | 24.7, 26.5, 22.7 | 19.6, 17.1, 17.7 | -28% | 1.51, 2.15 |
+| `password_sign_in` | 158, 167, 163 | 126, 122, 126 | -23% | 4.25, 6.08 |
+| `call_setup` | 1,002, 945, 1,052 | 126, 120, 137 | -87% | 0.17, **1.31** |
+| The same, by a caller that has just started | 10,190, 12,125, 11,464 | 3,267, 2,641, 3,016 | -74% | |
+| `relay` | 7.37, 7.10, 7.29 | 7.25, 8.30, 6.89 | None | 1.96, 1.83 |
+| Overload: share granted | 5.0%, 9.9%, 8.4% | 56%, 63%, 53% | | |
+
+**Each commit ran its own benchmark, and the method changed between them**, so these are not the product's
+gains alone:
+
+- Calls went from an open loop of 2,000 a second (150 for callers that have just started) on twelve supernodes
+  to a closed loop on three, which reached about 21,000 (550). That spreads the log's cost and the wake-ups over
+  more calls. A relayed call still sends about as many datagrams as every call did before, and takes 371 µs. That
+  suggests, as an estimate, a factor of about 3 from the protocol and 2.7 from the method and the other changes.
+- The sign-in generator has 8 threads instead of 4 and reads its sockets on a timer, so the replicas no longer
+  pay for waking it. Kamailio still pays for waking SIPp. Those wake-ups were at most 6% of the replicas' profile
+  on three cores, which is most of the margin by which `resume` meets its target. Their share of the gain under
+  overload was not measured.
+
+| Median run, µs | Supernodes | Replicas | etcd | Left to the roofline | Left to the target |
+|---|---|---|---|---|---|
+| `resume` | | 18.1 to 15.6 | 6.5 to 2.1 | 7 | Met by 1.4; **the worst run misses by 0.6** |
+| `password_sign_in` | | 124 to 111 | 40 to 15 | 66 | Met by 256 |
+| `call_setup` | 533 to 78 | 184 to 37 | 285 to 11 | 80 | **43** |
+| `relay` | 7.29 to 7.25 | | | 1.3 | Met by 1.05; the worst run is at the target |
+
+The targets here follow from the peer's median. About two thirds of the sign-ins' gain is in etcd (log-cost.md).
+A call's supernodes alone take nearly all of its target of 82 µs, so cheaper permits alone would hardly reach it.
+In the second round coturn had its best run and the relay its worst, a ratio of **1.39**.
+
+Refusals at the fixed rates vary between runs. `087bbe6` refused 8.8%, 8.0% and 0% of the resumes, and `042e402`
+none. `042e402` refused 9.2% of the password sign-ins in one run, with its cores about half busy, and `087bbe6`
+none. The cause was not investigated.
