@@ -77,6 +77,20 @@ accounts took under 20 s and left 2.5 GB on disk. The 96 shards opened their lis
 743 MiB before most peers had started. A shard of the quarter, which has the same size, held up to 5,400
 descriptors. Checking the quarter's 860,000 records took 2.3 s and 74 MiB.
 
+## The full size
+
+The quarter was a poor guide to the warm-up, because it quartered the load on replicas that stayed whole. With
+`--warm-up 175s --directory-cores 5`, starts peak at 3,000 a second. Each replica's one front-end thread
+saturated, and its profile was mostly RocksDB reads: a first start reads its list, which reads the account of
+each contact. Admission then held the tier at about 650 sign-ins a second, with retry slots up to 3 minutes
+away, and 128,690 clients were attached when the measured period began. That run was stopped. A simulation
+shared the machine with it.
+
+With `--warm-up 400s --directory-cores 6`, the replicas kept up with the peak of 1,200 a second, at 0.8 to 1.0
+core each. So overload had cost nearly half of the goodput, as in docs/directory-performance.md. A warm-up
+under 3 minutes needs cheaper list reads, such as a compact table of what a page needs from each contact. That
+was not tried.
+
 ## 20,000 clients, with the default options
 
 | Scenario | Before | After |
