@@ -39,8 +39,10 @@ Link& Connections::connect(TimePoint now, const Address& address) {
   if (Link* link = links_.find_initiated_link(address)) {
     return *link;
   }
-  return links_.add_link(
-      {.remote = {address}, .is_initiator = true, .receive_time = now, .send_time = now});
+  return links_.add_link({.remote = {address},
+                          .is_initiator = true,
+                          .receive_time = now,
+                          .initiator = {.send_time = now}});
 }
 
 void Connections::erase_idle_links(TimePoint now) {
@@ -52,13 +54,14 @@ void Connections::erase_idle_links(TimePoint now) {
   const Duration timeout = dependencies_.accepts_links ? link_idle_timeout : nat_timeout_min;
   links_.erase_links([&](const Link& link) {
     if (now - link.receive_time < timeout ||
-        (link.is_initiator && now - link.send_time < timeout)) {
+        (link.is_initiator && now - link.initiator.send_time < timeout)) {
       return false;
     }
     if (!link.is_initiator) {
-      path_challenges_.erase(link.id);
-      --accepted_link_count_;
-      anonymous_link_count_ -= link.has_remote_session ? 0 : 1;
+      ResponderState& responder = responder_.get_mutable();
+      responder.path_challenges.erase(link.id);
+      --responder.accepted_link_count;
+      responder.anonymous_link_count -= link.has_remote_session ? 0 : 1;
     }
     return true;
   });
@@ -72,7 +75,7 @@ void Connections::handle_unanswered_request(TimePoint now, Link& link) {
 }
 
 bool Connections::prepare_to_send(TimePoint now, Link& link) {
-  if (link.is_initiator && now - link.send_time >= link_idle_timeout - 1s) {
+  if (link.is_initiator && now - link.initiator.send_time >= link_idle_timeout - 1s) {
     links_.reset_link(link);  // The responder may have forgotten it.
   }
   if (link.state == Link::State::idle) {
@@ -81,7 +84,7 @@ bool Connections::prepare_to_send(TimePoint now, Link& link) {
   if (link.state != Link::State::awaiting_cookie) {
     return true;
   }
-  if (link.hello_count == 0 || now - link.send_time >= hello_interval_min) {
+  if (link.hello_count == 0 || now - link.initiator.send_time >= hello_interval_min) {
     send_hello(now, link);
   }
   return false;
@@ -102,7 +105,7 @@ void Connections::send_hello(TimePoint now, Link& link) {
     }
   }
   link.hello_count = std::min<std::uint8_t>(link.hello_count + 1, confirmed_udp_hello_count);
-  link.send_time = now;
+  link.initiator.send_time = now;
 }
 
 void Connections::send_notice(const Endpoint& destination, DatagramType type,
@@ -114,11 +117,13 @@ void Connections::send_notice(const Endpoint& destination, DatagramType type,
 
 void Connections::send_frame(TimePoint now, Link& link, ByteView frame,
                              TrafficClass traffic_class) {
-  link.send_time = now;
+  if (link.is_initiator) {
+    link.initiator.send_time = now;
+  }
   if (link.state == Link::State::opening) {
     wire::Writer open;
     write_prefix(open, DatagramType::open, link.connection_id);
-    open.write(link.cookie, static_cast<std::uint8_t>(ticket_ != nullptr));
+    open.write(link.initiator.cookie, static_cast<std::uint8_t>(ticket_ != nullptr));
     if (ticket_ != nullptr) {
       crypto::write_ticket(open, *ticket_);
     } else {
@@ -157,12 +162,15 @@ std::uint64_t Connections::compute_cookie(TimePoint time, const Endpoint& source
 
 bool Connections::try_accept_hello(TimePoint now, Protocol protocol) {
   const bool is_udp = protocol == Protocol::udp;
-  return (is_udp ? udp_hello_limiter_ : tcp_hello_limiter_)
-      .try_consume(now, {.units_per_second = is_udp ? hello_rate_ : hello_rate_ / 4,
-                         .burst_units = hello_rate_});
+  ResponderState& responder = responder_.get_mutable();
+  return (is_udp ? responder.udp_hello_limiter : responder.tcp_hello_limiter)
+      .try_consume(now,
+                   {.units_per_second = is_udp ? responder.hello_rate : responder.hello_rate / 4,
+                    .burst_units = responder.hello_rate});
 }
 
-bool Connections::derive_keys(Link& link, const crypto::PublicKey& remote_key) const {
+bool Connections::derive_keys(Link& link, std::uint64_t cookie,
+                              const crypto::PublicKey& remote_key) const {
   const crypto::Suite& suite = dependencies_.suite;
   const auto secret = suite.compute_shared_secret(dependencies_.exchange_keys, remote_key);
   if (!secret) {
@@ -170,7 +178,7 @@ bool Connections::derive_keys(Link& link, const crypto::PublicKey& remote_key) c
   }
   const crypto::PublicKey& local_key = dependencies_.exchange_keys.public_key;
   wire::Writer transcript;
-  transcript.write(link.connection_id, link.cookie, link.is_initiator ? local_key : remote_key,
+  transcript.write(link.connection_id, cookie, link.is_initiator ? local_key : remote_key,
                    link.is_initiator ? remote_key : local_key);
   link.key = suite.derive_key(*secret, "link", transcript.get_view());
   link.sent_packet_count = 0;
@@ -248,15 +256,15 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
 
 void Connections::handle_cookie(TimePoint now, const Endpoint& source, Link& link,
                                 wire::Reader& reader) {
-  link.cookie = reader.read<std::uint64_t>();
+  link.initiator.cookie = reader.read<std::uint64_t>();
   const auto remote_key = reader.read<crypto::PublicKey>();
-  if (!reader.is_complete() || !derive_keys(link, remote_key)) {
+  if (!reader.is_complete() || !derive_keys(link, link.initiator.cookie, remote_key)) {
     ++dependencies_.drops.malformed;
     return;
   }
   // The first exchange over TCP includes the connection's own handshake.
   if (link.hello_count == 1 && source.protocol == Protocol::udp) {
-    link.rtt.add_sample(now - link.send_time);
+    link.rtt.add_sample(now - link.initiator.send_time);
   }
   link.remote = source;
   link.state = Link::State::opening;
@@ -283,13 +291,14 @@ void Connections::handle_open(TimePoint now, const Endpoint& source, ConnectionI
       send_notice(source, DatagramType::cookie_rejected, connection_id);
       return;
     }
-    if (accepted_link_count_ >= accepted_links_max ||
-        (!ticket && anonymous_link_count_ >= anonymous_links_max) ||
-        !open_limiter_.try_consume(now, open_rate)) {
+    ResponderState& responder = responder_.get_mutable();
+    if (responder.accepted_link_count >= accepted_links_max ||
+        (!ticket && responder.anonymous_link_count >= anonymous_links_max) ||
+        !responder.open_limiter.try_consume(now, open_rate)) {
       return;
     }
-    Link candidate{.remote = source, .connection_id = connection_id, .cookie = cookie};
-    if (!derive_keys(candidate, remote_key) ||
+    Link candidate{.remote = source, .connection_id = connection_id, .remote_session = {}};
+    if (!derive_keys(candidate, cookie, remote_key) ||
         (ticket &&
          !crypto::verify_ticket(dependencies_.suite, dependencies_.ticket_keys, *ticket))) {
       ++dependencies_.drops.unauthenticated;
@@ -303,9 +312,9 @@ void Connections::handle_open(TimePoint now, const Endpoint& source, ConnectionI
       candidate.has_remote_session = true;
       candidate.remote_session = SessionId{ticket->claims.user, ticket->claims.epoch};
     } else {
-      ++anonymous_link_count_;
+      ++responder.anonymous_link_count;
     }
-    ++accepted_link_count_;
+    ++responder.accepted_link_count;
     link = &links_.add_link(candidate);
   } else if (!decrypt_packet(*link, reader, frame)) {
     return;
@@ -351,7 +360,7 @@ void Connections::handle_frame(TimePoint now, const Endpoint& source, Link& link
                response.write(FrameType::path_response, reader.read<PathToken>()).get_view());
   } else if (type == FrameType::path_response) {
     // A wrong token ends the challenge too, so each token can be guessed once.
-    if (const auto challenge = path_challenges_.extract(link.id);
+    if (const auto challenge = responder_.get_mutable().path_challenges.extract(link.id);
         challenge && reader.read<PathToken>() == challenge.mapped().token) {
       link.remote = challenge.mapped().endpoint;
     }
@@ -361,7 +370,7 @@ void Connections::handle_frame(TimePoint now, const Endpoint& source, Link& link
 }
 
 void Connections::challenge_path(const Endpoint& source, Link& link) {
-  const auto [entry, is_new] = path_challenges_.try_emplace(link.id);
+  const auto [entry, is_new] = responder_.get_mutable().path_challenges.try_emplace(link.id);
   PathChallenge& challenge = entry->second;
   if (is_new || challenge.endpoint != source) {
     challenge = {source, dependencies_.random.draw_bytes<sizeof(PathToken)>()};

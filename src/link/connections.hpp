@@ -6,6 +6,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/lazy.hpp"
 #include "base/node.hpp"
 #include "base/rate_limiter.hpp"
 #include "crypto/ticket.hpp"
@@ -13,7 +14,7 @@
 
 namespace cedarline::link {
 
-/// Accepted links cost about 230 bytes each. Past a limit, handshakes are dropped.
+/// Accepted links cost about 150 bytes each. Past a limit, handshakes are dropped.
 inline constexpr std::size_t accepted_links_max = 32'768;
 inline constexpr std::size_t anonymous_links_max = 4096;
 
@@ -46,7 +47,9 @@ class Connections {
   void set_ticket(const crypto::Ticket* ticket);
 
   /// Limits the hellos that are answered over UDP; TCP gets a quarter as many again.
-  void set_hello_rate(float hellos_per_second) { hello_rate_ = hellos_per_second; }
+  void set_hello_rate(float hellos_per_second) {
+    responder_.get_mutable().hello_rate = hellos_per_second;
+  }
 
   /// References to links stay valid until the next handle_datagram or erase_idle_links.
   Link& connect(TimePoint now, const Address& address);
@@ -77,6 +80,18 @@ class Connections {
     PathToken token{};
   };
 
+  /// What only a peer that accepts links needs.
+  struct ResponderState {
+    absl::btree_map<LinkId, PathChallenge> path_challenges;
+    std::uint32_t accepted_link_count = 0;
+    std::uint32_t anonymous_link_count = 0;
+    RateLimiter open_limiter;
+    /// Separate, so that forged UDP sources cannot keep a peer from connecting over TCP.
+    RateLimiter udp_hello_limiter;
+    RateLimiter tcp_hello_limiter;
+    float hello_rate = 10'000;
+  };
+
   void send_hello(TimePoint now, Link& link);
   void send_notice(const Endpoint& destination, DatagramType type, ConnectionId connection_id);
   void send_packet(Link& link, const Endpoint& destination, wire::Writer& datagram, ByteView frame,
@@ -84,7 +99,7 @@ class Connections {
   std::uint64_t compute_cookie(TimePoint time, const Endpoint& source,
                                ConnectionId connection_id) const;
   bool try_accept_hello(TimePoint now, Protocol protocol);
-  bool derive_keys(Link& link, const crypto::PublicKey& remote_key) const;
+  bool derive_keys(Link& link, std::uint64_t cookie, const crypto::PublicKey& remote_key) const;
 
   void handle_responder_datagram(TimePoint now, const Endpoint& source, DatagramType type,
                                  ConnectionId connection_id, wire::Reader& reader);
@@ -102,14 +117,7 @@ class Connections {
   const crypto::Ticket* ticket_ = nullptr;
   crypto::ShortKey cookie_key_;
   LinkSet links_;
-  absl::btree_map<LinkId, PathChallenge> path_challenges_;
-  std::uint32_t accepted_link_count_ = 0;
-  std::uint32_t anonymous_link_count_ = 0;
-  RateLimiter open_limiter_;
-  /// Separate, so that forged UDP sources cannot keep a peer from connecting over TCP.
-  RateLimiter udp_hello_limiter_;
-  RateLimiter tcp_hello_limiter_;
-  float hello_rate_ = 10'000;
+  Lazy<ResponderState> responder_;
   TimePoint next_sweep_time_;
   TimePoint udp_confirmation_expiry_;
 };

@@ -23,6 +23,11 @@ struct Link {
     established,
   };
 
+  struct InitiatorState {
+    TimePoint send_time;
+    std::uint64_t cookie;
+  };
+
   std::optional<SessionId> get_remote_session() const {
     return has_remote_session ? std::optional(remote_session) : std::nullopt;
   }
@@ -36,17 +41,19 @@ struct Link {
   bool has_remote_session : 1 = false;
   ConnectionId connection_id{};
   TimePoint receive_time;
-  TimePoint send_time;
   RttEstimator rtt;
-  std::uint64_t cookie = 0;
   std::uint64_t sent_packet_count = 0;
   crypto::ReplayWindow replay_window;
   /// Of both directions, whose nonces are disjoint.
   crypto::Key key{};
-  SessionId remote_session;
+  /// `is_initiator` selects the member.
+  union {
+    InitiatorState initiator{};
+    SessionId remote_session;
+  };
 };
 
-static_assert(sizeof(Link) <= 128, "a link must fit in two cache lines");
+static_assert(sizeof(Link) <= 112, "a simulation holds about ten links for each client");
 
 /// A peer's links. A client's few are searched linearly; hash tables exist only while there are
 /// many. A reference to a link is valid until the link is erased.

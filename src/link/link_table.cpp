@@ -45,7 +45,7 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
     return;
   }
   if (!connections_.prepare_to_send(now, *link)) {
-    awaiting_handshake_.emplace(link->id, request_id);
+    awaiting_handshake_.get_mutable().emplace(link->id, request_id);
     return;
   }
   if (!transmission.is_request) {
@@ -55,7 +55,7 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   }
   if (transmission.attempt == 0) {
     transmission.first_send_time = now;
-  } else if (Handler* handler = handlers_[to_underlying(transmission.source)]) {
+  } else if (Handler* handler = handlers_.find_handler(transmission.source)) {
     handler->handle_retransmission(now, transmission.payload.size());
   }
   transmission.last_send_time = now;
@@ -67,10 +67,17 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
                           get_traffic_class(transmission.destination));
 }
 
+void LinkTable::stop_awaiting_handshake(LinkId link, std::uint32_t request_id) {
+  if (awaiting_handshake_.is_allocated()) {
+    awaiting_handshake_.get_mutable().erase({link, request_id});
+    awaiting_handshake_.reset_if_empty();
+  }
+}
+
 ResponseCallback LinkTable::finish_transmission(std::uint32_t request_id) {
   auto entry = transmissions_.extract(request_id);
   timers_.erase({entry.mapped()->timer, request_id});
-  awaiting_handshake_.erase({entry.mapped()->link, request_id});
+  stop_awaiting_handshake(entry.mapped()->link, request_id);
   return std::move(entry.mapped()->callback);
 }
 
@@ -95,11 +102,13 @@ void LinkTable::handle_timeout(TimePoint now) {
 
 void LinkTable::handle_link_writable(TimePoint now, Link& link) {
   while (true) {
-    const auto entry = awaiting_handshake_.lower_bound({link.id, 0});
-    if (entry == awaiting_handshake_.end() || entry->first != link.id) {
+    const auto entry = awaiting_handshake_->lower_bound({link.id, 0});
+    if (entry == awaiting_handshake_->end() || entry->first != link.id) {
       return;
     }
-    send_transmission(now, awaiting_handshake_.extract(entry).value().second);
+    const std::uint32_t request_id = entry->second;
+    stop_awaiting_handshake(link.id, request_id);
+    send_transmission(now, request_id);
   }
 }
 
@@ -139,7 +148,7 @@ bool LinkTable::handle_frame(TimePoint now, Link& link, FrameType type, wire::Re
     handle_response(now, link, *message.request, message.payload);
   } else if (!link.is_initiator && !link.has_remote_session && channel != Channel::tunnel_server) {
     ++drops_.unauthenticated;
-  } else if (Handler* handler = handlers_[to_underlying(channel)]) {
+  } else if (Handler* handler = handlers_.find_handler(channel)) {
     current_request_ = message.request ? &*message.request : nullptr;
     handler->handle_message(now, message);
     current_request_ = nullptr;

@@ -1,7 +1,6 @@
 // The upper half of the link layer: channels, requests and retransmission.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <utility>
 
@@ -9,6 +8,7 @@
 #include <absl/container/btree_set.h>
 
 #include "link/connections.hpp"
+#include "link/handler_table.hpp"
 
 namespace cedarline::link {
 
@@ -62,6 +62,7 @@ class LinkTable final : public Node, private Connections::Owner {
   void send_message(TimePoint now, Link& link, Channel destination, ByteView payload);
   void start_transmission(TimePoint now, Transmission transmission);
   void send_transmission(TimePoint now, std::uint32_t request_id);
+  void stop_awaiting_handshake(LinkId link, std::uint32_t request_id);
   /// Removes the transmission and returns its callback.
   ResponseCallback finish_transmission(std::uint32_t request_id);
   void handle_response(TimePoint now, Link& link, const RequestHandle& request, ByteView payload);
@@ -71,11 +72,11 @@ class LinkTable final : public Node, private Connections::Owner {
 
   Connections connections_;
   DropCounters& drops_;
-  std::array<Handler*, channel_count> handlers_{};
+  HandlerTable handlers_;
   /// Unlike a hash table, a B-tree takes no memory while it is empty.
   absl::btree_map<std::uint32_t, std::unique_ptr<Transmission>> transmissions_;
   absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;
-  absl::btree_set<std::pair<LinkId, std::uint32_t>> awaiting_handshake_;
+  Lazy<absl::btree_set<std::pair<LinkId, std::uint32_t>>> awaiting_handshake_;
   std::uint32_t request_count_ = 0;
   /// The request whose handler is running. Only a response to it measures the round trip.
   const RequestHandle* current_request_ = nullptr;

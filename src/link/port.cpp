@@ -11,12 +11,11 @@ constexpr std::ptrdiff_t queued_messages_max = 32;
 }  // namespace
 
 Port::Port(LinkTable& table, Channel channel, Handler& handler) : table_(table), channel_(channel) {
-  CEDARLINE_CHECK(table_.handlers_.at(to_underlying(channel)) == nullptr);
-  table_.handlers_[to_underlying(channel)] = &handler;
+  table_.handlers_.add_handler(channel, handler);
 }
 
 Port::~Port() {
-  table_.handlers_[to_underlying(channel_)] = nullptr;
+  table_.handlers_.erase_handler(channel_);
   for (auto& [request_id, transmission] : table_.transmissions_) {
     if (transmission->source == channel_) {
       transmission->callback = nullptr;
@@ -38,7 +37,7 @@ void Port::send_message(TimePoint now, LinkId link, Channel destination, ByteVie
     table_.send_message(now, *state, destination, payload);
     return;
   }
-  const auto& queue = table_.awaiting_handshake_;
+  const auto& queue = *table_.awaiting_handshake_;
   if (std::distance(queue.lower_bound({link, 0}), queue.upper_bound({link, UINT32_MAX})) <
       queued_messages_max) {
     table_.start_transmission(now, {.link = link,
@@ -79,7 +78,7 @@ void Port::send_response(TimePoint now, const RequestHandle& request, ByteView p
 
 TimePoint Port::get_send_time(LinkId link) const {
   const Link* state = table_.connections_.find_link(link);
-  return state != nullptr ? state->send_time : TimePoint::min();
+  return state != nullptr && state->is_initiator ? state->initiator.send_time : TimePoint::min();
 }
 
 Duration Port::get_rtt(LinkId link) const {

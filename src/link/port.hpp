@@ -115,7 +115,8 @@ class Port {
   /// Returns the smoothed round-trip time, or a conservative default before the first sample.
   Duration get_rtt(LinkId link) const;
 
-  /// Returns when any component last sent on `link`, or TimePoint::min() if it has expired.
+  /// Returns when any component last sent on `link`, or TimePoint::min() if it has expired or was
+  /// not initiated by this peer.
   TimePoint get_send_time(LinkId link) const;
 
  private:

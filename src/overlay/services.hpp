@@ -34,8 +34,9 @@ struct PoolSample {
 struct SessionInfo {
   std::string user_name;
   crypto::Ticket ticket;
-  /// Handed out at sign-in. Its first attachments_max supernodes are the location hint.
-  PoolSample pool;
+  /// Handed out at sign-in, and kept only until Change::signed_in has been broadcast. The first
+  /// attachments_max are the location hint.
+  std::vector<Address> supernodes;
   /// At sign-in. It advances with every change to the user's contact or block list.
   std::uint32_t list_version = 0;
 };

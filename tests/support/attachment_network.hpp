@@ -146,7 +146,7 @@ struct AttachmentPeer final : Node,
                                         keys.exchange.public_key, keys.signing.public_key};
       session = {.ticket = crypto::issue_tickets(registry.suite, registry.directory_keys,
                                                  registry.random, {&claims, 1})[0],
-                 .pool = registry.sample_pool()};
+                 .supernodes = registry.sample_pool().supernodes};
       links.set_ticket(&session->ticket);
       handle_change(now, overlay::Change::signed_in);
     });

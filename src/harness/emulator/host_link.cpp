@@ -32,6 +32,14 @@ HostLink::HostLink(const LinkEnvironment& environment, Fabric& fabric, std::uint
                        SeededRandom(hash_integers(environment.seed, host_index))
                            .draw_duration({}, environment.parameters.mapping_timeout_spread)) {}
 
+void HostLink::set_impairment(const Impairment& impairment) {
+  if (impairment == Impairment{}) {
+    impairment_.reset();
+  } else {
+    impairment_.get_mutable() = impairment;
+  }
+}
+
 bool HostLink::is_replica(const Address& address) const {
   return std::ranges::find(environment_.replicas, address) != environment_.replicas.end();
 }
@@ -70,14 +78,16 @@ bool HostLink::draw_path_loss(const Address& remote, bool is_inbound) {
   const double loss_odds = loss / (1 - loss);
   const double burst_end_probability = 1 / std::max(parameters.loss_burst_mean, loss_odds);
   const std::uint64_t path = (remote.to_integer() << 1) | (is_inbound ? 1 : 0);
-  const bool is_in_burst = std::erase(lossy_paths_, path) != 0;
+  const bool is_in_burst =
+      lossy_paths_.erase_if([path](std::uint64_t entry) { return entry == path; }) != 0;
   const bool is_lost = random_.draw_bernoulli(is_in_burst ? 1 - burst_end_probability
                                                           : burst_end_probability * loss_odds);
   if (is_lost) {
-    if (lossy_paths_.size() == lossy_paths_max) {
-      lossy_paths_.erase(lossy_paths_.begin());
+    std::vector<std::uint64_t>& paths = lossy_paths_.get_mutable();
+    if (paths.size() == lossy_paths_max) {
+      paths.erase(paths.begin());
     }
-    lossy_paths_.push_back(path);
+    paths.push_back(path);
   }
   return is_lost;
 }
@@ -101,7 +111,6 @@ std::optional<Duration> HostLink::enqueue_on_uplink(TimePoint now, Protocol prot
 }
 
 void HostLink::prefetch_flows() const {
-  prefetch_object(lossy_paths_.data());
   for (const Flow& flow : flows_ | std::views::take(attachments_max)) {
     prefetch_object(&flow);
   }
@@ -119,6 +128,10 @@ void HostLink::erase_flows_expired_at(TimePoint time) {
       continue;
     }
     const MappingId mapping = flow->mapping;
+    if (flow->remote.protocol != Protocol::udp) {
+      tcp_arrivals_.get_mutable().erase(flow->remote);
+      tcp_arrivals_.reset_if_empty();
+    }
     flow = flows_.erase(flow);
     if (mapping != listening_mapping &&
         std::ranges::find(flows_, mapping, &Flow::mapping) == flows_.end()) {
@@ -150,7 +163,7 @@ HostLink::Flow& HostLink::open_flow(TimePoint now, const Endpoint& remote) {
       // A lost SYN or SYN-ACK costs the initial retransmission timeout of RFC 6298.
       const bool is_handshake_lost =
           draw_path_loss(remote.address, false) || draw_path_loss(remote.address, true);
-      new_flow.outbound_arrival =
+      tcp_arrivals_.get_mutable()[remote].outbound =
           now + get_rtt(remote.address) * 3 / 2 + (is_handshake_lost ? 1s : 0s);
     }
     flow = &flows_.emplace_back(new_flow);
@@ -166,18 +179,19 @@ void HostLink::send_datagram(TimePoint now, const Endpoint& destination, ByteVie
     return;
   }
   const auto queue_delay = enqueue_on_uplink(now, destination.protocol, datagram);
-  if (!queue_delay || is_partitioned(impairment_.outbound_partition, destination.address)) {
+  if (!queue_delay || is_partitioned(impairment_->outbound_partition, destination.address)) {
     return;
   }
   Flow* flow =
       is_udp && nat_class_ == NatClass::public_address ? nullptr : &open_flow(now, destination);
-  Duration delay = *queue_delay + draw_path_delay(destination.address) + impairment_.extra_delay;
+  Duration delay = *queue_delay + draw_path_delay(destination.address) + impairment_->extra_delay;
   const bool is_lost =
-      draw_path_loss(destination.address, false) || random_.draw_bernoulli(impairment_.extra_loss);
+      draw_path_loss(destination.address, false) || random_.draw_bernoulli(impairment_->extra_loss);
   if (!is_udp) {
     delay += is_lost ? get_rtt(destination.address) + tcp_retransmit_margin : Duration{};
-    flow->outbound_arrival = std::max(flow->outbound_arrival, now + delay);
-    delay = flow->outbound_arrival - now;
+    TimePoint& arrival = tcp_arrivals_.get_mutable()[destination].outbound;
+    arrival = std::max(arrival, now + delay);
+    delay = arrival - now;
   } else if (is_lost) {
     return;
   }
@@ -189,8 +203,8 @@ std::optional<Duration> HostLink::admit_packet(TimePoint now, MappingId mapping,
                                                const Endpoint& source) {
   const bool is_udp = source.protocol == Protocol::udp;
   // TCP needs its acknowledgements, so a one-way partition stops both directions.
-  if (is_partitioned(impairment_.inbound_partition, source.address) ||
-      (!is_udp && is_partitioned(impairment_.outbound_partition, source.address))) {
+  if (is_partitioned(impairment_->inbound_partition, source.address) ||
+      (!is_udp && is_partitioned(impairment_->outbound_partition, source.address))) {
     return std::nullopt;
   }
   if (mapping != listening_mapping) {
@@ -201,8 +215,8 @@ std::optional<Duration> HostLink::admit_packet(TimePoint now, MappingId mapping,
   } else if (nat_class_ != NatClass::public_address || source.protocol == Protocol::tcp) {
     return std::nullopt;
   }
-  Duration delay = impairment_.extra_delay;
-  bool is_lost = impairment_.extra_loss > 0 && random_.draw_bernoulli(impairment_.extra_loss);
+  Duration delay = impairment_->extra_delay;
+  bool is_lost = impairment_->extra_loss > 0 && random_.draw_bernoulli(impairment_->extra_loss);
   if (is_replica(source.address)) {
     delay += std::max(draw_path_delay(source.address) - environment_.fabric_delay, Duration{});
     is_lost = draw_path_loss(source.address, true) || is_lost;
@@ -212,9 +226,10 @@ std::optional<Duration> HostLink::admit_packet(TimePoint now, MappingId mapping,
     return is_lost ? std::nullopt : std::optional(delay);
   }
   delay += is_lost ? get_rtt(source.address) + tcp_retransmit_margin : Duration{};
-  Flow& flow = open_flow(now, source);
-  flow.inbound_arrival = std::max(flow.inbound_arrival, now + delay);
-  return flow.inbound_arrival - now;
+  open_flow(now, source);
+  TimePoint& arrival = tcp_arrivals_.get_mutable()[source].inbound;
+  arrival = std::max(arrival, now + delay);
+  return arrival - now;
 }
 
 }  // namespace cedarline::harness

@@ -1,11 +1,13 @@
 // The emulated access link of one host: NAT, uplink queue, delay, loss and partitions.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
 #include "base/address.hpp"
 #include "base/bytes.hpp"
+#include "base/lazy.hpp"
 #include "base/random.hpp"
 #include "harness/emulator/link_parameters.hpp"
 
@@ -62,7 +64,7 @@ class HostLink {
   /// Closes every mapping and dialled connection: a NAT rebinding, or a reboot of the host.
   void close_mappings();
 
-  void set_impairment(const Impairment& impairment) { impairment_ = impairment; }
+  void set_impairment(const Impairment& impairment);
 
   /// Takes `kbps` out of the uplink, for relayed calls whose media is not sampled.
   void set_background_load(std::uint32_t kbps) { background_kbps_ = kbps; }
@@ -77,9 +79,12 @@ class HostLink {
     Endpoint remote;
     MappingId mapping{};
     TimePoint expiry;
-    /// TCP delivers in order: when the latest packet in each direction arrives.
-    TimePoint outbound_arrival;
-    TimePoint inbound_arrival;
+  };
+
+  /// TCP delivers in order: when a flow's latest packet in each direction arrives.
+  struct TcpArrivals {
+    TimePoint outbound;
+    TimePoint inbound;
   };
 
   /// Fixed for a pair of hosts.
@@ -110,10 +115,11 @@ class HostLink {
   std::uint32_t background_kbps_ = 0;
   std::uint32_t mapping_count_ = 0;
   /// The state of the Gilbert loss model: the paths whose last packet was lost.
-  std::vector<std::uint64_t> lossy_paths_;
-  Impairment impairment_;
+  Lazy<std::vector<std::uint64_t>> lossy_paths_;
+  Lazy<Impairment> impairment_;
   TimePoint uplink_idle_time_;
   std::vector<Flow> flows_;
+  Lazy<std::map<Endpoint, TcpArrivals>> tcp_arrivals_;
   TrafficCounters sent_traffic_;
 };
 

@@ -40,6 +40,8 @@ struct Impairment {
   /// Both apply to what the host sends and to what it receives.
   double extra_loss = 0;
   Duration extra_delay{};
+
+  bool operator==(const Impairment&) const = default;
 };
 
 }  // namespace cedarline::harness

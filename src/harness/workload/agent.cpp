@@ -53,9 +53,10 @@ void Agent::handle_message(const HostMessage& message) {
   if (const auto* success = std::get_if<host_message::ProbeSucceeded>(&body)) {
     probe_target_.handle_success(*success, calls_.has_call());
   } else if (std::holds_alternative<host_message::StopSubscription>(body)) {
-    const auto position = std::ranges::lower_bound(stop_subscribers_, message.sender);
-    if (position == stop_subscribers_.end() || *position != message.sender) {
-      stop_subscribers_.insert(position, message.sender);
+    std::vector<DeviceIndex>& subscribers = stop_subscribers_.get_mutable();
+    const auto position = std::ranges::lower_bound(subscribers, message.sender);
+    if (position == subscribers.end() || *position != message.sender) {
+      subscribers.insert(position, message.sender);
     }
   } else if (std::holds_alternative<host_message::StopNotice>(body) &&
              message.sender == primary_.supernode) {
@@ -77,7 +78,7 @@ void Agent::handle_resume() {
 
 void Agent::handle_stop() {
   calls_.release_relay();
-  for (const DeviceIndex subscriber : stop_subscribers_) {
+  for (const DeviceIndex subscriber : *stop_subscribers_) {
     device_.send_message(subscriber, host_message::StopNotice{});
   }
 }

@@ -53,7 +53,7 @@ class Agent final : public overlay::Observer {
   std::unique_ptr<PresenceWatcher> presence_watcher_;
   std::unique_ptr<TrafficMeter> traffic_meter_;
   /// Sorted.
-  std::vector<DeviceIndex> stop_subscribers_;
+  Lazy<std::vector<DeviceIndex>> stop_subscribers_;
   record::PrimaryChanged primary_;
   Role role_ = Role::client;
   bool is_signed_in_ = false;

@@ -70,8 +70,8 @@ void Attachments::start_session(TimePoint now) {
   next_search_time_ = next_referral_time_ = waiting_report_time_ = now;
   keepalives_.start_session(now, context_.random);
   cache_.add_supernodes(now, previous);
-  cache_.add_supernodes(now, session->pool.supernodes);
-  directory_fallback_.start_session(session->pool);
+  cache_.add_supernodes(now, session->supernodes);
+  directory_fallback_.start_session(session->supernodes);
   update_attachments(now);
 }
 

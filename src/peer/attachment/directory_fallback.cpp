@@ -26,13 +26,13 @@ DirectoryFallback::DirectoryFallback(overlay::Context& context,
       attachments_(attachments),
       handle_result_(std::move(handle_result)) {}
 
-void DirectoryFallback::start_session(const overlay::PoolSample& pool) {
+void DirectoryFallback::start_session(std::span<const Address> supernodes) {
   ++session_count_;
   fetch_time_ = hint_update_time_ = no_deadline;
   earliest_request_time_ = TimePoint::min();
   fetch_count_ = 0;
   is_request_open_ = false;
-  set_location_hint({}, pool.supernodes);
+  set_location_hint({}, supernodes);
 }
 
 void DirectoryFallback::set_location_hint(overlay::AddressList held,

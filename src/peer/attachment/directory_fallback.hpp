@@ -18,7 +18,7 @@ class DirectoryFallback {
   DirectoryFallback(overlay::Context& context, overlay::DirectoryService& directory,
                     AttachmentSet& attachments, ResultHandler handle_result);
 
-  void start_session(const overlay::PoolSample& pool);
+  void start_session(std::span<const Address> supernodes);
 
   /// A peer of the overlay has answered. It knows of any supernode that the directory knows of.
   void handle_overlay_response(TimePoint now);

@@ -28,12 +28,25 @@ SupernodeCache::SupernodeCache(overlay::StateStore& store) : store_(store) {
   }
 }
 
+TimePoint SupernodeCache::get_retry_time(const Address& address) const {
+  const auto deferral = std::ranges::find(*deferrals_, address, &Deferral::address);
+  return deferral == deferrals_->end() ? TimePoint::min() : deferral->retry_time;
+}
+
+void SupernodeCache::erase_deferral(const Address& address) {
+  deferrals_.erase_if([&](const Deferral& deferral) { return deferral.address == address; });
+}
+
+void SupernodeCache::erase_deferrals_until(TimePoint time) {
+  deferrals_.erase_if([&](const Deferral& deferral) { return deferral.retry_time <= time; });
+}
+
 void SupernodeCache::add_supernodes(TimePoint now, std::span<const Address> addresses) {
   for (std::size_t index = addresses.size(); index-- > 0;) {
     Entry entry{addresses[index]};
     if (const auto* known = std::ranges::find(entries_, entry.address, &Entry::address);
         known != entries_.end()) {
-      entry = known->retry_time > now ? *known : entry;
+      entry = get_retry_time(entry.address) > now ? *known : entry;
       entries_.erase(known);
     } else {
       is_modified_ = true;
@@ -51,26 +64,31 @@ void SupernodeCache::evict_entry(TimePoint now) {
   }
   const auto older_half_end = entries_.rbegin() + entries_max / 2;
   const auto victim = std::find_if(entries_.rbegin(), older_half_end, [&](const Entry& entry) {
-    return entry.retry_time <= now + attachment::retry_after_max;
+    return get_retry_time(entry.address) <= now + attachment::retry_after_max;
   });
-  entries_.erase(std::prev(victim == older_half_end ? entries_.end() : victim.base()));
+  const auto* evicted = std::prev(victim == older_half_end ? entries_.end() : victim.base());
+  erase_deferral(evicted->address);
+  entries_.erase(evicted);
 }
 
 void SupernodeCache::defer_supernode(const Address& address, TimePoint retry_time) {
   if (auto* entry = std::ranges::find(entries_, address, &Entry::address);
       entry != entries_.end()) {
     entry->is_deferred = true;
-    entry->retry_time = std::max(entry->retry_time, retry_time);
+    const Deferral deferral{address, std::max(get_retry_time(address), retry_time)};
+    erase_deferral(address);
+    deferrals_.get_mutable().push_back(deferral);
     std::rotate(entry, std::next(entry), entries_.end());
   }
 }
 
 void SupernodeCache::cancel_short_deferrals(TimePoint now) {
   for (Entry& entry : entries_) {
-    if (entry.retry_time <= now + attachment::retry_after_max) {
-      entry = {entry.address};
+    if (get_retry_time(entry.address) <= now + attachment::retry_after_max) {
+      entry.is_deferred = false;
     }
   }
+  erase_deferrals_until(now + attachment::retry_after_max);
 }
 
 std::optional<Address> SupernodeCache::select_supernode(TimePoint now,
@@ -78,7 +96,7 @@ std::optional<Address> SupernodeCache::select_supernode(TimePoint now,
                                                         bool prefers_new_domain) const {
   std::optional<Address> fallback;
   for (const Entry& entry : entries_) {
-    if (entry.retry_time > now || contains_address(held, entry.address)) {
+    if (get_retry_time(entry.address) > now || contains_address(held, entry.address)) {
       continue;
     }
     if (!prefers_new_domain || !shares_failure_domain(held, entry.address)) {
@@ -93,7 +111,7 @@ TimePoint SupernodeCache::get_next_retry_time(std::span<const Address> held) con
   TimePoint retry_time = no_deadline;
   for (const Entry& entry : entries_) {
     if (!contains_address(held, entry.address)) {
-      retry_time = std::min(retry_time, entry.retry_time);
+      retry_time = std::min(retry_time, get_retry_time(entry.address));
     }
   }
   return retry_time;
@@ -110,6 +128,7 @@ std::vector<Address> SupernodeCache::sample_supernodes(Random& random, std::size
 }
 
 void SupernodeCache::store_if_due(TimePoint now) {
+  erase_deferrals_until(now);
   if (!is_modified_ || now < next_store_time_) {
     return;
   }

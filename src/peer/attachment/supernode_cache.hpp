@@ -6,6 +6,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/lazy.hpp"
 #include "overlay/environment.hpp"
 
 namespace cedarline::peer {
@@ -40,20 +41,29 @@ class SupernodeCache {
   /// Returns up to `count` entries at random, deferred ones last.
   std::vector<Address> sample_supernodes(Random& random, std::size_t count) const;
 
-  /// Persists the entries if they have changed, at a limited rate.
+  /// Persists the entries if they have changed, at a limited rate, and frees expired deferrals.
   void store_if_due(TimePoint now);
 
  private:
   struct Entry {
     [[no_unique_address]] Address address;
     bool is_deferred = false;
-    TimePoint retry_time = TimePoint::min();
   };
 
+  struct Deferral {
+    Address address;
+    TimePoint retry_time;
+  };
+
+  TimePoint get_retry_time(const Address& address) const;
+  void erase_deferral(const Address& address);
+  void erase_deferrals_until(TimePoint time);
   void evict_entry(TimePoint now);
 
   overlay::StateStore& store_;
   absl::InlinedVector<Entry, entries_max> entries_;
+  /// At most one for each entry. An idle client has none.
+  Lazy<std::vector<Deferral>> deferrals_;
   TimePoint next_store_time_ = TimePoint::min();
   bool is_modified_ = false;
 };

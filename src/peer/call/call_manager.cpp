@@ -191,7 +191,7 @@ void CallManager::handle_invite(TimePoint now, ByteView payload, const ReturnRou
 bool CallManager::admit_invite(TimePoint now, const Address& router) {
   const overlay::AddressList& attachments = context_.attachments.get_attachments();
   const auto match = std::ranges::find(attachments, router);
-  return invite_limiters_
+  return invite_limiters_.get_mutable()
       .at(match == attachments.end() ? attachments_max : match - attachments.begin())
       .try_consume(now, invite_rate);
 }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/lazy.hpp"
 #include "base/rate_limiter.hpp"
 #include "peer/call/call_context.hpp"
 
@@ -47,7 +48,7 @@ class CallManager final : public overlay::Component, private link::Handler {
   std::vector<std::unique_ptr<Call>> calls_;
   std::optional<UserId> call_party_;
   /// Indexed by the attachment that delivers; the last is for every other supernode.
-  std::array<RateLimiter, attachments_max + 1> invite_limiters_;
+  Lazy<std::array<RateLimiter, attachments_max + 1>> invite_limiters_;
   std::uint32_t invite_reply_count_ = 0;
   bool is_shutting_down_ = false;
 };

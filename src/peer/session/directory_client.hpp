@@ -146,7 +146,7 @@ class DirectoryClient final : private link::Handler {
   RequestId request_count_ = 0;
   TimePoint next_timeout_ = no_deadline;
 
-  std::vector<RttEstimator> replica_rtts_;
+  absl::InlinedVector<RttEstimator, 3> replica_rtts_;
   std::uint64_t udp_cookie_ = 0;
   TimePoint next_probe_time_ = TimePoint::min();
   /// Set while the last reply came through this supernode.

@@ -22,8 +22,7 @@ Session::Session(overlay::Context& context, DirectoryClient::SupernodeSampler sa
       device_store_(context),
       client_(context, std::move(sample_supernodes)),
       sign_in_(context, client_, device_store_, *this),
-      queue_(*this, timers_),
-      account_commands_(context, client_, device_store_, queue_, timers_) {
+      queue_(*this, timers_) {
   client_.prefer_replica(device_store_.get_replica_choice());
 }
 
@@ -33,16 +32,24 @@ void Session::handle_command(TimePoint now, CommandId id, const Command& command
   }
 }
 
+AccountCommands& Session::get_account_commands() {
+  if (!account_commands_) {
+    account_commands_ =
+        std::make_unique<AccountCommands>(context_, client_, device_store_, queue_, timers_);
+  }
+  return *account_commands_;
+}
+
 Result<> Session::start_command(TimePoint now, CommandId id, const Command& command) {
   switch (command.kind) {
     case CommandKind::create_account:
-      return account_commands_.create_account(now, id, command);
+      return get_account_commands().create_account(now, id, command);
     case CommandKind::change_password:
-      return account_commands_.change_password(now, id, command);
+      return get_account_commands().change_password(now, id, command);
     case CommandKind::update_profile:
-      return account_commands_.update_profile(now, id, command);
+      return get_account_commands().update_profile(now, id, command);
     case CommandKind::get_profile:
-      account_commands_.get_profile(now, id);
+      get_account_commands().get_profile(now, id);
       return {};
     case CommandKind::sign_in:
       return check_password("password", command.password).map([&] {
@@ -112,18 +119,20 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
   } else if (active_) {
     sign_out(now, std::nullopt);
   }
-  active_ = ActiveSession{
-      .info = {.user_name = get_user_name(),
-               .ticket = grant.ticket,
-               .pool = {.supernodes = {grant.supernodes.begin(), grant.supernodes.end()},
-                        .supernode_count = grant.supernode_count},
-               .list_version = grant.list_version},
-      .credential = grant.session};
+  active_ = std::make_unique<ActiveSession>(
+      ActiveSession{.info = {.user_name = get_user_name(),
+                             .ticket = grant.ticket,
+                             .supernodes = {grant.supernodes.begin(), grant.supernodes.end()},
+                             .list_version = grant.list_version},
+                    .credential = grant.session});
   context_.links.set_ticket(&active_->info.ticket);
   context_.emit_event(
       now,
       {.kind = EventKind::signed_in, .user = get_user_name(), .epoch = grant.ticket.claims.epoch});
   context_.broadcast.handle_change(now, Change::signed_in);
+  if (active_) {
+    active_->info.supernodes = std::vector<Address>();
+  }
   queue_.send_next_request(now);
   if (device_store_.get_replica_choice().rtt_ms == 0 ||
       context_.random.draw_bernoulli(survey_repeat_probability)) {

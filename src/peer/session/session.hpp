@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -60,6 +61,7 @@ class Session final : public overlay::Component,
     std::uint32_t hint_sequence = 0;
   };
 
+  AccountCommands& get_account_commands();
   Result<> start_command(TimePoint now, CommandId id, const Command& command);
   /// Ends the active session here at once, and replies to `id` when the directory has been told.
   void sign_out(TimePoint now, std::optional<CommandId> id);
@@ -81,8 +83,10 @@ class Session final : public overlay::Component,
   DirectoryClient client_;
   SignIn sign_in_;
   RequestQueue queue_;
-  AccountCommands account_commands_;
-  std::optional<ActiveSession> active_;
+  /// Null until its first use.
+  std::unique_ptr<AccountCommands> account_commands_;
+  /// Few inputs read it, so it is outside the cache lines that Peer::prefetch_state loads.
+  std::unique_ptr<ActiveSession> active_;
 };
 
 }  // namespace cedarline::peer

@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/lazy.hpp"
 #include "overlay/services.hpp"
 
 namespace cedarline::peer {
@@ -12,7 +13,7 @@ namespace cedarline::peer {
 class TimerQueue {
  public:
   void schedule_callback(TimePoint time, std::function<void(TimePoint now)> callback) {
-    callbacks_.emplace(time, std::move(callback));
+    callbacks_.get_mutable().emplace(time, std::move(callback));
   }
 
   /// Fails a request without calling back from within the call that made it.
@@ -25,16 +26,18 @@ class TimerQueue {
 
   void handle_timeout(TimePoint now) {
     while (poll_timeout() <= now) {
-      callbacks_.extract(callbacks_.begin()).mapped()(now);
+      auto& callbacks = callbacks_.get_mutable();
+      callbacks.extract(callbacks.begin()).mapped()(now);
     }
+    callbacks_.reset_if_empty();
   }
 
   TimePoint poll_timeout() const {
-    return callbacks_.empty() ? no_deadline : callbacks_.begin()->first;
+    return callbacks_->empty() ? no_deadline : callbacks_->begin()->first;
   }
 
  private:
-  absl::btree_multimap<TimePoint, std::function<void(TimePoint now)>> callbacks_;
+  Lazy<absl::btree_multimap<TimePoint, std::function<void(TimePoint now)>>> callbacks_;
 };
 
 }  // namespace cedarline::peer

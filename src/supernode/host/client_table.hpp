@@ -4,6 +4,7 @@
 #include <deque>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "overlay/supernode_services.hpp"
 
@@ -62,7 +63,8 @@ class ClientTable {
 
  private:
   Listener& listener_;
-  absl::flat_hash_map<UserId, Entry> entries_;
+  /// Up to half of a table's slots are empty, so they hold only pointers.
+  absl::node_hash_map<UserId, Entry> entries_;
   std::uint32_t primary_count_ = 0;
   absl::flat_hash_map<UserId, Epoch> superseding_epochs_;
   /// The keys of superseding_epochs_, the oldest first.

@@ -42,7 +42,7 @@ struct AttachmentsTest : testing::Test, test::AttachmentNetwork {
 TEST_F(AttachmentsTest, AttachesWithinTwoRoundTripsWhenTwoHintedSupernodesAreDead) {
   add_supernodes(6);
   Machine& client = add_signed_in_client();
-  const std::vector<Address> handed_out = client.peer->session->pool.supernodes;
+  const std::vector<Address> handed_out = client.peer->session->supernodes;
   get_machine(handed_out[0]).peer.reset();
   get_machine(handed_out[1]).peer.reset();
 
@@ -58,7 +58,7 @@ TEST_F(AttachmentsTest, AttachesWithinTwoRoundTripsWhenTwoHintedSupernodesAreDea
 TEST_F(AttachmentsTest, UpdatesTheLocationHintOnceWhenAllOfItIsDead) {
   add_supernodes(8);
   Machine& client = add_signed_in_client();
-  std::vector<Address> hint = client.peer->session->pool.supernodes;
+  std::vector<Address> hint = client.peer->session->supernodes;
   hint.resize(attachments_max);
   network.filter = [&](Packet& packet) {
     return packet.destination.address != client.host.address ||
@@ -112,7 +112,7 @@ TEST_F(AttachmentsTest, UsesThePersistedCacheWhenTheDirectoryListsNoSupernode) {
   reports.clear();
   client.start_peer();
   network.run_for(500ms);
-  EXPECT_THAT(client.peer->session->pool.supernodes, IsEmpty());
+  EXPECT_THAT(client.peer->session->supernodes, IsEmpty());
   EXPECT_THAT(client.get_attachments(), SizeIs(3));
 }
 
@@ -291,7 +291,7 @@ TEST_F(AttachmentsTest, ReturnsToItsLocationHintAfterAPartitionWithoutTheDirecto
   fetch_count = 0;
   network.run_for(2s);
   for (const Machine* client : clients) {
-    const auto hint = std::span(client->peer->session->pool.supernodes).first(attachments_max);
+    const auto hint = std::span(client->peer->session->supernodes).first(attachments_max);
     EXPECT_THAT(client->get_attachments(),
                 testing::Contains(testing::AnyOfArray(hint.begin(), hint.end())));
   }
