@@ -107,7 +107,7 @@ def test_toml_files() -> None:
                       "version": 2}),
     ("replica.toml", {"sign_in_capacity": 10 ** 9 + 1, "threads": 257, "batch_interval_ms": 51,
                       "cache_mib": MIB + 1, "transfer_mib_per_second": MIB + 1,
-                      "log_retention_mib": 2049, "index": 1}),
+                      "contact_table_mib": MIB + 1, "log_retention_mib": 2049, "index": 1}),
 ])
 def test_configuration_keys(file_name: str, values: Message) -> None:
     path = Path("replica-0", file_name)

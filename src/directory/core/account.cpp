@@ -1,9 +1,31 @@
 #include "directory/core/account.hpp"
 
 #include "crypto/user_name.hpp"
+#include "directory/core/contact_table.hpp"
 #include "directory/core/store_format.hpp"
 
 namespace cedarline::directory {
+namespace {
+
+Account decode_account(ByteView value) {
+  wire::Reader reader = open_versioned_value(value, "an account");
+  Account account;
+  for (std::string* text : {&account.name, &account.display_name}) {
+    *text = as_string_view(reader.read_bytes(reader.read<std::uint8_t>()));
+  }
+  account.password_verifier = reader.read<PasswordVerifier>();
+  account.creation_id = reader.read<std::uint64_t>();
+  account.list_version = reader.read<std::uint32_t>();
+  account.presence_key_version = reader.read<std::uint32_t>();
+  const auto contact_count = reader.read<std::uint16_t>();
+  const auto blocked_count = reader.read<std::uint16_t>();
+  account.contacts = read_elements<UserId>(reader, contact_count);
+  account.blocked = read_elements<UserId>(reader, blocked_count);
+  check_stored_value(reader.is_complete(), "an account");
+  return account;
+}
+
+}  // namespace
 
 static_assert(user_name_size_max <= UINT8_MAX && display_name_size_max <= UINT8_MAX);
 static_assert(std::max(contacts_max, blocked_users_max) <= UINT16_MAX);
@@ -26,26 +48,32 @@ Bytes encode_account(const Account& account) {
   return value;
 }
 
+AccountStore::AccountStore(KeyValueStore& store, std::size_t contact_table_size_max)
+    : store_(store), contact_table_(std::make_unique<ContactTable>(contact_table_size_max)) {}
+
+AccountStore::~AccountStore() = default;
+
+// A scan cannot be stopped, and keeps obsolete files on disk, so each covers 1/256 of the accounts.
+bool AccountStore::load_contact_table(const std::stop_token& stop_token) const {
+  const auto is_stopped = [&] { return stop_token.stop_requested() || contact_table_->is_full(); };
+  for (unsigned high_byte = 0; high_byte <= UINT8_MAX && !is_stopped(); ++high_byte) {
+    const ByteArray<2> prefix{to_underlying(KeyPrefix::account),
+                              static_cast<std::uint8_t>(high_byte)};
+    store_.scan_prefix(prefix, [&](ByteView key, ByteView value) {
+      if (!is_stopped()) {
+        contact_table_->load_account(UserId{get_key_number(key)}, decode_account(value));
+      }
+    });
+  }
+  return !is_stopped();
+}
+
 std::optional<Account> AccountStore::find_account(UserId user) const {
   const auto value = store_.get_value(encode_store_key(KeyPrefix::account, to_underlying(user)));
   if (!value) {
     return std::nullopt;
   }
-  wire::Reader reader = open_versioned_value(*value, "an account");
-  Account account;
-  for (std::string* text : {&account.name, &account.display_name}) {
-    *text = as_string_view(reader.read_bytes(reader.read<std::uint8_t>()));
-  }
-  account.password_verifier = reader.read<PasswordVerifier>();
-  account.creation_id = reader.read<std::uint64_t>();
-  account.list_version = reader.read<std::uint32_t>();
-  account.presence_key_version = reader.read<std::uint32_t>();
-  const auto contact_count = reader.read<std::uint16_t>();
-  const auto blocked_count = reader.read<std::uint16_t>();
-  account.contacts = read_elements<UserId>(reader, contact_count);
-  account.blocked = read_elements<UserId>(reader, blocked_count);
-  check_stored_value(reader.is_complete(), "an account");
-  return account;
+  return decode_account(*value);
 }
 
 std::optional<Account> AccountStore::find_account(std::string_view name) const {
@@ -62,7 +90,32 @@ Account AccountStore::get_account(UserId user) const {
   return std::move(*account);
 }
 
+ListPage AccountStore::get_page(UserId user, const ListRange& range) const {
+  auto page = contact_table_->find_page(user, range);
+  if (!page) {
+    const Account account = get_account(user);
+    page = ListPage{.owner = account.summarize_for(user),
+                    .contact_count = account.contacts.size(),
+                    .blocked_count = account.blocked.size()};
+    for (const UserId listed : range.select_elements<UserId>(account.contacts, account.blocked)) {
+      page->entries.push_back({listed, contact_table_->find_summary(listed, user)});
+    }
+  }
+  for (auto& [listed, summary] : page->entries) {
+    if (const auto account = summary ? std::nullopt : find_account(listed)) {
+      summary = account->summarize_for(user);
+    }
+  }
+  return std::move(*page);
+}
+
+bool AccountStore::has_blocked(UserId user, UserId other_user) const {
+  const auto is_blocked = contact_table_->find_is_blocked(user, other_user);
+  return is_blocked ? *is_blocked : get_account(user).has_blocked(other_user);
+}
+
 void AccountStore::put_account(UserId user, const Account& account) {
+  contact_table_->put_account(user, account);
   store_.put_value(encode_store_key(KeyPrefix::account, to_underlying(user)),
                    encode_account(account));
 }

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <optional>
+#include <span>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -12,6 +15,48 @@
 namespace cedarline::directory {
 
 inline constexpr std::uint32_t initial_list_version = 1;
+
+/// What one user, the reader, needs of an account on its lists.
+struct AccountSummary {
+  std::string name;
+  std::uint32_t list_version = 0;
+  std::uint32_t presence_key_version = 0;
+  /// The account lists the reader as a contact, and has not blocked it.
+  bool grants_access = false;
+
+  bool operator==(const AccountSummary&) const = default;
+};
+
+struct ListRange {
+  bool is_block_list = false;
+  std::size_t offset = 0;
+  std::size_t size_max = 0;
+
+  template <typename Element>
+  std::span<const Element> select_elements(std::span<const Element> contacts,
+                                           std::span<const Element> blocked) const {
+    const auto list = is_block_list ? blocked : contacts;
+    const auto suffix = list.subspan(std::min(offset, list.size()));
+    return suffix.first(std::min(size_max, suffix.size()));
+  }
+};
+
+/// A range of one of a user's lists, with that user as the reader.
+struct ListPage {
+  struct Entry {
+    UserId user{};
+    std::optional<AccountSummary> summary;
+
+    bool operator==(const Entry&) const = default;
+  };
+
+  AccountSummary owner;
+  std::size_t contact_count = 0;
+  std::size_t blocked_count = 0;
+  std::vector<Entry> entries;
+
+  bool operator==(const ListPage&) const = default;
+};
 
 /// One stored value, so that one read gives a contact's name and decides access to its presence.
 struct Account {
@@ -27,23 +72,37 @@ struct Account {
 
   bool has_contact(UserId user) const { return std::ranges::binary_search(contacts, user); }
   bool has_blocked(UserId user) const { return std::ranges::binary_search(blocked, user); }
+  AccountSummary summarize_for(UserId reader) const {
+    return {name, list_version, presence_key_version, has_contact(reader) && !has_blocked(reader)};
+  }
 };
 
 Bytes encode_account(const Account& account);
 
+class ContactTable;
+
 class AccountStore {
  public:
-  explicit AccountStore(KeyValueStore& store) : store_(store) {}
+  explicit AccountStore(KeyValueStore& store, std::size_t contact_table_size_max = 0);
+  ~AccountStore();
+
+  /// Copies stored accounts to the ContactTable, and returns whether it holds all of them. Unlike
+  /// the other functions, it may run during writes, if the store's scan_prefix may.
+  bool load_contact_table(const std::stop_token& stop_token) const;
 
   std::optional<Account> find_account(UserId user) const;
   /// Returns nothing if another name has the same id.
   std::optional<Account> find_account(std::string_view name) const;
   /// For a user that has had a session: accounts are never deleted.
   Account get_account(UserId user) const;
+  /// Also for a user that has had a session. An entry has no summary if it has no account.
+  ListPage get_page(UserId user, const ListRange& range) const;
+  bool has_blocked(UserId user, UserId other_user) const;
   void put_account(UserId user, const Account& account);
 
  private:
   KeyValueStore& store_;
+  std::unique_ptr<ContactTable> contact_table_;
 };
 
 }  // namespace cedarline::directory

@@ -22,6 +22,8 @@ struct DirectoryConfig {
   /// load and spreads the log's cost per entry over more commands.
   Duration batch_interval = default_batch_interval;
   std::uint32_t front_end_count = 1;
+  /// In bytes. With 0, every list is read from the store.
+  std::size_t contact_table_size_max = 0;
 };
 
 }  // namespace cedarline::directory

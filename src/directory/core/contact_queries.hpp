@@ -10,10 +10,7 @@ namespace cedarline::directory {
 class ContactQueries {
  public:
   ContactQueries(const AccountStore& accounts, const Authority& authority, UserId user)
-      : accounts_(accounts),
-        authority_(authority),
-        user_(user),
-        account_(accounts.get_account(user)) {}
+      : accounts_(accounts), authority_(authority), user_(user) {}
 
   proto::Response get_page(const proto::PageRequest& request) const;
   proto::Response get_access(UserId contact) const;
@@ -22,12 +19,13 @@ class ContactQueries {
   proto::Response get_change_results(const proto::ListChanges& changes) const;
 
  private:
-  proto::Access evaluate_access(UserId other_user, const Account& other_account) const;
+  /// `is_contact` is whether the user lists `other_user`.
+  proto::Access evaluate_access(UserId other_user, const AccountSummary& summary,
+                                bool is_contact) const;
 
   const AccountStore& accounts_;
   const Authority& authority_;
   UserId user_;
-  Account account_;
 };
 
 }  // namespace cedarline::directory

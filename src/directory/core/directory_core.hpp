@@ -15,7 +15,8 @@ struct DirectoryCore {
                 std::uint64_t proposer_id, ReplicatedLog& log, KeyValueStore& store)
       : suite(crypto_suite),
         replica_index(config.replica_index),
-        state(now, store, config.replica_index, config.replica_count),
+        state(now, store, config.replica_index, config.replica_count,
+              config.contact_table_size_max),
         authority(suite, config.keys),
         admission(authority, state),
         proposer(now, config, proposer_id, state, log) {

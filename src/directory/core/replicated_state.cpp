@@ -47,9 +47,9 @@ void collect_sign_in_users(wire::Reader commands, std::vector<UserId>& users) {
 }  // namespace
 
 ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_index,
-                                 std::uint32_t replica_count)
+                                 std::uint32_t replica_count, std::size_t contact_table_size_max)
     : store_(store),
-      accounts_(store),
+      accounts_(store, contact_table_size_max),
       sessions_(store),
       permits_(now),
       login_times_(store),

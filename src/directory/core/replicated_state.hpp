@@ -19,7 +19,7 @@ namespace cedarline::directory {
 class ReplicatedState {
  public:
   ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_index,
-                  std::uint32_t replica_count);
+                  std::uint32_t replica_count, std::size_t contact_table_size_max = 0);
 
   /// Excludes readers, so that they see only whole entries. Returns the header of each batch.
   std::vector<BatchHeader> apply_entry(TimePoint now, Revision revision, ByteView entry);

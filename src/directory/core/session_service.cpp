@@ -197,7 +197,7 @@ proto::Response SessionService::evaluate_permit(UserId callee,
   response.set_epoch(caller != nullptr ? caller->epoch : 0);
   if (caller == nullptr || caller->session_id == 0 || caller->epoch != request.caller_epoch()) {
     response.set_verdict(proto::CALLER_SUPERSEDED);
-  } else if (context_.state.get_accounts().get_account(callee).has_blocked(caller->user)) {
+  } else if (context_.state.get_accounts().has_blocked(callee, caller->user)) {
     response.set_verdict(proto::CALLER_BLOCKED);
   } else {
     response.set_verdict(proto::GRANTED);

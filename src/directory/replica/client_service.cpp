@@ -30,7 +30,8 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
                .replica_count = static_cast<std::uint32_t>(initial_config_.peer_addresses.size()),
                .keys = service.keys,
                .batch_interval = std::chrono::milliseconds(initial_config_.batch_interval_ms),
-               .front_end_count = initial_config_.thread_count},
+               .front_end_count = initial_config_.thread_count,
+               .contact_table_size_max = std::size_t{initial_config_.contact_table_mib} << 20},
               crypto::get_sodium_suite(), crypto::SecureRandom()(), *this, store),
         report_timer_(loop_, [this](TimePoint now) { exchange_state(now); }) {
     while (front_ends_.size() < initial_config_.thread_count) {
@@ -46,6 +47,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     std::deque<std::jthread> threads;
     threads.push_back(start_thread(&ClientService::follow_log, this));
     threads.push_back(start_thread(&ClientService::verify_store, this));
+    threads.push_back(start_thread(&ClientService::load_contact_table, this));
     threads.push_back(start_thread(&ClientService::sync_store_periodically, this));
     for (FrontEndLoop& front_end : front_ends_) {
       threads.push_back(start_thread(&FrontEndLoop::run_until_stopped, &front_end));
@@ -70,6 +72,14 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     if (!state_.store_status.load().is_verified() && store_.verify_checksums(stop_token)) {
       state_.store_status.modify([](auto& status) { status.set_is_verified(true); });
       log_event("store_verified");
+    }
+  }
+
+  void load_contact_table(const std::stop_token& stop_token) {
+    if (core_.state.get_accounts().load_contact_table(stop_token)) {
+      log_event("contact_table_loaded");
+    } else if (!stop_token.stop_requested()) {
+      log_event("contact_table_full");
     }
   }
 

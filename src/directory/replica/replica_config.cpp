@@ -45,6 +45,8 @@ threads = {threads}
 # The time between log entries. A shorter one lowers latency and costs more CPU time.
 batch_interval_ms = {batch_interval_ms}
 cache_mib = {cache_mib}
+# Keeps contact lists in memory, at about 300 MiB for 1M accounts. The rest are read from the store.
+contact_table_mib = {contact_table_mib}
 # How fast this replica downloads a checkpoint.
 transfer_mib_per_second = {transfer_rate}
 # How much log is kept so that an absent replica can return without a checkpoint.
@@ -102,6 +104,7 @@ ReplicaConfig load_replica_config(const fs::path& path) {
   root.read_integer("threads", config.thread_count, 1, thread_count_max);
   root.read_integer("batch_interval_ms", config.batch_interval_ms, 1, batch_interval_ms_max);
   root.read_integer("cache_mib", config.cache_mib, 1, mib_max);
+  root.read_integer("contact_table_mib", config.contact_table_mib, 0, mib_max);
   root.read_integer("transfer_mib_per_second", config.transfer_mib_per_second, 1, mib_max);
   root.read_integer("log_retention_mib", config.log_retention_mib, 0, log_retention_mib_max);
   const config::Table listen = root.get_table("listen");
@@ -130,6 +133,7 @@ void write_replica_config(const fs::path& path, const ReplicaConfig& config) {
                   arg("peer_addresses", fmt::join(peer_addresses, ", ")),
                   arg("sign_in_capacity", config.sign_in_capacity),
                   arg("threads", config.thread_count), arg("cache_mib", config.cache_mib),
+                  arg("contact_table_mib", config.contact_table_mib),
                   arg("batch_interval_ms", config.batch_interval_ms),
                   arg("transfer_rate", config.transfer_mib_per_second),
                   arg("log_retention", config.log_retention_mib),

@@ -35,6 +35,8 @@ struct ReplicaConfig {
   /// How much log is kept so that an absent replica can return without a state transfer.
   std::uint32_t log_retention_mib = 128;
   std::uint32_t cache_mib = 512;
+  /// Holds about 7M accounts with 50 contacts each.
+  std::uint32_t contact_table_mib = 2048;
   /// For serving clients, and as many for the store's compactions.
   std::uint32_t thread_count = 1;
   std::uint32_t batch_interval_ms = default_batch_interval.count();

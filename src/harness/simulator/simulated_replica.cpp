@@ -10,7 +10,7 @@ namespace {
 // docs/simulator.md gives the source of each cost.
 constexpr Duration datagram_cpu_time = 15us;
 constexpr Duration password_sign_in_cpu_time = 90us;
-constexpr Duration store_read_cpu_time = 45us;
+constexpr Duration store_read_cpu_time = 1us;
 constexpr Duration recovery_time_min = 1s;
 constexpr Duration recovery_time_max = 2s;
 constexpr std::size_t socket_queue_size_max = 4096;
