@@ -17,6 +17,13 @@ constexpr Duration overcommit_duration = 1s;
 /// would not reach the client before it retransmits to another replica.
 constexpr Duration unbooked_queue_delay_max = 100ms;
 constexpr Duration booked_queue_delay_max = 200ms;
+/// Above this delay, reading lists yields to permits and to booked sign-ins.
+constexpr Duration list_read_queue_delay_max = 200ms;
+/// When the queue persists, it yields to all sign-ins.
+constexpr Duration saturated_list_read_queue_delay_max = 70ms;
+static_assert(saturated_list_read_queue_delay_max < unbooked_queue_delay_max);
+/// Refusing a later page wastes the earlier ones. After this delay, the client retransmits it.
+constexpr Duration later_page_queue_delay_max = 350ms;
 
 /// Covers the drift of a client's clock, and the difference between replicas' log clocks.
 constexpr Duration slot_early_tolerance = 250ms;
@@ -29,6 +36,7 @@ constexpr std::uint32_t uncharged_count_max = 6;
 /// CPU time, relative to a resume (journal/directory-admission.md).
 constexpr double resume_work = 1;
 constexpr double password_work = 6;
+constexpr double list_read_work = 2;
 constexpr double refusal_work = 0.45;
 constexpr double drop_work = 0.1;
 
@@ -84,6 +92,18 @@ bool Admission::try_shed_request(TimePoint now, const Policy& policy, Duration q
   estimator_.add_queue_delay(now, queue_delay);
   charge_overhead(now, drop_work);
   return true;
+}
+
+bool Admission::try_admit_list_read(TimePoint now, Duration queue_delay, bool is_continuation) {
+  const std::scoped_lock lock(mutex_);
+  const Duration first_page_delay_max = estimator_.is_saturated(now)
+                                            ? saturated_list_read_queue_delay_max
+                                            : list_read_queue_delay_max;
+  const bool is_admitted =
+      queue_delay <= (is_continuation ? later_page_queue_delay_max : first_page_delay_max);
+  // Work that fills the queue uncounted would lower the measured capacity in every window.
+  estimator_.add_work(is_admitted ? list_read_work : refusal_work);
+  return is_admitted;
 }
 
 TimePoint Admission::get_service_time() const {

@@ -48,6 +48,9 @@ class Admission {
   /// Returns whether sign-ins saturate the replica, and then accounts for dropping one request.
   bool try_shed_request(TimePoint now, const Policy& policy, Duration queue_delay);
 
+  /// `is_continuation` is for a page other than the first.
+  bool try_admit_list_read(TimePoint now, Duration queue_delay, bool is_continuation);
+
   /// Admits the second step of a password sign-in, whose first step has been charged.
   AdmissionToken issue_continuation_token(TimePoint now, std::uint64_t client_id) const;
 

@@ -9,12 +9,12 @@ constexpr Duration queue_delay_max = 2s;
 /// retransmit before the refusal arrives, and each copy costs five times as much to refuse as to
 /// drop.
 constexpr Duration refusal_queue_delay_max = 150ms;
-/// Above this delay, reading lists yields to permits and to booked sign-ins.
-constexpr Duration list_read_queue_delay_max = 200ms;
-/// When the queue persists, it yields to all sign-ins, which are refused above 100 ms.
-constexpr Duration saturated_list_read_queue_delay_max = 70ms;
 /// Bounds the memory of the arrival queue to about 100 MB.
 constexpr std::size_t arrival_queue_size_max = 200'000;
+
+bool is_later_page(const proto::PageRequest& page) {
+  return page.offset() > 0 || page.is_block_list();
+}
 
 }  // namespace
 
@@ -143,9 +143,8 @@ void FrontEnd::handle_session_request(TimePoint now, Input& input) {
     // Other peers will send to this address.
     send_cookie(now, requester);
   } else if ((request->has_get_page() || request->has_get_access()) && policy_.booked_retries &&
-             socket_queue_delay_ > (core_.admission.is_saturated(now)
-                                        ? saturated_list_read_queue_delay_max
-                                        : list_read_queue_delay_max)) {
+             !core_.admission.try_admit_list_read(now, socket_queue_delay_,
+                                                  is_later_page(request->get_page()))) {
     sender_.send_refusal(requester, sampling_random_.draw_duration(1s, 10s), {});
   } else {
     session_service_.handle_request(now, {requester, session, std::move(*request)});

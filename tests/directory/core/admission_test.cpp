@@ -147,6 +147,29 @@ TEST_F(AdmissionTest, FloodedReplicaDropsOnlyTheSignInsThatAreTooOldToRefuse) {
   EXPECT_EQ(count_drops(200ms), 2000);
 }
 
+TEST_F(AdmissionTest, QueueOfListReadsDoesNotLowerTheSignInRateBelowTheirWork) {
+  cluster.set_sign_in_capacity(0);
+  std::vector<Packet> packets;
+  record_packets(devices[0], packets, false);
+  devices[0].get_session().fetch_contact_list(network.now, [](auto&&...) {});
+  const Packet page_request = packets.at(0);
+  packets.clear();
+  devices[0].restart_process();
+  const Packet resume_request = packets.at(0);
+  directory::Directory& replica = *cluster.replicas[0].directory;
+  replica.set_queue_delay(60ms);
+  constexpr int pages_per_resume = 5;
+  constexpr int resumes_per_second = 4000;
+  for (int step = 0; step < resumes_per_second / 2; ++step) {
+    for (int index = 0; index <= pages_per_resume; ++index) {
+      const Packet& packet = index == 0 ? resume_request : page_request;
+      replica.handle_datagram(network.now, {packet.source, Protocol::udp}, packet.datagram);
+    }
+    network.run_for(Duration(1s) / resumes_per_second);
+  }
+  EXPECT_GT(replica.get_status(network.now).admission_rate, pages_per_resume * resumes_per_second);
+}
+
 TEST_F(AdmissionTest, BusyReplicasShareEntriesAndBypassACombinerThatLosesThem) {
   cluster.set_sign_in_capacity(0);
   for (const bool loses_scheduled_entries : {false, true}) {
