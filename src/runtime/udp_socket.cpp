@@ -90,6 +90,22 @@ bool send_unbatched(const Descriptor& socket, const Address& destination, std::u
   return sendmsg(socket.get(), &header, 0) >= 0;
 }
 
+/// Returns the result of `try_send`. If the datagram exceeds the path's MTU, it is called again
+/// with fragmentation allowed.
+template <typename Function>
+bool send_or_fragment(const Descriptor& socket, const Function& try_send) {
+  if (try_send()) {
+    return true;
+  }
+  if (errno != EMSGSIZE) {
+    return false;
+  }
+  set_socket_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
+  const bool is_sent = try_send();
+  set_socket_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
+  return is_sent;
+}
+
 Descriptor bind_udp_socket(const TransportOptions& options) {
   Descriptor socket = open_socket(SOCK_DGRAM);
   if (!socket.is_open()) {
@@ -101,6 +117,8 @@ Descriptor bind_udp_socket(const TransportOptions& options) {
   if (options.uses_kernel_timestamps) {
     set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPNS);
   }
+  // The kernel then draws no IP identification, which takes a hash and a shared counter.
+  set_socket_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (options.address.ip == INADDR_ANY) {
     set_socket_option(socket, IPPROTO_IP, IP_PKTINFO);
   }
@@ -181,7 +199,8 @@ void UdpSocket::receive_batch() {
 void UdpSocket::send_datagram(const Address& destination, ByteView datagram) {
   const std::uint32_t source_ip = find_local_ip(destination);
   if (!send_batch_) {
-    if (!send_unbatched(socket_, destination, source_ip, datagram)) {
+    const auto try_send = [&] { return send_unbatched(socket_, destination, source_ip, datagram); };
+    if (!send_or_fragment(socket_, try_send)) {
       ++transport_.counters_.dropped_send_count;
       forget_local_ip(destination);
     }
@@ -204,11 +223,14 @@ void UdpSocket::send_datagram(const Address& destination, ByteView datagram) {
 void UdpSocket::flush_sends() {
   is_flush_pending_ = false;
   const unsigned size = send_batch_ ? std::exchange(send_batch_->size, 0) : 0;
-  for (unsigned index = 0; index < size;) {
+  unsigned index = 0;
+  const auto try_send = [&] {
     const int sent_count = sendmmsg(socket_.get(), &send_batch_->headers[index], size - index, 0);
-    if (sent_count > 0) {
-      index += sent_count;
-    } else {
+    index += std::max(sent_count, 0);
+    return sent_count > 0;
+  };
+  while (index < size) {
+    if (!send_or_fragment(socket_, try_send)) {
       // The error belongs to the first datagram alone.
       ++transport_.counters_.dropped_send_count;
       forget_local_ip(to_address(send_batch_->buffers[index++].address));
