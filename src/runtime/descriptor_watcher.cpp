@@ -21,6 +21,12 @@ void DescriptorWatcher::wait_until_writable(std::function<void()> callback) {
   set_events(events_ | EPOLLOUT);
 }
 
+void DescriptorWatcher::cancel_waits() {
+  on_readable_ = nullptr;
+  on_writable_ = nullptr;
+  set_events(0);
+}
+
 void DescriptorWatcher::set_events(std::uint32_t events) {
   poller_.set_events(descriptor_, this, events_, events);
   events_ = events;

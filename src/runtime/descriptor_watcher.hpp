@@ -18,6 +18,8 @@ class DescriptorWatcher {
   /// Each calls `callback` once, when the descriptor is ready or has failed.
   void wait_until_readable(std::function<void()> callback);
   void wait_until_writable(std::function<void()> callback);
+  /// Also removes the descriptor from the epoll set.
+  void cancel_waits();
 
  private:
   friend class Poller;

@@ -33,8 +33,6 @@ struct EventLoop::State {
     } else if (tick && deadline <= now + *tick) {
       std::this_thread::sleep_for(deadline - now);
       deadline = TimePoint::min();
-    } else if (now < input_time) {
-      std::this_thread::sleep_for(std::min(input_time, deadline) - now);
     }
     poller.wait_for_events(deadline);
     batch_time = read_boot_clock();
@@ -95,7 +93,6 @@ struct EventLoop::State {
   Poller poller;
   absl::btree_map<std::pair<TimePoint, std::uint64_t>, Timer*> timers;
   TimePoint batch_time = read_boot_clock();
-  TimePoint input_time = TimePoint::min();
   std::uint64_t next_sequence = 0;
   std::mutex mutex;
   std::deque<std::function<void()>> posted_callbacks;
@@ -133,8 +130,6 @@ void EventLoop::stop() {
   state_->is_stopped = true;
   state_->interrupt_wait();
 }
-
-void EventLoop::defer_input(TimePoint time) { state_->input_time = time; }
 
 void EventLoop::post(std::function<void()> callback) { state_->post(std::move(callback)); }
 

@@ -26,9 +26,6 @@ class EventLoop {
   void run_for(Duration duration);
   void stop();
 
-  /// When the loop next has no work, input does not wake it before `time`. Timers do.
-  void defer_input(TimePoint time);
-
   void post(std::function<void()> callback);
 
   /// Calls `callback` on the loop for each delivery of one of `signal_numbers` to the process.

@@ -12,6 +12,8 @@ constexpr unsigned batch_size_max = 64;
 /// Above this rate of datagrams, wake-ups take a large share of the CPU time.
 constexpr Rate uncoalesced_rate{.units_per_second = 3000, .burst_units = 2 * batch_size_max};
 constexpr Duration coalescing_interval = 1ms;
+/// Coalescing lasts this long after the rate was last exceeded, so that epoll_ctl calls are rare.
+constexpr Duration coalescing_duration = 4 * coalescing_interval;
 /// Per generation; about 1.7 MB.
 constexpr std::size_t local_ip_entries_max = 100'000;
 /// Covers preemption between a system call and the reads of the two clocks.
@@ -151,6 +153,7 @@ UdpSocket::UdpSocket(SocketTransport& transport)
     : transport_(transport),
       socket_(bind_udp_socket(transport.options_)),
       watcher_(transport.loop_, socket_.get()),
+      receive_timer_(transport.loop_, [this](TimePoint) { receive_batch(); }),
       send_batch_(transport.options_.batches_sends ? std::make_shared<Batch>() : nullptr) {
   watcher_.wait_until_readable([this] { receive_batch(); });
 }
@@ -165,9 +168,9 @@ void UdpSocket::receive_batch() {
   }
   batch->size =
       std::max(recvmmsg(socket_.get(), batch->headers.data(), batch_size_max, 0, nullptr), 0);
-  watcher_.wait_until_readable([this] { receive_batch(); });
+  const TimePoint receive_time = read_boot_clock();
+  schedule_receive(receive_time, batch->size);
   is_flush_pending_ = true;
-  TimePoint first_delivery_time = no_deadline;
   for (unsigned index = 0; index < batch->size; ++index) {
     auto& [header, size] = batch->headers[index];
     if ((header.msg_flags & MSG_TRUNC) != 0) {
@@ -184,16 +187,27 @@ void UdpSocket::receive_batch() {
     transport_.deliver_datagram(now, {{source, Protocol::udp},
                                       {buffers.payload.data(), size},
                                       now - measure_queue_delay(header, now - last_empty_time_)});
-    first_delivery_time = std::min(first_delivery_time, now);
   }
-  if (batch->size < batch_size_max && first_delivery_time != no_deadline) {
-    last_empty_time_ = first_delivery_time;
-    if (transport_.options_.coalesces_receives &&
-        !uncoalesced_limiter_.try_consume(first_delivery_time, uncoalesced_rate, batch->size)) {
-      transport_.loop_.defer_input(first_delivery_time + coalescing_interval);
-    }
+  if (batch->size < batch_size_max) {
+    last_empty_time_ = receive_time;
   }
   flush_sends();
+}
+
+// A socket in an epoll set runs a callback under a lock for each datagram, received or sent. A busy
+// one therefore leaves the set, and is read on a timer.
+void UdpSocket::schedule_receive(TimePoint now, unsigned received_count) {
+  const bool is_busy = transport_.options_.coalesces_receives && received_count > 0 &&
+                       !uncoalesced_limiter_.try_consume(now, uncoalesced_rate, received_count);
+  if (is_busy) {
+    coalescing_end_time_ = now + coalescing_duration;
+  }
+  if (now < coalescing_end_time_) {
+    watcher_.cancel_waits();
+    receive_timer_.set_deadline(received_count == batch_size_max ? now : now + coalescing_interval);
+  } else {
+    watcher_.wait_until_readable([this] { receive_batch(); });
+  }
 }
 
 void UdpSocket::send_datagram(const Address& destination, ByteView datagram) {

@@ -25,6 +25,7 @@ class UdpSocket {
   using LocalIpMap = absl::flat_hash_map<Address, std::uint32_t>;
 
   void receive_batch();
+  void schedule_receive(TimePoint now, unsigned received_count);
   void flush_sends();
   void remember_local_ip(const Address& remote, std::uint32_t local_ip);
   void forget_local_ip(const Address& remote);
@@ -33,8 +34,10 @@ class UdpSocket {
   SocketTransport& transport_;
   Descriptor socket_;
   DescriptorWatcher watcher_;
+  Timer receive_timer_;
   std::shared_ptr<Batch> send_batch_;
   RateLimiter uncoalesced_limiter_;
+  TimePoint coalescing_end_time_ = TimePoint::min();
   bool is_flush_pending_ = false;
   TimePoint last_empty_time_ = read_boot_clock();
   /// On a wildcard socket, the local IP that each remote address last sent to: its NAT accepts
