@@ -62,8 +62,10 @@ crypto::ShortKey Authority::derive_presence_key(UserId user, std::uint32_t versi
 }
 
 ChallengeTag Authority::derive_challenge_tag(const CredentialId& device, std::uint32_t generation,
-                                             const PasswordVerifier& verifier) const {
-  return derive_secret<ChallengeTag>(suite_, keys_, "challenge", device, generation, verifier);
+                                             const PasswordVerifier& verifier,
+                                             bool has_blocked_users) const {
+  return derive_secret<ChallengeTag>(suite_, keys_, "challenge", device, generation, verifier,
+                                     static_cast<std::uint8_t>(has_blocked_users));
 }
 
 std::uint64_t Authority::derive_device_id(const ExchangeId& exchange) const {

@@ -23,7 +23,7 @@ class Authority {
   crypto::Key derive_session_secret(const CredentialId& session) const;
   crypto::ShortKey derive_presence_key(UserId user, std::uint32_t version) const;
   ChallengeTag derive_challenge_tag(const CredentialId& device, std::uint32_t generation,
-                                    const PasswordVerifier& verifier) const;
+                                    const PasswordVerifier& verifier, bool has_blocked_users) const;
 
   /// The identifiers are never 0, and a client cannot choose them.
   std::uint64_t derive_device_id(const ExchangeId& exchange) const;

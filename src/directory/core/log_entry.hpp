@@ -33,13 +33,16 @@ struct SignInCommand {
   LocationHint hint{};
   /// Only of a password sign-in: when the user gave the command, in log time.
   Duration command_time{};
+  /// Only of a password sign-in: as of its challenge. It initializes the user's SessionRow.
+  bool has_blocked_users = false;
 };
 
 inline void write_command(wire::Writer& writer, const SignInCommand& command) {
   writer.write(command.type, command.user, command.owner_id, command.session_id, command.condition,
                command.hint);
   if (command.type == CommandType::password_sign_in) {
-    writer.write(command.command_time.count());
+    writer.write(command.command_time.count(),
+                 static_cast<std::uint8_t>(command.has_blocked_users));
   }
 }
 
@@ -50,7 +53,8 @@ inline SignInCommand read_sign_in_command(wire::Reader& reader, CommandType type
           .session_id = reader.read<std::uint64_t>(),
           .condition = reader.read<std::uint32_t>(),
           .hint = reader.read<LocationHint>(),
-          .command_time = Duration(type == CommandType::resume ? 0 : reader.read<Duration::rep>())};
+          .command_time = Duration(type == CommandType::resume ? 0 : reader.read<Duration::rep>()),
+          .has_blocked_users = type != CommandType::resume && reader.read<std::uint8_t>() != 0};
 }
 
 inline void write_command(wire::Writer& writer, const proto::Command& command) {

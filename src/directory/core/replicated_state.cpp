@@ -147,9 +147,12 @@ void ReplicatedState::advance_clocks(TimePoint now, const BatchHeader& header) {
 
 void ReplicatedState::apply_sign_in(const SignInCommand& command) {
   const SessionRow* stored = sessions_.find_row(command.user);
+  // An account cannot change before it has a row, so the command's flag is current.
   SessionRow row = stored != nullptr
                        ? *stored
-                       : SessionRow{.user = command.user, .list_version = initial_list_version};
+                       : SessionRow{.user = command.user,
+                                    .list_version = initial_list_version,
+                                    .has_blocked_users = command.has_blocked_users ? 1U : 0U};
   if (row.session_id == command.session_id) {
     // A user who repeats the command gets the same session, but has given a newer command.
     if (command.type == CommandType::password_sign_in) {
@@ -253,6 +256,7 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
     ++row.generation;
   }
   row.list_version = account.list_version;
+  row.has_blocked_users = account.blocked.empty() ? 0 : 1;
   accounts_.put_account(row.user, account);
 }
 

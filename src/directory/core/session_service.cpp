@@ -145,7 +145,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
   proto::Response response;
   switch (request.operation_case()) {
     case Request::kGetPermit:
-      return evaluate_permit(row.user, request.get_permit());
+      return evaluate_permit(row, request.get_permit());
     case Request::kGetLocation:
       return find_location(UserId{request.get_location()});
     case Request::kChangePassword:
@@ -190,14 +190,15 @@ SessionService::Outcome SessionService::evaluate_password_change(
   return tl::unexpected(Failure{ErrorCode::wrong_password});
 }
 
-proto::Response SessionService::evaluate_permit(UserId callee,
+proto::Response SessionService::evaluate_permit(const SessionRow& callee,
                                                 const proto::PermitRequest& request) const {
   proto::Response response;
   const SessionRow* caller = context_.state.get_sessions().find_row(UserId{request.caller()});
   response.set_epoch(caller != nullptr ? caller->epoch : 0);
   if (caller == nullptr || caller->session_id == 0 || caller->epoch != request.caller_epoch()) {
     response.set_verdict(proto::CALLER_SUPERSEDED);
-  } else if (context_.state.get_accounts().has_blocked(callee, caller->user)) {
+  } else if (callee.has_blocked_users != 0 &&
+             context_.state.get_accounts().has_blocked(callee.user, caller->user)) {
     response.set_verdict(proto::CALLER_BLOCKED);
   } else {
     response.set_verdict(proto::GRANTED);

@@ -31,7 +31,8 @@ class SessionService {
                            const SessionRow& row);
   Outcome evaluate_password_change(TimePoint now, const proto::PasswordChange& change,
                                    const SessionRow& row);
-  proto::Response evaluate_permit(UserId callee, const proto::PermitRequest& request) const;
+  proto::Response evaluate_permit(const SessionRow& callee,
+                                  const proto::PermitRequest& request) const;
   Outcome find_location(UserId user) const;
   /// The sample starts with `supernodes`.
   proto::Response sample_pool(AddressSample supernodes) const;

@@ -25,7 +25,9 @@ struct alignas(64) SessionRow {
   /// Of the session's last applied write.
   std::uint32_t write_sequence = 0;
   /// A copy of Account::list_version.
-  std::uint32_t list_version = 0;
+  std::uint32_t list_version : 31 = 0;
+  /// Whether Account::blocked has entries. If not, a ring permit reads nothing from the store.
+  std::uint32_t has_blocked_users : 1 = 0;
   LocationHint hint{};
   /// The low byte of the sequence of the last hint update.
   std::uint8_t hint_sequence = 0;

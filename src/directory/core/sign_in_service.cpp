@@ -88,9 +88,15 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
     return true;
   }
   const std::uint32_t generation = request.challenge().generation();
-  const ChallengeTag tag = context_.authority.derive_challenge_tag(
-      device, generation, derive_password_verifier(context_.suite, *proof));
-  if (!crypto::are_secrets_equal(tag, as_byte_view(request.challenge().tag()))) {
+  const PasswordVerifier verifier = derive_password_verifier(context_.suite, *proof);
+  const auto matches_tag = [&](bool flag) {
+    return crypto::are_secrets_equal(
+        context_.authority.derive_challenge_tag(device, generation, verifier, flag),
+        as_byte_view(request.challenge().tag()));
+  };
+  // Anyone can fetch a challenge, so only its tag holds the flag.
+  const bool has_blocked_users = !matches_tag(false);
+  if (has_blocked_users && !matches_tag(true)) {
     guess_limiter_.count_wrong_guess(now, device.user, ip);
     context_.sender.send_failure(requester, {ErrorCode::wrong_password});
     return true;
@@ -102,7 +108,8 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
                    .owner_id = owner_id,
                    .session_id = context_.authority.derive_session_id(owner_id, 0, *keys),
                    .condition = generation,
-                   .command_time = Duration(request.challenge().command_time_ns())},
+                   .command_time = Duration(request.challenge().command_time_ns()),
+                   .has_blocked_users = has_blocked_users},
                   *keys, device.id);
   return true;
 }
@@ -153,8 +160,8 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
   }
   const SessionRow* row = context_.state.get_sessions().find_row(device.user);
   const std::uint32_t generation = row != nullptr ? row->generation : 0;
-  const ChallengeTag tag =
-      context_.authority.derive_challenge_tag(device, generation, account->password_verifier);
+  const ChallengeTag tag = context_.authority.derive_challenge_tag(
+      device, generation, account->password_verifier, !account->blocked.empty());
   const AdmissionToken token = context_.admission.issue_continuation_token(now, device.id);
   proto::Response response;
   response.mutable_challenge()->set_generation(generation);

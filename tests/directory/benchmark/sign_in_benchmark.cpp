@@ -49,7 +49,7 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
   void add_password_sign_in(std::size_t index) {
     const std::uint32_t generation = generations_[index]++;
     const ChallengeTag tag = authority_.derive_challenge_tag(
-        get_device(index), generation, derive_password_verifier(suite_, PasswordProof{}));
+        get_device(index), generation, derive_password_verifier(suite_, PasswordProof{}), false);
     proto::PasswordRequest request;
     request.set_user_name(get_user_name(index));
     request.mutable_sign_in()->mutable_proof()->resize(sizeof(PasswordProof));

@@ -90,6 +90,17 @@ TEST_F(TakeoverTest, ReplacedOrBlockedCallerGetsNoPermit) {
   EXPECT_EQ(get_error_code(request_permit(callee, new_caller)), ErrorCode::blocked);
 }
 
+TEST_F(TakeoverTest, ImportedBlockListAppliesUntilTheCallerIsUnblocked) {
+  cluster.import_account({.name = "eve", .blocked = {crypto::derive_user_id("bob")}}, password);
+  const link::SessionId caller = add_signed_in_device("bob").get_session_id();
+  SessionDevice& first_device = add_signed_in_device("eve");
+  EXPECT_EQ(get_error_code(request_permit(first_device, caller)), ErrorCode::blocked);
+  SessionDevice& second_device = add_signed_in_device("eve");
+  EXPECT_EQ(get_error_code(request_permit(second_device, caller)), ErrorCode::blocked);
+  ASSERT_TRUE(change_list(second_device, CommandKind::unblock_user, "bob"));
+  EXPECT_TRUE(request_permit(second_device, caller));
+}
+
 TEST_F(TakeoverTest, LateGoodbyeOfReplacedSessionChangesNothing) {
   SessionDevice& old_device = add_signed_in_device("ann");
   std::vector<Packet> goodbye;
