@@ -23,8 +23,11 @@ SocketTransport::SocketTransport(EventLoop& loop, const TransportOptions& option
       bind_sockets();
       return;
     } catch (const std::system_error& error) {
-      const bool may_retry = options.address.port == 0 ? attempt < free_port_attempts_max
-                                                       : read_boot_clock() < deadline;
+      // A failed UDP bind to port 0 has already tried every ephemeral port.
+      const bool is_tcp_error = std::exchange(udp_socket_, nullptr) != nullptr;
+      const bool may_retry = options.address.port == 0
+                                 ? is_tcp_error && attempt < free_port_attempts_max
+                                 : read_boot_clock() < deadline;
       if (error.code() != std::errc::address_in_use || !may_retry) {
         throw;
       }
@@ -38,13 +41,12 @@ SocketTransport::SocketTransport(EventLoop& loop, const TransportOptions& option
 SocketTransport::~SocketTransport() = default;
 
 void SocketTransport::bind_sockets() {
-  auto udp_socket = std::make_unique<UdpSocket>(*this);
-  const Address address = udp_socket->get_local_address();
+  udp_socket_ = std::make_unique<UdpSocket>(*this);
+  const Address address = udp_socket_->get_local_address();
   if (options_.accepts_tcp) {
     tcp_connections_ = std::make_unique<TcpConnections>(*this);
     tcp_connections_->start_listening(address);
   }
-  udp_socket_ = std::move(udp_socket);
   options_.address = address;
 }
 

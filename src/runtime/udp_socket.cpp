@@ -130,7 +130,9 @@ Descriptor bind_udp_socket(const TransportOptions& options) {
     set_socket_option(socket, SOL_SOCKET, SO_SNDBUF, options.socket_buffer_size);
   }
   if (!bind_socket(socket, options.address)) {
-    throw_system_error("cannot bind UDP address " + to_string(options.address));
+    const bool is_range_full = options.address.port == 0 && errno == EADDRINUSE;
+    throw_system_error("cannot bind UDP address " + to_string(options.address) +
+                       (is_range_full ? ": no port of net.ipv4.ip_local_port_range is free" : ""));
   }
   return socket;
 }

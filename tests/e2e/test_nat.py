@@ -2,14 +2,11 @@
 
 import collections
 import json
-import os
-import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
-from driver import START_TIMEOUT, load_records, run_successfully
+from driver import load_records, run_successfully
+from namespaces import run_in_namespaces
 
 NAT_CLASSES = ("public", "cone", "symmetric", "udp_blocked")
 # A row for each class of caller, and a column for each class of callee.
@@ -21,10 +18,6 @@ PATH_TABLE = (
 )
 EXPECTED_PATHS = {(caller, callee): {path} for caller, row in zip(NAT_CLASSES, PATH_TABLE)
                   for callee, path in zip(NAT_CLASSES, row)}
-
-# When its child exits, the kernel removes every process, interface, rule and mount.
-UNSHARE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--mount-proc",
-           "--kill-child"]
 
 # Like the veth links, these lose nothing.
 SCENARIO = """
@@ -39,12 +32,7 @@ traffic = {calls_per_user_hour = 80, call_duration_mean = "3s"}
 
 
 def test_paths_through_nftables(tmp_path: Path) -> None:
-    probe = subprocess.run([*UNSHARE, "true"], text=True, capture_output=True, check=False)
-    if probe.returncode != 0:
-        pytest.skip(f"cannot create namespaces: {probe.stderr.strip()}")
-    output = subprocess.check_output(
-        [*UNSHARE, sys.executable, Path(__file__).with_name("nat_network.py"), tmp_path],
-        env=os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}, timeout=2 * START_TIMEOUT)
+    output = run_in_namespaces(sys.executable, Path(__file__).with_name("nat_network.py"), tmp_path)
     assert {(caller, callee): set(paths)
             for caller, callee, *paths in json.loads(output)} == EXPECTED_PATHS
 
