@@ -11,8 +11,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   FuzzedDataProvider input(data, size);
   test::MemoryKeyValueStore store;
   while (input.remaining_bytes() > 0) {
-    const auto prefix = input.PickValueInArray(
-        {account, session_delta, epoch_floor, login_time, pool_snapshot, session_page});
+    const auto prefix =
+        input.PickValueInArray({account, epoch_floor, login_time, pool_snapshot, session_record});
     const std::uint64_t number = input.ConsumeBool() ? input.ConsumeIntegral<std::uint64_t>() : 0;
     const std::string value = input.ConsumeRandomLengthString();
     store.put_value(directory::encode_store_key(prefix, number), as_byte_view(value));

@@ -5,14 +5,14 @@
 namespace cedarline::directory {
 namespace {
 
-/// Above 1, so that erasure outpaces the creation of deltas.
-constexpr std::uint64_t erasures_per_delta_max = 8;
+/// Above 1, so that erasure outpaces the creation of records.
+constexpr std::uint64_t erasures_per_record_max = 64;
 constexpr std::size_t prefetch_distance = 16;
 
 }  // namespace
 
 SessionTable::SessionTable(KeyValueStore& store) : store_(store) {
-  load_rows();
+  load_records();
   for (auto& shard : index_) {
     shard.reserve(row_count_ / index_shard_count);
   }
@@ -22,39 +22,50 @@ SessionTable::SessionTable(KeyValueStore& store) : store_(store) {
   }
 }
 
-// A page may be newer than a delta that is replayed over it. The stored deltas are a suffix of all
-// deltas, so the last one to mention a row has its newest value.
-void SessionTable::load_rows() {
-  const ByteArray<1> page_prefix{to_underlying(KeyPrefix::session_page)};
-  store_.scan_prefix(page_prefix, [this](ByteView key, ByteView value) {
-    wire::Reader reader = open_versioned_value(value, "a session page");
-    check_stored_value(get_key_number(key) <= pages_.size(), "the number of a session page");
-    for (std::size_t row_index = get_key_number(key) * rows_per_page;
-         reader.get_remaining_size() > 0; ++row_index) {
-      get_row(row_index) = reader.read<SessionRow>();
-    }
-    check_stored_value(reader.is_valid(), "a session page");
+void SessionTable::load_records() {
+  const ByteArray<1> prefix{to_underlying(KeyPrefix::session_record)};
+  std::uint64_t record_count = 0;
+  store_.scan_prefix(prefix, [&](ByteView key, ByteView value) {
+    next_record_ = get_key_number(key);
+    load_record(value);
+    ++next_record_;
+    ++record_count;
   });
-  const ByteArray<1> delta_prefix{to_underlying(KeyPrefix::session_delta)};
-  store_.scan_prefix(delta_prefix, [this](ByteView /*key*/, ByteView value) {
-    wire::Reader reader = open_versioned_value(value, "a session delta");
-    cycle_ = reader.read<Cycle>();
-    while (reader.get_remaining_size() > 0) {
-      const auto row_index = reader.read<std::uint32_t>();
-      check_stored_value(row_index / rows_per_page <= pages_.size(),
-                         "a row index of a session delta");
-      get_row(row_index) = reader.read<SessionRow>();
+  check_stored_value(record_count == next_record_ - progress_.first_stored_record &&
+                         (progress_.next_page == 0 || progress_.next_page < pages_.size()) &&
+                         std::ranges::none_of(pages_, std::logical_not(), &PageSlot::rows),
+                     "the sequence of session records");
+}
+
+void SessionTable::load_record(ByteView value) {
+  wire::Reader reader = open_versioned_value(value, "a session record");
+  progress_ = reader.read<Progress>();
+  for (auto count = reader.read<std::uint32_t>(); count > 0 && reader.is_valid(); --count) {
+    const auto row_index = reader.read<std::uint32_t>();
+    get_row(row_index) = reader.read<SessionRow>();
+  }
+  while (reader.is_valid() && reader.get_remaining_size() > 0) {
+    const std::size_t first_row_index = reader.read<std::uint32_t>();
+    const auto row_count = reader.read<std::uint32_t>();
+    check_stored_value(row_count > 0 && row_count <= rows_per_page, "a session page");
+    for (std::size_t offset = 0; offset < row_count; ++offset) {
+      get_row(first_row_index + offset) = reader.read<SessionRow>();
     }
-    check_stored_value(reader.is_valid(), "a session delta");
-  });
+    pages_[first_row_index / rows_per_page].first_needed_record = next_record_;
+  }
+  check_stored_value(reader.is_valid(), "a session record");
 }
 
 SessionRow& SessionTable::get_row(std::size_t row_index) {
-  while (row_index / rows_per_page >= pages_.size()) {
-    pages_.push_back(std::make_unique<Page>());
+  if (row_index >= row_count_) {
+    row_count_ = row_index + 1;
+    pages_.resize(row_index / rows_per_page + 1);
   }
-  row_count_ = std::max(row_count_, row_index + 1);
-  return (*pages_[row_index / rows_per_page])[row_index % rows_per_page];
+  PageSlot& page = pages_[row_index / rows_per_page];
+  if (!page.rows) {
+    page = {std::make_unique<Page>(), next_record_};
+  }
+  return (*page.rows)[row_index % rows_per_page];
 }
 
 const SessionRow* SessionTable::find_row(UserId user) const {
@@ -63,7 +74,7 @@ const SessionRow* SessionTable::find_row(UserId user) const {
   if (match == shard.end()) {
     return nullptr;
   }
-  return &(*pages_[match->second / rows_per_page])[match->second % rows_per_page];
+  return &(*pages_[match->second / rows_per_page].rows)[match->second % rows_per_page];
 }
 
 void SessionTable::prefetch_rows(std::span<const UserId> users) const {
@@ -88,38 +99,48 @@ void SessionTable::persist_changes() {
   if (changed_rows_.empty()) {
     return;
   }
-  cycle_.unmatched_row_count += changed_rows_.size();
-  for (; cycle_.unmatched_row_count >= rows_per_page; cycle_.unmatched_row_count -= rows_per_page) {
-    rewrite_next_page();
+  progress_.unmatched_change_count += changed_rows_.size();
+  std::vector<std::uint32_t> page_indexes;
+  for (; progress_.unmatched_change_count >= changes_per_page;
+       progress_.unmatched_change_count -= changes_per_page) {
+    page_indexes.push_back(progress_.next_page);
+    pages_[progress_.next_page].first_needed_record = next_record_;
+    progress_.next_page = (progress_.next_page + 1) % pages_.size();
   }
-  const std::uint64_t erasure_end =
-      std::min(cycle_.first_needed_delta, cycle_.first_stored_delta + erasures_per_delta_max);
-  for (; cycle_.first_stored_delta < erasure_end; ++cycle_.first_stored_delta) {
-    store_.erase_value(encode_store_key(KeyPrefix::session_delta, cycle_.first_stored_delta));
-  }
-
-  const StoreKey key = encode_store_key(KeyPrefix::session_delta, cycle_.next_delta++);
-  Bytes delta;
-  delta.reserve(1 + sizeof(Cycle) +
-                changed_rows_.size() * (sizeof(std::uint32_t) + sizeof(SessionRow)));
-  append_values(delta, format_version, cycle_);
-  for (const std::uint32_t row_index : changed_rows_) {
-    append_values(delta, row_index, get_row(row_index));
-  }
-  store_.put_value(key, delta);
+  erase_obsolete_records();
+  store_.put_value(encode_store_key(KeyPrefix::session_record, next_record_),
+                   encode_record(page_indexes));
+  ++next_record_;
   changed_rows_.clear();
 }
 
-void SessionTable::rewrite_next_page() {
-  const std::size_t page_index = cycle_.next_page++;
-  const std::size_t row_count = std::min(rows_per_page, row_count_ - page_index * rows_per_page);
-  Bytes value{format_version};
-  append_elements(value, std::span(*pages_[page_index]).first(row_count));
-  store_.put_value(encode_store_key(KeyPrefix::session_page, page_index), value);
-  if (cycle_.next_page == pages_.size()) {
-    cycle_.next_page = 0;
-    cycle_.first_needed_delta = std::exchange(cycle_.first_delta_of_cycle, cycle_.next_delta);
+void SessionTable::erase_obsolete_records() {
+  // first_needed_record ascends from each of these two pages to the other, or to the table's end.
+  const std::uint64_t erasure_end =
+      std::min({pages_.front().first_needed_record, pages_[progress_.next_page].first_needed_record,
+                progress_.first_stored_record + erasures_per_record_max});
+  for (; progress_.first_stored_record < erasure_end; ++progress_.first_stored_record) {
+    store_.erase_value(encode_store_key(KeyPrefix::session_record, progress_.first_stored_record));
   }
+}
+
+Bytes SessionTable::encode_record(std::span<const std::uint32_t> page_indexes) {
+  Bytes record;
+  record.reserve(1 + sizeof(Progress) + sizeof(std::uint32_t) +
+                 changed_rows_.size() * (sizeof(std::uint32_t) + sizeof(SessionRow)) +
+                 page_indexes.size() * (2 * sizeof(std::uint32_t) + sizeof(Page)));
+  append_values(record, format_version, progress_,
+                static_cast<std::uint32_t>(changed_rows_.size()));
+  for (const std::uint32_t row_index : changed_rows_) {
+    append_values(record, row_index, get_row(row_index));
+  }
+  for (const std::uint32_t page_index : page_indexes) {
+    const std::uint32_t first_row_index = page_index * rows_per_page;
+    const std::uint32_t row_count = std::min(rows_per_page, row_count_ - first_row_index);
+    append_values(record, first_row_index, row_count);
+    append_elements(record, std::span(*pages_[page_index].rows).first(row_count));
+  }
+  return record;
 }
 
 }  // namespace cedarline::directory

@@ -40,9 +40,9 @@ static_assert(sizeof(SessionRow) == 64 && wire::FixedLayout<SessionRow>);
 
 /// One row for each user that has ever signed in, in memory and in order of first sign-in.
 ///
-/// The store holds it as pages of consecutive rows, plus one delta for each log entry that changed
-/// rows. Pages are rewritten in a cycle, one for each page's worth of deltas, and a complete cycle
-/// makes the deltas before its start obsolete. A change thus costs 128 sequential bytes.
+/// The store holds it as a queue of records, one for each log entry that changed rows. A record has
+/// those rows, and the next pages of a cycle through the table. It is obsolete once every page has
+/// been written after it. A change thus costs 100 sequential bytes, which are never rewritten.
 class SessionTable {
  public:
   explicit SessionTable(KeyValueStore& store);
@@ -58,33 +58,42 @@ class SessionTable {
 
  private:
   static constexpr std::size_t rows_per_page = 256;
+  /// Twice as many would write 84 bytes for each change, and store 5 times the table instead of 3.
+  static constexpr std::size_t changes_per_page = 2 * rows_per_page;
   /// Each shard grows by itself, which bounds the pause of a rehash.
   static constexpr std::size_t index_shard_count = 1024;
 
   using Page = std::array<SessionRow, rows_per_page>;
 
-  /// The progress of page rewriting. Each delta starts with its value after that delta.
-  struct Cycle {
-    std::uint64_t first_stored_delta = 0;
-    std::uint64_t first_needed_delta = 0;
-    std::uint64_t first_delta_of_cycle = 0;
-    std::uint64_t next_delta = 0;
+  struct PageSlot {
+    /// Null only while records are loaded.
+    std::unique_ptr<Page> rows;
+    /// The number of the record that last held the whole page, or else its first row.
+    std::uint64_t first_needed_record = 0;
+  };
+
+  /// Each record starts with its value after that record.
+  struct Progress {
+    std::uint64_t first_stored_record = 0;
     std::uint32_t next_page = 0;
-    /// Rows written to deltas and not yet matched by rewritten pages.
-    std::uint32_t unmatched_row_count = 0;
+    /// Changes that have been written since the last page.
+    std::uint32_t unmatched_change_count = 0;
   };
 
   /// Grows the table if needed.
   SessionRow& get_row(std::size_t row_index);
-  void load_rows();
-  void rewrite_next_page();
+  void load_records();
+  void load_record(ByteView value);
+  void erase_obsolete_records();
+  Bytes encode_record(std::span<const std::uint32_t> page_indexes);
 
   KeyValueStore& store_;
-  std::vector<std::unique_ptr<Page>> pages_;
+  std::vector<PageSlot> pages_;
   std::size_t row_count_ = 0;
   std::vector<absl::flat_hash_map<UserId, std::uint32_t>> index_{index_shard_count};
   std::vector<std::uint32_t> changed_rows_;
-  Cycle cycle_;
+  Progress progress_;
+  std::uint64_t next_record_ = 0;
 };
 
 }  // namespace cedarline::directory

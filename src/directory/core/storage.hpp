@@ -40,6 +40,10 @@ class ReplicatedLog {
   }
 };
 
+/// Keys that start with this byte form a queue, which a store need never sort. They are put once,
+/// in ascending order, erased in that order, and read only by scanning this prefix.
+inline constexpr std::uint8_t queue_key_prefix = 'q';
+
 /// One replica's applied state. At every committed revision it holds the whole state, so a copy of
 /// it is a checkpoint. A crash takes it back to some earlier committed revision.
 class KeyValueStore {
@@ -56,7 +60,8 @@ class KeyValueStore {
   /// Visits the committed entries whose key starts with `prefix`, in key order.
   virtual void scan_prefix(ByteView prefix, const Visitor& visitor) = 0;
 
-  /// Makes the writes since the last commit one atomic step to `revision`.
+  /// Makes the writes since the last commit one atomic step to `revision`. Other threads may
+  /// call get_value meanwhile.
   virtual void commit_revision(Revision revision) = 0;
   virtual Revision get_revision() const = 0;
 };

@@ -8,6 +8,7 @@
 #include <fmt/core.h>
 
 #include "base/result.hpp"
+#include "directory/core/storage.hpp"
 #include "wire/codec.hpp"
 
 namespace cedarline::directory {
@@ -17,11 +18,10 @@ inline constexpr std::uint8_t format_version = 1;
 
 enum class KeyPrefix : std::uint8_t {
   account = 'a',
-  session_delta = 'd',
   epoch_floor = 'e',
   login_time = 'l',
   pool_snapshot = 'p',
-  session_page = 's',
+  session_record = queue_key_prefix,
 };
 
 /// A prefix and a big-endian number, so that keys sort as their numbers do.

@@ -8,18 +8,26 @@
 
 #include "base/result.hpp"
 #include "directory/store/rocks_store.hpp"
+#include "wire/codec.hpp"
 
 namespace cedarline::directory {
 namespace {
 
 constexpr const char* position_key = "";
-constexpr char position_format_version = 1;
+constexpr char position_format_version = 2;
 constexpr double filter_bits_per_key = 10;
 /// Replicas apply the same log, so they all compact at once, and no quorum hides a busy disk.
 constexpr std::int64_t write_bytes_per_second_per_job = std::int64_t{24} << 20;
 constexpr std::int64_t write_refill_period_us = 10'000;
 /// Absorbs a burst while the paced flushes catch up.
 constexpr int write_buffer_count = 4;
+
+constexpr const char* queue_family_name = "queue";
+/// A flush of the queue delays the log's syncs, so it is short.
+constexpr std::size_t queue_write_buffer_size = std::size_t{16} << 20;
+constexpr int queue_write_buffer_count = 16;
+/// The queue fills the shared WAL, whose files are kept until the default family is flushed too.
+constexpr std::uint64_t wal_size_max = std::uint64_t{256} << 20;
 
 /// Debian's RocksDB has assertions, and its own logger fails one when it writes to a full disk for
 /// the second time. Every error also reaches the caller as a status.
@@ -28,6 +36,42 @@ class NullLogger final : public rocksdb::Logger {
   using Logger::Logv;
   void Logv(const char*, va_list) override {}
 };
+
+/// A power loss can keep a newer WAL file and cut the one before it at a record boundary, which
+/// RocksDB takes for that file's end. This ends recovery at such a gap in the sequence numbers.
+class WalGapFilter final : public rocksdb::WalFilter {
+ public:
+  const char* Name() const override { return "WalGapFilter"; }
+
+  WalProcessingOption LogRecordFound(unsigned long long, const std::string&,
+                                     const rocksdb::WriteBatch& batch, rocksdb::WriteBatch*,
+                                     bool*) override {
+    const auto sequence = wire::Reader(as_byte_view(batch.Data())).read<std::uint64_t>();
+    if (sequence != next_sequence_.value_or(sequence)) {
+      return WalProcessingOption::kStopReplay;
+    }
+    next_sequence_ = sequence + batch.Count();
+    return WalProcessingOption::kContinueProcessing;
+  }
+
+ private:
+  std::optional<std::uint64_t> next_sequence_;
+};
+
+// The queue's table files do not overlap, so a compaction only moves them out of level 0, in which
+// DeleteFilesInRange would ignore them.
+rocksdb::ColumnFamilyOptions make_queue_options() {
+  rocksdb::ColumnFamilyOptions options;
+  options.compression = rocksdb::kNoCompression;
+  options.write_buffer_size = queue_write_buffer_size;
+  options.max_write_buffer_number = queue_write_buffer_count;
+  options.num_levels = 2;
+  options.level0_file_num_compaction_trigger = 1;
+  // The move may wait for a long compaction of the default family, which must not stall writes.
+  options.level0_slowdown_writes_trigger = std::numeric_limits<int>::max();
+  options.level0_stop_writes_trigger = std::numeric_limits<int>::max();
+  return options;
+}
 
 }  // namespace
 
@@ -56,6 +100,7 @@ rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thr
   options.rate_limiter.reset(rocksdb::NewGenericRateLimiter(
       write_bytes_per_second_per_job * options.max_background_jobs, write_refill_period_us));
   options.max_write_buffer_number = write_buffer_count;
+  options.max_total_wal_size = wal_size_max;
   // Steady write-back keeps a file's final sync from delaying etcd's on the same disk.
   options.bytes_per_sync = std::uint64_t{1} << 20;
   options.wal_bytes_per_sync = options.bytes_per_sync;
@@ -65,11 +110,22 @@ rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thr
   return options;
 }
 
-std::unique_ptr<rocksdb::DB> open_database(const std::filesystem::path& directory,
-                                           const rocksdb::Options& options) {
-  rocksdb::DB* database = nullptr;
-  check_status(rocksdb::DB::Open(options, directory, &database));
-  return std::unique_ptr<rocksdb::DB>(database);
+std::unique_ptr<Database> open_database(const std::filesystem::path& directory,
+                                        rocksdb::Options options) {
+  auto database = std::make_unique<Database>();
+  database->wal_filter = std::make_unique<WalGapFilter>();
+  options.wal_filter = database->wal_filter.get();
+  rocksdb::DB* instance = nullptr;
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  check_status(rocksdb::DB::Open(
+      options, directory,
+      {{rocksdb::kDefaultColumnFamilyName, options}, {queue_family_name, make_queue_options()}},
+      &families, &instance));
+  // The instance has its own handle of the default family.
+  delete families[0];
+  database->instance.reset(instance);
+  database->queue.reset(families[1]);
+  return database;
 }
 
 void put_position(rocksdb::WriteBatch& batch, const recovery::StorePosition& position) {

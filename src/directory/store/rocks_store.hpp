@@ -11,10 +11,12 @@
 #include "directory/recovery/status.pb.h"
 
 namespace rocksdb {
-class DB;
+class WriteBatch;
 }
 
 namespace cedarline::directory {
+
+struct Database;
 
 /// The store's files are damaged. Any other failure, such as a full disk, is a std::runtime_error.
 class CorruptStoreError : public std::runtime_error {
@@ -46,7 +48,7 @@ class RocksStore final : public KeyValueStore {
   // Any thread may call these.
 
   recovery::StorePosition get_position() const;
-  /// Returns a position that is durable.
+  /// Returns a position that is durable, and deletes the files of the queue that it does not need.
   recovery::StorePosition sync_position();
   /// Reads every block. Returns false if it was stopped first.
   bool verify_checksums(const std::stop_token& stop_token = {});
@@ -54,12 +56,21 @@ class RocksStore final : public KeyValueStore {
   void write_checkpoint(const std::filesystem::path& directory);
 
  private:
+  void write_value(ByteView key, std::optional<Bytes> value);
+  void scan_queue(const Visitor& visitor);
   void commit_position(const recovery::StorePosition& position);
 
-  std::unique_ptr<rocksdb::DB> database_;
-  absl::flat_hash_map<std::string, std::optional<Bytes>> uncommitted_values_;
+  std::unique_ptr<Database> database_;
+  std::unique_ptr<rocksdb::WriteBatch> uncommitted_writes_;
+  /// What get_value needs of them. A commit leaves it to concurrent readers, until the next write.
+  absl::flat_hash_map<std::string, std::optional<Bytes>> recent_values_;
+  bool are_recent_values_committed_ = false;
+  std::string last_erased_queue_key_;
+
   mutable std::mutex position_mutex_;
   recovery::StorePosition position_;
+  /// last_erased_queue_key_ as of position_.
+  std::string committed_queue_bound_;
 };
 
 }  // namespace cedarline::directory

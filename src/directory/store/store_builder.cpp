@@ -24,6 +24,7 @@ StoreBuilder::StoreBuilder(std::filesystem::path directory, std::uint32_t thread
     : directory_(std::move(directory)) {
   rocksdb::Options options = make_database_options(RocksStore::default_cache_size, thread_count);
   options.create_if_missing = true;
+  options.create_missing_column_families = true;
   options.error_if_exists = true;
   options.disable_auto_compactions = true;
   options.rate_limiter = nullptr;
@@ -35,7 +36,7 @@ StoreBuilder::~StoreBuilder() = default;
 
 std::string StoreBuilder::write_table_file(std::span<const Run::value_type> pairs) {
   const std::string path = directory_ / ("run-" + std::to_string(run_count_++));
-  rocksdb::SstFileWriter writer({}, database_->GetOptions());
+  rocksdb::SstFileWriter writer({}, database_->instance->GetOptions());
   check_status(writer.Open(path));
   for (const auto& [key, value] : pairs) {
     check_status(writer.Put(to_slice(key), to_slice(value)));
@@ -70,15 +71,16 @@ void StoreBuilder::add_run(Run run) {
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
-  check_status(database_->IngestExternalFile(paths, options));
+  check_status(database_->instance->IngestExternalFile(paths, options));
 }
 
 void StoreBuilder::finish_store(const recovery::StorePosition& position) {
   rocksdb::WriteBatch batch;
   put_position(batch, position);
-  check_status(database_->Write({}, &batch));
+  check_status(batch.Put(database_->queue.get(), to_slice(queue_bound_key), {}));
+  check_status(database_->instance->Write({}, &batch));
   std::vector<rocksdb::LiveFileMetaData> files;
-  database_->GetLiveFilesMetaData(&files);
+  database_->instance->GetLiveFilesMetaData(&files);
   std::map<unsigned, std::set<std::string>> boundary_keys;
   for (const rocksdb::LiveFileMetaData& file : files) {
     boundary_keys[get_partition(as_byte_view(file.smallestkey))].insert(
@@ -87,10 +89,12 @@ void StoreBuilder::finish_store(const recovery::StorePosition& position) {
   for (const auto& [partition, keys] : boundary_keys) {
     const rocksdb::Slice first_key(*keys.begin());
     const rocksdb::Slice last_key(*keys.rbegin());
-    check_status(database_->CompactRange({}, &first_key, &last_key));
+    check_status(database_->instance->CompactRange({}, &first_key, &last_key));
   }
-  check_status(database_->Flush({}));
-  check_status(database_->Close());
+  check_status(database_->instance->Flush(
+      {}, {database_->instance->DefaultColumnFamily(), database_->queue.get()}));
+  database_->queue.reset();
+  check_status(database_->instance->Close());
   database_.reset();
 }
 

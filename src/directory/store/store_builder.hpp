@@ -30,7 +30,7 @@ class StoreBuilder {
   std::string write_table_file(std::span<const Run::value_type> pairs);
 
   std::filesystem::path directory_;
-  std::unique_ptr<rocksdb::DB> database_;
+  std::unique_ptr<Database> database_;
   std::atomic<std::uint32_t> run_count_ = 0;
   std::atomic<bool> is_partitioned_ = false;
 };

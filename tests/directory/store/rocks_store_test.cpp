@@ -1,5 +1,7 @@
 #include "directory/store/rocks_store.hpp"
 
+#include <thread>
+
 #include <gtest/gtest.h>
 
 #include "directory/store/store_builder.hpp"
@@ -28,6 +30,42 @@ class RocksStoreTest : public testing::Test {
     builder.finish_store({});
   }
 
+  std::vector<std::filesystem::path> list_files(std::string_view extension) const {
+    std::vector<std::filesystem::path> paths;
+    for (const auto& entry : std::filesystem::directory_iterator(path)) {
+      if (entry.path().extension() == extension) {
+        paths.push_back(entry);
+      }
+    }
+    std::ranges::sort(paths);
+    return paths;
+  }
+
+  /// Puts q1 to q3 in a table file each, and returns the file of q1.
+  std::filesystem::path fill_queue(RocksStore& store) const {
+    for (const std::string key : {"q1", "q2", "q3"}) {
+      store.put_value(make_bytes(key), make_bytes("value-" + key));
+      store.commit_revision(Revision{store.get_position().revision() + 1});
+      store.write_checkpoint(directory.get_path() / key);
+    }
+    const auto paths = list_files(".sst");
+    return *std::ranges::find_if(paths, [](const auto& file) {
+      return runtime::read_file(file).value_or("").find("value-q1") != std::string::npos;
+    });
+  }
+
+  static void erase_queue_head(RocksStore& store, const std::filesystem::path& first_file) {
+    store.erase_value(make_bytes("q1"));
+    store.erase_value(make_bytes("q2"));
+    store.commit_revision(Revision{9});
+    // A background thread first moves the file out of level 0.
+    for (int count = 0; count < 1000 && std::filesystem::exists(first_file); ++count) {
+      std::this_thread::sleep_for(10ms);
+      store.sync_position();
+    }
+    EXPECT_FALSE(std::filesystem::exists(first_file));
+  }
+
   const test::TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "store";
 };
@@ -54,6 +92,50 @@ TEST_F(RocksStoreTest, OnlyCommittedWritesAreCheckpointedAndReopened) {
     EXPECT_EQ(store.get_revision(), Revision{7});
     EXPECT_EQ(store.get_position().generation_id(), 3);
     EXPECT_EQ(format_entries(store), "ab=2 c=last ");
+  }
+}
+
+TEST_F(RocksStoreTest, DeletesTheFilesOfErasedQueueEntries) {
+  {
+    RocksStore store(path);
+    erase_queue_head(store, fill_queue(store));
+    store.erase_value(make_bytes("q3"));
+    store.sync_position();
+  }
+  RocksStore store(path);
+  EXPECT_EQ(format_entries(store, "q"), "q3=value-q3 ");
+  RocksStore checkpoint(directory.get_path() / "q2");
+  EXPECT_EQ(format_entries(checkpoint, "q"), "q1=value-q1 q2=value-q2 ");
+}
+
+TEST_F(RocksStoreTest, DetectsAWalThatNeedsDeletedQueueEntries) {
+  {
+    RocksStore store(path);
+    erase_queue_head(store, fill_queue(store));
+  }
+  std::filesystem::resize_file(list_files(".log").back(), 0);
+  EXPECT_THROW(RocksStore{path}, CorruptStoreError);
+}
+
+TEST_F(RocksStoreTest, RecoveryStopsAtAGapBetweenWalFiles) {
+  std::vector<std::size_t> wal_sizes;
+  {
+    RocksStore store(path);
+    for (const char* key : {"k1", "k2", "k3"}) {
+      store.put_value(make_bytes(key), make_bytes("v"));
+      store.commit_revision(Revision{wal_sizes.size() + 1});
+      wal_sizes.push_back(std::filesystem::file_size(list_files(".log").back()));
+    }
+  }
+  const auto wal_path = list_files(".log").back();
+  runtime::write_file_atomically(path / "000900.log",
+                                 runtime::read_file(wal_path).value_or("").substr(wal_sizes[1]));
+  std::filesystem::resize_file(wal_path, wal_sizes[0]);
+  for (const std::uint64_t expected_revision : {1, 2}) {
+    RocksStore store(path);
+    EXPECT_EQ(store.get_revision(), Revision{expected_revision});
+    EXPECT_EQ(format_entries(store, "k"), "k1=v ");
+    store.commit_revision(Revision{expected_revision + 1});
   }
 }
 
