@@ -29,9 +29,9 @@ void Directory::handle_timeout(TimePoint now) { components_->front_end.handle_ti
 TimePoint Directory::poll_timeout() const { return components_->front_end.poll_timeout(); }
 
 void Directory::handle_log_entry(TimePoint now, Revision revision, ByteView entry) {
-  for (PendingRequests& requests : components_->core.apply_entry(now, revision, entry)) {
+  components_->core.apply_entry(now, revision, entry, [&](std::size_t, PendingRequests requests) {
     components_->front_end.answer_requests(now, std::move(requests));
-  }
+  });
 }
 
 void Directory::set_queue_delay(Duration queue_delay) {

@@ -25,9 +25,17 @@ struct DirectoryCore {
 
   /// Applies the entry and commits the store at `revision`; one thread calls it. The permit wait
   /// counts from `now`, so read the clock after receiving the entry. For the first copy of an entry
-  /// of this replica, returns what each front end can now answer.
-  RequestsByFrontEnd apply_entry(TimePoint now, Revision revision, ByteView entry) {
-    return proposer.complete_entry(now, state.apply_entry(now, revision, entry));
+  /// of this replica, calls `answer_requests` with each front end's index and PendingRequests.
+  template <typename Callback>
+  void apply_entry(TimePoint now, Revision revision, ByteView entry,
+                   const Callback& answer_requests) {
+    RequestsByFrontEnd requests =
+        proposer.complete_entry(now, state.apply_entry(now, revision, entry));
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      answer_requests(index, std::move(requests[index]));
+    }
+    // The log has made the entry durable, so no answer waits for the store.
+    state.commit_entry();
   }
 
   ReplicaStatus get_status(TimePoint now) const {

@@ -49,6 +49,7 @@ void collect_sign_in_users(wire::Reader commands, std::vector<UserId>& users) {
 ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_index,
                                  std::uint32_t replica_count, std::size_t contact_table_size_max)
     : store_(store),
+      revision_(store.get_revision()),
       accounts_(store, contact_table_size_max),
       sessions_(store),
       permits_(now),
@@ -97,7 +98,7 @@ std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision re
     apply_commands(now, commands[index]);
   }
   sessions_.persist_changes();
-  store_.commit_revision(revision);
+  revision_ = revision;
   return headers;
 }
 

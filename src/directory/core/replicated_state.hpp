@@ -23,6 +23,8 @@ class ReplicatedState {
 
   /// Excludes readers, so that they see only whole entries. Returns the header of each batch.
   std::vector<BatchHeader> apply_entry(TimePoint now, Revision revision, ByteView entry);
+  /// Follows each apply_entry, on its thread, and does not exclude readers.
+  void commit_entry() { store_.commit_revision(revision_); }
   /// Held around any other write to the store.
   [[nodiscard]] std::unique_lock<std::shared_mutex> lock_for_writing() {
     is_writer_waiting_ = true;
@@ -42,7 +44,7 @@ class ReplicatedState {
   const PermitTable& get_permits() const { return permits_; }
   const SupernodePool& get_pool() const { return pool_; }
   const LoginTimes& get_login_times() const { return login_times_; }
-  Revision get_revision() const { return store_.get_revision(); }
+  Revision get_revision() const { return revision_; }
 
   /// A monotonic clock that replicas share to within the log's latency: the highest time in any
   /// entry, plus the local time since. It loses time only if every replica's host reboots at once.
@@ -66,6 +68,7 @@ class ReplicatedState {
   /// log.
   std::atomic<bool> is_writer_waiting_ = false;
   KeyValueStore& store_;
+  Revision revision_;
   AccountStore accounts_;
   SessionTable sessions_;
   PermitTable permits_;

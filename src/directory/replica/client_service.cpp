@@ -144,11 +144,10 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
       loop_.stop();
       return;
     }
-    RequestsByFrontEnd requests =
-        core_.apply_entry(runtime::read_boot_clock(), revision, as_byte_view(entry.data));
-    for (std::size_t index = 0; index < requests.size(); ++index) {
-      front_ends_[index].post_answers(std::move(requests[index]));
-    }
+    core_.apply_entry(runtime::read_boot_clock(), revision, as_byte_view(entry.data),
+                      [this](std::size_t index, PendingRequests requests) {
+                        front_ends_[index].post_answers(std::move(requests));
+                      });
   }
 
   void set_caught_up(bool is_caught_up) override {

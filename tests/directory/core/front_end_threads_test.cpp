@@ -114,11 +114,12 @@ class FrontEndThreadsTest : public testing::Test, private ReplicatedLog {
     std::unique_lock lock(mutex_);
     for (const Bytes& entry : std::exchange(entries_, {})) {
       lock.unlock();
-      RequestsByFrontEnd requests = core_.apply_entry(now, Revision{++revision_}, entry);
+      core_.apply_entry(now, Revision{++revision_}, entry,
+                        [this](std::size_t index, PendingRequests requests) {
+                          const std::scoped_lock queue_lock(mutex_);
+                          applied_requests_[index].push_back(std::move(requests));
+                        });
       lock.lock();
-      for (std::size_t index = 0; index < requests.size(); ++index) {
-        applied_requests_[index].push_back(std::move(requests[index]));
-      }
     }
   }
 
