@@ -17,8 +17,8 @@ constexpr Duration direct_retry_after_max = 11min;
 constexpr Duration probe_interval = 60s;
 /// What a request takes longer than a probe: it waits for the next log entry.
 constexpr Duration commit_delay = 20ms;
-/// A replica grants a sign-in without a slot after at most 100 ms in its socket and 60 ms in a
-/// batch.
+constexpr Duration batch_delay_max = 60ms;
+/// A replica grants a sign-in without a slot after at most 100 ms in its socket and one batch.
 constexpr Duration sign_in_retransmit_timeout_min = 220ms;
 constexpr Duration replica_search_timeout = 1s;
 
@@ -122,17 +122,32 @@ TransmissionSchedule DirectoryClient::get_schedule(const Exchange& exchange) con
   return context_.config.policy.jittered_backoff ? exchange.request.schedule : fixed_schedule;
 }
 
+// The steps cycle through the first replica and then the others, the nearest first.
 std::uint8_t DirectoryClient::select_replica(const Exchange& exchange,
                                              std::size_t step_index) const {
-  if (step_index == 0) {
-    return exchange.request.first_replica_index.value_or(preferred_replica_index_);
+  const std::size_t rank = step_index % replica_rtts_.size();
+  if (rank == 0) {
+    return exchange.first_replica_index;
   }
-  return static_cast<std::uint8_t>((exchange.replica_index + 1U) % replica_rtts_.size());
+  std::vector<std::uint8_t> others;
+  for (std::size_t offset = 1; offset < replica_rtts_.size(); ++offset) {
+    others.push_back((exchange.first_replica_index + offset) % replica_rtts_.size());
+  }
+  std::ranges::stable_sort(others, {}, [&](std::uint8_t index) { return get_distance(index); });
+  return others[rank - 1];
+}
+
+std::int64_t DirectoryClient::get_distance(std::uint8_t replica_index) const {
+  return replica_rtts_[replica_index].get_rtt() / equal_rtt_margin;
 }
 
 // A busy replica's grant takes much longer than the probe or refusal whose round trip was measured,
 // and retransmitting meanwhile would multiply its load.
 Duration DirectoryClient::get_step_timeout(const Exchange& exchange) const {
+  if (exchange.request.is_rtt_current && exchange.step_index == 1 && exchange.refusal_count == 0) {
+    return std::min(replica_rtts_[exchange.replica_index].get_rtt() + batch_delay_max,
+                    directory_retransmit_timeout_max);
+  }
   if (exchange.request.token.tag != 0) {
     return directory_retransmit_timeout_max;
   }
@@ -149,6 +164,10 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
     return;
   }
   const TransmissionStep& step = schedule[step_index];
+  if (step_index == 0) {
+    exchange.first_replica_index =
+        exchange.request.first_replica_index.value_or(preferred_replica_index_);
+  }
   const std::uint8_t replica_index = select_replica(exchange, step_index);
   exchange.replica_index = replica_index;
   exchange.next_step_time =
@@ -312,6 +331,10 @@ void DirectoryClient::handle_cookie(TimePoint now, RequestId id, const Transmiss
     udp_cookie_ = path.protocol == Protocol::udp ? cookie : udp_cookie_;
   }
   if (exchange.request.key.type == DatagramType::probe_request) {
+    // The first probe over TCP includes the connection's handshake.
+    if (path.protocol == Protocol::udp) {
+      replica_rtts_[path.replica_index].add_sample(now - transmission.time + commit_delay);
+    }
     finish_exchange(now, id, {.replica_index = path.replica_index});
     return;
   }

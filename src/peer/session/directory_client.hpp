@@ -24,6 +24,8 @@ struct DirectoryRequest {
   TransmissionSchedule schedule = urgent_schedule;
   /// By default, the replica that last answered.
   std::optional<std::uint8_t> first_replica_index;
+  /// The replica has just answered, so its measured round trip includes its queue delay.
+  bool is_rtt_current = false;
   bool requires_direct_udp = false;
   /// A write that gets no definite answer fails with outcome_unknown.
   bool is_write = false;
@@ -106,6 +108,7 @@ class DirectoryClient final : private link::Handler {
     /// Those that no replica is known to have answered.
     std::vector<Transmission> transmissions;
     std::size_t step_index = 0;
+    std::uint8_t first_replica_index = 0;
     /// Of the latest step.
     std::uint8_t replica_index = 0;
     std::uint8_t refusal_count = 0;
@@ -120,6 +123,8 @@ class DirectoryClient final : private link::Handler {
   DirectoryRequest create_probe_request(TimePoint deadline, TransmissionSchedule schedule) const;
   TransmissionSchedule get_schedule(const Exchange& exchange) const;
   std::uint8_t select_replica(const Exchange& exchange, std::size_t step_index) const;
+  /// Returns the round trip in units of equal_rtt_margin.
+  std::int64_t get_distance(std::uint8_t replica_index) const;
   Duration get_step_timeout(const Exchange& exchange) const;
   void run_step(TimePoint now, Exchange& exchange);
   void transmit_request(TimePoint now, Exchange& exchange, const Path& path, std::uint64_t cookie);

@@ -6,8 +6,6 @@ namespace cedarline::peer {
 namespace {
 
 constexpr Duration probe_timeout = 2s;
-/// Replicas this close to the nearest are equally likely, so those of one site share the load.
-constexpr int equal_rtt_margin_ms = 20;
 /// The first probe over TCP includes the connection's handshake, and either may be lost.
 constexpr int probes_per_replica = 2;
 
@@ -42,8 +40,8 @@ struct Survey : std::enable_shared_from_this<Survey> {
     if (--open_count > 0 || results.empty()) {
       return;
     }
-    const int rtt_ms_max =
-        std::ranges::min(results, {}, &ReplicaChoice::rtt_ms).rtt_ms + equal_rtt_margin_ms;
+    const auto rtt_ms_max =
+        std::ranges::min(results, {}, &ReplicaChoice::rtt_ms).rtt_ms + equal_rtt_margin / 1ms;
     std::erase_if(results, [&](const ReplicaChoice& other) { return other.rtt_ms > rtt_ms_max; });
     callback(results[random.draw_below(results.size())]);
   }

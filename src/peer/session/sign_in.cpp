@@ -16,6 +16,9 @@ constexpr auto backoff_bounds = std::to_array<Duration>({6s, 24s, 30s});
 constexpr Duration fixed_backoff = 1s;
 /// An attempt that ends within this time of a reconnection is repeated without a back-off.
 constexpr Duration reconnection_grace = 1s;
+/// A challenge that takes longer was delayed by the directory, whose queues may have grown since
+/// the replicas were probed.
+constexpr Duration probe_rtt_lifetime = 500ms;
 
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
@@ -189,10 +192,12 @@ void SignIn::send_password_step(TimePoint now) {
     request.mutable_sign_in()->set_proof(progress_->proof->data(), progress_->proof->size());
     request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));
     *request.mutable_sign_in()->mutable_challenge() = *progress_->challenge;
+    const auto nearest_index = std::exchange(progress_->nearest_replica_index, std::nullopt);
     send_request(now, {.plaintext = wire::serialize_message(request),
                        .reply_size_max = directory::grant_reply_size_max,
-                       .first_replica_index =
-                           std::exchange(progress_->nearest_replica_index, std::nullopt)});
+                       .first_replica_index = nearest_index,
+                       .is_rtt_current =
+                           nearest_index && now < progress_->command_time + probe_rtt_lifetime});
   }
 }
 
