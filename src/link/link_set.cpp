@@ -118,7 +118,7 @@ void LinkSet::reset_link(Link& link) {
 
 void LinkSet::reset_initiated_links() {
   for (const auto& link : links_) {
-    if (link->is_initiator) {
+    if (link->is_initiator && link->has_presented_credentials()) {
       reset_link(*link);
     }
   }

@@ -32,6 +32,11 @@ struct Link {
     return has_remote_session ? std::optional(remote_session) : std::nullopt;
   }
 
+  /// Until its first packet, an initiated link does not depend on the ticket.
+  bool has_presented_credentials() const {
+    return state == State::established || (state == State::opening && sent_packet_count > 0);
+  }
+
   LinkId id{};
   [[no_unique_address]] Endpoint remote;
   State state = State::idle;

@@ -21,6 +21,11 @@ class LinkTable final : public Node, private Connections::Owner {
   /// Sets the ticket that initiated links present, or null. It stays valid until the next call.
   void set_ticket(const crypto::Ticket* ticket) { connections_.set_ticket(ticket); }
 
+  /// Exchanges the hello and the cookie, which need no ticket, ahead of the first message.
+  void start_handshake(TimePoint now, const Address& address) {
+    connections_.prepare_to_send(now, connections_.connect(now, address));
+  }
+
   void set_hello_rate(float hellos_per_second) { connections_.set_hello_rate(hellos_per_second); }
 
   /// Returns whether this peer has initiated a link to `address` that has not yet expired.

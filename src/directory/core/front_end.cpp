@@ -123,7 +123,9 @@ void FrontEnd::handle_resume_request(TimePoint now, Input& input) {
   const SignInCommand command =
       sign_in_service_.prepare_resume(std::get<CredentialId>(input.envelope.key_id), *request);
   if (try_admit(now, input, command.session_id)) {
-    sign_in_service_.propose_sign_in(now, input.requester, command, request->keys, std::nullopt);
+    const Address supernode = wire::to_address(request->proposed_supernode);
+    sign_in_service_.propose_sign_in(now, input.requester, command, request->keys, std::nullopt,
+                                     {&supernode, 1});
   }
 }
 

@@ -3,8 +3,8 @@
 // condition that its own effect makes false, so a duplicate changes nothing.
 #pragma once
 
-#include "directory/core/location_hint.hpp"
 #include "directory/core/log.pb.h"
+#include "directory/protocol/location_hint.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::directory {

@@ -36,9 +36,9 @@ struct ServiceContext {
     const auto lock = state.lock_for_reading();
     return state.get_pool().get_supernode_count();
   }
-  AddressSample sample_supernodes() const {
+  AddressSample sample_supernodes(std::span<const Address> proposed = {}) const {
     const auto lock = state.lock_for_reading();
-    return state.get_pool().sample_supernodes(sampling_random);
+    return state.get_pool().sample_supernodes(sampling_random, proposed);
   }
 };
 

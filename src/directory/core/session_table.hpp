@@ -6,8 +6,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "directory/core/location_hint.hpp"
 #include "directory/core/storage.hpp"
+#include "directory/protocol/location_hint.hpp"
 
 namespace cedarline::directory {
 

@@ -26,8 +26,9 @@ SignInCommand SignInService::prepare_resume(const CredentialId& device,
 
 void SignInService::propose_sign_in(TimePoint now, const Requester& requester,
                                     SignInCommand command, const SessionPublicKeys& keys,
-                                    std::optional<std::uint64_t> new_device_id) {
-  AddressSample supernodes = context_.sample_supernodes();
+                                    std::optional<std::uint64_t> new_device_id,
+                                    std::span<const Address> proposed_supernodes) {
+  AddressSample supernodes = context_.sample_supernodes(proposed_supernodes);
   command.hint = encode_hint(supernodes);
   context_.propose_command(now, command,
                            PendingSignIn{.requester = requester,
@@ -110,7 +111,7 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
                    .condition = generation,
                    .command_time = Duration(request.challenge().command_time_ns()),
                    .has_blocked_users = has_blocked_users},
-                  *keys, device.id);
+                  *keys, device.id, decode_hint(as_byte_view(request.challenge().supernodes())));
   return true;
 }
 
@@ -168,6 +169,9 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
   response.mutable_challenge()->set_tag(tag.data(), tag.size());
   response.mutable_challenge()->set_admission_token(&token, sizeof(token));
   response.mutable_challenge()->set_command_time_ns(command_time->count());
+  const LocationHint hint =
+      encode_hint(context_.state.get_pool().sample_supernodes(context_.sampling_random));
+  response.mutable_challenge()->set_supernodes(hint.data(), hint.size());
   context_.sender.send_response(pending.requester, response);
 }
 

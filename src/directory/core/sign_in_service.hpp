@@ -17,7 +17,8 @@ class SignInService {
   /// Returns the command without its hint. Its session_id identifies the resume for admission.
   SignInCommand prepare_resume(const CredentialId& device, const ResumeRequest& request) const;
   void propose_sign_in(TimePoint now, const Requester& requester, SignInCommand command,
-                       const SessionPublicKeys& keys, std::optional<std::uint64_t> new_device_id);
+                       const SessionPublicKeys& keys, std::optional<std::uint64_t> new_device_id,
+                       std::span<const Address> proposed_supernodes);
 
   /// Returns false if the request is malformed.
   bool handle_password_request(TimePoint now, const Requester& requester, std::uint64_t device_id,

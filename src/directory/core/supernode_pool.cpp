@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "base/failure_domain.hpp"
-#include "directory/core/location_hint.hpp"
+#include "directory/protocol/location_hint.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::directory {
@@ -40,6 +40,9 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
     supernodes_.push_back(member);
     primary_client_count_ += member.primary_client_count;
     free_slot_count_ += member.free_slot_count;
+    if (member.free_slot_count > 0) {
+      free_slot_report_times_[member.address.to_integer()] = time_;
+    }
   }
   if (member.role == Role::candidate) {
     candidate_report_times_[user] = time_;
@@ -62,6 +65,7 @@ void SupernodePool::remove_supernode(UserId user) {
   }
   primary_client_count_ -= supernodes_[node.mapped()].primary_client_count;
   free_slot_count_ -= supernodes_[node.mapped()].free_slot_count;
+  free_slot_report_times_.erase(supernodes_[node.mapped()].address.to_integer());
   if (node.mapped() + 1 < supernodes_.size()) {
     supernodes_[node.mapped()] = supernodes_.back();
     supernode_indices_[supernodes_.back().user] = node.mapped();
@@ -80,7 +84,8 @@ void SupernodePool::expire_reports() {
   std::erase_if(partners_, [&](const Member& partner) { return partner.report_time < cutoff; });
 }
 
-AddressSample SupernodePool::sample_supernodes(Random& random) const {
+AddressSample SupernodePool::sample_supernodes(Random& random,
+                                               std::span<const Address> proposed) const {
   absl::InlinedVector<const Member*, draw_count> draws;
   if (supernodes_.size() <= draw_count) {
     for (const Member& member : supernodes_) {
@@ -99,6 +104,12 @@ AddressSample SupernodePool::sample_supernodes(Random& random) const {
     draws_by_rank[rank].push_back(member->address);
   }
   AddressSample sample;
+  for (const Address& address : proposed) {
+    const auto report = free_slot_report_times_.find(address.to_integer());
+    if (report != free_slot_report_times_.end() && time_ - report->second <= report_overdue_age) {
+      extend_sample(sample, {&address, 1});
+    }
+  }
   for (const auto& addresses : draws_by_rank) {
     for (const Address& address : addresses) {
       if (sample.size() < attachments_max && !shares_failure_domain(sample, address)) {

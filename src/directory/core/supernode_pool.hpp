@@ -21,7 +21,8 @@ class SupernodePool {
   void expire_reports();
 
   /// Prefers supernodes that reported on time and have free slots, and distinct failure domains.
-  AddressSample sample_supernodes(Random& random) const;
+  /// Those of `proposed` that are on time and have free slots come first.
+  AddressSample sample_supernodes(Random& random, std::span<const Address> proposed = {}) const;
   /// Prefers peers that reported lately, and candidates among them.
   AddressSample sample_partners(Random& random, UserId requester) const;
   std::uint32_t get_supernode_count() const;
@@ -47,6 +48,8 @@ class SupernodePool {
   std::vector<Member> supernodes_;
   /// An account has one entry, whatever the number of addresses that it reports from.
   absl::flat_hash_map<UserId, std::size_t> supernode_indices_;
+  /// Of the supernodes with free slots, by Address::to_integer.
+  absl::flat_hash_map<std::uint64_t, Duration> free_slot_report_times_;
   absl::flat_hash_map<UserId, Duration> candidate_report_times_;
   /// The last clients and candidates to report, oldest first.
   std::deque<Member> partners_;

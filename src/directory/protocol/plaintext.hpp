@@ -23,8 +23,10 @@ constexpr std::size_t get_page_size(bool is_block_list) {
   return is_block_list ? blocked_users_per_page : contacts_per_page;
 }
 
-/// Bounds the plaintext of a failure, challenge, permit or location.
+/// Bounds the plaintext of a failure, permit or location.
 inline constexpr std::size_t short_reply_size_max = 64;
+inline constexpr std::size_t challenge_reply_size_max =
+    short_reply_size_max + 2 + attachments_max * wire::address_size;
 
 struct SessionPublicKeys {
   crypto::PublicKey exchange_key{};
@@ -37,6 +39,8 @@ struct ResumeRequest {
   /// Rises with each process start; below 2^32.
   std::uint64_t counter = 0;
   SessionPublicKeys keys;
+  /// Address::to_integer of a supernode to which the device is already opening a link, or 0.
+  std::uint64_t proposed_supernode = 0;
 };
 
 struct Credential {

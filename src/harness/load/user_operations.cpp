@@ -176,7 +176,10 @@ void UserOperations::request_challenge(const Operation& operation) {
   proto::PasswordRequest request;
   request.set_user_name(format_user_name(operation.user->index));
   request.mutable_get_challenge();
-  send_request(operation, {.key = key, .plaintext = wire::serialize_message(request)},
+  send_request(operation,
+               {.key = key,
+                .plaintext = wire::serialize_message(request),
+                .reply_size_max = directory::challenge_reply_size_max},
                [this, operation, key](ByteView body) {
                  Operation next_step = operation;
                  next_step.route = requests_.get_answered_route();

@@ -311,11 +311,25 @@ void Attachments::remove_entry(TimePoint now, Address address, Duration retry_de
   cache_.defer_supernode(address, now + retry_delay);
 }
 
+// The next resume proposes the nearest attachment. This session's proposal, which leads its hint,
+// is left out: a supernode that is near to everyone would otherwise gain clients with each restart.
+std::optional<Address> Attachments::select_resume_supernode(TimePoint now) {
+  overlay::AddressList addresses = entries_.get_confirmed_addresses();
+  if (!entries_.location_hint.empty()) {
+    addresses.erase(std::ranges::remove(addresses, entries_.location_hint.front()).begin(),
+                    addresses.end());
+  }
+  const auto* nearest = std::ranges::min_element(addresses, {}, [&](const Address& address) {
+    return port_.get_rtt(port_.connect(now, address));
+  });
+  return nearest == addresses.end() ? std::nullopt : std::optional(*nearest);
+}
+
 void Attachments::publish_attachments(TimePoint now) {
   overlay::AddressList addresses = entries_.get_confirmed_addresses();
   const bool has_primary = entries_.count_entries(&Attachment::is_primary) > 0;
   if (has_primary) {
-    cache_.store_if_due(now);
+    cache_.store_if_due(now, [&] { return select_resume_supernode(now); });
   }
   if (has_primary_) {
     waiting_report_time_ = now;

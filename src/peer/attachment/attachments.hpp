@@ -47,6 +47,7 @@ class Attachments final : public overlay::Component,
   TimePoint upgrade_standby(TimePoint now);
   TimePoint search_supernodes(TimePoint now);
   Duration draw_search_delay();
+  std::optional<Address> select_resume_supernode(TimePoint now);
   void publish_attachments(TimePoint now);
   void publish_silence(TimePoint now);
   std::size_t get_target_count() const;

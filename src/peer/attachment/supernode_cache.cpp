@@ -127,15 +127,22 @@ std::vector<Address> SupernodeCache::sample_supernodes(Random& random, std::size
   return sample;
 }
 
-void SupernodeCache::store_if_due(TimePoint now) {
+void SupernodeCache::store_if_due(TimePoint now,
+                                  absl::FunctionRef<std::optional<Address>()> select_first) {
   erase_deferrals_until(now);
   if (!is_modified_ || now < next_store_time_) {
     return;
   }
   wire::Writer record;
   record.write(format_version);
+  const std::optional<Address> first = select_first();
+  if (first) {
+    record.write(*first);
+  }
   for (const Entry& entry : entries_) {
-    record.write(entry.address);
+    if (entry.address != first) {
+      record.write(entry.address);
+    }
   }
   is_modified_ = !store_.store_record(overlay::StateKey::supernode_cache, record.get_view());
   next_store_time_ = now + store_interval;

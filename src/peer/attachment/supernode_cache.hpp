@@ -5,6 +5,7 @@
 #include <vector>
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include "base/lazy.hpp"
 #include "overlay/environment.hpp"
@@ -42,7 +43,12 @@ class SupernodeCache {
   std::vector<Address> sample_supernodes(Random& random, std::size_t count) const;
 
   /// Persists the entries if they have changed, at a limited rate, and frees expired deferrals.
-  void store_if_due(TimePoint now);
+  /// The record starts with the result of `select_first`, if any.
+  void store_if_due(TimePoint now, absl::FunctionRef<std::optional<Address>()> select_first);
+
+  std::optional<Address> get_first_supernode() const {
+    return entries_.empty() ? std::nullopt : std::optional(entries_.front().address);
+  }
 
  private:
   struct Entry {

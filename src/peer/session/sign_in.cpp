@@ -1,6 +1,9 @@
 #include "peer/session/sign_in.hpp"
 
 #include "crypto/user_name.hpp"
+#include "directory/protocol/location_hint.hpp"
+#include "link/link_table.hpp"
+#include "peer/attachment/supernode_cache.hpp"
 #include "peer/session/errors.hpp"
 #include "wire/protobuf.hpp"
 
@@ -36,6 +39,12 @@ void SignIn::start_resume(TimePoint now) {
       directory::DatagramType::resume_request,
       directory::CredentialId{crypto::derive_user_id(record.user_name), record.device.id},
       record.device.secret};
+  const auto supernode = SupernodeCache(context_.state_store).get_first_supernode();
+  // Without Policy::ticket_reattach, a resume is the response to the loss of a supernode.
+  if (supernode && context_.config.policy.ticket_reattach) {
+    progress_->proposed_supernode = *supernode;
+    context_.links.start_handshake(now, *supernode);
+  }
   start_attempt(now);
 }
 
@@ -169,7 +178,8 @@ void SignIn::send_resume(TimePoint now) {
   plaintext.write(directory::ResumeRequest{
       record.resume_token,
       record.resume_counter,
-      {context_.keys.exchange.public_key, context_.keys.signing.public_key}});
+      {context_.keys.exchange.public_key, context_.keys.signing.public_key},
+      progress_->proposed_supernode.to_integer()});
   send_request(now, {.plaintext = to_bytes(plaintext.get_view()),
                      .reply_size_max = directory::grant_reply_size_max});
 }
@@ -185,7 +195,8 @@ void SignIn::send_password_step(TimePoint now) {
           to_milliseconds(now - command_time).count());
       return wire::serialize_message(request);
     };
-    send_request(now, {.encode_plaintext = std::move(encode_plaintext)});
+    send_request(now, {.encode_plaintext = std::move(encode_plaintext),
+                       .reply_size_max = directory::challenge_reply_size_max});
   } else if (progress_->proof) {
     const directory::SessionPublicKeys keys{context_.keys.exchange.public_key,
                                             context_.keys.signing.public_key};
@@ -255,6 +266,10 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, ByteView body) 
   progress_->token = wire::Reader(as_byte_view(response->challenge().admission_token()))
                          .read<directory::AdmissionToken>();
   progress_->unanswered_attempt_count = 0;
+  for (const Address& supernode :
+       directory::decode_hint(as_byte_view(response->challenge().supernodes()))) {
+    context_.links.start_handshake(now, supernode);
+  }
   send_password_step(now);
   return std::nullopt;
 }

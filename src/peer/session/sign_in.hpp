@@ -60,6 +60,7 @@ class SignIn {
     TimePoint reconnection_expiry = TimePoint::min();
 
     std::optional<std::uint8_t> nearest_replica_index;
+    Address proposed_supernode;
     bool is_counter_stored = false;
     std::optional<directory::PasswordProof> proof;
     std::optional<directory::proto::Challenge> challenge;

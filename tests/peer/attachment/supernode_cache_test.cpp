@@ -37,7 +37,7 @@ TEST_F(SupernodeCacheTest, LongDeferralSurvivesTurnoverAndReferrals) {
 }
 
 TEST_F(SupernodeCacheTest, LoadsItsRecordAndIgnoresAnUnknownFormat) {
-  cache.store_if_due(now);
+  cache.store_if_due(now, [] { return std::nullopt; });
   EXPECT_EQ(SupernodeCache(store).select_supernode(now, {}, false), first);
   ++store.records[overlay::StateKey::supernode_cache][0];
   EXPECT_EQ(SupernodeCache(store).get_next_retry_time({}), no_deadline);

@@ -19,9 +19,11 @@ inline LocationHint encode_hint(std::span<const Address> supernodes) {
   return wire::Reader(writer.pad_to(sizeof(LocationHint)).get_view()).read<LocationHint>();
 }
 
-inline AddressSample decode_hint(const LocationHint& hint) {
+/// Ignores what follows attachments_max addresses.
+inline AddressSample decode_hint(ByteView hint) {
   AddressSample supernodes;
-  for (wire::Reader reader(hint); reader.get_remaining_size() > 0;) {
+  for (wire::Reader reader(hint);
+       reader.get_remaining_size() >= wire::address_size && supernodes.size() < attachments_max;) {
     if (const Address address = reader.read_address(); address != Address{}) {
       supernodes.push_back(address);
     }
