@@ -100,6 +100,17 @@ TEST_F(LinkTest, FirstRequestTakesTwoRoundTripsAndNamesTheSession) {
   EXPECT_EQ(client.port.get_rtt(client.port.connect(network.now, server_address)), 50ms);
 }
 
+TEST_F(LinkTest, HandshakeBeforeTheTicketSavesTheFirstRequestARoundTrip) {
+  client.table.set_ticket(nullptr);
+  client.table.start_handshake(network.now, server_address);
+  network.run_for(1s);
+  client.table.set_ticket(&ticket);
+  const TimePoint start_time = network.now;
+  ASSERT_TRUE(exchange_request("first"));
+  EXPECT_EQ(network.now - start_time, 50ms);
+  EXPECT_EQ(server->last_session, client_session);
+}
+
 TEST_F(LinkTest, LargestPayloadOpensALinkAndIsEncrypted) {
   capture_packets();
   ASSERT_TRUE(exchange_request(std::string(payload_size_max, 'x')));

@@ -23,7 +23,7 @@ class SessionDevice final : public Node,
     restart_process();
   }
 
-  /// As after SIGKILL: only `session_record` survives.
+  /// As after SIGKILL: only the records survive.
   void restart_process() {
     process_ = std::make_unique<Process>(*this);
     get_session().handle_change(get_time(), overlay::Change::started);
@@ -92,6 +92,7 @@ class SessionDevice final : public Node,
 
   TestNetwork::Host& host;
   std::optional<Bytes> session_record;
+  std::optional<Bytes> supernode_cache_record;
   bool is_disk_full = false;
   Duration hashing_duration = 1ms;
   std::vector<Address> cached_supernodes;
@@ -129,7 +130,9 @@ class SessionDevice final : public Node,
 
   TimePoint get_time() const { return cluster_.network.now; }
 
-  std::optional<Bytes> load_record(overlay::StateKey /*key*/) override { return session_record; }
+  std::optional<Bytes> load_record(overlay::StateKey key) override {
+    return key == overlay::StateKey::session ? session_record : supernode_cache_record;
+  }
   bool store_record(overlay::StateKey /*key*/, ByteView record) override {
     if (!is_disk_full) {
       session_record = to_bytes(record);

@@ -44,6 +44,41 @@ TEST_F(SupernodePoolTest, SignInSampleSpansFailureDomainsAndIsTheLocationHint) {
               ElementsAreArray(pool.supernodes.data(), attachments_max));
 }
 
+TEST_F(SupernodePoolTest, PasswordSignInOpensLinksToItsHintBeforeTheGrant) {
+  add_supernodes(12);
+  std::vector<Address> hello_destinations;
+  network.filter = [&](const Packet& packet) {
+    if (packet.source == devices.back().host.address &&
+        wire::parse_header(packet.datagram).value().family == wire::Family::link) {
+      hello_destinations.push_back(packet.destination.address);
+      EXPECT_FALSE(devices.back().is_signed_in());
+    }
+    return true;
+  };
+  add_signed_in_device("ann");
+  ASSERT_EQ(hello_destinations.size(), attachments_max);
+  EXPECT_THAT(fetch_location(devices[0], "ann").value().supernodes,
+              ElementsAreArray(hello_destinations));
+}
+
+TEST_F(SupernodePoolTest, ProposalOfAResumeLeadsTheHintOnlyIfThatSupernodeServes) {
+  add_supernodes(12);
+  SessionDevice& ann = add_signed_in_device("ann");
+  const auto resume_with_proposal = [&](const Address& supernode) {
+    wire::Writer record;
+    ann.supernode_cache_record = to_bytes(record.write(std::uint8_t{1}, supernode).get_view());
+    ann.restart_process();
+    EXPECT_TRUE(ann.get_context().links.has_link_to(supernode));
+    EXPECT_TRUE(ann.wait_until_signed_in(1s));
+    return fetch_location(devices[0], "ann").value().supernodes.at(0);
+  };
+  const Address supernode = devices[5].host.address;
+  EXPECT_EQ(resume_with_proposal(supernode), supernode);
+  EXPECT_EQ(resume_with_proposal(devices[6].host.address), devices[6].host.address);
+  ASSERT_TRUE(report_role(devices[5], Role::draining));
+  EXPECT_NE(resume_with_proposal(supernode), supernode);
+}
+
 TEST_F(SupernodePoolTest, FetchingSupernodesReplacesTheHint) {
   add_supernodes(12);
   SessionDevice& ann = add_signed_in_device("ann");
