@@ -100,6 +100,7 @@ class SessionDevice final : public Node,
   std::map<CommandId, Reply> replies;
   std::vector<Event> events;
   std::vector<overlay::Change> changes;
+  std::vector<Address> granted_supernodes;
   std::size_t attempt_count = 0;
   std::size_t traced_datagram_count = 0;
   DropCounters drops;
@@ -158,6 +159,9 @@ class SessionDevice final : public Node,
   }
   void handle_change(TimePoint /*now*/, overlay::Change change) override {
     changes.push_back(change);
+    if (change == overlay::Change::signed_in) {
+      granted_supernodes = get_session().get_session()->supernodes;
+    }
   }
 
   DirectoryCluster& cluster_;

@@ -33,15 +33,14 @@ TEST_F(SupernodePoolTest, SignInSampleSpansFailureDomainsAndIsTheLocationHint) {
     const bool is_grant = cluster.is_replica(packet.source) && packet.datagram.size() > 250;
     return !is_grant || std::exchange(has_dropped_grant, true);
   };
-  const overlay::PoolSample pool = add_signed_in_device("ann").get_session().get_session()->pool;
+  const std::vector<Address> supernodes = add_signed_in_device("ann").granted_supernodes;
   EXPECT_TRUE(has_dropped_grant);
-  EXPECT_EQ(pool.supernode_count, 12);
-  ASSERT_EQ(pool.supernodes.size(), directory::sample_size_max);
-  const std::set domains{pool.supernodes[0].ip >> 16, pool.supernodes[1].ip >> 16,
-                         pool.supernodes[2].ip >> 16};
+  EXPECT_EQ(get_pool_size(), 12);
+  ASSERT_EQ(supernodes.size(), directory::sample_size_max);
+  const std::set domains{supernodes[0].ip >> 16, supernodes[1].ip >> 16, supernodes[2].ip >> 16};
   EXPECT_EQ(domains.size(), attachments_max);
   EXPECT_THAT(fetch_location(devices[0], "ann").value().supernodes,
-              ElementsAreArray(pool.supernodes.data(), attachments_max));
+              ElementsAreArray(supernodes.data(), attachments_max));
 }
 
 TEST_F(SupernodePoolTest, PasswordSignInOpensLinksToItsHintBeforeTheGrant) {
