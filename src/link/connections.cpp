@@ -5,13 +5,6 @@ namespace {
 
 /// Each costs about 0.2 ms of public-key work, so a flood takes at most a fifth of a core.
 constexpr Rate open_rate{.units_per_second = 1000, .burst_units = 1000};
-/// Later hellos go over both UDP and TCP.
-constexpr std::uint8_t single_protocol_hello_count = 2;
-/// While UDP works to other nodes, a silent responder is most likely dead or overloaded, and a TCP
-/// connection would only add to its load.
-constexpr std::uint8_t confirmed_udp_hello_count = 8;
-/// Longer than the keepalive interval of an attached client.
-constexpr Duration udp_confirmation_lifetime = 10s;
 /// Keeps concurrent transmissions on one link from each sending a hello.
 constexpr Duration hello_interval_min = 100ms;
 constexpr Duration sweep_interval = 15s;
@@ -80,6 +73,7 @@ bool Connections::prepare_to_send(TimePoint now, Link& link) {
   }
   if (link.state == Link::State::idle) {
     links_.start_handshake(link, ConnectionId{dependencies_.random()});
+    link.receive_time = now;
   }
   if (link.state != Link::State::awaiting_cookie) {
     return true;
@@ -91,20 +85,15 @@ bool Connections::prepare_to_send(TimePoint now, Link& link) {
 }
 
 void Connections::send_hello(TimePoint now, Link& link) {
-  const bool postpones_fallback =
-      dependencies_.preferred_protocol == Protocol::udp && is_udp_confirmed(now);
-  const bool uses_both_protocols =
-      link.hello_count >=
-      (postpones_fallback ? confirmed_udp_hello_count : single_protocol_hello_count);
   wire::Writer hello;
   write_prefix(hello, DatagramType::hello, link.connection_id);
   hello.pad_to(cookie_datagram_size);
-  for (const Protocol protocol : {Protocol::udp, Protocol::tcp}) {
-    if (protocol == dependencies_.preferred_protocol || uses_both_protocols) {
-      dependencies_.transport.send({link.remote.address, protocol}, hello.get_view());
-    }
+  for (const Protocol protocol : protocol_selector_.select_protocols(
+           now, ServerKind::supernode, protocol_selector_.get_preferred_protocol(),
+           now - link.receive_time)) {
+    dependencies_.transport.send({link.remote.address, protocol}, hello.get_view());
   }
-  link.hello_count = std::min<std::uint8_t>(link.hello_count + 1, confirmed_udp_hello_count);
+  link.hello_count += link.hello_count < UINT8_MAX ? 1 : 0;
   link.initiator.send_time = now;
 }
 
@@ -237,9 +226,7 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
     ++dependencies_.drops.unauthenticated;
     return;
   }
-  if (source.protocol == Protocol::udp) {
-    udp_confirmation_expiry_ = now + udp_confirmation_lifetime;
-  }
+  protocol_selector_.handle_supernode_answer(now, source.protocol);
   using enum Link::State;
   if (type == DatagramType::cookie && link->state == awaiting_cookie) {
     handle_cookie(now, source, *link, reader);

@@ -11,6 +11,7 @@
 #include "base/rate_limiter.hpp"
 #include "crypto/ticket.hpp"
 #include "link/link_set.hpp"
+#include "link/protocol_selector.hpp"
 
 namespace cedarline::link {
 
@@ -25,7 +26,6 @@ struct Dependencies {
   const crypto::Suite& suite;
   const crypto::ExchangeKeyPair& exchange_keys;
   std::span<const crypto::PublicKey> ticket_keys;
-  const Protocol& preferred_protocol;
   DropCounters& drops;
   bool accepts_links = true;
 };
@@ -58,7 +58,7 @@ class Connections {
     return links_.find_initiated_link(address) != nullptr;
   }
 
-  bool is_udp_confirmed(TimePoint now) const { return now < udp_confirmation_expiry_; }
+  ProtocolSelector& get_protocol_selector() { return protocol_selector_; }
 
   /// Returns whether send_frame may be called. If not, advances the handshake.
   bool prepare_to_send(TimePoint now, Link& link);
@@ -119,7 +119,7 @@ class Connections {
   LinkSet links_;
   Lazy<ResponderState> responder_;
   TimePoint next_sweep_time_;
-  TimePoint udp_confirmation_expiry_;
+  ProtocolSelector protocol_selector_;
 };
 
 }  // namespace cedarline::link

@@ -45,6 +45,7 @@ struct Link {
   /// The initiator of this accepted link has presented a ticket.
   bool has_remote_session : 1 = false;
   ConnectionId connection_id{};
+  /// While awaiting_cookie, when the handshake began.
   TimePoint receive_time;
   RttEstimator rtt;
   std::uint64_t sent_packet_count = 0;

@@ -31,8 +31,8 @@ class LinkTable final : public Node, private Connections::Owner {
   /// Returns whether this peer has initiated a link to `address` that has not yet expired.
   bool has_link_to(const Address& address) const { return connections_.has_link_to(address); }
 
-  /// Returns whether any responder has lately answered over UDP.
-  bool is_udp_confirmed(TimePoint now) const { return connections_.is_udp_confirmed(now); }
+  ProtocolSelector& get_protocol_selector() { return connections_.get_protocol_selector(); }
+  Protocol get_preferred_protocol() { return get_protocol_selector().get_preferred_protocol(); }
 
   /// Takes the datagrams of wire::Family::link.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {

@@ -57,8 +57,6 @@ struct Context : Environment {
   /// Calls every component, the caller included, before it returns.
   Listener& broadcast;
   DropCounters& drops;
-  /// What to try first, udp or tcp. The session learns and stores it; links read it.
-  Protocol& preferred_protocol;
   /// The `transport` of an eligible peer; otherwise null.
   link::UplinkScheduler* uplink = nullptr;
   /// While a command is being started, how long it has already waited; otherwise 0.

@@ -43,7 +43,6 @@ struct Peer::Components final : overlay::Listener {
                .suite = environment.suite,
                .exchange_keys = keys.exchange,
                .ticket_keys = config.network.ticket_keys,
-               .preferred_protocol = preferred_protocol,
                .drops = drops,
                .accepts_links = config.supernode.mode != overlay::SupernodeMode::never}),
         context{uplink ? environment.replace_transport(*uplink) : environment,
@@ -52,7 +51,6 @@ struct Peer::Components final : overlay::Listener {
                 links,
                 *this,
                 drops,
-                preferred_protocol,
                 uplink.get()},
         session(context,
                 [this](std::size_t count) { return attachments.sample_supernodes(count); }),
@@ -95,7 +93,6 @@ struct Peer::Components final : overlay::Listener {
   std::unique_ptr<link::UplinkScheduler> uplink;
   crypto::SessionKeys keys;
   DropCounters drops;
-  Protocol preferred_protocol = Protocol::udp;
   link::LinkTable links;
   overlay::Context context;
   Session session;

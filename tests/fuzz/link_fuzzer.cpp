@@ -16,7 +16,7 @@ struct LinkPair final : Node, Connections::Owner, Handler {
   Dependencies create_dependencies(const Address& address, Node* node) {
     test::TestNetwork::Host& host = network.add_host(address);
     host.node = node;
-    return {host, random, suite, keys, {}, protocol, drops};
+    return {host, random, suite, keys, {}, drops};
   }
 
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
@@ -39,7 +39,6 @@ struct LinkPair final : Node, Connections::Owner, Handler {
   SeededRandom random{1};
   const crypto::Suite& suite = harness::get_model_suite();
   crypto::ExchangeKeyPair keys = suite.derive_exchange_keys({1});
-  Protocol protocol = Protocol::udp;
   DropCounters drops;
   Connections initiator{create_dependencies(initiator_address, this), *this};
   LinkTable responder{create_dependencies(responder_address, &responder)};

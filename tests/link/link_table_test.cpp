@@ -30,7 +30,6 @@ struct EchoNode final : Handler {
                world.suite,
                keys.exchange,
                {&world.directory_keys.public_key, 1},
-               preferred_protocol,
                drops}),
         port(table, channel, *this) {
     host.node = &table;
@@ -46,7 +45,6 @@ struct EchoNode final : Handler {
   }
 
   crypto::SessionKeys keys;
-  Protocol preferred_protocol = Protocol::udp;
   DropCounters drops;
   LinkTable table;
   Port port;

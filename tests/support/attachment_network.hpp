@@ -77,14 +77,13 @@ struct AttachmentPeer final : Node,
         user(user),
         keys(crypto::generate_session_keys(registry.suite, registry.random)),
         links({host, registry.random, registry.suite, keys.exchange,
-               std::span(&registry.directory_keys.public_key, 1), preferred_protocol, drops}),
+               std::span(&registry.directory_keys.public_key, 1), drops}),
         context{{host, registry.random, registry.suite, store, *this, *this},
                 config,
                 keys,
                 links,
                 *this,
-                drops,
-                preferred_protocol},
+                drops},
         attachments(context, *this) {
     if (config.supernode.mode != overlay::SupernodeMode::never) {
       supernode.emplace(context, *this, attachments);
@@ -193,7 +192,6 @@ struct AttachmentPeer final : Node,
   TestNetwork::Host& host;
   UserId user;
   crypto::SessionKeys keys;
-  Protocol preferred_protocol = Protocol::udp;
   DropCounters drops;
   link::LinkTable links;
   overlay::Context context;

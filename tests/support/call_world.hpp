@@ -92,17 +92,15 @@ struct CallNode : Node,
   CallWorld& world;
   TestNetwork::Host& host;
   crypto::SessionKeys keys = crypto::generate_session_keys(world.suite, world.random);
-  Protocol preferred_protocol = Protocol::udp;
   DropCounters drops;
-  link::LinkTable links{{host, world.random, world.suite, keys.exchange,
-                         world.config.network.ticket_keys, preferred_protocol, drops}};
+  link::LinkTable links{
+      {host, world.random, world.suite, keys.exchange, world.config.network.ticket_keys, drops}};
   overlay::Context context{{host, world.random, world.suite, *this, *this, *this},
                            world.config,
                            keys,
                            links,
                            *this,
-                           drops,
-                           preferred_protocol};
+                           drops};
 
   std::map<CommandId, Reply> replies;
   std::vector<Event> events;

@@ -43,14 +43,13 @@ struct PresenceNode : Node,
         keys(crypto::generate_session_keys(*world.suite, world.random)),
         ticket(world.issue_ticket(name, keys)),
         links({host, world.random, *world.suite, keys.exchange, world.config.network.ticket_keys,
-               protocol, drops}),
+               drops}),
         context{{host, world.random, *world.suite, *this, *this, *this},
                 world.config,
                 keys,
                 links,
                 *this,
-                drops,
-                protocol} {
+                drops} {
     links.set_ticket(&ticket);
     host.node = this;
   }
@@ -89,7 +88,6 @@ struct PresenceNode : Node,
   TestNetwork::Host& host;
   crypto::SessionKeys keys;
   crypto::Ticket ticket;
-  Protocol protocol = Protocol::udp;
   DropCounters drops;
   link::LinkTable links;
   overlay::Context context;

@@ -110,17 +110,15 @@ class SessionDevice final : public Node,
     explicit Process(SessionDevice& device)
         : keys(crypto::generate_session_keys(device.cluster_.suite, device.random_)),
           links({device.host, device.random_, device.cluster_.suite, keys.exchange,
-                 device.cluster_.config.network.ticket_keys, protocol, device.drops}),
+                 device.cluster_.config.network.ticket_keys, device.drops}),
           context{{device.host, device.random_, device.cluster_.suite, device, device, device},
                   device.cluster_.config,
                   keys,
                   links,
                   device,
-                  device.drops,
-                  protocol},
+                  device.drops},
           session(context, [&device](std::size_t) { return device.cached_supernodes; }) {}
 
-    Protocol protocol = Protocol::udp;
     crypto::SessionKeys keys;
     link::LinkTable links;
     overlay::Context context;

@@ -34,14 +34,13 @@ class ClientPool::Client final : private Transport, private peer::SignIn::Owner 
         callback_(std::move(callback)),
         keys_{{.public_key = keys.exchange_key}, {.public_key = keys.signing_key}},
         links_({*this, pool.random_, crypto::get_sodium_suite(), keys_.exchange,
-                pool.config_.network.ticket_keys, protocol_, drops_}),
+                pool.config_.network.ticket_keys, drops_}),
         context_{{*this, pool.random_, crypto::get_sodium_suite(), unused_, unused_, unused_},
                  pool.config_,
                  keys_,
                  links_,
                  unused_,
-                 drops_,
-                 protocol_},
+                 drops_},
         device_store_(context_),
         directory_client_(context_, [](std::size_t) { return std::vector<Address>(); }),
         sign_in_(context_, directory_client_, device_store_, *this) {}
@@ -92,7 +91,6 @@ class ClientPool::Client final : private Transport, private peer::SignIn::Owner 
   absl::InlinedVector<std::uint64_t, 4> nonces_;
   UnusedEnvironment unused_;
   DropCounters drops_;
-  Protocol protocol_ = Protocol::udp;
   crypto::SessionKeys keys_;
   link::LinkTable links_;
   overlay::Context context_;

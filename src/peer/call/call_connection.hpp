@@ -99,7 +99,7 @@ class CallConnection {
   bool is_acknowledged() const { return acknowledged_version_ == version_; }
   bool is_closing() const { return local_.end_cause != call::EndState::NONE; }
   bool is_streaming(TimePoint now) const;
-  bool uses_tcp() const { return context_.peer.preferred_protocol != Protocol::udp; }
+  bool uses_tcp() const { return context_.peer.links.get_preferred_protocol() != Protocol::udp; }
   /// One lost segment stalls a TCP connection for about 300 ms; two rarely stall together.
   bool is_redundant() const { return uses_tcp() || remote_uses_tcp_; }
   bool allows_direct_path() const;

@@ -14,13 +14,11 @@ void CallContext::send_reply(TimePoint now, const ReturnRoute& route, ByteView p
   port.send_message(now, route.link, link::Channel::call_router, wire::serialize_message(reply));
 }
 
-void CallContext::send_to_supernode(const Endpoint& supernode, ByteView datagram,
-                                    Duration unanswered_duration) const {
-  constexpr Duration protocol_fallback_delay = 800ms;
-  peer.transport.send(supernode, datagram);
-  if (unanswered_duration >= protocol_fallback_delay) {
-    const Protocol other = supernode.protocol == Protocol::udp ? Protocol::tcp : Protocol::udp;
-    peer.transport.send({supernode.address, other}, datagram);
+void CallContext::send_to_supernode(TimePoint now, link::ServerKind kind, const Endpoint& supernode,
+                                    ByteView datagram, Duration unanswered_duration) const {
+  for (const Protocol protocol : peer.links.get_protocol_selector().select_protocols(
+           now, kind, supernode.protocol, unanswered_duration)) {
+    peer.transport.send({supernode.address, protocol}, datagram);
   }
 }
 

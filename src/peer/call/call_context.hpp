@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "link/link_table.hpp"
 #include "overlay/services.hpp"
 
 namespace cedarline::peer {
@@ -61,10 +62,9 @@ struct CallContext {
   void send_reply(TimePoint now, const ReturnRoute& route, ByteView payload,
                   ByteView relay_secret = {}) const;
 
-  /// `unanswered_duration` is how long the supernode has been tried without ever answering. After
-  /// a delay, the datagram goes over both UDP and TCP.
-  void send_to_supernode(const Endpoint& supernode, ByteView datagram,
-                         Duration unanswered_duration) const;
+  /// `unanswered_duration` is how long the supernode has been tried without ever answering.
+  void send_to_supernode(TimePoint now, link::ServerKind kind, const Endpoint& supernode,
+                         ByteView datagram, Duration unanswered_duration) const;
 };
 
 /// Ties callbacks to the lifetime of its owner.

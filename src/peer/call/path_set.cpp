@@ -35,7 +35,7 @@ Path& PathSet::add_path(TimePoint now, PathId id, const Address& address) {
            .is_own = is_own,
            .secret = secret,
            .token = call::derive_token(secret, is_own ? call::Side::owner : call::Side::guest),
-           .remote = {address, context_.peer.preferred_protocol},
+           .remote = {address, context_.peer.links.get_preferred_protocol()},
            .creation_time = now});
 }
 
@@ -104,7 +104,8 @@ void PathSet::send_frame(TimePoint now, Path& path, const Endpoint& destination,
     datagram.cookie = *path.cookie;
     datagram.bind_tag = call::compute_bind_tag(path.secret, path.token, *path.cookie);
   }
-  context_.send_to_supernode(destination, call::encode_datagram(datagram).get_view(),
+  context_.send_to_supernode(now, link::ServerKind::relay, destination,
+                             call::encode_datagram(datagram).get_view(),
                              path.has_relay_answered ? Duration{} : now - path.creation_time);
 }
 

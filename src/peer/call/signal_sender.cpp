@@ -2,8 +2,6 @@
 
 #include <absl/algorithm/container.h>
 
-#include "link/link_table.hpp"
-
 namespace cedarline::peer {
 namespace {
 
@@ -108,10 +106,11 @@ void SignalSender::update_routes(TimePoint now) {
       }
       const auto existing = std::ranges::find(routes_, address, get_address);
       const bool is_standby = index > 0 && list != &hint_.supernodes;  // A hint names no primary.
-      routes.push_back(existing != routes_.end()
-                           ? *existing
-                           : Route{.endpoint = {address, context_.peer.preferred_protocol},
-                                   .first_send_time = is_standby ? now + standby_delay : now});
+      routes.push_back(
+          existing != routes_.end()
+              ? *existing
+              : Route{.endpoint = {address, context_.peer.links.get_preferred_protocol()},
+                      .first_send_time = is_standby ? now + standby_delay : now});
     }
   }
   routes_ = std::move(routes);
@@ -144,12 +143,9 @@ void SignalSender::send_signal(Schedule& schedule, Duration interval,
                                                   .cookie = route.cookie,
                                                   .user = user_,
                                                   .payload = payload});
-    const bool is_protocol_confirmed =
-        route.has_answered || (route.endpoint.protocol == Protocol::udp &&
-                               context_.peer.links.is_udp_confirmed(schedule.now));
     context_.send_to_supernode(
-        route.endpoint, datagram.get_view(),
-        is_protocol_confirmed ? Duration{} : schedule.now - route.first_send_time);
+        schedule.now, link::ServerKind::supernode, route.endpoint, datagram.get_view(),
+        route.has_answered ? Duration{} : schedule.now - route.first_send_time);
   }
 }
 

@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include "link/link_table.hpp"
+
 namespace cedarline::peer {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr std::uint8_t record_version = 1;
 }  // namespace
 
 DeviceStore::DeviceStore(overlay::Context& context)
-    : context_(context), stored_protocol_(context.preferred_protocol) {
+    : context_(context), stored_protocol_(context.links.get_preferred_protocol()) {
   const auto bytes = context.state_store.load_record(overlay::StateKey::session);
   if (!bytes) {
     return;
@@ -32,11 +34,11 @@ DeviceStore::DeviceStore(overlay::Context& context)
                     "not a valid record of version {}; delete it and sign in again",
                     bytes->size(), version, record_version));
   }
-  context.preferred_protocol = stored_protocol_;
+  context.links.get_protocol_selector().set_preferred_protocol(stored_protocol_);
 }
 
 bool DeviceStore::store_record(const DeviceRecord& record) {
-  stored_protocol_ = context_.preferred_protocol;
+  stored_protocol_ = context_.links.get_preferred_protocol();
   wire::Writer writer;
   writer.write(record_version, stored_protocol_, static_cast<std::uint8_t>(record.user_name.size()))
       .write_bytes(as_byte_view(record.user_name))
@@ -60,7 +62,7 @@ void DeviceStore::store_replica_choice(const ReplicaChoice& choice) {
 }
 
 void DeviceStore::store_protocol_if_changed() {
-  if (stored_protocol_ != context_.preferred_protocol) {
+  if (stored_protocol_ != context_.links.get_preferred_protocol()) {
     std::ignore = store_record(record_);
   }
 }

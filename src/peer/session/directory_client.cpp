@@ -1,5 +1,6 @@
 #include "peer/session/directory_client.hpp"
 
+#include "link/link_table.hpp"
 #include "peer/session/errors.hpp"
 
 namespace cedarline::peer {
@@ -14,7 +15,6 @@ constexpr std::uint8_t refusal_count_max = 2;
 /// A refusal is not authenticated, and a tunnel's supernode could have forged it.
 constexpr Duration tunnelled_retry_after_max = 30s;
 constexpr Duration direct_retry_after_max = 11min;
-constexpr Duration probe_interval = 60s;
 /// What a request takes longer than a probe: it waits for the next log entry.
 constexpr Duration commit_delay = 20ms;
 constexpr Duration batch_delay_max = 60ms;
@@ -165,6 +165,7 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
   }
   const TransmissionStep& step = schedule[step_index];
   if (step_index == 0) {
+    exchange.unanswered_since = now - exchange.request.unanswered_duration;
     exchange.first_replica_index =
         exchange.request.first_replica_index.value_or(preferred_replica_index_);
   }
@@ -178,17 +179,15 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
     return;
   }
 
-  // Until UDP has worked, a firewall is as likely a cause of silence as a dead replica.
-  const bool uses_both_protocols =
-      step.uses_other_protocol || (step_index == 1 && !is_udp_confirmed_);
+  const auto protocols = context_.links.get_protocol_selector().select_protocols(
+      now, link::ServerKind::replica, context_.links.get_preferred_protocol(),
+      step.allows_fallback ? now - exchange.unanswered_since : Duration{});
   const std::size_t replica_count = step.uses_all_replicas ? replica_rtts_.size() : 1;
   for (std::size_t offset = 0; offset < replica_count; ++offset) {
     const auto index = static_cast<std::uint8_t>((replica_index + offset) % replica_rtts_.size());
-    for (const Protocol protocol : {Protocol::udp, Protocol::tcp}) {
-      if (uses_both_protocols || protocol == context_.preferred_protocol) {
-        // A sign-in proves with a new cookie that it is still waiting.
-        transmit_request(now, exchange, {index, protocol}, 0);
-      }
+    for (const Protocol protocol : protocols) {
+      // A sign-in proves with a new cookie that it is still waiting.
+      transmit_request(now, exchange, {index, protocol}, 0);
     }
   }
   if (step.uses_tunnel) {
@@ -395,21 +394,16 @@ void DirectoryClient::prefer_path(TimePoint now, const Transmission& transmissio
   }
 }
 
-// TCP may have answered first by chance, so a probe gives UDP a separate test.
 void DirectoryClient::learn_protocol(TimePoint now, Protocol answered_protocol) {
-  if (answered_protocol == Protocol::udp) {
-    is_udp_confirmed_ = true;
-    next_probe_time_ = TimePoint::min();
-  }
-  context_.preferred_protocol = is_udp_confirmed_ ? Protocol::udp : Protocol::tcp;
-  if (answered_protocol == Protocol::udp || now < next_probe_time_) {
+  if (!context_.links.get_protocol_selector().handle_replica_answer(now, answered_protocol)) {
     return;
   }
-  next_probe_time_ = now + probe_interval;
   DirectoryRequest probe = create_probe_request(now + command_timeout, background_schedule);
   probe.requires_direct_udp = true;
   send_request(now, std::move(probe), [this](TimePoint /*now*/, const DirectoryAnswer& answer) {
-    is_udp_confirmed_ = !answer.failure;
+    if (answer.failure) {
+      context_.links.get_protocol_selector().handle_udp_probe_timeout();
+    }
   });
 }
 

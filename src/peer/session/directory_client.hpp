@@ -22,6 +22,8 @@ struct DirectoryRequest {
   std::size_t reply_size_max = directory::short_reply_size_max;
   TimePoint deadline;
   TransmissionSchedule schedule = urgent_schedule;
+  /// How long the replicas have left earlier attempts unanswered.
+  Duration unanswered_duration{};
   /// By default, the replica that last answered.
   std::optional<std::uint8_t> first_replica_index;
   /// The replica has just answered, so its measured round trip includes its queue delay.
@@ -48,7 +50,7 @@ struct DirectoryAnswer {
 };
 
 /// Carries encrypted requests to some replica: retransmission, failover, TCP, tunnels, cookies and
-/// retry slots that fall before the deadline. It learns Context::preferred_protocol.
+/// retry slots that fall before the deadline. Its answers set the preferred protocol.
 class DirectoryClient final : private link::Handler {
  public:
   using SupernodeSampler = std::function<std::vector<Address>(std::size_t count)>;
@@ -113,6 +115,7 @@ class DirectoryClient final : private link::Handler {
     std::uint8_t replica_index = 0;
     std::uint8_t refusal_count = 0;
     bool is_redirected = false;
+    TimePoint unanswered_since;
     TimePoint next_step_time;
     /// Reported if the deadline passes.
     directory::Failure failure{ErrorCode::unavailable};
@@ -153,11 +156,9 @@ class DirectoryClient final : private link::Handler {
 
   absl::InlinedVector<RttEstimator, 3> replica_rtts_;
   std::uint64_t udp_cookie_ = 0;
-  TimePoint next_probe_time_ = TimePoint::min();
   /// Set while the last reply came through this supernode.
   std::optional<Address> preferred_tunnel_;
   std::uint8_t preferred_replica_index_;
-  bool is_udp_confirmed_ = false;
 };
 
 }  // namespace cedarline::peer

@@ -12,8 +12,9 @@ namespace cedarline::peer {
 struct TransmissionStep {
   /// The next step follows after this or the retransmission timeout, whichever is longer.
   Duration delay_min{};
-  /// Each is in addition to the preferred protocol.
-  bool uses_other_protocol = false;
+  /// link::ProtocolSelector may add the other protocol to this step.
+  bool allows_fallback = false;
+  /// In addition to the direct transmission.
   bool uses_tunnel = false;
   /// The nearest replica then answers first, and the next step follows after delay_min alone.
   bool uses_all_replicas = false;
@@ -28,37 +29,36 @@ inline constexpr Duration directory_retransmit_timeout_max = 300ms;
 /// steps recover a reply that was lost after a permit wait.
 inline constexpr auto urgent_schedule = std::to_array<TransmissionStep>({
     {.delay_min = 80ms},
-    {.delay_min = 120ms},
-    {.delay_min = 250ms, .uses_other_protocol = true},
+    {.delay_min = 120ms, .allows_fallback = true},
+    {.delay_min = 250ms, .allows_fallback = true},
     {.delay_min = 400ms, .uses_tunnel = true},
-    {.delay_min = 700ms, .uses_other_protocol = true, .uses_tunnel = true},
+    {.delay_min = 700ms, .allows_fallback = true, .uses_tunnel = true},
     {.delay_min = 900ms},
     {.delay_min = 1s, .uses_tunnel = true},
     {},
 });
 
-/// For the probes beside a password challenge. At round trips of 20-200 ms, one of three replicas
-/// has answered 95% of the devices that can use UDP before the second step.
+/// For the probes beside a password challenge.
 inline constexpr auto replica_search_schedule = std::to_array<TransmissionStep>({
     {.delay_min = 140ms, .uses_all_replicas = true},
-    {.uses_other_protocol = true, .uses_all_replicas = true},
+    {.allows_fallback = true, .uses_all_replicas = true},
 });
 
 /// For requests that no call waits for.
 inline constexpr auto background_schedule =
-    std::to_array<TransmissionStep>({{350ms}, {400ms}, {600ms}, {900ms}, {1200ms}, {}});
+    std::to_array<TransmissionStep>({{350ms}, {400ms, true}, {600ms}, {900ms}, {1200ms}, {}});
 
 /// For a sign-in after an unanswered attempt: what is sent to a paused replica waits in its queue.
 inline constexpr auto silence_schedule = std::to_array<TransmissionStep>({
     {.delay_min = 600ms},
-    {.delay_min = 1s, .uses_tunnel = true},
-    {.delay_min = 1800ms, .uses_other_protocol = true},
+    {.delay_min = 1s, .allows_fallback = true, .uses_tunnel = true},
+    {.delay_min = 1800ms, .allows_fallback = true},
     {},
 });
 
 /// For a sign-in while nobody answers: connectivity probes then take the rest of its datagrams.
 inline constexpr auto disconnected_schedule =
-    std::to_array<TransmissionStep>({{.uses_other_protocol = true, .uses_tunnel = true}});
+    std::to_array<TransmissionStep>({{.allows_fallback = true, .uses_tunnel = true}});
 
 inline constexpr std::array<TransmissionStep, 1> single_step_schedule{};
 

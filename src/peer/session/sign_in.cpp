@@ -90,7 +90,7 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
 // The request for the challenge goes to a random replica, which keeps admission balanced.
 void SignIn::handle_nearest_replica(TimePoint now, std::uint8_t replica_index) {
   progress_->nearest_replica_index = replica_index;
-  if (context_.preferred_protocol == Protocol::tcp && !progress_->challenge &&
+  if (context_.links.get_preferred_protocol() == Protocol::tcp && !progress_->challenge &&
       progress_->request != 0) {
     client_.restart_request(now, progress_->request, replica_index);
   }
@@ -231,6 +231,7 @@ void SignIn::send_request(TimePoint now, DirectoryRequest request) {
     request.schedule = probe && probe->is_disconnected()
                            ? TransmissionSchedule(disconnected_schedule)
                            : silence_schedule;
+    request.unanswered_duration = command_timeout;
   }
   progress_->request =
       client_.send_request(now, std::move(request), std::bind_front(&SignIn::handle_answer, this));

@@ -143,7 +143,8 @@ INSTANTIATE_TEST_SUITE_P(Ends, NatRebindTest,
                          testing::Combine(testing::Bool(), testing::Values(1, 2, 3)));
 
 TEST_F(MediaTest, UsesTcpWhereUdpIsBlocked) {
-  caller.preferred_protocol = callee.preferred_protocol = Protocol::tcp;
+  caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+  callee.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
   filter = [](const Packet& packet) { return packet.destination.protocol != Protocol::udp; };
   connect_call();
   supernodes.erase(caller.path.relays.front());

@@ -197,12 +197,12 @@ TEST(FailoverTest, LearnsAndStoresTcpAndReturnsToUdp) {
   device.restart_process();
   EXPECT_TRUE(device.wait_until_signed_in(220ms));
   world.network.run_for(10s);
-  EXPECT_EQ(device.get_context().preferred_protocol, Protocol::tcp);
+  EXPECT_EQ(device.get_context().links.get_preferred_protocol(), Protocol::tcp);
 
   world.network.filter = nullptr;
   device.restart_process();
   world.network.run_for(1s);
-  EXPECT_EQ(device.get_context().preferred_protocol, Protocol::udp);
+  EXPECT_EQ(device.get_context().links.get_preferred_protocol(), Protocol::udp);
 }
 
 TEST(FailoverTest, OneTcpReplyDoesNotDisplaceWorkingUdp) {
@@ -210,7 +210,7 @@ TEST(FailoverTest, OneTcpReplyDoesNotDisplaceWorkingUdp) {
   SessionDevice& device = world.add_signed_in_device("ann");
   world.network.filter = is_tcp;
   EXPECT_TRUE(world.can_ring(device));
-  EXPECT_EQ(device.get_context().preferred_protocol, Protocol::udp);
+  EXPECT_EQ(device.get_context().links.get_preferred_protocol(), Protocol::udp);
 }
 
 TEST(FailoverTest, RequestFromNewPortTakesOneRoundTrip) {

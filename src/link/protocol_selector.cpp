@@ -1,0 +1,61 @@
+#include "link/protocol_selector.hpp"
+
+#include <array>
+
+namespace cedarline::link {
+namespace {
+
+/// Longer than the keepalive interval of an attached client.
+constexpr Duration supernode_udp_lifetime = 10s;
+constexpr Duration udp_probe_interval = 60s;
+
+constexpr std::array both_protocols{Protocol::udp, Protocol::tcp};
+
+Duration get_fallback_delay(ServerKind server, bool is_udp_confirmed) {
+  if (server == ServerKind::replica) {
+    // At round trips of 20-200 ms, one of three replicas answers 95% of the devices in 140 ms.
+    return is_udp_confirmed ? 450ms : 140ms;
+  }
+  if (!is_udp_confirmed) {
+    return 500ms;
+  }
+  // A silent supernode is most likely dead or overloaded, and a TCP connection would only add to
+  // its load. A call cannot wait that long for its relay.
+  return server == ServerKind::relay ? 800ms : 8s;
+}
+
+}  // namespace
+
+std::span<const Protocol> ProtocolSelector::select_protocols(TimePoint now, ServerKind server,
+                                                             Protocol protocol,
+                                                             Duration unanswered_duration) const {
+  const bool is_udp = protocol == Protocol::udp;
+  const bool is_udp_confirmed =
+      is_udp && (server == ServerKind::replica ? has_replica_udp_ : now < supernode_udp_expiry_);
+  if (unanswered_duration >= get_fallback_delay(server, is_udp_confirmed)) {
+    return both_protocols;
+  }
+  return std::span(both_protocols).subspan(is_udp ? 0 : 1, 1);
+}
+
+void ProtocolSelector::handle_supernode_answer(TimePoint now, Protocol protocol) {
+  if (protocol == Protocol::udp) {
+    supernode_udp_expiry_ = now + supernode_udp_lifetime;
+  }
+}
+
+bool ProtocolSelector::handle_replica_answer(TimePoint now, Protocol protocol) {
+  const bool is_udp = protocol == Protocol::udp;
+  if (is_udp) {
+    has_replica_udp_ = true;
+    next_probe_time_ = TimePoint::min();
+  }
+  preferred_protocol_ = has_replica_udp_ ? Protocol::udp : Protocol::tcp;
+  if (is_udp || now < next_probe_time_) {
+    return false;
+  }
+  next_probe_time_ = now + udp_probe_interval;
+  return true;
+}
+
+}  // namespace cedarline::link

@@ -1,0 +1,41 @@
+// The choice between UDP and TCP, for directory requests, links, call signals and relays.
+#pragma once
+
+#include <span>
+
+#include "base/address.hpp"
+#include "base/time.hpp"
+
+namespace cedarline::link {
+
+enum class ServerKind : std::uint8_t { replica, supernode, relay };
+
+/// A server is tried over one protocol, and over both once it has been silent for too long. That
+/// delay is longer while UDP is known to work. Answers of replicas set the preferred protocol.
+class ProtocolSelector {
+ public:
+  /// Returns what to try first with a server that has not answered: udp or tcp.
+  Protocol get_preferred_protocol() const { return preferred_protocol_; }
+  void set_preferred_protocol(Protocol protocol) { preferred_protocol_ = protocol; }
+
+  /// Returns the protocols for a datagram to a server that has been tried over `protocol` for
+  /// `unanswered_duration`.
+  std::span<const Protocol> select_protocols(TimePoint now, ServerKind server, Protocol protocol,
+                                             Duration unanswered_duration) const;
+
+  void handle_supernode_answer(TimePoint now, Protocol protocol);
+
+  /// Returns whether a replica must be probed over UDP, since TCP may have answered first by
+  /// chance.
+  [[nodiscard]] bool handle_replica_answer(TimePoint now, Protocol protocol);
+  void handle_udp_probe_timeout() { has_replica_udp_ = false; }
+
+ private:
+  /// A firewall may treat replicas and supernodes differently, so UDP is confirmed for each apart.
+  TimePoint supernode_udp_expiry_;
+  TimePoint next_probe_time_ = TimePoint::min();
+  bool has_replica_udp_ = false;
+  Protocol preferred_protocol_ = Protocol::udp;
+};
+
+}  // namespace cedarline::link
