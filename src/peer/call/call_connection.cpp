@@ -237,7 +237,8 @@ void CallConnection::retransmit_state(Schedule& schedule) {
 // that is acknowledged.
 void CallConnection::route_state(Schedule& schedule) {
   const Duration initial_delay = is_first_relay_trusted_ ? first_routing_delay : state_hedge_delay;
-  const bool is_isolated = receive_time_ == never ? schedule.is_due(start_time_ + initial_delay)
+  const bool is_isolated = receive_time_ == never ? is_first_packet_hedged_ ||
+                                                        schedule.is_due(start_time_ + initial_delay)
                                                   : selector_.is_isolated();
   const bool is_needed =
       is_acknowledged()

@@ -32,6 +32,8 @@ class CallConnection {
   /// Takes what a notice with the callee's reply shows of a supernode and of this end's address.
   void handle_invite_notice(TimePoint now, const Endpoint& source,
                             const call::MediaDatagram& notice);
+  /// Sends the caller's first packet through the call routers of `supernodes` too, without delay.
+  void hedge_first_packet(TimePoint now, const overlay::AddressList& supernodes);
 
   /// Each returns false if the token is not this connection's.
   bool handle_datagram(TimePoint now, const Endpoint& source, const call::MediaDatagram& datagram);
@@ -138,6 +140,7 @@ class CallConnection {
   bool maintains_relay_;
   /// At the caller: the first relay delivered the invite reply, and has not denied the reservation.
   bool is_first_relay_trusted_ = false;
+  bool is_first_packet_hedged_ = false;
   std::optional<PendingEcho> pending_echo_;
 
   VersionedState local_;

@@ -100,6 +100,10 @@ void OutgoingCall::handle_invite_reply(TimePoint now, ByteView payload) {
   reply_ = to_bytes(payload);
   reply_time_ = now;
   open_connection(now, *keys, {reply->relay});
+  // A starting callee chooses the relay that it reached first, which may be far from the caller.
+  if (const overlay::AddressList* supernodes = signals_.find_unindexed_hint()) {
+    connection->hedge_first_packet(now, *supernodes);
+  }
 }
 
 void OutgoingCall::apply_remote_phase(TimePoint now) {

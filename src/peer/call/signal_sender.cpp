@@ -88,6 +88,12 @@ void SignalSender::handle_hint_result(TimePoint now, const Result<overlay::Locat
   }
 }
 
+const overlay::AddressList* SignalSender::find_unindexed_hint() const {
+  const bool is_indexed =
+      std::ranges::find_first_of(hint_.supernodes, index_.supernodes) != hint_.supernodes.end();
+  return is_indexed || hint_.supernodes.empty() ? nullptr : &hint_.supernodes;
+}
+
 void SignalSender::set_reported_supernodes(TimePoint now, const overlay::AddressList& supernodes) {
   if (reported_ != supernodes) {
     reported_ = supernodes;

@@ -33,6 +33,10 @@ class SignalSender {
 
   void handle_notice(const Endpoint& source, const call::MediaDatagram& notice);
 
+  /// Returns the hint if the index names none of its supernodes, as for a user who has just
+  /// started.
+  const overlay::AddressList* find_unindexed_hint() const;
+
   call::Token get_token() const { return token_; }
   /// Returns the highest epoch of the user that the directory has reported.
   Epoch get_directory_epoch() const { return directory_epoch_; }
