@@ -27,7 +27,7 @@ DeviceStore::DeviceStore(overlay::Context& context)
   record_.resume_counter = reader.read<std::uint64_t>();
   record_.resume_token = reader.read<std::uint64_t>();
   record_.next_resume_token = reader.read<std::uint64_t>();
-  replica_choice_ = {reader.read<std::uint8_t>(), reader.read<std::uint16_t>()};
+  replica_choice_ = reader.read<ReplicaChoice>();
   if (version != record_version || stored_protocol_ > Protocol::tcp || !reader.is_complete()) {
     throw InputError(
         fmt::format("the session record in the state directory ({} bytes, format version {}) is "
@@ -43,7 +43,7 @@ bool DeviceStore::store_record(const DeviceRecord& record) {
   writer.write(record_version, stored_protocol_, static_cast<std::uint8_t>(record.user_name.size()))
       .write_bytes(as_byte_view(record.user_name))
       .write(record.device, record.resume_counter, record.resume_token, record.next_resume_token)
-      .write(replica_choice_.replica_index, replica_choice_.rtt_ms);
+      .write(replica_choice_);
   if (!context_.state_store.store_record(overlay::StateKey::session, writer.get_view())) {
     return false;
   }

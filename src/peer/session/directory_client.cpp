@@ -107,6 +107,9 @@ void DirectoryClient::prefer_replica(const ReplicaChoice& choice) {
     preferred_replica_index_ = choice.replica_index;
     replica_rtts_[choice.replica_index].add_sample(choice.rtt_ms * 1ms + commit_delay);
   }
+  if (choice.fallback_rtt_ms != 0 && choice.fallback_index < replica_rtts_.size()) {
+    replica_rtts_[choice.fallback_index].add_sample(choice.fallback_rtt_ms * 1ms + commit_delay);
+  }
 }
 
 DirectoryRequest DirectoryClient::create_probe_request(TimePoint deadline,
@@ -386,11 +389,27 @@ void DirectoryClient::handle_refusal(TimePoint now, RequestId id, const Transmis
 
 void DirectoryClient::prefer_path(TimePoint now, const Transmission& transmission) {
   const Path& path = transmission.path;
-  preferred_replica_index_ = path.replica_index;
+  const std::uint8_t previous_index = std::exchange(preferred_replica_index_, path.replica_index);
   preferred_tunnel_ = path.tunnel;
   if (!path.tunnel) {
     replica_rtts_[path.replica_index].add_sample(now - transmission.time);
     learn_protocol(now, path.protocol);
+    probe_abandoned_replica(now, previous_index);
+  }
+}
+
+// One lost datagram must not leave a device at a distant replica for the rest of its session.
+void DirectoryClient::probe_abandoned_replica(TimePoint now, std::uint8_t replica_index) {
+  const RttEstimator& rtt = replica_rtts_[replica_index];
+  if (!std::exchange(is_preference_from_probe_, false) && rtt.has_sample() &&
+      rtt.get_rtt() + equal_rtt_margin < replica_rtts_[preferred_replica_index_].get_rtt()) {
+    probe_replica(now, replica_index, replica_search_timeout,
+                  [this, replica_index](TimePoint /*now*/, const DirectoryAnswer& answer) {
+                    if (!answer.failure && answer.replica_index == replica_index) {
+                      preferred_replica_index_ = replica_index;
+                      is_preference_from_probe_ = true;
+                    }
+                  });
   }
 }
 

@@ -145,6 +145,7 @@ class DirectoryClient final : private link::Handler {
 
   /// Makes the path of an answered transmission the first choice.
   void prefer_path(TimePoint now, const Transmission& transmission);
+  void probe_abandoned_replica(TimePoint now, std::uint8_t replica_index);
   void learn_protocol(TimePoint now, Protocol answered_protocol);
 
   overlay::Context& context_;
@@ -159,6 +160,8 @@ class DirectoryClient final : private link::Handler {
   /// Set while the last reply came through this supernode.
   std::optional<Address> preferred_tunnel_;
   std::uint8_t preferred_replica_index_;
+  /// Until the next reply. An isolated replica answers only probes, so it gets one more request.
+  bool is_preference_from_probe_ = false;
 };
 
 }  // namespace cedarline::peer

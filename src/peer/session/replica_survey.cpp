@@ -40,10 +40,24 @@ struct Survey : std::enable_shared_from_this<Survey> {
     if (--open_count > 0 || results.empty()) {
       return;
     }
+    ReplicaChoice choice = extract_nearest_result();
+    if (!results.empty()) {
+      const ReplicaChoice fallback = extract_nearest_result();
+      choice.fallback_index = fallback.replica_index;
+      choice.fallback_rtt_ms = fallback.rtt_ms;
+    }
+    callback(choice);
+  }
+
+  ReplicaChoice extract_nearest_result() {
     const auto rtt_ms_max =
         std::ranges::min(results, {}, &ReplicaChoice::rtt_ms).rtt_ms + equal_rtt_margin / 1ms;
-    std::erase_if(results, [&](const ReplicaChoice& other) { return other.rtt_ms > rtt_ms_max; });
-    callback(results[random.draw_below(results.size())]);
+    std::shuffle(results.begin(), results.end(), random);
+    const auto nearest = std::ranges::find_if(
+        results, [&](const ReplicaChoice& result) { return result.rtt_ms <= rtt_ms_max; });
+    const ReplicaChoice choice = *nearest;
+    results.erase(nearest);
+    return choice;
   }
 
   DirectoryClient& client;

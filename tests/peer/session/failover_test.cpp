@@ -179,6 +179,60 @@ TEST(FailoverTest, ReplicasAtSimilarDistancesShareTheResumes) {
   EXPECT_LT(count_resumes_at_nearest_replica(10ms), seed_count * 2 / 3);
 }
 
+/// Replica 2 is the nearest, and replica 0 the most distant.
+struct RankedReplicasTest : testing::Test, DistantWorld {
+  RankedReplicasTest() : DistantWorld(1) {
+    network.one_way_delay = 10ms;
+    network.filter = [this](Packet& packet) {
+      for (std::size_t index = 0; index < cluster.replicas.size(); ++index) {
+        if (packet.destination.address != cluster.replicas[index].host.address) {
+          continue;
+        }
+        packet.extra_delay = (2 - index) * 60ms;
+        if (!is_tcp(packet) && directory::parse_request(packet.datagram).value().type !=
+                                   directory::DatagramType::probe_request) {
+          request_destinations.push_back(index);
+          return !std::exchange(drops_next_request, false);
+        }
+      }
+      return true;
+    };
+    device = &add_signed_in_device("ann");
+    network.run_for(30s);
+    request_destinations.clear();
+  }
+
+  void request_permits(int count) {
+    for (int index = 0; index < count; ++index) {
+      EXPECT_TRUE(can_ring(*device));
+      network.run_for(2s);
+    }
+  }
+
+  SessionDevice* device;
+  std::vector<std::size_t> request_destinations;
+  bool drops_next_request = false;
+};
+
+TEST_F(RankedReplicasTest, ResumeFailsOverToTheSecondNearestReplica) {
+  cluster.kill_replica(2);
+  device->restart_process();
+  EXPECT_TRUE(device->wait_until_signed_in(1s));
+  EXPECT_THAT(request_destinations, testing::ElementsAre(2, 1));
+}
+
+TEST_F(RankedReplicasTest, DeviceReturnsToTheNearestReplicaAfterOneLoss) {
+  drops_next_request = true;
+  request_permits(2);
+  EXPECT_THAT(request_destinations, testing::ElementsAre(2, 1, 2));
+}
+
+TEST_F(RankedReplicasTest, IsolatedReplicaIsAbandonedAfterTwoRequests) {
+  cluster.replicas[2].is_isolated = true;
+  request_permits(4);
+  EXPECT_THAT(request_destinations, testing::ElementsAre(2, 1, 2, 1, 1, 1));
+}
+
 TEST(FailoverTest, NewDeviceWithoutUdpSendsItsChallengeRequestOverTcpEarly) {
   DistantWorld world(1);
   world.network.one_way_delay = 10ms;
