@@ -26,7 +26,8 @@ void CallConnection::handle_invite_notice(TimePoint now, const Endpoint& source,
 void CallConnection::hedge_first_packet(TimePoint now, const overlay::AddressList& supernodes) {
   is_first_packet_hedged_ = true;
   remote_supernodes_ = supernodes;
-  signals_.set_reported_supernodes(now - 20ms, supernodes);
+  signals_.set_reported_supernodes(now, supernodes);
+  signals_.cancel_standby_delay(now);
 }
 
 void CallConnection::set_observed_address(TimePoint now, const Address& address) {

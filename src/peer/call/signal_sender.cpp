@@ -7,6 +7,9 @@ namespace {
 
 /// How long the index may take to lead to a reply before the directory is asked too.
 constexpr Duration hint_delay = 700ms;
+/// The same from the index's answer. At round trips of 20-200 ms, one of three supernodes returns a
+/// reply within this time, unless they hold a session whose process has ended.
+constexpr Duration unanswered_signal_hint_delay = 350ms;
 /// The same while the index has not answered: nine lookups in ten take less.
 constexpr Duration unanswered_index_hint_delay = 300ms;
 /// Lookups repeat, because a user who has just restarted gets a new location at any moment.
@@ -54,8 +57,12 @@ void SignalSender::locate_user(Schedule& schedule, TimePoint start_time) {
         schedule.now, user_,
         callbacks_.wrap_callback(std::bind_front(&SignalSender::handle_index_result, this)));
   }
-  const Duration index_timeout = index_.has_succeeded ? hint_delay : unanswered_index_hint_delay;
-  const bool is_early = hint_.request_time < start_time + start_duration;
+  const Duration index_timeout =
+      index_.has_succeeded ? std::min(hint_delay, std::max(index_answer_time_, start_time) -
+                                                      start_time + unanswered_signal_hint_delay)
+                           : unanswered_index_hint_delay;
+  // A user who has reported supernodes is in this call already, and is not starting.
+  const bool is_early = reported_.empty() && hint_.request_time < start_time + start_duration;
   if (uses_hints && (is_index_stale_ || schedule.is_due(start_time + index_timeout)) &&
       schedule.is_due(hint_retry_time_) &&
       try_start(hint_, is_early ? start_hint_interval : lookup_interval_min)) {
@@ -72,6 +79,7 @@ void SignalSender::handle_index_result(TimePoint now, const Result<overlay::Loca
     is_index_stale_ = true;
     return;
   }
+  index_answer_time_ = now;
   index_.supernodes = location->supernodes;
   update_routes(now);
 }
@@ -120,6 +128,12 @@ void SignalSender::update_routes(TimePoint now) {
     }
   }
   routes_ = std::move(routes);
+}
+
+void SignalSender::cancel_standby_delay(TimePoint now) {
+  for (Route& route : routes_) {
+    route.first_send_time = std::min(route.first_send_time, now);
+  }
 }
 
 void SignalSender::reset_intervals() {

@@ -28,6 +28,8 @@ class SignalSender {
   /// Makes the next send_signal due for every supernode.
   void reset_intervals();
 
+  void cancel_standby_delay(TimePoint now);
+
   /// Sets the attachments that the user itself has reported.
   void set_reported_supernodes(TimePoint now, const overlay::AddressList& supernodes);
 
@@ -70,6 +72,7 @@ class SignalSender {
   call::Token token_;
   Lookup index_;
   Lookup hint_;
+  TimePoint index_answer_time_ = never;
   TimePoint hint_retry_time_ = never;
   overlay::AddressList reported_;
   std::vector<Route> routes_;

@@ -314,6 +314,28 @@ TEST_F(CallSetupTest, HeldInviteRingsAsSoonAsTheCalleeAttaches) {
   EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 8 * network.one_way_delay));
 }
 
+TEST_F(CallSetupTest, LossOnTheRelayDoesNotDelayTheRingOfAnUnindexedCallee) {
+  sign_in_both();
+  world.index_locations[callee.user] = {};
+  filter = [&](const Packet& packet) {
+    return packet.source != caller.host.address ||
+           has_type(packet, wire::Family::relay, call::RelayType::signal);
+  };
+  dial_callee(caller);
+  // The lookup and the hint take two hops each, as do the invite, its reply and the first packet.
+  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 10 * network.one_way_delay + 1ms));
+}
+
+TEST_F(CallSetupTest, HintFollowsSoonWhenTheIndexedSupernodesAreSilent) {
+  sign_in_both();
+  world.index_locations[callee.user].supernodes = list_supernodes(0);
+  for (std::uint32_t index = 0; index < attachments_max; ++index) {
+    supernodes.erase(get_supernode_address(index));
+  }
+  dial_callee(caller);
+  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 351ms + 10 * network.one_way_delay));
+}
+
 TEST_F(CallSetupTest, FirstRelayIsReservedAgainWhenItsInviteReplyIsLost) {
   sign_in_both();
   bool is_reply_lost = false;
