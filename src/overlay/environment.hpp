@@ -22,7 +22,12 @@ namespace cedarline::overlay {
 enum class StateKey : std::uint8_t { session, contacts, presence, supernode_cache, uptime_history };
 inline constexpr std::size_t state_key_count = to_underlying(StateKey::uptime_history) + 1;
 
-using SharedBytes = std::shared_ptr<const Bytes>;
+/// An immutable value that can be encoded as a record.
+class EncodableRecord {
+ public:
+  virtual ~EncodableRecord() = default;
+  virtual Bytes encode_record() const = 0;
+};
 
 /// The peer's state directory.
 class StateStore {
@@ -35,13 +40,9 @@ class StateStore {
   virtual bool store_record(StateKey key, ByteView record) = 0;
 
   /// The same for a record that the caller keeps in memory, which a store in memory need not copy.
-  /// Returns null if the record is missing.
-  virtual SharedBytes load_shared_record(StateKey key) {
-    std::optional<Bytes> record = load_record(key);
-    return record ? std::make_shared<const Bytes>(std::move(*record)) : nullptr;
-  }
-  virtual bool store_shared_record(StateKey key, const SharedBytes& record) {
-    return store_record(key, *record);
+  virtual bool store_shared_record(StateKey key,
+                                   const std::shared_ptr<const EncodableRecord>& record) {
+    return store_record(key, record->encode_record());
   }
 };
 

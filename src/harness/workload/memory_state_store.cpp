@@ -6,7 +6,6 @@
 
 namespace cedarline::harness {
 
-using overlay::SharedBytes;
 using overlay::StateKey;
 
 std::size_t MemoryStateStore::get_offset(StateKey key) const {
@@ -14,8 +13,8 @@ std::size_t MemoryStateStore::get_offset(StateKey key) const {
 }
 
 std::optional<Bytes> MemoryStateStore::load_record(StateKey key) {
-  if (key == StateKey::contacts) {
-    return contacts_ ? std::optional(*contacts_) : std::nullopt;
+  if (key == StateKey::contacts && contacts_) {
+    return contacts_->encode_record();
   }
   if (!is_stored_[to_underlying(key)]) {
     return std::nullopt;
@@ -25,7 +24,7 @@ std::optional<Bytes> MemoryStateStore::load_record(StateKey key) {
 
 bool MemoryStateStore::store_record(StateKey key, ByteView record) {
   if (key == StateKey::contacts) {
-    return store_shared_record(key, std::make_shared<const Bytes>(to_bytes(record)));
+    contacts_.reset();
   }
   CEDARLINE_CHECK(record.size() <= UINT16_MAX);
   const ByteView prefix = ByteView(records_).first(get_offset(key));
@@ -41,13 +40,10 @@ bool MemoryStateStore::store_record(StateKey key, ByteView record) {
   return true;
 }
 
-SharedBytes MemoryStateStore::load_shared_record(StateKey key) {
-  return key == StateKey::contacts ? contacts_ : StateStore::load_shared_record(key);
-}
-
-bool MemoryStateStore::store_shared_record(StateKey key, const SharedBytes& record) {
+bool MemoryStateStore::store_shared_record(
+    StateKey key, const std::shared_ptr<const overlay::EncodableRecord>& record) {
   if (key != StateKey::contacts) {
-    return store_record(key, *record);
+    return StateStore::store_shared_record(key, record);
   }
   contacts_ = record;
   return true;

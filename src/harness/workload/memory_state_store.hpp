@@ -11,13 +11,13 @@ class MemoryStateStore final : public overlay::StateStore {
  public:
   std::optional<Bytes> load_record(overlay::StateKey key) override;
   bool store_record(overlay::StateKey key, ByteView record) override;
-  overlay::SharedBytes load_shared_record(overlay::StateKey key) override;
-  bool store_shared_record(overlay::StateKey key, const overlay::SharedBytes& record) override;
+  bool store_shared_record(overlay::StateKey key,
+                           const std::shared_ptr<const overlay::EncodableRecord>& record) override;
 
  private:
   std::size_t get_offset(overlay::StateKey key) const;
 
-  overlay::SharedBytes contacts_;
+  std::shared_ptr<const overlay::EncodableRecord> contacts_;
   /// The other records, in order of key. They are small, so they share one allocation.
   Bytes records_;
   std::array<std::uint16_t, overlay::state_key_count> sizes_{};

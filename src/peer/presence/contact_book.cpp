@@ -27,7 +27,7 @@ void ContactBook::Observation::set_timers(const Timers& values) {
 
 void ContactBook::reset_contacts(TimePoint now, UserId owner) {
   for (Observation& observation : observations_) {
-    show_presence(now, contacts_.find_contact(observation.user)->user_name, observation,
+    show_presence(now, get_contacts().find_contact(observation.user)->user_name, observation,
                   Presence::offline);
   }
   observations_ = std::vector<Observation>();
@@ -37,17 +37,29 @@ void ContactBook::reset_contacts(TimePoint now, UserId owner) {
 }
 
 void ContactBook::load_cache() {
-  auto stored = ContactTable::from_buffer(
-      context_.state_store.load_shared_record(overlay::StateKey::contacts));
-  if (stored && stored->get_header().owner == owner_ && !has_list()) {
-    contacts_ = std::move(*stored);
+  const auto record =
+      has_list() ? std::nullopt : context_.state_store.load_record(overlay::StateKey::contacts);
+  auto stored = record ? ContactTable::parse_record(context_.record_pool, *record) : std::nullopt;
+  if (stored && stored->get_header().owner == owner_) {
+    contacts_ = std::make_shared<const ContactTable>(std::move(*stored));
   }
+}
+
+const ContactTable& ContactBook::get_contacts() const {
+  static const ContactTable empty_table(nullptr, {}, {});
+  return has_list() ? *contacts_ : empty_table;
+}
+
+void ContactBook::update_contact(const ContactTable::Header& header, UserId user,
+                                 const std::optional<overlay::ContactEntry>& contact) {
+  contacts_ = std::make_shared<const ContactTable>(
+      get_contacts().copy_with_contact(context_.record_pool, header, user, contact));
 }
 
 void ContactBook::store_cache() const {
   if (has_list()) {
     // A failure costs one read of the list at the next start.
-    context_.state_store.store_shared_record(overlay::StateKey::contacts, contacts_.get_buffer());
+    context_.state_store.store_shared_record(overlay::StateKey::contacts, contacts_);
   }
 }
 
@@ -56,24 +68,25 @@ void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
     return;
   }
   for (overlay::ContactEntry& contact : list.contacts) {
-    const auto old_contact = contacts_.find_contact(contact.access.user);
+    const auto old_contact = get_contacts().find_contact(contact.access.user);
     if (old_contact && old_contact->access.list_version > contact.access.list_version) {
       contact.access = old_contact->access;
     }
   }
-  const ContactTable old_contacts = std::exchange(
-      contacts_,
-      {advance_header(list.list_version, list.own_presence_key), std::move(list.contacts)});
+  const auto old_contacts = std::exchange(
+      contacts_, std::make_shared<const ContactTable>(
+                     context_.record_pool, advance_header(list.list_version, list.own_presence_key),
+                     std::move(list.contacts)));
   for (Observation& observation : observations_) {
-    if (auto contact = contacts_.find_contact(observation.user)) {
+    if (auto contact = get_contacts().find_contact(observation.user)) {
       evaluate_contact(now, std::move(*contact), observation);
     } else {
-      show_presence(now, old_contacts.find_contact(observation.user)->user_name, observation,
+      show_presence(now, old_contacts->find_contact(observation.user)->user_name, observation,
                     Presence::offline);
     }
   }
   std::erase_if(observations_, [this](const Observation& observation) {
-    return !contacts_.find_contact(observation.user);
+    return !get_contacts().find_contact(observation.user);
   });
 }
 
@@ -82,7 +95,7 @@ void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::strin
   const UserId user = crypto::derive_user_id(user_name);
   ContactTable::Header header = advance_header(result.list_version, result.own_presence_key);
   header.change_tags[0] = compute_change_tag(owner_, result.list_version, user);
-  std::optional<overlay::ContactEntry> contact = contacts_.find_contact(user);
+  std::optional<overlay::ContactEntry> contact = get_contacts().find_contact(user);
   if (kind == CommandKind::add_contact && !contact) {
     contact = {user_name, result.access};
   } else if (kind == CommandKind::remove_contact) {
@@ -92,7 +105,7 @@ void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::strin
       observations_.erase(observations_.begin() + (observation - observations_.data()));
     }
   }
-  contacts_.update_contact(header, user, contact);
+  update_contact(header, user, contact);
 }
 
 ContactTable::Header ContactBook::advance_header(std::uint32_t list_version,
@@ -109,11 +122,11 @@ std::optional<Version> ContactBook::get_held_version(UserId user) const {
     return observation->get_timers().absence_deadline == no_deadline ? observation->get_version()
                                                                      : Version{};
   }
-  return contacts_.find_contact(user) ? std::optional(Version{}) : std::nullopt;
+  return get_contacts().find_contact(user) ? std::optional(Version{}) : std::nullopt;
 }
 
 bool ContactBook::handle_update(TimePoint now, const Update& update) {
-  std::optional<overlay::ContactEntry> contact = contacts_.find_contact(update.user);
+  std::optional<overlay::ContactEntry> contact = get_contacts().find_contact(update.user);
   Observation* observation = find_observation(update.user);
   const Version held = observation != nullptr ? observation->get_version() : Version{};
   if (!contact || update.record.version < held || (update.is_absence() && observation == nullptr)) {
@@ -183,7 +196,7 @@ std::vector<UserId> ContactBook::handle_timeout(TimePoint now) {
   std::vector<UserId> due_users;
   for (Observation& observation : observations_) {
     if (observation.timers) {
-      evaluate_contact(now, *contacts_.find_contact(observation.user), observation);
+      evaluate_contact(now, *get_contacts().find_contact(observation.user), observation);
     }
     if (observation.get_timers().access_read_time <= now) {
       due_users.push_back(observation.user);
@@ -203,12 +216,12 @@ std::uint32_t ContactBook::postpone_access_read(UserId user, TimePoint read_time
 }
 
 void ContactBook::apply_access(TimePoint now, const overlay::ContactAccess& access) {
-  std::optional<overlay::ContactEntry> contact = contacts_.find_contact(access.user);
+  std::optional<overlay::ContactEntry> contact = get_contacts().find_contact(access.user);
   if (!contact || access.list_version < contact->access.list_version) {
     return;
   }
   contact->access = access;
-  contacts_.update_contact(contacts_.get_header(), access.user, contact);
+  update_contact(get_contacts().get_header(), access.user, contact);
   if (Observation* observation = find_observation(access.user)) {
     evaluate_contact(now, std::move(*contact), *observation);
   }
@@ -225,7 +238,7 @@ void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
   // The change tags cover only the last few versions of a list.
   if (!read_delay_max && !key && content.list_version > contact.access.list_version) {
     contact.access.list_version = content.list_version;
-    contacts_.update_contact(contacts_.get_header(), observation.user, contact);
+    update_contact(get_contacts().get_header(), observation.user, contact);
   }
   if (!read_delay_max || is_offline) {
     timers.access_read_time = no_deadline;

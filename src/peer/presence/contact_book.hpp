@@ -42,11 +42,11 @@ class ContactBook {
   void apply_access(TimePoint now, const overlay::ContactAccess& access);
 
   UserId get_owner() const { return owner_; }
-  bool has_list() const { return contacts_.get_buffer() != nullptr; }
-  std::uint32_t get_list_version() const { return contacts_.get_header().list_version; }
-  ChangeTags get_change_tags() const { return contacts_.get_header().change_tags; }
-  overlay::PresenceKey get_own_key() const { return contacts_.get_header().own_key; }
-  std::vector<UserId> list_users() const { return contacts_.list_users(); }
+  bool has_list() const { return contacts_ != nullptr; }
+  std::uint32_t get_list_version() const { return get_contacts().get_header().list_version; }
+  ChangeTags get_change_tags() const { return get_contacts().get_header().change_tags; }
+  overlay::PresenceKey get_own_key() const { return get_contacts().get_header().own_key; }
+  std::vector<UserId> list_users() const { return get_contacts().list_users(); }
   Presence get_shown_presence(UserId user) const;
 
  private:
@@ -58,10 +58,10 @@ class ContactBook {
   struct Observation {
     UserId user{};
     Shared<VerifiedRecord> record;
-    bool is_detached = false;
     Presence shown_presence = Presence::offline;
+    bool is_detached : 1 = false;
     /// The server has sent a later record, which was ignored because it changes nothing.
-    bool has_ignored_record = false;
+    bool has_ignored_record : 1 = false;
     /// Null while neither timer is set.
     std::unique_ptr<Timers> timers;
 
@@ -72,6 +72,10 @@ class ContactBook {
     void set_timers(const Timers& values);
   };
 
+  /// Returns an empty table without a list.
+  const ContactTable& get_contacts() const;
+  void update_contact(const ContactTable::Header& header, UserId user,
+                      const std::optional<overlay::ContactEntry>& contact);
   const Observation* find_observation(UserId user) const;
   Observation* find_observation(UserId user);
   Observation& insert_observation(UserId user);
@@ -93,7 +97,8 @@ class ContactBook {
 
   overlay::Context& context_;
   UserId owner_{};
-  ContactTable contacts_;
+  /// Null without a list. A state store in memory shares it.
+  std::shared_ptr<const ContactTable> contacts_;
   /// Sorted by user. Only contacts have one, and most offline contacts have none.
   std::vector<Observation> observations_;
   TimePoint timeout_ = no_deadline;

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "protocol/presence/record.hpp"
+#include "protocol/presence/record_pool.hpp"
 
 namespace cedarline::presence {
 
-/// A contact list in one immutable buffer, which is also its stored format: a header, the first 16
-/// bits of each contact's user id in ascending order, the size of each row, and the rows. A row has
-/// the list version and the key version plus 1 (0 without a key) as varints, the key, and the name.
-class ContactTable {
+/// A contact list. A row has the list version and the key version plus 1 (0 without a key) as
+/// varints, the key, and the name. The stored format is a version byte, the header, and for each
+/// contact in ascending order the first 16 bits of its user id, the size of its row, and the row.
+class ContactTable final : public overlay::EncodableRecord {
  public:
   struct Header {
     UserId owner{};
@@ -17,24 +17,31 @@ class ContactTable {
     std::uint32_t contact_count = 0;  ///< Set by the table.
   };
 
-  /// Has no buffer, a default header and no contacts.
-  ContactTable() = default;
-  ContactTable(Header header, std::vector<overlay::ContactEntry> contacts);
-  /// Returns nothing if `buffer` is null, damaged or of another format version.
-  static std::optional<ContactTable> from_buffer(overlay::SharedBytes buffer);
+  /// In every function, rows are interned in `pool` unless that is null.
+  ContactTable(RecordPool* pool, const Header& header, std::vector<overlay::ContactEntry> contacts);
+  /// Returns nothing if `record` is damaged or of another format version.
+  static std::optional<ContactTable> parse_record(RecordPool* pool, ByteView record);
+  Bytes encode_record() const override;
 
-  const overlay::SharedBytes& get_buffer() const { return buffer_; }
-  Header get_header() const;
+  const Header& get_header() const { return header_; }
   std::optional<overlay::ContactEntry> find_contact(UserId user) const;
   /// In ascending order.
   std::vector<UserId> list_users() const;
 
-  /// Sets the header, and replaces, adds or (if `contact` is empty) erases the row of `user`.
-  void update_contact(Header header, UserId user,
-                      const std::optional<overlay::ContactEntry>& contact);
+  /// Returns a copy with `header`, in which the row of `user` is replaced, added or (if `contact`
+  /// is empty) erased.
+  ContactTable copy_with_contact(RecordPool* pool, const Header& header, UserId user,
+                                 const std::optional<overlay::ContactEntry>& contact) const;
 
  private:
-  overlay::SharedBytes buffer_;
+  struct Entry {
+    std::uint16_t prefix = 0;
+    Shared<ContactRow> row;
+  };
+
+  Header header_;
+  /// Sorted by prefix.
+  std::vector<Entry> entries_;
 };
 
 }  // namespace cedarline::presence

@@ -42,12 +42,13 @@ pb::Request Subscription::take_request(VersionGetter get_held_version) {
   subscribe.set_stream_id(to_underlying(id_));
   subscribe.set_sequence(sequence_++);
   is_request_in_flight_ = true;
-  if (changed_users_.empty()) {
+  if (!has_changes()) {
     return request;
   }
   VersionListWriter added(*subscribe.mutable_added());
-  auto user = changed_users_.begin();
-  for (; user != changed_users_.end() && added.has_room(); ++user) {
+  std::vector<UserId>& users = changed_users_.get_mutable();
+  auto user = users.begin();
+  for (; user != users.end() && added.has_room(); ++user) {
     if (const std::optional<Version> version = get_held_version(*user)) {
       added.append_version(*user, *version);
     } else {
@@ -55,8 +56,8 @@ pb::Request Subscription::take_request(VersionGetter get_held_version) {
       added.reserve_user();
     }
   }
-  // A new vector releases the memory of a long initial list.
-  changed_users_ = std::vector(user, changed_users_.end());
+  users.erase(users.begin(), user);
+  changed_users_.reset_if_empty();
   return request;
 }
 

@@ -5,6 +5,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/lazy.hpp"
 #include "protocol/presence/constants.hpp"
 #include "protocol/presence/presence.pb.h"
 #include "protocol/presence/update.hpp"
@@ -58,10 +59,10 @@ class Subscription {
   /// Returns 0 for a default-constructed subscription.
   StreamId get_id() const { return id_; }
   bool is_request_in_flight() const { return is_request_in_flight_; }
-  bool has_changes() const { return !changed_users_.empty(); }
+  bool has_changes() const { return changed_users_.is_allocated(); }
 
   /// Schedules the addition or the removal of `user`, whichever holds when the request is built.
-  void mark_changed(UserId user) { changed_users_.push_back(user); }
+  void mark_changed(UserId user) { changed_users_.get_mutable().push_back(user); }
   pb::Request take_request(VersionGetter get_held_version);
   void acknowledge_request() { is_request_in_flight_ = false; }
 
@@ -77,7 +78,7 @@ class Subscription {
   std::uint64_t round_ = 0;
   std::uint32_t sequence_ = 0;
   bool is_request_in_flight_ = false;
-  std::vector<UserId> changed_users_;
+  Lazy<std::vector<UserId>> changed_users_;
 };
 
 }  // namespace cedarline::presence

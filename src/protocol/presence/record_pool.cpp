@@ -27,4 +27,10 @@ SharedRoster share_roster(RecordPool* pool, std::vector<Lease> leases) {
   return pool != nullptr ? pool->rosters.intern_value(roster.digest, roster) : SharedRoster(roster);
 }
 
+Shared<ContactRow> share_contact_row(RecordPool* pool, UserId contact, ByteView encoded_row) {
+  const ContactRow row(encoded_row.begin(), encoded_row.end());
+  return pool != nullptr ? pool->contact_rows.intern_value(to_underlying(contact), row)
+                         : Shared(row);
+}
+
 }  // namespace cedarline::presence

@@ -47,7 +47,7 @@ void ClientService::handle_client_attached(TimePoint now, const overlay::Attache
   }
   Client& client = clients_[user];
   client.link = attached.link;
-  feed_.set_link(client.stream, attached.link);
+  feed_.set_link(client.requests->stream, attached.link);
   if (std::exchange(client.epoch, epoch) != epoch) {
     // Admission limits the first greetings, and a late one costs another publication.
     client.registration = ++registration_count_;
@@ -59,7 +59,7 @@ void ClientService::handle_client_detached(TimePoint now, const link::SessionId&
                                            overlay::DetachReason reason) {
   if (const auto entry = clients_.find(session.user);
       entry != clients_.end() && entry->second.epoch == session.epoch) {
-    feed_.close_stream(entry->second.stream);
+    feed_.close_stream(entry->second.requests->stream);
     sessions_.withdraw_record(session.user);
     if (reason == overlay::DetachReason::superseded) {
       replaced_links_[session.user] = entry->second.link;
@@ -113,22 +113,22 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
   if (entry == clients_.end() || entry->second.epoch != message.session->epoch) {
     return make_refusal();
   }
-  Client& client = entry->second;
+  RequestState& requests = entry->second.requests.get_mutable();
   switch (request.body_case()) {
     case pb::Request::kPublication:
-      if (client.publication_limiter.try_consume(now, publication_rate) &&
+      if (requests.publication_limiter.try_consume(now, publication_rate) &&
           handle_publication(now, *message.session, as_byte_view(request.publication()))) {
         return pb::Response{};
       }
       break;
     case pb::Request::kSubscribe:
-      if (client.subscription_limiter.try_consume(now, subscription_rate)) {
-        return handle_subscribe(now, entry->first, client, message.link, request.subscribe());
+      if (requests.subscription_limiter.try_consume(now, subscription_rate)) {
+        return handle_subscribe(now, entry->first, requests, message.link, request.subscribe());
       }
       break;
     case pb::Request::kLookup:
       if (!lookups_.is_open(*message.request) &&
-          client.lookup_limiter.try_consume(now, lookup_rate)) {
+          requests.lookup_limiter.try_consume(now, lookup_rate)) {
         lookups_.start_lookup(now, *message.request, UserId{request.lookup()});
       }
       break;
@@ -156,17 +156,17 @@ bool ClientService::handle_publication(TimePoint now, const link::SessionId& ses
   return true;
 }
 
-pb::Response ClientService::handle_subscribe(TimePoint now, UserId user, Client& client,
+pb::Response ClientService::handle_subscribe(TimePoint now, UserId user, RequestState& requests,
                                              link::LinkId link, const pb::Subscribe& request) {
   if (const StreamId stream{request.stream_id()};
-      request.sequence() == 0 && stream != client.stream) {
+      request.sequence() == 0 && stream != requests.stream) {
     // A late copy must not reopen a stream: the feed would not know what it has reported missing.
-    if (std::ranges::count(client.replaced_streams, stream) > 0) {
+    if (std::ranges::count(requests.replaced_streams, stream) > 0) {
       return make_refusal();
     }
-    std::shift_right(client.replaced_streams.begin(), client.replaced_streams.end(), 1);
-    client.replaced_streams.front() = client.stream;
-    feed_.close_stream(std::exchange(client.stream, stream));
+    std::shift_right(requests.replaced_streams.begin(), requests.replaced_streams.end(), 1);
+    requests.replaced_streams.front() = requests.stream;
+    feed_.close_stream(std::exchange(requests.stream, stream));
   }
   return feed_.handle_subscribe(now, link, request, user);
 }
@@ -182,8 +182,8 @@ void ClientService::handle_user_removed(TimePoint /*now*/, UserId user) {
 
 void ClientService::handle_stream_failed(TimePoint now, StreamId stream) {
   for (auto& [user, client] : clients_) {
-    if (client.stream == stream) {
-      client.stream = {};
+    if (client.requests->stream == stream) {
+      client.requests.get_mutable().stream = {};
       client.registration = ++registration_count_;
       scheduled_greetings_.emplace(now, Greeting{user, client.registration});
     }

@@ -31,15 +31,20 @@ class ClientService final : private Feed::Owner {
   LookupResolver& get_lookups() { return lookups_; }
 
  private:
-  struct Client {
-    Epoch epoch{};
-    link::LinkId link{};
-    std::uint32_t registration = 0;
+  struct RequestState {
     StreamId stream{};
     std::array<StreamId, 3> replaced_streams{};  ///< The latest first.
     RateLimiter publication_limiter;
     RateLimiter subscription_limiter;
     RateLimiter lookup_limiter;
+  };
+
+  struct Client {
+    Epoch epoch{};
+    link::LinkId link{};
+    std::uint32_t registration = 0;
+    /// Most clients are standbys, which send no request.
+    Lazy<RequestState> requests;
   };
 
   struct Greeting {
@@ -57,8 +62,8 @@ class ClientService final : private Feed::Owner {
 
   void send_greeting(TimePoint now, const Greeting& greeting);
   bool handle_publication(TimePoint now, const link::SessionId& session, ByteView batch);
-  pb::Response handle_subscribe(TimePoint now, UserId user, Client& client, link::LinkId link,
-                                const pb::Subscribe& request);
+  pb::Response handle_subscribe(TimePoint now, UserId user, RequestState& requests,
+                                link::LinkId link, const pb::Subscribe& request);
 
   overlay::Context& context_;
   overlay::SupernodeHost& host_;

@@ -75,11 +75,11 @@ class Feed {
   struct Subscriber {
     StreamId stream{};  ///< 0 once closed.
     std::uint16_t generation = 0;
+    bool is_released = false;
+    bool is_queued = false;
     link::LinkId link{};
     std::uint32_t next_sequence = 0;
     std::uint32_t user_count = 0;
-    bool is_released = false;
-    bool is_queued = false;
     TimePoint request_time;
     /// Of the last request that found no backlog.
     TimePoint backlog_start_time;

@@ -133,7 +133,7 @@ bool Gossip::continue_pass(TimePoint now, Neighbor& neighbor) {
   const Position first = neighbor.pass_start + *neighbor.pass_offset;
   Position last = first < neighbor.pass_start ? neighbor.pass_start - 1 : UINT64_MAX;
   records_.visit_entries(UserId{first}, [&](const RecordEntry& entry) {
-    const UserId user = entry.user;
+    const UserId user = entry.record->get_user();
     if (get_position(user) <= last && membership_.is_hosted(now, user)) {
       neighbor.stream.queue_offer(user);
       last = has_room() ? last : get_position(user);

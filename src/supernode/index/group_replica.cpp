@@ -18,6 +18,7 @@ constexpr Rate alert_rate{.units_per_second = 0.5, .burst_units = 4};
 
 /// Long enough for every member and subscriber to have seen the record's final state.
 constexpr Duration unused_record_timeout = 2 * presence_lag_max;
+static_assert(unused_record_timeout / garbage_collection_interval < 1 << unused_count_bit_count);
 /// A sweep reads every record, so a large table is swept less often.
 constexpr Duration sweep_interval_per_record = 8ms;
 
@@ -248,7 +249,7 @@ pb::Response GroupReplica::handle_lookup(TimePoint now, UserId user) {
 }
 
 void GroupReplica::store_entry(TimePoint now, RecordEntry entry, const Address& source) {
-  const UserId user = entry.user;
+  const UserId user = entry.record->get_user();
   feed_.mark_changed(user, get_version(find_record(user)));
   store_.store_entry(now, std::move(entry));
   const auto request = requested_records_.extract(user);
@@ -302,7 +303,7 @@ void GroupReplica::erase_unused_records(TimePoint now, Duration sweep_interval) 
   });
   store_.get_records().erase_entries_if([&](RecordEntry& entry) {
     const Record& record = *entry.record;
-    if (!record.version.is_detached() && membership_.is_hosted(now, entry.user) &&
+    if (!record.version.is_detached() && membership_.is_hosted(now, record.get_user()) &&
         membership_.find_live_lease(record)) {
       entry.unused_count = 0;
       return false;
@@ -310,7 +311,7 @@ void GroupReplica::erase_unused_records(TimePoint now, Duration sweep_interval) 
     if (sweep_interval * entry.unused_count++ < unused_record_timeout) {
       return false;
     }
-    feed_.mark_changed(entry.user, record.version);
+    feed_.mark_changed(record.get_user(), record.version);
     return true;
   });
 }

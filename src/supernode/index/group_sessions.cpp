@@ -30,7 +30,7 @@ void GroupSessions::update_groups(TimePoint now) {
     schedule_session(now, sessions_[index]);
   }
   for (const Session& session : old_sessions) {
-    for (const link::SessionId& client : session.detachments) {
+    for (const link::SessionId& client : *session.detachments) {
       report_detachment(now, client);
     }
   }
@@ -44,7 +44,7 @@ void GroupSessions::publish_record(TimePoint now, const Record& record) {
   if (record.version <= get_version(published_.find_record(record.get_user()))) {
     return;
   }
-  published_.store_entry({record.get_user(), share_record(context_.record_pool, record)});
+  published_.store_entry({share_record(context_.record_pool, record)});
   Session& session = get_session(record.get_user());
   session.open_publications().queue_record(record.get_user());
   schedule_session(now, session);
@@ -52,8 +52,8 @@ void GroupSessions::publish_record(TimePoint now, const Record& record) {
 
 void GroupSessions::report_detachment(TimePoint now, const link::SessionId& client) {
   Session& session = get_session(client.user);
-  if (session.detachments.size() < session_detachments_max) {
-    session.detachments.push_back(client);
+  if (session.detachments->size() < session_detachments_max) {
+    session.detachments.get_mutable().push_back(client);
     schedule_session(now, session);
   }
 }
@@ -199,8 +199,9 @@ void GroupSessions::send_detachments(TimePoint now, Session& session) {
   pb::Request request;
   VersionListWriter writer(*request.mutable_detachments());
   std::uint32_t& count = session.detachments_in_flight_count;
-  for (; count < session.detachments.size() && writer.has_room(); ++count) {
-    writer.append_version(session.detachments[count].user, {session.detachments[count].epoch});
+  for (; count < session.detachments->size() && writer.has_room(); ++count) {
+    const auto [user, epoch] = (*session.detachments)[count];
+    writer.append_version(user, {epoch});
   }
   send_request(now, session, std::move(request));
 }
@@ -212,8 +213,9 @@ void GroupSessions::handle_response(TimePoint now, Session& session,
     handle_poll_response(now, session, response);
   } else if (request_kind == pb::Request::kDetachments) {
     const std::uint32_t sent_count = std::exchange(session.detachments_in_flight_count, 0);
-    session.detachments =
-        std::vector(session.detachments.begin() + sent_count, session.detachments.end());
+    std::vector<link::SessionId>& detachments = session.detachments.get_mutable();
+    detachments.erase(detachments.begin(), detachments.begin() + sent_count);
+    session.detachments.reset_if_empty();
   } else {
     session.publications->handle_response(request_kind == pb::Request::kOffer, response);
     if (session.publications->is_idle()) {

@@ -43,7 +43,7 @@ class GroupSessions {
     /// Null while idle, which it nearly always is.
     std::unique_ptr<ReplicationStream> publications;
     /// Reports stay here until they are acknowledged.
-    std::vector<link::SessionId> detachments;
+    Lazy<std::vector<link::SessionId>> detachments;
     std::uint32_t detachments_in_flight_count = 0;
     /// The consecutive members that were loading.
     std::uint32_t redirection_count = 0;
@@ -61,7 +61,7 @@ class GroupSessions {
       return publications ? publications->get_ready_time() : no_deadline;
     }
     bool has_unsent_detachments() const {
-      return !detachments.empty() && detachments_in_flight_count == 0;
+      return detachments.is_allocated() && detachments_in_flight_count == 0;
     }
   };
 

@@ -8,23 +8,16 @@ const Record* RecordTable::find_record(UserId user) const {
 }
 
 std::vector<Version> RecordTable::list_versions(std::span<const UserId> users) const {
-  std::vector<const Record*> records(users.size());
-  std::ranges::transform(users, records.begin(), [this](UserId user) {
-    const Record* record = find_record(user);
-    __builtin_prefetch(record);
-    return record;
-  });
-  std::vector<Version> versions(users.size());
-  std::ranges::transform(records, versions.begin(), get_version);
-  return versions;
-}
-
-RecordEntry RecordTable::store_entry(RecordEntry entry) {
-  if (RecordEntry* held = find_entry(entry.user)) {
-    return std::exchange(*held, std::move(entry));
+  for (const UserId user : users) {
+    for (const RecordEntry& entry : find_candidates(user)) {
+      __builtin_prefetch(&entry.record->version);
+      __builtin_prefetch(&entry.record->ticket.claims.user);
+    }
   }
-  insert_entry(std::move(entry));
-  return {};
+  std::vector<Version> versions(users.size());
+  std::ranges::transform(users, versions.begin(),
+                         [this](UserId user) { return get_version(find_record(user)); });
+  return versions;
 }
 
 }  // namespace cedarline::presence

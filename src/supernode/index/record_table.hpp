@@ -9,13 +9,16 @@ namespace cedarline::presence {
 /// The signatures of a record that this supernode has verified.
 enum class Verification : std::uint8_t { none, ticket, complete };
 
+inline constexpr int unused_count_bit_count = 3;
+
 struct RecordEntry {
-  Unaligned<UserId> user;
   SharedRecord record;
-  Verification verification = Verification::none;
+  Verification verification : 2;
   /// The consecutive sweeps that found the record detached, lapsed or hosted elsewhere.
-  std::uint8_t unused_count = 0;
+  std::uint8_t unused_count : unused_count_bit_count = 0;
+  std::uint16_t sort_key : sort_key_bit_count = 0;
 };
+static_assert(sizeof(RecordEntry) == 8);
 
 /// At most one record for each user.
 class RecordTable final : public RecordSource, public UserTable<RecordEntry> {
@@ -23,8 +26,6 @@ class RecordTable final : public RecordSource, public UserTable<RecordEntry> {
   const Record* find_record(UserId user) const override;
   /// Returns the version of each of `users`, and overlaps the cache misses.
   std::vector<Version> list_versions(std::span<const UserId> users) const;
-  /// Returns the replaced entry, whose record is null if there was none.
-  RecordEntry store_entry(RecordEntry entry);
 };
 
 }  // namespace cedarline::presence

@@ -20,7 +20,7 @@ RecordEntry ReplicaStore::build_entry(Update update) const {
     update.kind = UpdateKind::status;  // A sequence number has only one body.
   }
   const Record record = apply_update(update, held_record);
-  RecordEntry entry{update.user, share_record(context_.record_pool, record)};
+  RecordEntry entry{share_record(context_.record_pool, record)};
   if (held != nullptr && held->record->ticket == record.ticket) {
     entry.verification = update.kind == UpdateKind::status
                              ? held->verification
@@ -35,7 +35,7 @@ bool ReplicaStore::verify_entry(RecordEntry& entry) {
   }
   const Update update{
       entry.verification == Verification::ticket ? UpdateKind::body : UpdateKind::complete,
-      entry.user, *entry.record};
+      entry.record->get_user(), *entry.record};
   if (!verify_update(context_, update, update.record.ticket.claims.signing_key)) {
     ++context_.drops.unauthenticated;
     return false;
@@ -60,10 +60,10 @@ bool ReplicaStore::can_defer_verification() const {
 void ReplicaStore::restore_record(UserId user) {
   records_.erase_entry(user);
   for (ReplacedRecord& replaced : replaced_records_ | std::views::reverse) {
-    if (replaced.entry.user != user || !replaced.entry.record) {
+    if (!replaced.entry.record || replaced.entry.record->get_user() != user) {
       continue;
     }
-    if (RecordEntry entry = std::exchange(replaced.entry, {user}); verify_entry(entry)) {
+    if (RecordEntry entry = std::exchange(replaced.entry, {}); verify_entry(entry)) {
       records_.store_entry(std::move(entry));
       return;
     }
@@ -74,7 +74,9 @@ std::vector<UserId> ReplicaStore::list_replaced_users() const {
   std::vector<UserId> users;
   users.reserve(replaced_records_.size());
   for (const ReplacedRecord& replaced : replaced_records_) {
-    users.push_back(replaced.entry.user);
+    if (replaced.entry.record) {
+      users.push_back(replaced.entry.record->get_user());
+    }
   }
   return users;
 }

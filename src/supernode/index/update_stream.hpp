@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/lazy.hpp"
 #include "protocol/presence/update.hpp"
 
 namespace cedarline::presence {
@@ -28,10 +29,10 @@ class UpdateStream {
   void mark_changed(UserId user, const Version& previous_version);
   void erase_user(UserId user);
   /// Queues the absences that were not reported while the source was incomplete.
-  void queue_unreported_absences() { pending_.merge(unreported_); }
+  void queue_unreported_absences();
 
-  bool is_empty() const { return pending_.empty(); }
-  std::size_t get_pending_count() const { return pending_.size(); }
+  bool is_empty() const { return get_pending_count() == 0; }
+  std::size_t get_pending_count() const { return queues_->pending.size(); }
   bool is_idle() const { return is_empty() && in_flight_count_ == 0; }
   bool can_send() const;
   /// Returns whether nothing is in flight, and the queued updates fill at most part of one batch.
@@ -44,16 +45,23 @@ class UpdateStream {
   std::uint64_t get_round() const { return round_; }
 
  private:
+  struct Queues {
+    /// The version that the receiver holds of each queued user.
+    absl::btree_map<UserId, Version> pending;
+    /// The same, of each user that has been reported absent.
+    absl::btree_map<UserId, Version> absent;
+    /// The same, of each user that an incomplete source lacked. Disjoint from `pending`.
+    absl::btree_map<UserId, Version> unreported;
+
+    bool empty() const { return pending.empty() && absent.empty() && unreported.empty(); }
+  };
+
   bool needs_record(const Record& record, const Version& base) const;
   /// Returns false if `batch` has no room for the update.
   bool append_change(Bytes& batch, UserId user, const RecordSource& source, const Version& base);
 
-  /// The version that the receiver holds of each queued user.
-  absl::btree_map<UserId, Version> pending_;
-  /// The same, of each user that has been reported absent.
-  absl::btree_map<UserId, Version> absent_;
-  /// The same, of each user that an incomplete source lacked. Disjoint from pending_.
-  absl::btree_map<UserId, Version> unreported_;
+  /// Allocated only while one of them has an entry.
+  Lazy<Queues> queues_;
   /// The last user of the batches in flight. Only later users may join them, so two updates of one
   /// user are never reordered.
   UserId last_sent_user_{};

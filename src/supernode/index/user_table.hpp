@@ -1,46 +1,54 @@
 #pragma once
 
-#include <algorithm>
-#include <vector>
-
-#include "base/prefetch.hpp"
 #include "supernode/index/group.hpp"
+#include "supernode/index/user_chunk.hpp"
 
 namespace cedarline::presence {
 
-/// Entries sorted by their member `user`, in arrays that are kept almost full. A B-tree or a hash
-/// table of such small entries takes half as much memory again. Several entries may have the same
-/// user. Any insertion or erasure invalidates all pointers and spans.
+/// Entries sorted by user, in chunks. A B-tree or a hash table of such small entries takes half as
+/// much memory again. Several entries may have the same user. Any insertion or erasure invalidates
+/// all pointers and spans.
 template <typename Entry>
 class UserTable {
  public:
   std::size_t size() const { return size_; }
 
+  /// Returns the entries of `user` and perhaps a few others, and reads no record.
+  std::span<const Entry> find_candidates(UserId user) const {
+    return chunks_[find_chunk(user)].find_candidates(user);
+  }
   std::span<const Entry> find_entries(UserId user) const {
-    return find_in_chunk(chunks_[find_chunk(user)], user);
+    return chunks_[find_chunk(user)].find_entries(user);
   }
   const Entry* find_entry(UserId user) const {
     const std::span<const Entry> entries = find_entries(user);
     return entries.empty() ? nullptr : entries.data();
   }
+  /// The caller may modify all but the user and the sort key.
   Entry* find_entry(UserId user) {
     return const_cast<Entry*>(std::as_const(*this).find_entry(user));
   }
 
   /// Inserts `entry` after those of the same user.
   void insert_entry(Entry entry) {
-    const std::size_t index = find_chunk(entry.user);
-    Chunk& chunk = chunks_[index];
-    if (chunk.size() == chunk.capacity()) {
-      const std::size_t step_count = ((chunk.size() + 1) * sizeof(Entry) - 1) / growth_size + 1;
-      chunk.reserve(step_count * growth_size / sizeof(Entry));
-    }
-    const auto position = std::ranges::upper_bound(chunk, get_user(entry), {}, get_user);
-    chunk.insert(position, std::move(entry));
+    const std::size_t index = find_chunk(Chunk::get_user(entry));
+    chunks_[index].insert_entry(std::move(entry));
     ++size_;
-    if (chunk.size() > chunk_size_max) {
+    if (chunks_[index].size() > Chunk::size_max) {
       split_chunk(index);
     }
+  }
+
+  /// Inserts `entry`, or replaces that of its user. Returns the replaced entry, or a default one.
+  Entry store_entry(Entry entry)
+    requires HasSortKey<Entry>
+  {
+    if (Entry* held = find_entry(Chunk::get_user(entry))) {
+      entry.sort_key = held->sort_key;
+      return std::exchange(*held, std::move(entry));
+    }
+    insert_entry(std::move(entry));
+    return {};
   }
 
   /// Erases the first entry of `user` that satisfies `predicate`. Returns whether there was one.
@@ -48,11 +56,11 @@ class UserTable {
   bool erase_entry(UserId user, Predicate predicate) {
     const auto index = static_cast<std::ptrdiff_t>(find_chunk(user));
     Chunk& chunk = chunks_[index];
-    for (const Entry& entry : find_in_chunk(chunk, user)) {
+    for (const Entry& entry : chunk.find_entries(user)) {
       if (predicate(entry)) {
-        chunk.erase(chunk.begin() + (&entry - chunk.data()));
+        chunk.erase_entry(entry);
         --size_;
-        if (chunk.empty() && index > 0) {
+        if (chunk.size() == 0 && index > 0) {
           chunks_.erase(chunks_.begin() + index);
           first_users_.erase(first_users_.begin() + index);
         }
@@ -65,21 +73,18 @@ class UserTable {
     return erase_entry(user, [](const Entry&) { return true; });
   }
 
-  /// Calls `predicate` once for each entry in order; it may modify all but the user. This also
-  /// releases the memory of earlier erasures.
+  /// Calls `predicate` once for each entry in order; it may modify all but the user and the sort
+  /// key. This also releases the memory of earlier erasures.
   template <typename Predicate>
   void erase_entries_if(Predicate predicate) {
     std::size_t kept_count = 0;
     for (std::size_t index = 0; index < chunks_.size(); ++index) {
       Chunk chunk = std::move(chunks_[index]);
-      size_ -= std::erase_if(chunk, predicate);
-      if (kept_count > 0 &&
-          (chunk.empty() || chunks_[kept_count - 1].size() + chunk.size() <= chunk_size_max / 2)) {
-        std::ranges::move(chunk, std::back_inserter(chunks_[kept_count - 1]));
+      size_ -= chunk.erase_entries_if(predicate);
+      if (kept_count > 0 && (chunk.size() == 0 || chunks_[kept_count - 1].size() + chunk.size() <=
+                                                      Chunk::size_max / 2)) {
+        chunks_[kept_count - 1].append_chunk(std::move(chunk));
         continue;
-      }
-      if ((chunk.capacity() - chunk.size()) * sizeof(Entry) > growth_size) {
-        chunk.shrink_to_fit();
       }
       first_users_[kept_count] = first_users_[index];
       chunks_[kept_count++] = std::move(chunk);
@@ -91,9 +96,11 @@ class UserTable {
   /// Visits the entries from `first_user` in order, until `visitor` returns false.
   template <typename Visitor>
   void visit_entries(UserId first_user, Visitor visitor) const {
-    for (std::size_t index = find_chunk(first_user); index < chunks_.size(); ++index) {
-      for (const Entry& entry : chunks_[index]) {
-        if (get_user(entry) >= first_user && !visitor(entry)) {
+    const auto chunks = std::span(chunks_).subspan(find_chunk(first_user));
+    std::size_t skipped_count = chunks.front().count_entries_below(first_user);
+    for (const Chunk& chunk : chunks) {
+      for (const Entry& entry : chunk.get_entries().subspan(std::exchange(skipped_count, 0))) {
+        if (!visitor(entry)) {
           return;
         }
       }
@@ -108,21 +115,18 @@ class UserTable {
     for (const Chunk& chunk : std::span(chunks_).first(find_chunk(first))) {
       count -= chunk.size();
     }
-    for (const Chunk& chunk : std::span(chunks_).subspan(find_chunk(last) + 1)) {
+    for (const Chunk& chunk : std::span(chunks_).subspan(find_chunk(last))) {
       count -= chunk.size();
     }
-    const Chunk& first_chunk = chunks_[find_chunk(first)];
-    const Chunk& last_chunk = chunks_[find_chunk(last)];
-    return count -
-           (std::ranges::lower_bound(first_chunk, first, {}, get_user) - first_chunk.begin()) -
-           (last_chunk.end() - std::ranges::upper_bound(last_chunk, last, {}, get_user));
+    return count + chunks_[find_chunk(last)].count_entries_through(last) -
+           chunks_[find_chunk(first)].count_entries_below(first);
   }
 
   /// Returns the distinct users of `group`, in order.
   std::vector<UserId> list_users(Group group) const {
     std::vector<UserId> users;
     visit_entries(UserId{group.get_first()}, [&](const Entry& entry) {
-      const UserId user = entry.user;
+      const UserId user = Chunk::get_user(entry);
       const bool is_in_group = group.contains(get_position(user));
       if (is_in_group && (users.empty() || users.back() != user)) {
         users.push_back(user);
@@ -133,40 +137,26 @@ class UserTable {
   }
 
  private:
-  using Chunk = std::vector<Entry>;
-
-  /// Few enough cache lines that all load at once. The entries of one user may exceed it.
-  static constexpr std::size_t chunk_size_max = 14 * cache_line_size / sizeof(Entry);
-  /// In bytes: the distance between allocators' size classes at the size of a chunk.
-  static constexpr std::size_t growth_size = 128;
-  static constexpr auto get_user = [](const Entry& entry) -> UserId { return entry.user; };
-
-  static std::span<const Entry> find_in_chunk(const Chunk& chunk, UserId user) {
-    for (std::size_t index = 0; index < std::min(chunk.size(), chunk_size_max);
-         index += cache_line_size / sizeof(Entry)) {
-      __builtin_prefetch(&chunk[index]);
-    }
-    return std::ranges::equal_range(chunk, user, {}, get_user);
-  }
+  using Chunk = UserChunk<Entry>;
 
   std::size_t find_chunk(UserId user) const {
     return std::ranges::upper_bound(first_users_, user) - first_users_.begin() - 1;
   }
 
   void split_chunk(std::size_t index) {
-    Chunk& chunk = chunks_[index];
-    const auto middle =
-        std::ranges::equal_range(chunk, get_user(chunk[chunk.size() / 2]), {}, get_user);
-    const auto boundary = middle.begin() != chunk.begin() ? middle.begin() : middle.end();
-    if (boundary == chunk.end()) {
+    std::optional<Chunk> upper_chunk = chunks_[index].take_upper_half();
+    if (!upper_chunk) {
       return;
     }
-    Chunk upper_chunk(std::make_move_iterator(boundary), std::make_move_iterator(chunk.end()));
-    chunk.erase(boundary, chunk.end());
-    chunk.shrink_to_fit();
+    // Doubling would leave a quarter of the memory unused.
+    if (chunks_.size() == chunks_.capacity()) {
+      chunks_.reserve(chunks_.size() * 9 / 8 + 1);
+      first_users_.reserve(chunks_.capacity());
+    }
     const auto offset = static_cast<std::ptrdiff_t>(index + 1);
-    first_users_.insert(first_users_.begin() + offset, get_user(upper_chunk.front()));
-    chunks_.insert(chunks_.begin() + offset, std::move(upper_chunk));
+    first_users_.insert(first_users_.begin() + offset,
+                        Chunk::get_user(upper_chunk->get_entries().front()));
+    chunks_.insert(chunks_.begin() + offset, std::move(*upper_chunk));
   }
 
   /// Chunk i holds the users from first_users_[i] to just below first_users_[i + 1].

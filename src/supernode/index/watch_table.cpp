@@ -44,7 +44,7 @@ bool WatchTable::handle_update(TimePoint now, const Update& update) {
   if (!held_version || update.record.version < *held_version) {
     return true;
   }
-  Watch* held = watches_.find_entry(update.user);
+  const Watch* held = watches_.find_entry(update.user);
   const Record* held_record = held != nullptr ? held->record.get() : nullptr;
   const Version visible_version =
       absences_.contains(update.user) ? Version{} : get_version(held_record);
@@ -54,17 +54,13 @@ bool WatchTable::handle_update(TimePoint now, const Update& update) {
       absence.missing_time = absence.missing_time.value_or(now);
     }
   } else if (is_applicable(update, get_version(held_record))) {
-    Watch watch{update.user, share_record(record_pool_, apply_update(update, held_record))};
+    Watch watch{share_record(record_pool_, apply_update(update, held_record))};
     if (update_live_lease(watch)) {
       absences_.erase(update.user);
     } else {
       absences_[update.user] = {.lease_end_time = now};
     }
-    if (held != nullptr) {
-      *held = std::move(watch);
-    } else {
-      watches_.insert_entry(std::move(watch));
-    }
+    watches_.store_entry(std::move(watch));
   } else {
     return false;
   }
@@ -110,7 +106,7 @@ std::vector<UserId> WatchTable::check_records(TimePoint now, std::span<const Lea
     }
     watches_.visit_entries({}, [&](const Watch& watch) {
       if (has_ended[watch.live_incarnation]) {
-        users.insert(watch.user);
+        users.insert(watch.record->get_user());
       }
       return true;
     });

@@ -30,11 +30,11 @@ class WatchTable final : public RecordSource {
 
  private:
   struct Watch {
-    Unaligned<UserId> user;
     SharedRecord record;
     /// Of the lease that keeps the record visible. The record is not read again until a lease with
     /// this incarnation ends.
-    Unaligned<std::uint16_t> live_incarnation;
+    std::uint16_t live_incarnation = 0;
+    std::uint16_t sort_key = 0;
   };
 
   /// Why a held record is reported as absent.

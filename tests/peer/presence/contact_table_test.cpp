@@ -23,7 +23,8 @@ std::vector<overlay::ContactEntry> make_contacts(std::uint32_t count) {
 TEST(ContactTableTest, FindsEachContactOfTheLongestList) {
   const auto contacts = make_contacts(contacts_max);
   const ContactTable table =
-      ContactTable::from_buffer(ContactTable({}, contacts).get_buffer()).value();
+      ContactTable::parse_record(nullptr, ContactTable(nullptr, {}, contacts).encode_record())
+          .value();
   for (const auto& [name, expected] : contacts) {
     const auto [found_name, access] = table.find_contact(expected.user).value();
     ASSERT_EQ(found_name, name);
@@ -36,24 +37,34 @@ TEST(ContactTableTest, FindsEachContactOfTheLongestList) {
   }
 }
 
-TEST(ContactTableTest, UpdateLeavesTheStoredBufferUnchanged) {
+TEST(ContactTableTest, ErasesAndAddsAContactInACopy) {
   const auto contacts = make_contacts(3);
-  const ContactTable stored({}, {contacts[0], contacts[1]});
-  ContactTable table = stored;
-  table.update_contact({.list_version = 1}, contacts[0].access.user, std::nullopt);
-  table.update_contact({.list_version = 2}, contacts[2].access.user, contacts[2]);
-  EXPECT_EQ(*table.get_buffer(),
-            *ContactTable({.list_version = 2}, {contacts[1], contacts[2]}).get_buffer());
+  const ContactTable stored(nullptr, {}, {contacts[0], contacts[1]});
+  const ContactTable table =
+      stored.copy_with_contact(nullptr, {.list_version = 1}, contacts[0].access.user, std::nullopt)
+          .copy_with_contact(nullptr, {.list_version = 2}, contacts[2].access.user, contacts[2]);
+  EXPECT_EQ(table.encode_record(),
+            ContactTable(nullptr, {.list_version = 2}, {contacts[1], contacts[2]}).encode_record());
   EXPECT_TRUE(stored.find_contact(contacts[0].access.user));
 }
 
-TEST(ContactTableTest, RejectsATruncatedOrDamagedBuffer) {
-  Bytes buffer = *ContactTable({}, make_contacts(3)).get_buffer();
-  for (auto end = buffer.begin(); end != buffer.end(); ++end) {
-    EXPECT_FALSE(ContactTable::from_buffer(std::make_shared<const Bytes>(buffer.begin(), end)));
+TEST(ContactTableTest, PoolDoesNotPassAKeyToAnotherTable) {
+  RecordPool pool;
+  auto contacts = make_contacts(1);
+  const UserId user = contacts[0].access.user;
+  const ContactTable mutual_table(&pool, {}, contacts);
+  contacts[0].access.presence_key.reset();
+  EXPECT_FALSE(ContactTable(&pool, {}, contacts).find_contact(user)->access.presence_key);
+  EXPECT_TRUE(mutual_table.find_contact(user)->access.presence_key);
+}
+
+TEST(ContactTableTest, RejectsATruncatedOrDamagedRecord) {
+  Bytes record = ContactTable(nullptr, {}, make_contacts(3)).encode_record();
+  for (std::size_t size = 0; size < record.size(); ++size) {
+    EXPECT_FALSE(ContactTable::parse_record(nullptr, ByteView(record).first(size)));
   }
-  buffer.back() ^= 1;
-  EXPECT_FALSE(ContactTable::from_buffer(std::make_shared<const Bytes>(buffer)));
+  record.back() ^= 1;
+  EXPECT_FALSE(ContactTable::parse_record(nullptr, record));
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "supernode/index/record_table.hpp"
+
 namespace cedarline::presence {
 namespace {
 
@@ -53,6 +55,41 @@ TEST(UserTableTest, MatchesAMultimap) {
             }));
   EXPECT_EQ(entries, expected_entries);
   EXPECT_EQ(table.list_users(group), expected_users);
+}
+
+TEST(RecordTableTest, MatchesAMapWhenUsersShareSortKeys) {
+  SeededRandom random(1);
+  RecordTable table;
+  std::map<UserId, Version> expected;
+  for (std::uint32_t step = 1; step <= 30'000; ++step) {
+    // Half of the users are consecutive, and the rest cover the ring.
+    const std::uint64_t number = random.draw_below(3000);
+    const UserId user{number % 2 == 0 ? mix_bits(number) : mix_bits(1) + number};
+    ASSERT_EQ(table.list_versions({&user, 1}).front(),
+              expected.contains(user) ? expected[user] : Version{});
+    if (random.draw_bernoulli(step / 7000 % 2 == 0 ? 0.9 : 0.1)) {
+      expected[user] = {Epoch{1}, step};
+      table.store_entry(
+          {SharedRecord({.version = expected[user], .ticket = {.claims = {.user = user}}})});
+    } else {
+      ASSERT_EQ(table.erase_entry(user), expected.erase(user) == 1);
+    }
+    if (step % 4000 == 0) {
+      table.erase_entries_if(
+          [](const RecordEntry& entry) { return entry.record->version.revision % 3 != 0; });
+      std::erase_if(expected, [](const auto& entry) { return entry.second.revision % 3 != 0; });
+    }
+  }
+  ASSERT_EQ(table.size(), expected.size());
+  const Group group = Group::from_position(mix_bits(1), 2);
+  std::vector<UserId> expected_users;
+  for (const auto& [user, version] : expected) {
+    if (group.contains(get_position(user))) {
+      expected_users.push_back(user);
+    }
+  }
+  EXPECT_EQ(table.list_users(group), expected_users);
+  EXPECT_EQ(table.count_entries(group), expected_users.size());
 }
 
 }  // namespace
