@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "cli/scenario_arguments.hpp"
 #include "harness/report/evaluation.hpp"
+#include "runtime/process.hpp"
 
 namespace cedarline::cli {
 namespace {
@@ -26,6 +27,7 @@ void run_check(const CheckArguments& arguments) {
   if (options.output_directory.empty()) {
     options.output_directory = get_default_output_directory(arguments.inputs);
   }
+  runtime::raise_open_file_limit();
   exit_on_failure(harness::evaluate_histories(arguments.inputs, options, std::cout));
 }
 
@@ -46,9 +48,9 @@ void add_check_command(CLI::App& app) {
   command->add_option("--faults", arguments->options.fault_file,
                       "A TOML file of the faults that were applied to the run from outside");
   add_duration_option(
-      *command, "--clock-error", {0s, 10s},
+      *command, "--clock-error", clock_error_range,
       [arguments](Duration bound) { arguments->options.clock_error_bound_min = bound; },
-      "Raise the bound on the error of each host's wall clock to this value");
+      "Raise the bound on the error of each host's clock to this value");
   command->callback([arguments] { run_check(*arguments); });
 }
 

@@ -31,6 +31,8 @@ class ScenarioArguments {
   std::optional<double> presence_sample_fraction_;
 };
 
+inline constexpr harness::DurationRange clock_error_range{0s, 10s};
+
 /// Adds an option whose value, such as "90s", is within `range` and is passed to `consumer`.
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name,
                                  const harness::DurationRange& range,

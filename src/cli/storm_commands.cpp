@@ -93,9 +93,9 @@ void add_swarm_command(CLI::App& app) {
       ->check(CLI::Range(0.0, unix_time_max))
       ->required();
   add_duration_option(
-      command, "--clock-error", {0s, 10s},
+      command, "--clock-error", clock_error_range,
       [share](Duration bound) { share->clock_error_bound = bound; },
-      "The bound on the error of this host's wall clock; by default 50ms");
+      "The bound on the drift of this host's clock from host 0's; by default 50ms");
   command.callback([arguments, share, start_seconds] {
     share->start_time = std::chrono::system_clock::time_point(from_seconds(*start_seconds));
     const harness::Scenario scenario = arguments->scenario.load_scenario();

@@ -64,13 +64,14 @@ def prepare_swarm(directory: Path, replica_count: int = 3) -> None:
 
 
 def test_swarm_hosts_merge_into_one_verdict(tmp_path: Path) -> None:
+    """The later --start-at of host 1 is equivalent to a wall clock that is 3 s behind."""
     prepare_swarm(tmp_path / "prepared")
     start_time = int(time.time()) + 15
     outputs = [tmp_path / "host-0", tmp_path / "host-1"]
     with contextlib.ExitStack() as stack:
         hosts = [stack.enter_context(start_cedarline(
             "swarm", DEMO, *SMALL_POPULATION, "--dir", tmp_path / "prepared", "--out", output,
-            "--host-index", index, "--host-count", 2, "--start-at", start_time))
+            "--host-index", index, "--host-count", 2, "--start-at", start_time + 3 * index))
             for index, output in enumerate(outputs)]
         assert [host.wait(RUN_TIMEOUT) for host in hosts] == [0, 0]
     run_successfully("check", *outputs, "--out", tmp_path / "merged")

@@ -1,5 +1,6 @@
 #include "harness/checker/checker.hpp"
 
+#include "harness/checker/clock_agreement.hpp"
 #include "harness/checker/metrics/call_setup.hpp"
 #include "harness/checker/metrics/network_traffic.hpp"
 #include "harness/checker/metrics/recovery_time.hpp"
@@ -32,11 +33,12 @@ struct Checker::Analyzers {
 
   template <typename Visitor>
   void visit_analyzers(const Visitor& visitor) {
-    std::apply([&](auto&... analyzers) { (visitor(analyzers), ...); },
-               std::tie(durability, sign_in_deadline, single_session, no_stale_ring,
-                        call_continuity, storm_recovery, presence_lag, call_occupancy, call_setup,
-                        time_to_callable, orphan_recovery, supernode_pool, directory_load,
-                        recovery_time, network_traffic, client_counts, verdict_rules));
+    std::apply(
+        [&](auto&... analyzers) { (visitor(analyzers), ...); },
+        std::tie(durability, sign_in_deadline, single_session, no_stale_ring, call_continuity,
+                 storm_recovery, presence_lag, call_occupancy, call_setup, time_to_callable,
+                 orphan_recovery, supernode_pool, directory_load, recovery_time, network_traffic,
+                 client_counts, clock_agreement, verdict_rules));
   }
 
   void advance_time(Duration time) {
@@ -102,6 +104,7 @@ struct Checker::Analyzers {
   RecoveryTime recovery_time{state, supernode_pool, directory_load};
   NetworkTraffic network_traffic{state};
   ClientCounts client_counts{state};
+  ClockAgreement clock_agreement{state};
   VerdictRules verdict_rules;
   bool are_samples_closed = false;
 };

@@ -14,8 +14,8 @@ constexpr std::uint32_t first_host_network = 0x7f10;
 constexpr std::uint32_t host_network_count = 0x7fff - first_host_network;
 constexpr std::uint32_t shard_subnet = loopback_service_network + 0x100;
 
-// On many machines, the ports from base_port are those of the replicas, one for each shard, and
-// then two for each host.
+// On many machines, the ports from base_port are those of the replicas, one for the clock server,
+// one for each shard, and then two for each host.
 constexpr std::uint32_t replica_port_stride = loopback_port_count;
 static_assert(directory::replica_port_count + directory::peer_port_count <= replica_port_stride);
 constexpr std::uint32_t shard_port_offset = 8 * replica_port_stride;
@@ -52,6 +52,10 @@ Address Deployment::get_health_address(std::uint32_t replica) const {
 
 Address Deployment::get_unused_address(std::uint32_t replica) const {
   return add_to_port(get_replica_address(replica), directory::replica_port_count);
+}
+
+Address Deployment::get_clock_address() const {
+  return add_to_port(get_replica_address(0), shard_port_offset - 1);
 }
 
 std::uint32_t count_hosts_per_machine(const Deployment& deployment, const Population& population) {

@@ -41,6 +41,8 @@ struct Deployment {
   Address get_health_address(std::uint32_t replica) const;
   /// An address of the run on the replica's machine on which nothing listens.
   Address get_unused_address(std::uint32_t replica) const;
+  /// Of the ClockServer, on machine 0.
+  Address get_clock_address() const;
 };
 
 struct ProcessPlan {

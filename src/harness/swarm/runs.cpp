@@ -10,6 +10,7 @@
 #include "directory/replica/bulk_import.hpp"
 #include "directory/replica/cluster_files.hpp"
 #include "harness/history/merger.hpp"
+#include "harness/swarm/clock_sync.hpp"
 #include "harness/swarm/core_partition.hpp"
 #include "harness/swarm/directory_controller.hpp"
 #include "harness/swarm/rejoin.hpp"
@@ -83,6 +84,7 @@ class Run {
   }
 
   const RunPlan& get_plan() const { return plan_; }
+  void add_clock_error(Duration error) { plan_.clock_error_bound += error; }
   void remove_parts() const { directories_->remove_parts(); }
 
   void import_accounts() const {
@@ -158,6 +160,21 @@ void check_start_time(const SwarmShare& share, TimePoint warm_up_start) {
   }
 }
 
+/// Machine 0 may be started last, so this waits for it until shortly before `local_start_time`.
+StartTimeSample synchronize_start_time(const Deployment& deployment, TimePoint local_start_time) {
+  constexpr Duration query_timeout_min = 5s;
+  const auto sample = query_start_time(deployment.get_clock_address(), deployment.run_id,
+                                       std::max(local_start_time - query_timeout_min,
+                                                runtime::read_boot_clock() + query_timeout_min));
+  if (!sample) {
+    fmt::print(stderr, "Host 0 did not answer; using this host's wall clock\n");
+    return {local_start_time};
+  }
+  fmt::print(stderr, "The wall clock is {:+.3f} s from host 0's; the round trip took {:.3f} s\n",
+             to_seconds(sample->start_time - local_start_time), to_seconds(sample->round_trip));
+  return *sample;
+}
+
 /// The prepared directory stays unchanged, so that the next run can use it.
 void copy_cluster_files(const fs::path& source, const RunPlan& plan, const Scenario& scenario) {
   fs::create_directories(plan.get_cluster_directory());
@@ -224,12 +241,20 @@ void prepare_swarm(const SwarmPreparation& preparation) {
 
 void run_swarm(const Scenario& scenario, const RunOptions& options, const SwarmShare& share) {
   // The wall clock is read once, so a later step of it does not move the schedule.
-  const TimePoint warm_up_start =
+  TimePoint warm_up_start =
       runtime::read_boot_clock() + (share.start_time - std::chrono::system_clock::now());
   const Deployment deployment = load_deployment(share.directory / deployment_file_name);
   check_share(scenario, deployment, share);
   check_start_time(share, warm_up_start);
-  const Run run(scenario, options, deployment, share);
+  Run run(scenario, options, deployment, share);
+  std::optional<ClockServer> clock_server;
+  if (share.machine_index == 0) {
+    clock_server.emplace(deployment.get_clock_address(), deployment.run_id, warm_up_start);
+  } else {
+    const StartTimeSample sample = synchronize_start_time(deployment, warm_up_start);
+    warm_up_start = sample.start_time;
+    run.add_clock_error(sample.round_trip / 2);
+  }
   if (share.is_rejoining) {
     record_power_loss(run.get_plan());
   }

@@ -49,7 +49,7 @@ struct SwarmShare {
   std::filesystem::path directory;
   std::uint32_t machine_index = 0;
   std::uint32_t machine_count = 0;
-  /// When the warm-up begins.
+  /// When the warm-up begins, on the wall clock of machine 0.
   std::chrono::system_clock::time_point start_time;
   Duration clock_error_bound = 50ms;
   /// The machine lost power during this run, and continues from its output and work directories.

@@ -52,25 +52,9 @@ void CallContinuity::handle_record(const Device& device, const record::CallConne
 }
 
 void CallContinuity::handle_record(const Device& device, const record::CallCommandSent& command) {
-  const auto entry = calls_.find(command.call);
-  if (entry == calls_.end()) {
-    return;
-  }
-  if (command.kind == CommandKind::answer) {
-    check_clocks(entry->second, device);
-  } else {
+  if (command.kind != CommandKind::answer && calls_.contains(command.call)) {
     Call& call = get_call_end(command.call, device).first;
     call.hung_up_at = std::min(call.hung_up_at, state_.get_time());
-  }
-}
-
-// A caller cannot connect before the callee answers, so that order measures a clock difference.
-void CallContinuity::check_clocks(const Call& call, const Device& callee) {
-  for (const End& end : call.ends) {
-    if (end.connected_at < state_.get_time() - state_.get_clock_error(callee, *end.device) &&
-        end.device->start.host != callee.start.host) {
-      clock_difference_max_ = std::max(clock_difference_max_, state_.get_time() - end.connected_at);
-    }
   }
 }
 
@@ -236,12 +220,6 @@ void CallContinuity::add_findings(Findings& findings) {
   if (missing_summary_count_ > 0) {
     findings.invalid_reasons.push_back(fmt::format(
         "{} ends of calls with sampled media have no audio_summary", missing_summary_count_));
-  }
-  if (clock_difference_max_ > 0s) {
-    findings.invalid_reasons.push_back(
-        fmt::format("two hosts' clocks differ by at least {:.3f} s, which exceeds the sum of their "
-                    "bounds; run `check` with a larger --clock-error",
-                    to_seconds(clock_difference_max_)));
   }
   findings.metrics["dropped_calls"] = {static_cast<double>(result_.violation_count),
                                        result_.checked_count};

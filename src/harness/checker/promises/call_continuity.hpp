@@ -69,7 +69,6 @@ class CallContinuity : public Analyzer {
   };
 
   std::pair<Call&, End&> get_call_end(CallId id, const Device& device);
-  void check_clocks(const Call& call, const Device& callee);
   void close_path(Call& call, const End& end) const;
   void schedule_close(CallId id);
   void close_call(CallId id);
@@ -86,8 +85,6 @@ class CallContinuity : public Analyzer {
   std::vector<double> drops_per_second_;
   std::uint64_t sampled_count_ = 0;
   std::uint64_t missing_summary_count_ = 0;
-  /// The largest difference between two hosts' clocks that their bounds do not cover.
-  Duration clock_difference_max_{};
   PromiseResult result_{"call_continuity"};
 };
 
