@@ -199,13 +199,17 @@ void CallConnection::publish_state(TimePoint now) {
       local_.relays.push_back({path.id, path.remote.address});
     }
   }
-  if (version_ != 0 && local_ == published_) {
+  VersionedState state = local_;
+  if (paths_.is_caller()) {
+    state.phase = call::EndState::CONFIRMED;  // It only follows the callee's.
+  }
+  if (version_ != 0 && state == published_) {
     return;
   }
   if (is_acknowledged()) {
     first_unacknowledged_time_ = now;
   }
-  published_ = local_;
+  published_ = std::move(state);
   ++version_;
   publish_time_ = retransmit_time_ = now;
   is_first_transmission_ = true;
@@ -273,7 +277,7 @@ void CallConnection::probe_relay(Schedule& schedule, Path& path) {
       const Duration elapsed = path.probe_time - first_time;
       // Before the ring, the interval doubles.
       const Duration interval = local_.phase == call::EndState::CONFIRMED
-                                    ? std::max(elapsed, probe_retry_interval_min)
+                                    ? elapsed + probe_retry_interval_min
                                     : compute_retry_interval(elapsed, probe_retry_interval_min);
       return std::max(path.is_confirmed() ? first_time + path.rtt.get_retransmit_timeout() : never,
                       path.probe_time + interval);

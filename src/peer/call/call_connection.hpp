@@ -166,7 +166,7 @@ class CallConnection {
   crypto::ReplayWindow audio_window_;
   TimePoint audio_send_time_ = never;
   TimePoint redundancy_expiry_ = never;
-  /// When audio or a heartbeat last went out.
+  /// When audio or a state last went out on the paths that the other end asks for.
   TimePoint send_time_;
 };
 

@@ -74,7 +74,7 @@ void CallConnection::handle_relay_notice(TimePoint now, Path& path, const Endpoi
   if (!std::exchange(path.has_relay_answered, true)) {
     path.remote = source;
   }
-  if (source != path.remote) {
+  if (source != path.remote || remote_.end_cause != call::EndState::NONE) {
     return;
   }
   if (notice.type == call::MediaType::challenge && path.cookie != notice.cookie) {

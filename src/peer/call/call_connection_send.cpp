@@ -61,6 +61,9 @@ void CallConnection::send_state(TimePoint now, Path& path, const Endpoint& desti
       pending_echo_->destination == destination) {
     echo = std::exchange(pending_echo_, std::nullopt)->probe;
   }
+  if (&path == get_send_path() && destination == path.remote) {
+    send_time_ = now;  // It replaces a heartbeat.
+  }
   send_frame(now, path, destination, encode_state(now, path, probe, echo).get_view());
 }
 

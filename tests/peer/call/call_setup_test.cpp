@@ -260,7 +260,12 @@ TEST_F(CallCostTest, PunchedCallOnALocalNetworkSendsSupernodesFourDatagrams) {
 
 TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsOnlyHedges) {
   can_punch = true;
-  EXPECT_LE(count_supernode_datagrams(50ms), 17);
+  EXPECT_LE(count_supernode_datagrams(50ms), 15);
+}
+
+TEST_F(CallCostTest, RelayOnlyCallAcknowledgesEachChangeOnce) {
+  world.config.allows_direct_media = false;
+  EXPECT_LE(count_supernode_datagrams(100us), 14);
 }
 
 TEST_F(CallCostTest, FailedPunchAddsTheStandbyRelay) {
