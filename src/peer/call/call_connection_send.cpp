@@ -82,8 +82,13 @@ void CallConnection::send_pending_echo(TimePoint now) {
 
 void CallConnection::send_frame(TimePoint now, Path& path, const Endpoint& destination,
                                 ByteView frame) {
-  paths_.send_frame(now, path, destination, frame,
-                    local_.phase == call::EndState::ANSWERED && remote_.requested_path == path.id);
+  call::RelayType type = call::RelayType::standby_data;
+  if (is_closing()) {
+    type = call::RelayType::closing_data;
+  } else if (local_.phase == call::EndState::ANSWERED && remote_.requested_path == path.id) {
+    type = call::RelayType::data;
+  }
+  paths_.send_frame(now, path, destination, frame, type);
 }
 
 }  // namespace cedarline::peer

@@ -81,7 +81,7 @@ bool PathSet::decrypt_packet(Path& path, ByteView packet, wire::Writer& frame) c
 }
 
 void PathSet::send_frame(TimePoint now, Path& path, const Endpoint& destination, ByteView frame,
-                         bool is_active) {
+                         call::RelayType type) {
   const bool is_verified = path.is_confirmed() || (path.is_own && path.has_relay_answered);
   if (path.is_relay() && !is_verified &&
       !unconfirmed_relay_limiter_.try_consume(now, unconfirmed_relay_rate)) {
@@ -94,16 +94,15 @@ void PathSet::send_frame(TimePoint now, Path& path, const Endpoint& destination,
     context_.peer.transport.send(destination, call::encode_datagram(datagram).get_view());
     return;
   }
-  path.is_provisional &= !is_active && now < path.creation_time + call::provisional_duration;
-  call::RelayDatagram datagram{
-      .type = is_active ? call::RelayType::data : call::RelayType::standby_data,
-      .token = path.token,
-      .payload = packet.get_view()};
+  path.is_provisional &=
+      type != call::RelayType::data && now < path.creation_time + call::provisional_duration;
+  call::RelayDatagram datagram{.type = type, .token = path.token, .payload = packet.get_view()};
   if (path.cookie) {
     datagram.type = call::RelayType::bind;
     datagram.cookie = *path.cookie;
     datagram.bind_tag = call::compute_bind_tag(path.secret, path.token, *path.cookie);
   }
+  path.is_released = datagram.type == call::RelayType::closing_data;
   context_.send_to_supernode(now, link::ServerKind::relay, destination,
                              call::encode_datagram(datagram).get_view(),
                              path.has_relay_answered ? Duration{} : now - path.creation_time);

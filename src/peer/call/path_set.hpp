@@ -37,6 +37,8 @@ struct Path {
   bool has_relay_answered = false;
   /// The invite reply has reserved it; see call::provisional_duration.
   bool is_provisional = false;
+  /// This end has sent RelayType::closing_data.
+  bool is_released = false;
   bool is_draining = false;
   /// The relay has said that it no longer holds the reservation.
   bool is_revoked = false;
@@ -92,9 +94,9 @@ class PathSet {
   /// Counts a forged or replayed packet, and returns false for it.
   bool decrypt_packet(Path& path, ByteView packet, wire::Writer& frame) const;
 
-  /// `is_active` tells a relay that the path is the one in use.
+  /// `type` tells a relay how the path is used. A pending bind replaces it.
   void send_frame(TimePoint now, Path& path, const Endpoint& destination, ByteView frame,
-                  bool is_active);
+                  call::RelayType type);
 
  private:
   CallContext& context_;

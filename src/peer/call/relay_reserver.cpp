@@ -110,7 +110,7 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
 
 void RelayReserver::release_relay(TimePoint now, const Path& path) {
   // Without a session the relay would not accept the message; the reservation expires instead.
-  if (!path.is_provisional && context_.directory.get_session() != nullptr) {
+  if (!path.is_provisional && !path.is_released && context_.directory.get_session() != nullptr) {
     context_.port.send_message(now, context_.port.connect(now, path.remote.address),
                                link::Channel::relay_server, encode_reservation(path));
   }

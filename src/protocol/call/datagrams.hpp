@@ -22,6 +22,8 @@ enum class RelayType : std::uint8_t {
   standby_data,  ///< token, packet
   bind,          ///< token, cookie, tag, packet
   signal,        ///< token, cookie, user, payload
+  closing_data,  ///< token, packet; from the owner, it releases the reservation after
+                 ///< closing_linger
 };
 
 /// The types of wire::Family::media. All but `packet` are notices: token, cookie, observed address.
@@ -50,6 +52,9 @@ inline constexpr Duration reservation_idle_timeout = 12s;
 /// A provisional reservation has no minimum charge and needs no release. It becomes an ordinary one
 /// when it is used for a call's audio, or when its owner uses it this long after its creation.
 inline constexpr Duration provisional_duration = 1s;
+
+/// How long a reservation outlives the owner's closing_data, for the acknowledgement or a retry.
+inline constexpr Duration closing_linger = 900ms;
 
 /// A call router holds a signal for this long in case its user attaches.
 inline constexpr Duration signal_hold_duration = 1s;

@@ -71,7 +71,9 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
     return;
   }
   if (side == Side::owner) {
-    reservation->owner_receive_time = now;
+    reservation->expiry = parsed->type == call::RelayType::closing_data
+                              ? std::min(reservation->expiry, now + call::closing_linger)
+                              : now + call::reservation_idle_timeout;
     if (reservation->provisional_expiry <= now) {
       reservation->provisional_expiry.reset();
     }
@@ -211,9 +213,8 @@ void Relay::add_reservation(TimePoint now, const link::Message& request,
                             const crypto::ShortKey& secret, bool is_provisional) {
   const UserId owner = request.session->user;
   if (const auto& tokens = tokens_by_owner_[owner]; tokens.size() >= reservations_per_user_max) {
-    erase_reservation(std::ranges::min(tokens, {}, [this](call::Token token) {
-      return find_reservation(token)->owner_receive_time;
-    }));
+    erase_reservation(std::ranges::min(
+        tokens, {}, [this](call::Token token) { return find_reservation(token)->expiry; }));
   }
   if (reservations_.empty()) {
     period_start_ = now;
@@ -223,7 +224,7 @@ void Relay::add_reservation(TimePoint now, const link::Message& request,
   tokens_by_owner_[owner].push_back(token);
   reservations_.push_back(
       {.ends = {End{request.source}, End{}},
-       .owner_receive_time = now,
+       .expiry = now + call::reservation_idle_timeout,
        .provisional_expiry =
            is_provisional ? std::optional(now + call::provisional_duration) : std::nullopt,
        .token = token,
@@ -254,7 +255,7 @@ TimePoint Relay::poll_timeout() const {
 
 void Relay::handle_timeout(TimePoint now) {
   for (std::size_t index = reservations_.size(); index-- > 0;) {
-    if (reservations_[index].owner_receive_time + call::reservation_idle_timeout <= now) {
+    if (reservations_[index].expiry <= now) {
       erase_reservation(reservations_[index].token);
     }
   }

@@ -46,7 +46,8 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
 
   struct Reservation {
     std::array<End, 2> ends;  ///< Indexed by call::Side.
-    TimePoint owner_receive_time;
+    /// Only the owner's packets change it.
+    TimePoint expiry;
     /// Set while the reservation holds uplink for a call in progress, even a muted one.
     std::optional<TimePoint> active_expiry;
     /// Set while the reservation is provisional. A later packet of the owner ends that.

@@ -260,16 +260,16 @@ TEST_F(CallCostTest, PunchedCallOnALocalNetworkSendsSupernodesFourDatagrams) {
 
 TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsOnlyHedges) {
   can_punch = true;
-  EXPECT_LE(count_supernode_datagrams(50ms), 15);
+  EXPECT_EQ(count_supernode_datagrams(50ms), 14);
 }
 
 TEST_F(CallCostTest, RelayOnlyCallAcknowledgesEachChangeOnce) {
   world.config.allows_direct_media = false;
-  EXPECT_LE(count_supernode_datagrams(100us), 14);
+  EXPECT_EQ(count_supernode_datagrams(100us), 13);
 }
 
 TEST_F(CallCostTest, FailedPunchAddsTheStandbyRelay) {
-  EXPECT_LE(count_supernode_datagrams(100us), 18);
+  EXPECT_EQ(count_supernode_datagrams(100us), 13);
 }
 
 TEST_F(CallCostTest, CalleeStopsItsFastHeartbeatsWhenTheCallerIsGone) {

@@ -181,6 +181,19 @@ TEST_F(RelayTest, BoundsAndExpiresTheReservationsOfOneUser) {
   EXPECT_EQ(supernode.relay.poll_timeout(), no_deadline);
 }
 
+TEST_F(RelayTest, OnlyTheOwnersClosingDataReleasesTheReservation) {
+  ASSERT_TRUE(reserve_relay(owner, secret));
+  send_bind(guest_address, fetch_cookie(guest_address));
+  for (const Side side : {Side::guest, Side::owner}) {
+    EXPECT_EQ(supernode.relay.get_reservation_count(), 1);
+    send_datagram(side == Side::owner ? owner.host.address : guest_address,
+                  {.type = RelayType::closing_data, .token = call::derive_token(secret, side)});
+    network.run_for(call::closing_linger + 1s);
+  }
+  EXPECT_EQ(count_received(guest_address, MediaType::packet), 1);
+  EXPECT_EQ(supernode.relay.get_reservation_count(), 0);
+}
+
 TEST_F(RelayTest, CountsTruncatedDatagrams) {
   for (const RelayType type : {RelayType::data, RelayType::bind, RelayType::signal}) {
     supernode.handle_datagram(network.now, {guest_address},
