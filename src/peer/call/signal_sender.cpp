@@ -22,9 +22,6 @@ constexpr Duration start_hint_interval = 125ms;
 constexpr Duration answered_index_interval = 1s;
 /// Leaves a margin for the signal's delay.
 constexpr Duration held_signal_interval = call::signal_hold_duration * 3 / 5;
-/// Copies through three supernodes cover a loss, so their first repeat waits for the longest round
-/// trip through one.
-constexpr Duration hedged_signal_interval = 400ms;
 /// Lookups back off after this time.
 constexpr Duration fast_lookup_duration = 2500ms;
 /// An unanswered lookup delays the next by this much.
@@ -145,21 +142,11 @@ void SignalSender::reset_intervals() {
   }
 }
 
-Duration SignalSender::get_interval_min(const Route& route) const {
-  if (route.is_holding) {
-    return held_signal_interval;
-  }
-  const bool is_hedged = reported_.empty() && !is_index_stale_ &&
-                         index_.supernodes.size() == attachments_max &&
-                         absl::c_linear_search(index_.supernodes, route.endpoint.address);
-  return is_hedged && route.send_time == route.first_send_time ? hedged_signal_interval
-                                                               : Duration{};
-}
-
 void SignalSender::send_signal(Schedule& schedule, Duration interval,
                                const std::function<Bytes()>& encode_payload) {
   for (Route& route : routes_) {
-    const Duration route_interval = std::max(interval, get_interval_min(route));
+    const Duration route_interval =
+        route.is_holding ? std::max(interval, held_signal_interval) : interval;
     if (!schedule.is_due(std::max(route.first_send_time, route.send_time + route_interval))) {
       continue;
     }

@@ -65,7 +65,6 @@ class SignalSender {
   void handle_index_result(TimePoint now, const Result<overlay::Location>& location);
   void handle_hint_result(TimePoint now, const Result<overlay::Location>& location);
   void update_routes(TimePoint now);
-  Duration get_interval_min(const Route& route) const;
 
   CallContext& context_;
   CallbackScope callbacks_;

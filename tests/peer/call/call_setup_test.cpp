@@ -260,7 +260,7 @@ TEST_F(CallCostTest, PunchedCallOnALocalNetworkSendsSupernodesFourDatagrams) {
 
 TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsOnlyHedges) {
   can_punch = true;
-  EXPECT_EQ(count_supernode_datagrams(50ms), 12);
+  EXPECT_EQ(count_supernode_datagrams(50ms), 14);
 }
 
 TEST_F(CallCostTest, RelayOnlyCallAcknowledgesEachChangeOnce) {
