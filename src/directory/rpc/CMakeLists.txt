@@ -1,7 +1,8 @@
 pkg_check_modules(grpc REQUIRED IMPORTED_TARGET GLOBAL grpc++)
 find_program(grpc_plugin grpc_cpp_plugin REQUIRED)
 
-cedarline_add_library(cedarline_rpc cedarline_recovery cedarline_runtime PkgConfig::grpc)
+cedarline_add_library(cedarline_rpc cedarline_recovery cedarline_runtime PkgConfig::grpc
+                      absl::synchronization)
 target_compile_definitions(cedarline_rpc PUBLIC GRPC_USE_PROTO_LITE)
 target_link_options(cedarline_rpc INTERFACE LINKER:--undefined=cedarline_link_monotonic_wait)
 

@@ -1,5 +1,6 @@
 #include "directory/rpc/channel.hpp"
 
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/create_channel.h>
 
 #include "base/result.hpp"
@@ -37,6 +38,8 @@ grpc::ChannelArguments make_channel_arguments() {
 }  // namespace
 
 std::shared_ptr<grpc::Channel> create_local_channel(const std::string& socket_path) {
+  // Debian's Abseil is built with assertions, so each of gRPC's locks would update a global graph.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   grpc::ChannelArguments arguments = make_channel_arguments();
   // A fixed window saves the pings that would size it.
   arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
