@@ -4,6 +4,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/rate_limiter.h>
+#include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 
 #include "base/result.hpp"
@@ -19,6 +20,12 @@ constexpr double filter_bits_per_key = 10;
 /// Replicas apply the same log, so they all compact at once, and no quorum hides a busy disk.
 constexpr std::int64_t write_bytes_per_second_per_job = std::int64_t{24} << 20;
 constexpr std::int64_t write_refill_period_us = 10'000;
+/// Freeing blocks also delays the log's syncs. Each byte is freed twice: from the WAL, and from a
+/// table file.
+constexpr std::int64_t deleted_bytes_per_second_per_job = 2 * write_bytes_per_second_per_job;
+constexpr std::uint64_t deletion_chunk_size = std::uint64_t{4} << 20;
+/// Deletion is not paced while its backlog exceeds this share of the table files' size.
+constexpr double deletion_backlog_ratio_max = 1;
 /// Absorbs a burst while the paced flushes catch up.
 constexpr int write_buffer_count = 4;
 
@@ -99,6 +106,9 @@ rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thr
   options.max_background_jobs = static_cast<int>(thread_count) + 1;
   options.rate_limiter.reset(rocksdb::NewGenericRateLimiter(
       write_bytes_per_second_per_job * options.max_background_jobs, write_refill_period_us));
+  options.sst_file_manager.reset(rocksdb::NewSstFileManager(
+      options.env, nullptr, "", deleted_bytes_per_second_per_job * options.max_background_jobs,
+      /*delete_existing_trash=*/false, nullptr, deletion_backlog_ratio_max, deletion_chunk_size));
   options.max_write_buffer_number = write_buffer_count;
   options.max_total_wal_size = wal_size_max;
   // Steady write-back keeps a file's final sync from delaying etcd's on the same disk.

@@ -28,6 +28,7 @@ StoreBuilder::StoreBuilder(std::filesystem::path directory, std::uint32_t thread
   options.error_if_exists = true;
   options.disable_auto_compactions = true;
   options.rate_limiter = nullptr;
+  options.sst_file_manager = nullptr;
   options.max_subcompactions = thread_count;
   database_ = open_database(directory_, options);
 }
