@@ -1,6 +1,6 @@
 #include "directory/transfer/download.hpp"
 
-#include <fstream>
+#include <fcntl.h>
 
 #include "directory/disk/checksum.hpp"
 #include "directory/rpc/channel.hpp"
@@ -33,6 +33,16 @@ rpc::Chunk read_valid_chunk(const ChunkReader& read_chunk, const rpc::ChunkReque
   }
 }
 
+// Left to the final sync, the write-back of a whole store would stall every log on the same disk.
+void append_chunk(const runtime::Descriptor& output, const std::filesystem::path& path,
+                  const rpc::Chunk& chunk) {
+  if (!runtime::write_fully(output.get(), chunk.data()) ||
+      sync_file_range(output.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE) !=
+          0) {
+    runtime::throw_system_error(path.string());
+  }
+}
+
 }  // namespace
 
 void download_files(const rpc::Manifest& manifest, const ChunkReader& read_chunk,
@@ -45,12 +55,16 @@ void download_files(const rpc::Manifest& manifest, const ChunkReader& read_chunk
       throw std::runtime_error("the manifest names a file outside its directory");
     }
     const std::filesystem::path path = output_directory / file.name();
-    std::ofstream output(path, std::ios::binary);
-    for (request.set_offset(0); output && request.offset() < file.size();) {
+    const runtime::Descriptor output(
+        open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (!output.is_open()) {
+      runtime::throw_system_error(path.string());
+    }
+    for (request.set_offset(0); request.offset() < file.size();) {
       TimePoint next_time = runtime::read_boot_clock();
       const rpc::Chunk chunk =
           read_valid_chunk(read_chunk, request, file.size() - request.offset(), options);
-      output << chunk.data();
+      append_chunk(output, path, chunk);
       request.set_offset(request.offset() + chunk.data().size());
       if (options.bytes_per_second > 0) {
         next_time +=
@@ -60,9 +74,6 @@ void download_files(const rpc::Manifest& manifest, const ChunkReader& read_chunk
                                          next_time - runtime::read_boot_clock())) {
         throw std::runtime_error("the download was stopped");
       }
-    }
-    if (!output.flush()) {
-      runtime::throw_system_error(path.string());
     }
     request.set_file_index(request.file_index() + 1);
   }
