@@ -102,6 +102,7 @@ RequestsByFrontEnd Proposer::complete_entry(TimePoint now, std::span<const Batch
   }
   last_commit_time_ = now;
   commit_latency_.add_sample(now - batch->first_append_time);
+  statistics_.commit_latency_us += (now - batch->first_append_time) / 1us;
   RequestsByFrontEnd requests = std::move(batch->requests);
   in_flight_.erase(batch);
   publish_state();

@@ -32,6 +32,8 @@ struct DirectoryStatistics {
   std::uint64_t proposed_entry_count = 0;
   std::uint64_t repeated_entry_count = 0;
   std::uint64_t applied_entry_count = 0;
+  /// From proposing to applying, summed over the proposed entries.
+  std::uint64_t commit_latency_us = 0;
 };
 
 inline DirectoryStatistics operator+(const DirectoryStatistics& left,

@@ -15,7 +15,8 @@ constexpr int service_unavailable_status = 503;
 
 class MetricList {
  public:
-  void add_counter(const std::string& name, const char* help, std::uint64_t value) {
+  template <typename Number>
+  void add_counter(const std::string& name, const char* help, Number value) {
     add_metric(name + "_total", help, prometheus::MetricType::Counter).counter.value =
         static_cast<double>(value);
   }
@@ -61,6 +62,9 @@ void add_request_metrics(MetricList& list, const DirectoryStatistics& counts) {
   list.add_counter("proposed_entries", "Log entries proposed.", counts.proposed_entry_count);
   list.add_counter("repeated_entries", "Log entries proposed again.", counts.repeated_entry_count);
   list.add_counter("applied_entries", "Log entries applied.", counts.applied_entry_count);
+  list.add_counter("commit_seconds",
+                   "Time from proposing to applying, summed over the proposed entries.",
+                   1e-6 * static_cast<double>(counts.commit_latency_us));
 }
 
 void add_load_metrics(MetricList& list, const ReplicaStatus& status) {
