@@ -26,6 +26,8 @@ constexpr auto backend_commit_interval = 500ms;
 /// the process is busy, which takes a fifth of etcd's CPU time (journal/log-cost.md).
 constexpr Duration timer_slack = 2ms;
 static_assert(10 * timer_slack < heartbeat_interval);
+/// Each thread adds wake-ups, but with only one, entries wait for Go's garbage collector.
+constexpr std::uint32_t thread_count_max = 4;
 constexpr Duration socket_creation_timeout = 1s;
 
 std::vector<std::string> make_common_command(const Host& host, const fs::path& data_directory,
@@ -53,11 +55,13 @@ std::vector<std::string> make_common_command(const Host& host, const fs::path& d
 
 }  // namespace
 
-Host::Host(std::uint32_t replica_index, fs::path socket_directory, rpc::TlsFiles tls_files)
+Host::Host(std::uint32_t replica_index, fs::path socket_directory, rpc::TlsFiles tls_files,
+           std::uint32_t thread_count)
     : replica_index_(replica_index),
       socket_directory_(std::move(socket_directory)),
       socket_directory_descriptor_(open(socket_directory_.c_str(), O_DIRECTORY | O_CLOEXEC)),
-      tls_files_(std::move(tls_files)) {
+      tls_files_(std::move(tls_files)),
+      thread_count_(std::min(thread_count, thread_count_max)) {
   if (!socket_directory_descriptor_.is_open() ||
       fchmod(socket_directory_descriptor_.get(), S_IRWXU) != 0) {
     runtime::throw_system_error(socket_directory_.string());
@@ -79,8 +83,7 @@ runtime::ProcessOptions Host::make_process_options(const std::vector<std::string
   runtime::ProcessOptions options{
       .command = {"env", "--ignore-environment", "--ignore-signal=HUP",
                   "--chdir=" + socket_directory_.string(),
-                  // More threads only add wake-ups.
-                  "GOMAXPROCS=1",
+                  fmt::format("GOMAXPROCS={}", thread_count_),
                   fmt::format("PATH={}", search_path != nullptr ? search_path : "/usr/bin")}};
   options.command.insert(options.command.end(), command.begin(), command.end());
   return options;

@@ -12,9 +12,9 @@ namespace cedarline::directory::etcd {
 /// What every etcd process of one replica shares.
 class Host {
  public:
-  /// `socket_directory` exists. Its mode is set to 0700.
-  Host(std::uint32_t replica_index, std::filesystem::path socket_directory,
-       rpc::TlsFiles tls_files);
+  /// `socket_directory` exists. Its mode is set to 0700. `thread_count` is the replica's.
+  Host(std::uint32_t replica_index, std::filesystem::path socket_directory, rpc::TlsFiles tls_files,
+       std::uint32_t thread_count = 1);
 
   std::uint32_t get_replica_index() const { return replica_index_; }
   const rpc::TlsFiles& get_tls_files() const { return tls_files_; }
@@ -35,6 +35,7 @@ class Host {
   std::filesystem::path socket_directory_;
   runtime::Descriptor socket_directory_descriptor_;
   rpc::TlsFiles tls_files_;
+  std::uint32_t thread_count_;
   /// Only the thread that starts members uses it.
   mutable std::uint64_t client_socket_number_ = 0;
 };

@@ -29,7 +29,8 @@ SupervisorOptions make_supervisor_options(const ReplicaConfig& config) {
           .runtime_directory = config.runtime_directory,
           .peer_listen_address = config.peer_listen_address,
           .peer_addresses = config.peer_addresses,
-          .log_retention_size = std::uint64_t{config.log_retention_mib} << 20};
+          .log_retention_size = std::uint64_t{config.log_retention_mib} << 20,
+          .thread_count = config.thread_count};
 }
 
 void check_programs_installed() {

@@ -8,7 +8,8 @@ namespace cedarline::directory {
 ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
     : options(initial_options),
       data_directory(options.data_directory),
-      host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory)) {
+      host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory),
+           options.thread_count) {
   for (std::uint32_t index = 0; index < options.peer_addresses.size(); ++index) {
     if (index != options.replica_index) {
       peers_[index] =

@@ -18,6 +18,7 @@ struct SupervisorOptions {
   Address peer_listen_address;
   std::vector<Address> peer_addresses;
   std::uint64_t log_retention_size = 0;
+  std::uint32_t thread_count = 1;
 };
 
 /// What the threads of one replica share.
