@@ -71,7 +71,7 @@ class Connections {
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
   void erase_idle_links(TimePoint now);
 
-  void prefetch_links() const { links_.prefetch_links(); }
+  const LinkSet& get_links() const { return links_; }
 
  private:
   /// An initiator's new endpoint, until it echoes the token.

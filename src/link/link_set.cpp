@@ -24,9 +24,14 @@ struct LinkKey {
 
   static Key get_key(const Link* link) { return std::invoke(Projection, link); }
   static Key get_key(const Key& key) { return key; }
+  static Key get_key(const PrefetchKey<Key>& key) { return key.key; }
   std::size_t operator()(const auto& value) const { return absl::Hash<Key>()(get_key(value)); }
   bool operator()(const auto& first, const auto& second) const {
     return get_key(first) == get_key(second);
+  }
+  bool operator()(Link* const& link, const PrefetchKey<Key>& /*key*/) const {
+    prefetch_object(link);
+    return true;
   }
 };
 
@@ -163,6 +168,21 @@ Link* LinkSet::find_accepted_link(ConnectionId connection_id) const {
   return search_links(&Indexes::accepted, connection_id, [&](const Link& link) {
     return !link.is_initiator && link.connection_id == connection_id;
   });
+}
+
+const Link* LinkSet::prefetch_link(int depth, bool is_initiator, ConnectionId connection_id) const {
+  if (!indexes_) {
+    return nullptr;
+  }
+  const auto& table = is_initiator ? indexes_->initiated : indexes_->accepted;
+  if (depth == 0) {
+    table.prefetch(connection_id);
+  } else if (depth == 1) {
+    table.contains(PrefetchKey<ConnectionId>{connection_id});
+  } else if (const auto entry = table.find(connection_id); entry != table.end()) {
+    return *entry;
+  }
+  return nullptr;
 }
 
 void LinkSet::prefetch_links() const {

@@ -83,7 +83,12 @@ class LinkSet {
   Link* find_initiated_link(ConnectionId connection_id) const;
   Link* find_accepted_link(ConnectionId connection_id) const;
 
+  bool is_indexed() const { return indexes_ != nullptr; }
+  /// Starts to load the indexes, or without them all links.
   void prefetch_links() const;
+  /// Starts to load the link's slot in its index at depth 0, and the link at depth 1. Returns the
+  /// link at any greater depth.
+  const Link* prefetch_link(int depth, bool is_initiator, ConnectionId connection_id) const;
 
  private:
   struct Indexes;

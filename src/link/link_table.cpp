@@ -1,6 +1,10 @@
 #include "link/link_table.hpp"
 
 #include <algorithm>
+#include <ranges>
+
+#include "base/prefetch.hpp"
+#include "wire/datagram.hpp"
 
 namespace cedarline::link {
 namespace {
@@ -9,6 +13,7 @@ namespace {
 constexpr int constant_interval_count = 3;
 constexpr int backoff_exponent_max = 6;
 constexpr Duration retransmit_interval_max = 2s;
+constexpr std::size_t prefetched_transmissions_max = 4;
 
 Duration get_retransmit_interval(const Link& link, int timeout_count) {
   const int exponent =
@@ -19,6 +24,34 @@ Duration get_retransmit_interval(const Link& link, int timeout_count) {
 void increment_saturating(std::uint8_t& counter) { counter += counter < UINT8_MAX ? 1 : 0; }
 
 }  // namespace
+
+std::optional<UserId> LinkTable::prefetch_state(int depth, ByteView datagram) const {
+  const LinkSet& links = connections_.get_links();
+  if (depth == 0) {
+    links.prefetch_links();
+    prefetch_root(transmissions_);
+    prefetch_root(timers_);
+    return std::nullopt;
+  }
+  if (depth > 1 && !links.is_indexed()) {
+    return std::nullopt;
+  }
+  const auto header = wire::parse_header(datagram);
+  if (!header || header->family != wire::Family::link) {
+    return std::nullopt;
+  }
+  const bool is_initiator = header->type == to_underlying(DatagramType::to_initiator);
+  if (depth == 1 && is_initiator) {
+    for (const auto& entry : transmissions_ | std::views::take(prefetched_transmissions_max)) {
+      prefetch_object(entry.second.get());
+    }
+  }
+  const Link* link =
+      links.prefetch_link(depth - 1, is_initiator,
+                          wire::Reader(datagram.subspan(wire::header_size)).read<ConnectionId>());
+  return link != nullptr && link->has_remote_session ? std::optional(link->remote_session.user)
+                                                     : std::nullopt;
+}
 
 void LinkTable::send_message(TimePoint now, Link& link, Channel destination, ByteView payload) {
   wire::Writer frame;

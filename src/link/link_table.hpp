@@ -43,7 +43,8 @@ class LinkTable final : public Node, private Connections::Owner {
     return timers_.empty() ? no_deadline : timers_.begin()->first;
   }
 
-  void prefetch_links() const { connections_.prefetch_links(); }
+  /// See Peer::prefetch_state. From depth 3, returns the user that `datagram` claims to be from.
+  std::optional<UserId> prefetch_state(int depth, ByteView datagram) const;
 
  private:
   friend class Port;

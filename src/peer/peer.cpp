@@ -195,13 +195,18 @@ Status Peer::get_status() const {
   return status;
 }
 
-void Peer::prefetch_state(int depth) const {
+void Peer::prefetch_state(int depth, ByteView datagram) const {
   if (depth == 0) {
     prefetch_object(components_.get());
-  } else {
-    components_->links.prefetch_links();
+    return;
+  }
+  const auto sender = components_->links.prefetch_state(depth - 1, datagram);
+  if (depth == 1) {
     components_->attachments.prefetch_entries();
+    prefetch_object(components_->uplink.get());
     prefetch_object(components_->supernode.get());
+  } else if (components_->supernode) {
+    components_->supernode->prefetch_state(depth - 2, sender);
   }
 }
 

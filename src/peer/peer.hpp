@@ -32,9 +32,9 @@ class Peer final : public Node {
 
   Status get_status() const;
 
-  /// For a runner of many peers: starts to load the state that most inputs read. Depth 1 follows
-  /// the pointers that depth 0 has loaded.
-  void prefetch_state(int depth) const;
+  /// For a runner of many peers: starts to load the state that the input of `datagram` will read,
+  /// or a timeout if it is empty. Each `depth` follows the pointers that the last has loaded.
+  void prefetch_state(int depth, ByteView datagram) const;
 
   /// States how long the next UDP datagram has waited in the socket. A supernode sheds load by it.
   void set_queue_delay(TimePoint now, Duration delay);

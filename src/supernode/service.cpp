@@ -1,5 +1,6 @@
 #include "supernode/service.hpp"
 
+#include "base/prefetch.hpp"
 #include "supernode/index/presence_index.hpp"
 #include "supernode/relay/call_router.hpp"
 #include "supernode/relay/relay.hpp"
@@ -49,6 +50,17 @@ void Service::handle_session_seen(TimePoint now, const link::SessionId& session)
     component->handle_session_seen(now, session);
   }
   host_.detach_superseded(now, session);
+}
+
+void Service::prefetch_state(int depth, std::optional<UserId> sender) const {
+  if (depth == 0) {
+    prefetch_object(components_.get());
+  } else if (depth == 1) {
+    components_->presence_index.prefetch_state();
+  }
+  if (sender) {
+    host_.prefetch_client(depth - 1, *sender);
+  }
 }
 
 void Service::handle_timeout(TimePoint now) {

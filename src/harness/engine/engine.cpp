@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <string>
 #include <tuple>
 
 #include <absl/container/flat_hash_map.h>
@@ -20,6 +21,7 @@ constexpr std::size_t shards_per_thread_max = 12;
 constexpr std::size_t actors_per_shard_min = 20'000;
 /// An actor whose timer is still due after this many calls at one instant never advances.
 constexpr int timeouts_per_instant_max = 100'000;
+constexpr std::size_t prefetched_inputs_max = 8;
 constexpr ActorIndex timer_sender = UINT32_MAX;
 
 struct QueuedEvent {
@@ -46,13 +48,6 @@ struct EventBatch {
 
   std::vector<QueuedEvent> events;
   Bytes payloads;
-};
-
-/// What is due in one window.
-struct CalendarEntry {
-  EventBatch packets;
-  /// An actor stays listed when its timer changes.
-  std::vector<ActorIndex> timer_owners;
 };
 
 std::size_t count_shared_shards(ActorIndex actor_count, std::size_t thread_count) {
@@ -82,6 +77,7 @@ class alignas(cache_line_size) Engine::Shard {
     now_ = get_window_start();
     visit_actors([&](ActorIndex actor) {
       slots_.push_back({create_actor(actor)});
+      timer_tags_.push_back(0);
       update_timer(actor);
     });
     slots_.shrink_to_fit();
@@ -98,12 +94,8 @@ class alignas(cache_line_size) Engine::Shard {
   void run_window(Outboxes& outboxes) {
     outboxes_ = outboxes.batches[engine_.window_index_ & 1];
     receive_packets();
-    auto entry = calendar_.extract(engine_.window_index_);
-    if (entry.empty()) {
-      return;
-    }
-    EventBatch& batch = entry.mapped().packets;
-    add_due_timers(entry.mapped());
+    EventBatch& batch = calendar_[engine_.window_index_];
+    add_due_timers(batch);
     std::ranges::sort(batch.events, {}, [](const QueuedEvent& event) {
       return std::tuple(event.receiver, event.time, event.sender, event.payload_offset);
     });
@@ -117,9 +109,10 @@ class alignas(cache_line_size) Engine::Shard {
       first = last;
     }
     for (std::size_t index = 0; index < activations_.size(); ++index) {
-      prefetch_actors_after(index);
+      prefetch_actors_after(batch, index);
       run_actor(batch, activations_[index].events);
     }
+    calendar_.erase(engine_.window_index_);
   }
 
   void send_packet(ActorIndex sender, ActorIndex receiver, Duration delay,
@@ -165,16 +158,28 @@ class alignas(cache_line_size) Engine::Shard {
     return slots_[has_busy_actor() ? 0 : actor / engine_.shared_shard_count_];
   }
   TimePoint get_window_start() const { return TimePoint(engine_.window_ * engine_.window_index_); }
-  CalendarEntry& get_calendar_entry(TimePoint time) {
-    return calendar_[time.time_since_epoch() / engine_.window_];
+  ActorIndex get_actor_index(std::size_t slot_index) const {
+    return has_busy_actor()
+               ? engine_.first_busy_actor_ + index_
+               : slot_index * engine_.shared_shard_count_ + index_ - engine_.busy_actor_count_;
+  }
+  std::int64_t get_window_index(TimePoint time) const {
+    return time.time_since_epoch() / engine_.window_;
   }
 
-  /// Takes what every shard sent to this one in the previous window.
+  /// Takes what every thread sent to this shard in the previous window.
   void receive_packets() {
+    const auto get_outbox = [&](Outboxes& outboxes) -> EventBatch& {
+      return outboxes.batches[(engine_.window_index_ + 1) & 1][index_];
+    };
     for (Outboxes& outboxes : engine_.outboxes_) {
-      EventBatch& outbox = outboxes.batches[(engine_.window_index_ + 1) & 1][index_];
+      prefetch_start(std::span(get_outbox(outboxes).events));
+      prefetch_start(std::span(get_outbox(outboxes).payloads));
+    }
+    for (Outboxes& outboxes : engine_.outboxes_) {
+      EventBatch& outbox = get_outbox(outboxes);
       for (const QueuedEvent& event : outbox.events) {
-        get_calendar_entry(event.time).packets.add_event(event, outbox.get_payload(event));
+        calendar_[get_window_index(event.time)].add_event(event, outbox.get_payload(event));
       }
       if (!outbox.events.empty()) {
         outbox.events.clear();
@@ -184,31 +189,43 @@ class alignas(cache_line_size) Engine::Shard {
   }
 
   void schedule_timer(ActorIndex actor, TimePoint time) {
-    if (std::exchange(get_slot(actor).timer, time) != time && time != no_deadline) {
-      get_calendar_entry(time).timer_owners.push_back(actor);
-    }
+    Slot& slot = get_slot(actor);
+    slot.timer = time;
+    timer_tags_[&slot - slots_.data()] = static_cast<char>(get_window_index(time));
   }
 
-  void add_due_timers(CalendarEntry& entry) {
-    for (const QueuedEvent& event : entry.packets.events) {
+  void add_due_timers(EventBatch& batch) {
+    for (const QueuedEvent& event : batch.events) {
       prefetch_object(&get_slot(event.receiver));
     }
-    for (const ActorIndex actor : entry.timer_owners) {
-      prefetch_object(&get_slot(actor));
+    const auto tag = static_cast<char>(engine_.window_index_);
+    tagged_slots_.clear();
+    for (std::size_t index = timer_tags_.find(tag); index != std::string::npos;
+         index = timer_tags_.find(tag, index + 1)) {
+      prefetch_object(&slots_[index]);
+      tagged_slots_.push_back(index);
     }
-    for (const ActorIndex actor : entry.timer_owners) {
-      if (get_slot(actor).timer < get_window_start() + engine_.window_) {
-        entry.packets.events.push_back({.receiver = actor, .sender = timer_sender});
+    for (const std::size_t index : tagged_slots_) {
+      if (slots_[index].timer < get_window_start() + engine_.window_) {
+        batch.events.push_back({.receiver = get_actor_index(index), .sender = timer_sender});
       }
     }
   }
 
   /// A pipeline: an actor's state is loaded one level deeper with each actor that runs before it.
-  void prefetch_actors_after(std::size_t index) const {
+  void prefetch_actors_after(const EventBatch& batch, std::size_t index) const {
     for (int depth = 0; depth < Actor::prefetch_depth_count; ++depth) {
       const std::size_t later_index = index + Actor::prefetch_depth_count - depth;
-      if (later_index < activations_.size()) {
-        activations_[later_index].actor->prefetch_state(depth);
+      if (later_index >= activations_.size()) {
+        continue;
+      }
+      const auto& [actor, events] = activations_[later_index];
+      for (const QueuedEvent& event :
+           events.first(std::min(events.size(), prefetched_inputs_max))) {
+        if (depth == 0) {
+          prefetch_start(batch.get_payload(event));
+        }
+        actor->prefetch_state(depth, batch.get_payload(event));
       }
     }
   }
@@ -252,8 +269,12 @@ class alignas(cache_line_size) Engine::Shard {
   Engine& engine_;
   std::size_t index_;
   std::vector<Slot> slots_;
-  /// By window index.
-  absl::flat_hash_map<std::int64_t, CalendarEntry> calendar_;
+  /// By slot: the low byte of its timer's window index. Scanning these in every window costs less
+  /// than the cache misses of a timer queue.
+  std::string timer_tags_;
+  std::vector<std::size_t> tagged_slots_;
+  /// Packets, by window index.
+  absl::flat_hash_map<std::int64_t, EventBatch> calendar_;
   std::vector<Activation> activations_;
   /// Those of the current thread and window.
   std::span<EventBatch> outboxes_;

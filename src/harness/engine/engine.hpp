@@ -28,9 +28,10 @@ class Actor {
   virtual void handle_timeout(TimePoint now) = 0;
   virtual TimePoint poll_timeout() const = 0;
 
-  static constexpr int prefetch_depth_count = 3;
-  /// Starts to load the state that is `depth` pointers away from the actor, before an input.
-  virtual void prefetch_state(int /*depth*/) const {}
+  static constexpr int prefetch_depth_count = 7;
+  /// Starts to load the state that is `depth` pointers away from the actor, before the input of
+  /// `datagram`, which is empty for a timeout.
+  virtual void prefetch_state(int /*depth*/, ByteView /*datagram*/) const {}
 };
 
 /// The times are elapsed real time.

@@ -68,11 +68,11 @@ void HostActor::handle_timeout(TimePoint now) {
   update_busy_count();
 }
 
-void HostActor::prefetch_state(int depth) const {
+void HostActor::prefetch_state(int depth, ByteView datagram) const {
   if (depth == 0) {
     prefetch_object(this);
   } else {
-    host_.prefetch_state(depth - 1);
+    host_.prefetch_state(depth - 1, datagram);
   }
 }
 

@@ -26,6 +26,9 @@ class MeteredHostActor final : public Actor {
   }
 
   TimePoint poll_timeout() const override { return actor_.poll_timeout(); }
+  void prefetch_state(int depth, ByteView datagram) const override {
+    actor_.prefetch_state(depth, datagram);
+  }
 
  private:
   void report_heap_size() {

@@ -1,5 +1,7 @@
 #include "harness/workload/agent.hpp"
 
+#include "base/prefetch.hpp"
+
 namespace cedarline::harness {
 
 Agent::Agent(Device& device)
@@ -108,6 +110,11 @@ TimePoint Agent::poll_timeout() const {
   return std::min({account_.poll_timeout(), calls_.poll_timeout(), probe_target_.poll_timeout(),
                    presence_watcher_ ? presence_watcher_->poll_timeout() : no_deadline,
                    traffic_meter_ ? traffic_meter_->poll_timeout() : no_deadline});
+}
+
+void Agent::prefetch_state() const {
+  prefetch_object(presence_watcher_.get());
+  prefetch_object(traffic_meter_.get());
 }
 
 void Agent::handle_reply(CommandId id, const Reply& reply) {

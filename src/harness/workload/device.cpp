@@ -113,12 +113,12 @@ void Device::destroy_peer() {
   link_.set_background_load(0);
 }
 
-void Device::prefetch_state(int depth) const {
+void Device::prefetch_state(int depth, ByteView datagram) const {
   if (depth == 0) {
     link_.prefetch_flows();
   }
   if (peer_) {
-    peer_->prefetch_state(depth);
+    peer_->prefetch_state(depth, datagram);
   }
 }
 

@@ -140,6 +140,13 @@ TimePoint Host::poll_timeout() const {
                    is_shutting_down() ? shutdown_deadline_ : agent_->poll_timeout()});
 }
 
+void Host::prefetch_state(int depth, ByteView datagram) const {
+  if (depth == 0 && agent_) {
+    agent_->prefetch_state();
+  }
+  device_.prefetch_state(depth, datagram);
+}
+
 // An Observer must not call into the peer, so the agent acts on what it saw here.
 void Host::finish_input() {
   if (is_usable()) {

@@ -13,6 +13,14 @@ const ClientTable::Entry* ClientTable::find_entry(UserId user) const {
   return entry == entries_.end() ? nullptr : &entry->second;
 }
 
+void ClientTable::prefetch_entry(int depth, UserId user) const {
+  if (depth == 0) {
+    entries_.prefetch(user);
+  } else {
+    entries_.contains(PrefetchKey<UserId>{user});
+  }
+}
+
 void ClientTable::store_entry(TimePoint now, const Entry& entry) {
   const overlay::AttachedClient& client = entry.client;
   const overlay::AttachedClient previous =

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include "base/prefetch.hpp"
 #include "overlay/supernode_services.hpp"
 
 namespace cedarline::supernode {
@@ -35,6 +36,8 @@ class ClientTable {
 
   /// The pointer is valid until the table next changes.
   const Entry* find_entry(UserId user) const;
+  /// Starts to load the user's slot at depth 0, and its entry at depth 1.
+  void prefetch_entry(int depth, UserId user) const;
   std::size_t get_client_count() const { return entries_.size(); }
   std::uint32_t get_primary_count() const { return primary_count_; }
 
@@ -62,9 +65,21 @@ class ClientTable {
   }
 
  private:
+  /// Hashes and compares users.
+  struct UserKey {
+    using is_transparent = void;
+    std::size_t operator()(UserId user) const { return absl::Hash<UserId>()(user); }
+    std::size_t operator()(PrefetchKey<UserId> user) const { return (*this)(user.key); }
+    bool operator()(UserId first, UserId second) const { return first == second; }
+    bool operator()(const UserId& stored_user, PrefetchKey<UserId> /*user*/) const {
+      prefetch_bytes(&stored_user, sizeof(UserId) + sizeof(Entry));
+      return true;
+    }
+  };
+
   Listener& listener_;
   /// Up to half of a table's slots are empty, so they hold only pointers.
-  absl::node_hash_map<UserId, Entry> entries_;
+  absl::node_hash_map<UserId, Entry, UserKey, UserKey> entries_;
   std::uint32_t primary_count_ = 0;
   absl::flat_hash_map<UserId, Epoch> superseding_epochs_;
   /// The keys of superseding_epochs_, the oldest first.

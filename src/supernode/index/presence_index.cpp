@@ -1,5 +1,6 @@
 #include "supernode/index/presence_index.hpp"
 
+#include "base/prefetch.hpp"
 #include "link/uplink_scheduler.hpp"
 #include "supernode/index/client_service.hpp"
 #include "supernode/index/group_replica.hpp"
@@ -186,6 +187,8 @@ TimePoint PresenceIndex::poll_timeout() const {
   return std::min({components_->maintenance_time, components_->send_time,
                    components_->clients.get_lookups().poll_timeout()});
 }
+
+void PresenceIndex::prefetch_state() const { prefetch_object(components_.get()); }
 
 PresenceIndex::Statistics PresenceIndex::get_statistics() const {
   return {.group_count = std::size_t{1} << components_->membership.get_depth(),

@@ -28,6 +28,7 @@ class PresenceIndex final : public overlay::SupernodeComponent {
   TimePoint poll_timeout() const override;
 
   Statistics get_statistics() const;
+  void prefetch_state() const;
 
  private:
   struct Components;
