@@ -182,7 +182,7 @@ TimePoint Client::Runner::get_storage_deadline() const {
   if (const std::scoped_lock lock(submission_mutex_); !queued_submission_times_.empty()) {
     start_time = std::min(start_time, queued_submission_times_.front());
   }
-  return start_time + storage_timeout;
+  return std::min(start_time + storage_timeout, peer_.get_ring_expiry());
 }
 
 Status Client::Runner::get_status() const {

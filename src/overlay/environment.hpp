@@ -39,7 +39,11 @@ class StateStore {
   /// presence are durable on return; a power loss may leave an older version of the others.
   virtual bool store_record(StateKey key, ByteView record) = 0;
 
-  /// The same for a record that the caller keeps in memory, which a store in memory need not copy.
+  /// Replaces the record without waiting for the disk. For a change that may be lost.
+  virtual void queue_record(StateKey key, ByteView record) { store_record(key, record); }
+
+  /// load_record and store_record for a record that the caller keeps in memory, which a store in
+  /// memory need not copy.
   virtual bool store_shared_record(StateKey key,
                                    const std::shared_ptr<const EncodableRecord>& record) {
     return store_record(key, record->encode_record());

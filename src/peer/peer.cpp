@@ -236,6 +236,8 @@ void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datag
   }
 }
 
+TimePoint Peer::get_ring_expiry() const { return components_->calls.get_ring_expiry(); }
+
 void Peer::handle_timeout(TimePoint now) {
   components_->advance_uplink(now);
   components_->links.handle_timeout(now);

@@ -32,6 +32,10 @@ class Peer final : public Node {
 
   Status get_status() const;
 
+  /// Returns when handle_timeout must end a ring whose permit is not renewed, or no_deadline. The
+  /// StateStore may call it.
+  TimePoint get_ring_expiry() const;
+
   /// For a runner of many peers: starts to load the state that the input of `datagram` will read,
   /// or a timeout if it is empty. Each `depth` follows the pointers that the last has loaded.
   void prefetch_state(int depth, ByteView datagram) const;

@@ -80,6 +80,11 @@ bool FileStateStore::store_record(overlay::StateKey key, ByteView record) {
   return is_stored;
 }
 
+void FileStateStore::queue_record(overlay::StateKey key, ByteView record) {
+  const std::scoped_lock lock(mutex_);
+  queue_write(slots_[to_underlying(key)], record);
+}
+
 void FileStateStore::queue_write(Slot& slot, ByteView record) {
   if (!slot.record || !std::ranges::equal(*slot.record, record)) {
     slot.record = to_bytes(record);

@@ -31,6 +31,7 @@ class FileStateStore final : public overlay::StateStore {
   /// record is still written after that, so that a retry succeeds however slow the disk is. For a
   /// cache, returns at once, with the result of its previous write.
   bool store_record(overlay::StateKey key, ByteView record) override;
+  void queue_record(overlay::StateKey key, ByteView record) override;
 
  private:
   struct Slot {

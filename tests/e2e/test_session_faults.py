@@ -179,6 +179,19 @@ def test_command_that_waits_behind_a_slow_disk_is_answered_in_time(network: Netw
     assert reply["retry_after_ms"] > 0
 
 
+def test_ring_of_a_replaced_session_ends_while_its_peer_waits_for_the_disk(
+        network: Network) -> None:
+    ann = network.start_user("ann")
+    network.start_user("bob").stop_process(signal.SIGKILL)
+    bob, new_bob = start_peer_on_slow_disk(network, "bob"), network.start_peer("second")
+    bob.wait_for_event("signed_in", timeout=30)
+    wait_until(lambda: ann.try_command("call", user="bob")["ok"], timeout=30)
+    request_id = bob.send_request("set_presence", presence="away")
+    new_bob.sign_in("bob")
+    bob.wait_for_event("call_ended", timeout=1)
+    assert bob.wait_for_reply(request_id)["error"] == "storage_failure"
+
+
 def test_no_password_is_printed_or_stored_and_state_is_private(
         network: Network, capfd: pytest.CaptureFixture[str]) -> None:
     ann = network.start_user("ann")

@@ -46,6 +46,8 @@ class Call {
   bool has_session() const { return local_epoch.has_value(); }
   Stage get_stage() const { return stage_; }
   virtual bool is_incoming() const = 0;
+  /// Returns when the permit of a ringing callee expires, and otherwise no_deadline.
+  virtual TimePoint get_ring_expiry() const { return no_deadline; }
   /// Returns whether the call has ended and the other end is known to need no more messages.
   bool is_settled() const;
   bool is_closed() const;

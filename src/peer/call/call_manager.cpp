@@ -242,6 +242,10 @@ void CallManager::handle_session_seen(TimePoint now, const link::SessionId& sess
   }
 }
 
+TimePoint CallManager::get_ring_expiry() const {
+  return context_.active_call != nullptr ? context_.active_call->get_ring_expiry() : no_deadline;
+}
+
 bool CallManager::is_ready_to_exit() const {
   return std::ranges::all_of(calls_, [](const auto& call) { return call->is_settled(); });
 }

@@ -25,6 +25,8 @@ class CallManager final : public overlay::Component, private link::Handler {
   /// Drops a frame above audio_frame_size_max, or one for a call that is not connected.
   void send_audio(TimePoint now, CallId call_id, ByteView frame);
 
+  TimePoint get_ring_expiry() const;
+
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_session_seen(TimePoint now, const link::SessionId& session) override;
   void handle_timeout(TimePoint now) override { update_calls(now); }

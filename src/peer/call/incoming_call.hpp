@@ -13,6 +13,9 @@ class IncomingCall final : public Call {
 
   bool handle_repeated_invite(TimePoint now, ByteView invite, const ReturnRoute& route) override;
   bool is_incoming() const override { return true; }
+  TimePoint get_ring_expiry() const override {
+    return get_stage() == Stage::ringing ? permit_expiry_ : no_deadline;
+  }
 
   /// Returns the supernode that first delivered the invite.
   const Address& get_router() const { return router_; }

@@ -37,14 +37,19 @@ DeviceStore::DeviceStore(overlay::Context& context)
   context.links.get_protocol_selector().set_preferred_protocol(stored_protocol_);
 }
 
-bool DeviceStore::store_record(const DeviceRecord& record) {
-  stored_protocol_ = context_.links.get_preferred_protocol();
+wire::Writer DeviceStore::encode_record(const DeviceRecord& record) const {
   wire::Writer writer;
   writer.write(record_version, stored_protocol_, static_cast<std::uint8_t>(record.user_name.size()))
       .write_bytes(as_byte_view(record.user_name))
       .write(record.device, record.resume_counter, record.resume_token, record.next_resume_token)
       .write(replica_choice_);
-  if (!context_.state_store.store_record(overlay::StateKey::session, writer.get_view())) {
+  return writer;
+}
+
+bool DeviceStore::store_record(const DeviceRecord& record) {
+  stored_protocol_ = context_.links.get_preferred_protocol();
+  if (!context_.state_store.store_record(overlay::StateKey::session,
+                                         encode_record(record).get_view())) {
     return false;
   }
   record_ = record;
@@ -56,14 +61,20 @@ void DeviceStore::erase_record() {
   std::ignore = store_record(record_);
 }
 
+// A wait for the disk would interrupt a call's audio, for values that can be measured again.
+void DeviceStore::queue_record() {
+  stored_protocol_ = context_.links.get_preferred_protocol();
+  context_.state_store.queue_record(overlay::StateKey::session, encode_record(record_).get_view());
+}
+
 void DeviceStore::store_replica_choice(const ReplicaChoice& choice) {
   replica_choice_ = choice;
-  std::ignore = store_record(record_);
+  queue_record();
 }
 
 void DeviceStore::store_protocol_if_changed() {
   if (stored_protocol_ != context_.links.get_preferred_protocol()) {
-    std::ignore = store_record(record_);
+    queue_record();
   }
 }
 

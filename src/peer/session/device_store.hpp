@@ -38,6 +38,9 @@ class DeviceStore {
   void store_replica_choice(const ReplicaChoice& choice);
 
  private:
+  wire::Writer encode_record(const DeviceRecord& record) const;
+  void queue_record();
+
   overlay::Context& context_;
   DeviceRecord record_;
   Protocol stored_protocol_;

@@ -36,6 +36,15 @@ TEST_F(SupernodeCacheTest, LongDeferralSurvivesTurnoverAndReferrals) {
   EXPECT_THAT(cache.sample_supernodes(random, 100), testing::SizeIs(SupernodeCache::entries_max));
 }
 
+TEST_F(SupernodeCacheTest, RecordStartsWithTheSelectedSupernode) {
+  cache.store_if_due(now, [] { return other_domain; });
+  const SupernodeCache loaded(store);
+  EXPECT_EQ(loaded.get_first_supernode(), other_domain);
+  SeededRandom random(1);
+  EXPECT_THAT(loaded.sample_supernodes(random, 100),
+              testing::UnorderedElementsAre(first, same_domain, other_domain));
+}
+
 TEST_F(SupernodeCacheTest, LoadsItsRecordAndIgnoresAnUnknownFormat) {
   cache.store_if_due(now, [] { return std::nullopt; });
   EXPECT_EQ(SupernodeCache(store).select_supernode(now, {}, false), first);
