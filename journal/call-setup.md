@@ -79,6 +79,48 @@ time to callable went from 0.70 s to 0.65 s, with held invites and faster hints 
 | Never give a direct call a second relay | A NAT rebind in a storm could find the only relay dead |
 | A static key exchange instead of the two signatures | It saves an estimated fifth of each end's public-key work, and a stolen key would then impersonate everyone to its owner |
 
+## Relayed and wide-area calls
+
+A trace of `CallCostTest` showed datagrams that told the other end nothing new. Counts are of datagrams to
+supernodes, without the lookup. The first four rows were built together and are told apart by the trace.
+
+| Change | Relay only, local network | Punched, round trip of 100 ms |
+|---|---|---|
+| Before | 19 | 17 |
+| A state replaces a due heartbeat | -1 | |
+| The caller's phase is not replicated: the callee never read it | -1 | |
+| An ended call does not finish joining a relay (only a very short call gains) | -3 | |
+| The first packet's second retry waits 200 ms instead of 100 | | -2 |
+| The owner's last packet releases its relay | -1 | -1 |
+| **After** | **13** | **14** |
+| Rejected: invites that went to three supernodes are first repeated after 400 ms, not 200 | | -2 |
+
+Simulated `sharp-storm` with 3,000 clients, 120 s, 40 calls of 8 s per user-hour, seeds 1-8. The last two rows
+have 90 s, 120 calls of 2 s, and seeds 11-22. Times are means over the seeds.
+
+| Loss | Version | Failed calls | Ring p50, p99 | Time to callable p99 | Audio gap p99 |
+|---|---|---|---|---|---|
+| 1% | Before | 0 of 23,644 | 0.369, 0.727 s | 0.997 s | 0.49 s |
+| | After | 1 of 23,663 | 0.368, 0.731 s | 0.995 s | 0.40 s |
+| | With the rejected change | 0 of 23,616 | 0.369, 0.725 s | 1.031 s | 0.40 s |
+| 5% | Before | 0 of 23,649 | 0.429, 0.877 s | 1.193 s | 0.62 s |
+| | After | 1 of 23,637 | 0.413, 0.862 s | 1.173 s | 0.49 s |
+| | With the rejected change | 2 of 23,645 | 0.414, 0.899 s | 1.213 s | 0.46 s |
+| 5% | Before | 3 of 72,182 | 0.420, 0.867 s | 1.196 s | 0.52 s |
+| | After | 0 of 72,171 | 0.421, 0.877 s | 1.192 s | 0.49 s |
+
+No call was dropped. The later repeat (commit 9bf47e5, removed by the next) cost about 35 ms of the time to callable at both
+loss rates. Eight of the remaining 14 datagrams are such hedges and their answers, and two are a hang-up that
+precedes the end of the punch.
+
+These would lower the benchmark's count and hardly that of real calls, so they were not built:
+
+| Idea | Why only the benchmark gains |
+|---|---|
+| Send the invite with the lookup | It saves a datagram only if the caller's supernode holds the callee, as in a pool of three |
+| Announce the ring directly to a public caller | All of the benchmark's users are public, and 12% of the scenarios' |
+| Delay a relay-only call's standby by 450 ms, or merge acknowledgements for a few milliseconds | Only a call that is answered and ended at once would save anything |
+
 ## Left to do
 
 - An idle callee whose NAT rebinds is unreachable until its next keepalive.

@@ -42,7 +42,7 @@ The kernel has 93% of the profile: `sendmmsg` 78%, which on loopback includes th
 | Idea | Most that it can gain, from the profile | Decision |
 |---|---|---|
 | An epoll set of our own, without Asio's `epoll_ctl` for each wait | 0.8% of the relay, 0.9% of a supernode's call setup, 1.8% of a storm of 4,000 clients | Not built. This was the first guess at the largest gap, and wrong |
-| Forbid fragmentation, so that the kernel draws no IP id | 3.7% | Not built: a path with a small MTU would lose large datagrams |
+| Forbid fragmentation, so that the kernel draws no IP id | 3.7% | Built later, with a fallback for paths that have a small MTU |
 | UDP segmentation offload | Nothing: it needs consecutive packets for one destination | Not built |
 
 Reading a busy socket once a millisecond gave 9.1 and 8.3 µs, against 8.6, 10.1 and 9.3 without and coturn's
@@ -158,3 +158,26 @@ In the second round coturn had its best run and the relay its worst, a ratio of 
 Refusals at the fixed rates vary between runs. `087bbe6` refused 8.8%, 8.0% and 0% of the resumes, and `042e402`
 none. `042e402` refused 9.2% of the password sign-ins in one run, with its cores about half busy, and `087bbe6`
 none. The cause was not investigated.
+
+## What is left in a call
+
+These runs model a third of the call benchmark on four cores of a busy machine: one replica, its etcd member and
+one supernode share a core, at about 5,500 calls a second from 1,600 peers whose X25519 and signature checks are
+skipped. The same binary took 140-180 µs per call, so small gains show only as shares of a profile.
+
+The guesses were wake-ups, empty reads and allocation. `epoll_wait` and the sleeps had under 2% of the core, and the
+allocator about 2%. Permits carry no signature. **Sending had 42% of the busy time**, about 12 µs a datagram: on
+loopback it includes the delivery to a socket that is cold in the cache, and waking its reader.
+
+| Change | Its own gain |
+|---|---|
+| No IP identification: `IP_PMTUDISC_DO`, and fragmentation only after `EMSGSIZE` | 4.6% of the relay's profile and 2% of a call's. The relay went from 9.92, 10.21, 11.58 to 9.55, 10.09, 10.22 µs |
+| A busy socket leaves the epoll set and is read on a timer | The relay went on to 9.86, 9.54, 9.71 µs. No gain was measurable in a call |
+| A permit reads no account from RocksDB | The replica went from 41.3, 47.9, 33.6 to 33.5, 36.5, 25.1 µs per call. The session row's `has_blocked_users` and the table of contact lists arrived together, and either suffices here; only the flag covers accounts that the table does not hold |
+| No deadlock detection in Abseil's mutex, which Debian's build enables | At most 0.5% of the profile; not measurable in runs |
+| Fewer states in a relayed call (call-setup.md), with three supernodes on the core | From 20.6 datagrams to 15.1, and from 361, 329, 365 to 306, 307, 304 µs of the supernodes' time |
+| Rejected: reading a busy socket every 2 ms | The supernode went from 94, 97, 100 to 92, 93, 103 µs, and a call's p99 from 51-56 to 55-69 ms |
+
+A sign-in does not read the account, so the row's flag needed a source. Reading it when the first permit is applied
+would put a disk read on every replica's log thread. A field in the challenge would tell anyone whether a user has
+blocked someone. So the flag is an input of the challenge's tag, and the replica tries both values.

@@ -36,3 +36,7 @@ makes one `nanosleep` and one `epoll_wait` ([swarm-cost.md](swarm-cost.md)).
   relays.
 - Sound goes through ALSA rather than PortAudio. The product is for Linux only, and ALSA's `file` and
   `null` devices let tests run the device code with no sound card.
+
+**No free port.** A failed bind to port 0 was repeated 100 times, a limit meant for ports that are free on
+UDP and taken on TCP. With all 19,000 ports of a namespace's range in use, `cedarline peer` failed after
+1.98 s. It now fails after 0.08 s, and names the range.
