@@ -66,6 +66,16 @@ void SocketTransport::send(const Endpoint& destination, ByteView datagram) {
   tcp_connections_->send_datagram(destination, datagram);
 }
 
+bool SocketTransport::set_udp_filter(std::span<sock_filter> program) {
+  return udp_socket_->set_filter(program);
+}
+
+double SocketTransport::measure_udp_buffer_use() const { return udp_socket_->measure_buffer_use(); }
+
+void SocketTransport::reject_connection(const Endpoint& remote, Duration accept_delay) {
+  tcp_connections_->reject_connection(remote, accept_delay);
+}
+
 void SocketTransport::deliver_datagram(TimePoint now, const ReceivedDatagram& datagram) {
   ++counters_.received_datagram_count;
   if (receiver_) {

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "runtime/event_loop.hpp"
 #include "runtime/transport_options.hpp"
+
+struct sock_filter;
 
 namespace cedarline::runtime {
 
@@ -24,6 +27,14 @@ class SocketTransport final : public Transport {
   void set_receiver(Receiver receiver) { receiver_ = std::move(receiver); }
 
   void send(const Endpoint& destination, ByteView datagram) override;
+
+  /// Replaces the UDP socket's classic BPF program. Returns false if the kernel refuses it.
+  bool set_udp_filter(std::span<sock_filter> program);
+  /// Returns the share of the UDP receive buffer that is in use.
+  double measure_udp_buffer_use() const;
+  /// Closes an accepted connection, and postpones accepting further ones by `accept_delay`, up to a
+  /// second in all.
+  void reject_connection(const Endpoint& remote, Duration accept_delay);
 
   Address get_local_address() const { return options_.address; }
   const TransportCounters& get_counters() const { return counters_; }

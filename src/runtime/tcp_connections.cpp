@@ -19,6 +19,9 @@ constexpr std::size_t read_size_max = std::size_t{16} << 10;
 constexpr int accept_batch_size_max = 32;
 /// Without a free descriptor the listener stays readable, and waiting on it would spin.
 constexpr Duration accept_retry_delay = 100ms;
+constexpr Duration accept_delay_max = 1s;
+/// Connections are accepted one at a time for this long after a rejection.
+constexpr Duration single_accept_duration = 10s;
 
 }  // namespace
 
@@ -69,8 +72,25 @@ void TcpConnections::wait_for_connections() {
   listener_watcher_->wait_until_readable([this] { accept_connections(); });
 }
 
+void TcpConnections::reject_connection(const Endpoint& remote, Duration accept_delay) {
+  const TimePoint now = read_boot_clock();
+  next_accept_time_ =
+      std::min(std::max(next_accept_time_, now) + accept_delay, now + accept_delay_max);
+  if (const auto entry = connections_.find(remote); entry != connections_.end()) {
+    close_connection(*entry->second);
+  }
+}
+
 void TcpConnections::accept_connections() {
-  for (int count = 0; count < accept_batch_size_max; ++count) {
+  const TimePoint now = read_boot_clock();
+  if (now < next_accept_time_) {
+    accept_retry_timer_.set_deadline(next_accept_time_);
+    return;
+  }
+  // A whole batch would be read before its first rejection could postpone the rest.
+  const int batch_size =
+      now < next_accept_time_ + single_accept_duration ? 1 : accept_batch_size_max;
+  for (int count = 0; count < batch_size; ++count) {
     sockaddr_in source{};
     socklen_t size = sizeof(source);
     Descriptor socket(accept4(listener_.get(), reinterpret_cast<sockaddr*>(&source), &size,

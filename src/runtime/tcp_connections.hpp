@@ -19,6 +19,7 @@ class TcpConnections {
   /// Throws std::system_error.
   void start_listening(const Address& address);
   void send_datagram(const Endpoint& destination, ByteView datagram);
+  void reject_connection(const Endpoint& remote, Duration accept_delay);
 
  private:
   struct Connection;
@@ -37,6 +38,7 @@ class TcpConnections {
   Descriptor listener_;
   std::optional<DescriptorWatcher> listener_watcher_;
   Timer accept_retry_timer_;
+  TimePoint next_accept_time_ = TimePoint::min();
   absl::flat_hash_map<Endpoint, std::shared_ptr<Connection>> connections_;
   /// The accepted connections by remote IP, the one that has been silent longest first.
   absl::flat_hash_map<std::uint32_t, std::list<Connection*>> accepted_by_ip_;

@@ -1,5 +1,8 @@
 #include "runtime/udp_socket.hpp"
 
+#include <linux/filter.h>
+#include <linux/sock_diag.h>
+
 #include <cstring>
 
 #include "base/constants.hpp"
@@ -252,6 +255,20 @@ void UdpSocket::flush_sends() {
       forget_local_ip(to_address(send_batch_->buffers[index++].address));
     }
   }
+}
+
+bool UdpSocket::set_filter(std::span<sock_filter> program) {
+  const sock_fprog filter{static_cast<std::uint16_t>(program.size()), program.data()};
+  return setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) == 0;
+}
+
+double UdpSocket::measure_buffer_use() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
+  socklen_t size = sizeof(counters);
+  if (getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size) != 0) {
+    return 0;
+  }
+  return static_cast<double>(counters[SK_MEMINFO_RMEM_ALLOC]) / counters[SK_MEMINFO_RCVBUF];
 }
 
 void UdpSocket::remember_local_ip(const Address& remote, std::uint32_t local_ip) {

@@ -19,6 +19,8 @@ class UdpSocket {
 
   Address get_local_address() const { return get_socket_address(socket_); }
   void send_datagram(const Address& destination, ByteView datagram);
+  bool set_filter(std::span<sock_filter> program);
+  double measure_buffer_use() const;
 
  private:
   struct Batch;

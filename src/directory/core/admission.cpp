@@ -17,6 +17,8 @@ constexpr Duration overcommit_duration = 1s;
 /// would not reach the client before it retransmits to another replica.
 constexpr Duration unbooked_queue_delay_max = 100ms;
 constexpr Duration booked_queue_delay_max = 200ms;
+/// The same while the socket's filter drops nearly all of those retransmissions.
+constexpr Duration filtered_queue_delay_max = 500ms;
 /// Above this delay, reading lists yields to permits and to booked sign-ins.
 constexpr Duration list_read_queue_delay_max = 200ms;
 /// When the queue persists, it yields to all sign-ins.
@@ -44,7 +46,7 @@ constexpr double drop_work = 0.1;
 
 AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& policy,
                                               const AdmissionRequest& request) {
-  const auto& [client_id, token, has_cookie, is_resume, queue_delay] = request;
+  const auto& [client_id, token, has_cookie, is_resume, is_heavily_filtered, queue_delay] = request;
   const std::optional<Slot> slot = verify_token(now, client_id, token);
   const bool is_continuation = slot && slot->is_continuation;
   const std::scoped_lock lock(mutex_);
@@ -69,6 +71,11 @@ AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& polic
     return {Verdict::refuse, slot->time - now, token};
   }
   const double work = is_resume ? resume_work : password_work;
+  if (is_heavily_filtered && queue_delay <= filtered_queue_delay_max && !is_capped(work)) {
+    estimator_.add_work(work);
+    client.admission_expiry = now + reply_deadline;
+    return {Verdict::admit};
+  }
   // A slot gives priority once.
   if (has_capacity(now, has_slot && now >= client.admission_expiry)) {
     consume_capacity(now, work);
@@ -78,7 +85,8 @@ AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& polic
   charge_overhead(now, refusal_work);
   // Only a client that is still waiting returns a cookie, so abandoned attempts book nothing.
   // A saturated replica cannot afford the second exchange, which doubles the cost of a refusal.
-  if (!has_cookie && !has_slot && !(is_resume && estimator_.is_saturated(now))) {
+  const bool is_cpu_bound = estimator_.is_saturated(now) || (last_slot_ > now && !is_capped(work));
+  if (!has_cookie && !has_slot && !(is_resume && is_cpu_bound)) {
     return {Verdict::demand_cookie};
   }
   return book_slot(now, client, work);
@@ -170,6 +178,11 @@ double Admission::limit_rate(double sign_ins_per_second) const {
   return tier_capacity_ > 0
              ? std::min(sign_ins_per_second, tier_capacity_ / state_.get_live_replica_count())
              : sign_ins_per_second;
+}
+
+bool Admission::is_capped(double work) const {
+  const double measured_rate = estimator_.get_booking_rate() / work;
+  return limit_rate(measured_rate) < measured_rate;
 }
 
 AdmissionToken Admission::issue_continuation_token(TimePoint now, std::uint64_t client_id) const {

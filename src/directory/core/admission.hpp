@@ -17,6 +17,9 @@ struct AdmissionRequest {
   bool has_cookie = false;
   /// A resume is authenticated before admission; a password request is not.
   bool is_resume = false;
+  /// The socket's filter passes so few new sign-ins that many attempts get no answer in any case.
+  /// Refusals would then only take CPU time from grants.
+  bool is_heavily_filtered = false;
   /// In the socket and before the log.
   Duration queue_delay{};
 };
@@ -81,6 +84,8 @@ class Admission {
 
   /// Lowers a measured rate of sign-ins to this replica's share of the configured capacity.
   double limit_rate(double sign_ins_per_second) const;
+  /// Returns whether the configured capacity is below the measured one.
+  bool is_capped(double work) const;
   void consume_capacity(TimePoint now, double work);
   void charge_overhead(TimePoint now, double work);
   AdmissionToken encode_token(TimePoint now, std::uint64_t client_id, const Slot& slot) const;

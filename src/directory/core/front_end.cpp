@@ -64,9 +64,10 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
     ++statistics_.drops.malformed;
     return;
   }
-  if (socket_queue_delay_ > refusal_queue_delay_max &&
-      envelope->type <= DatagramType::resume_request && envelope->header.token.tag == 0 &&
+  if ((socket_queue_delay_ > refusal_queue_delay_max || flood_state_.is_socket_nearly_full) &&
+      envelope->type != DatagramType::session_request && envelope->header.token.tag == 0 &&
       core_.admission.try_shed_request(now, policy_, socket_queue_delay_)) {
+    ++shed_count_;
     ++statistics_.expired_request_count;
     return;
   }
@@ -179,6 +180,7 @@ bool FrontEnd::try_admit(TimePoint now, const Input& input, std::uint64_t client
        .token = input.envelope.header.token,
        .has_cookie = has_valid_cookie(now, input),
        .is_resume = input.envelope.type == DatagramType::resume_request,
+       .is_heavily_filtered = flood_state_.is_heavily_filtered,
        .queue_delay = socket_queue_delay_ + core_.proposer.get_queue_delay(now)});
   switch (decision.verdict) {
     case AdmissionDecision::Verdict::admit:
@@ -225,10 +227,11 @@ void FrontEnd::answer_requests(TimePoint now, PendingRequests requests) {
   for (const PendingSessionRequest& pending : requests.session_requests) {
     session_service_.answer_request(now, pending);
   }
-  sign_in_service_.answer_sign_ins(now, std::move(requests.sign_ins));
+  // A prompt challenge lets the second step of its sign-in join the next entry.
   for (const PendingAccountRequest& pending : requests.account_requests) {
     sign_in_service_.answer_account_request(now, pending);
   }
+  sign_in_service_.answer_sign_ins(now, std::move(requests.sign_ins));
 }
 
 void FrontEnd::handle_timeout(TimePoint now) {

@@ -9,6 +9,13 @@
 
 namespace cedarline::directory {
 
+/// What a replica process knows of a flood at a front end's socket.
+struct FloodState {
+  bool is_socket_nearly_full = false;
+  /// See AdmissionRequest.
+  bool is_heavily_filtered = false;
+};
+
 /// Authenticates and admits requests, proposes their commands and answers them. It does all of a
 /// replica's cryptography, and holds no lock during the public-key work. A replica may have
 /// several, each with its own thread and transport.
@@ -26,6 +33,9 @@ class FrontEnd final : public Node {
   void answer_requests(TimePoint now, PendingRequests requests);
 
   void set_queue_delay(Duration queue_delay) { socket_queue_delay_ = queue_delay; }
+  void set_flood_state(const FloodState& state) { flood_state_ = state; }
+  /// Counts the sign-ins that were dropped because there was no time to refuse them.
+  std::uint64_t get_shed_count() const { return shed_count_; }
   const DirectoryStatistics& get_statistics() const { return statistics_; }
 
  private:
@@ -69,6 +79,8 @@ class FrontEnd final : public Node {
   /// Only without Policy::booked_retries.
   std::deque<QueuedDatagram> arrival_queue_;
   Duration socket_queue_delay_{};
+  FloodState flood_state_;
+  std::uint64_t shed_count_ = 0;
   PlaintextBuffer plaintext_buffer_{};
 };
 

@@ -1,5 +1,7 @@
 #include "directory/replica/front_end_loop.hpp"
 
+#include <pthread.h>
+
 #include <thread>
 
 #include "base/result.hpp"
@@ -14,6 +16,15 @@ constexpr std::size_t tcp_connections_max = 16'000;
 /// A wake-up costs as much CPU time as several requests, and a request waits for its batch anyway.
 /// So while datagrams arrive closer together than this, they are read only this often.
 constexpr Duration receive_interval = 2ms;
+/// Below this socket queue delay, nothing is shed.
+constexpr Duration backlog_queue_delay_min = 20ms;
+/// A fast front end's socket overflows before its delay is long enough for shedding.
+constexpr double socket_buffer_use_max = 0.75;
+constexpr Duration buffer_check_interval = 250us;
+/// Below this share, half of the attempts lose all of their eight transmissions.
+constexpr double heavily_filtered_pass_share = 1.0 / 12;
+/// A connection costs about as much as two resumes, so rejected ones take about 3% of the time.
+constexpr Duration accept_delay_per_rejection = 1ms;
 
 runtime::SocketTransport bind_transport(runtime::EventLoop& loop, const ReplicaConfig& config) {
   try {
@@ -41,8 +52,7 @@ FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const Repli
       driver_(loop_, front_end_) {
   transport_.set_receiver([&](TimePoint now, const runtime::ReceivedDatagram& datagram) {
     if (is_caught_up) {
-      front_end_.set_queue_delay(measure_queue_delay(now, datagram));
-      driver_.handle_datagram(now, datagram.source, datagram.bytes);
+      serve_datagram(now, datagram);
     } else {
       redirector_.handle_datagram(now, datagram.source, datagram.bytes);
     }
@@ -50,6 +60,56 @@ FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const Repli
       schedule_sleep(datagram.arrival_time);
     }
   });
+}
+
+void FrontEndLoop::serve_datagram(TimePoint now, const runtime::ReceivedDatagram& datagram) {
+  const bool is_udp = datagram.source.protocol == Protocol::udp;
+  const Duration queue_delay = measure_queue_delay(now, datagram);
+  const bool has_backlog = queue_delay > backlog_queue_delay_min;
+  const bool is_sampled = (has_backlog || pass_share_ < 1) && is_filterable(datagram.bytes);
+  if (is_sampled && !is_udp &&
+      (datagram.source == last_rejected_source_ || !random_.draw_bernoulli(pass_share_))) {
+    reject_connection(datagram.source);
+    return;
+  }
+  if (now >= next_buffer_check_time_) {
+    next_buffer_check_time_ = now + buffer_check_interval;
+    flood_state_.is_socket_nearly_full =
+        has_backlog && transport_.measure_udp_buffer_use() > socket_buffer_use_max;
+  }
+  const std::uint64_t shed_count = front_end_.get_shed_count();
+  front_end_.set_queue_delay(queue_delay);
+  front_end_.set_flood_state(flood_state_);
+  driver_.handle_datagram(now, datagram.source, datagram.bytes);
+  const bool was_shed = front_end_.get_shed_count() != shed_count;
+  if (is_sampled && is_udp) {
+    pass_share_controller_.record_datagram(now, datagram.arrival_time, was_shed);
+    if (was_shed && flood_state_.is_socket_nearly_full) {
+      pass_share_controller_.record_overflow(now);
+    }
+    update_filter();
+  } else if (was_shed && !is_udp) {
+    reject_connection(datagram.source);
+  }
+}
+
+// Unanswered clients fall back to TCP, and the loop gives each connection as many turns as the UDP
+// socket.
+void FrontEndLoop::reject_connection(const Endpoint& source) {
+  transport_.reject_connection(source, accept_delay_per_rejection);
+  if (!std::exchange(last_rejected_source_, source)) {
+    loop_.post([this] { last_rejected_source_.reset(); });
+  }
+}
+
+// If the kernel refuses the filter, the front end still sheds by itself.
+void FrontEndLoop::update_filter() {
+  const double pass_share = pass_share_controller_.get_pass_share();
+  if (std::exchange(pass_share_, pass_share) != pass_share) {
+    std::vector<sock_filter> program = build_sign_in_filter(pass_share);
+    flood_state_.is_heavily_filtered =
+        transport_.set_udp_filter(program) && pass_share < heavily_filtered_pass_share;
+  }
 }
 
 // TCP has no arrival times. Taking its delay for 0 would hide an overload from the admission.
@@ -78,6 +138,7 @@ void FrontEndLoop::schedule_sleep(TimePoint arrival_time) {
 }
 
 void FrontEndLoop::run_until_stopped(const std::stop_token& stop_token) {
+  pthread_setname_np(pthread_self(), "front-end");
   const std::stop_callback stop_loop(stop_token, [this] { loop_.stop(); });
   loop_.run();
 }
@@ -95,6 +156,8 @@ void FrontEndLoop::post_answers(PendingRequests requests) {
 void FrontEndLoop::post_refresh(const Policy& policy) {
   loop_.post([this, policy] {
     policy_ = policy;
+    pass_share_controller_.relax_filter(runtime::read_boot_clock());
+    update_filter();
     statistics_.store(front_end_.get_statistics());
   });
 }

@@ -7,6 +7,7 @@
 #include "directory/core/front_end.hpp"
 #include "directory/replica/redirector.hpp"
 #include "directory/replica/service_state.hpp"
+#include "directory/replica/sign_in_filter.hpp"
 #include "runtime/loop_thread.hpp"
 #include "runtime/node_driver.hpp"
 
@@ -31,6 +32,9 @@ class FrontEndLoop {
   DirectoryStatistics get_statistics() const { return statistics_.load(); }
 
  private:
+  void serve_datagram(TimePoint now, const runtime::ReceivedDatagram& datagram);
+  void reject_connection(const Endpoint& source);
+  void update_filter();
   Duration measure_queue_delay(TimePoint now, const runtime::ReceivedDatagram& datagram);
   void schedule_sleep(TimePoint arrival_time);
 
@@ -42,6 +46,13 @@ class FrontEndLoop {
   FrontEnd front_end_;
   runtime::NodeDriver driver_;
   Guarded<DirectoryStatistics> statistics_;
+  PassShareController pass_share_controller_;
+  /// Of the socket's filter.
+  double pass_share_ = 1;
+  FloodState flood_state_;
+  /// Its remaining requests are still delivered, but cannot be answered.
+  std::optional<Endpoint> last_rejected_source_;
+  TimePoint next_buffer_check_time_;
   TimePoint last_arrival_time_;
   /// When the datagrams that are now in the UDP socket will have been read, by estimate.
   TimePoint backlog_end_time_;

@@ -1,0 +1,1 @@
+cedarline_add_test(directory_replica_test cedarline_replica)
