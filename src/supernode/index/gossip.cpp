@@ -145,12 +145,13 @@ bool Gossip::continue_pass(TimePoint now, Neighbor& neighbor) {
   return true;
 }
 
-bool Gossip::send_next(TimePoint now) {
+bool Gossip::send_next(TimePoint now, bool includes_background_transfers) {
   for (std::size_t count = 0; count < neighbors_.size(); ++count) {
     Neighbor& neighbor = neighbors_[++turn_ % neighbors_.size()];
     while (neighbor.is_pass_urgent && continue_pass(now, neighbor)) {
     }
-    if (neighbor.stream.get_ready_time() > now) {
+    if (neighbor.stream.get_ready_time() > now ||
+        (neighbor.is_background_transfer && !includes_background_transfers)) {
       continue;
     }
     if (auto request = neighbor.stream.take_request(now, records_)) {
@@ -174,7 +175,10 @@ void Gossip::handle_response(TimePoint now, std::uint64_t id, bool is_offer,
     return;
   }
   if (response != nullptr) {
-    neighbor->is_pass_urgent = is_offer ? response->is_loading() : neighbor->is_pass_urgent;
+    if (is_offer) {
+      neighbor->is_pass_urgent = response->is_loading();
+      neighbor->is_background_transfer = response->is_background_transfer();
+    }
     neighbor->stream.handle_response(is_offer, *response);
   } else {
     membership_.report_failure(now, neighbor->lease);

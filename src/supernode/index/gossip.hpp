@@ -32,7 +32,7 @@ class Gossip {
   bool continue_passes(TimePoint now);
 
   /// Serves the next neighbor in turn with one request. Returns false if none is ready.
-  bool send_next(TimePoint now);
+  bool send_next(TimePoint now, bool includes_background_transfers);
 
  private:
   struct Neighbor {
@@ -45,6 +45,7 @@ class Gossip {
     /// Transferred records that arrived after the pass had covered their positions.
     std::vector<UserId> transferred_users;
     bool is_pass_urgent = false;
+    bool is_background_transfer = false;
     /// It gets one pass and no changes, and does not count toward neighbors_max.
     bool is_temporary = false;
     ReplicationStream stream;

@@ -22,6 +22,11 @@ static_assert(unused_record_timeout / garbage_collection_interval < 1 << unused_
 /// A sweep reads every record, so a large table is swept less often.
 constexpr Duration sweep_interval_per_record = 8ms;
 
+/// By then every supernode has followed a split, and publishes to the new groups.
+constexpr Duration split_settling_duration = 10s;
+/// Fewer records of other groups cost little memory, and wait for unused_record_timeout.
+constexpr std::size_t foreign_records_min = 2048;
+
 /// Fewer pollers reach a loading member by chance, and soon leave it.
 constexpr std::size_t urgent_poller_count_min = 4;
 
@@ -107,6 +112,7 @@ pb::Response GroupReplica::handle_offer(TimePoint now, const Address& sender,
   response.set_is_loading(load_.is_loading(now) && now < urgency_end_time_);
   const bool is_transfer =
       load_.is_loading(now) && unknown_count >= LoadTracker::transfer_offer_size_min;
+  response.set_is_background_transfer(is_transfer && !response.is_loading());
   for (std::uint32_t index = 0; index < offered.size(); ++index) {
     const auto& [user, version] = offered[index];
     const Version held = resolve_conflict(now, offered[index], held_versions[index]);
@@ -287,6 +293,7 @@ void GroupReplica::collect_garbage(TimePoint now) {
     gossip_.restart_passes();
   }
   store_.expire_replaced_records(now);
+  erase_foreign_records(now);
   const Duration sweep_interval =
       std::clamp<Duration>(sweep_interval_per_record * get_record_count(),
                            garbage_collection_interval, unused_record_timeout);
@@ -294,6 +301,17 @@ void GroupReplica::collect_garbage(TimePoint now) {
     sweep_time_ = now;
     erase_unused_records(now, sweep_interval);
   }
+}
+
+void GroupReplica::erase_foreign_records(TimePoint now) {
+  if (get_record_count() < gossip_.get_record_count() + foreign_records_min ||
+      now < membership_.get_depth_change_time() + split_settling_duration) {
+    return;
+  }
+  store_.get_records().erase_entries_if([&](const RecordEntry& entry) {
+    const UserId user = entry.record->get_user();
+    return !membership_.is_hosted(now, user) && !feed_.has_subscriber(user);
+  });
 }
 
 void GroupReplica::erase_unused_records(TimePoint now, Duration sweep_interval) {

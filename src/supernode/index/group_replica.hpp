@@ -52,6 +52,8 @@ class GroupReplica final : private Feed::Owner {
   void report_forgery(TimePoint now, UserId user);
   void store_entry(TimePoint now, RecordEntry entry, const Address& source);
   void notify_replaced_session(TimePoint now, const crypto::Ticket& ticket);
+  /// Erases the unwatched records that a split has left behind, if they are many.
+  void erase_foreign_records(TimePoint now);
   void erase_unused_records(TimePoint now, Duration sweep_interval);
 
   overlay::Context& context_;

@@ -19,11 +19,16 @@ constexpr Rate candidate_rate{.units_per_second = 20, .burst_units = 100};
 constexpr Duration exclusion_duration = 30s;
 /// Members often die together, and parallel pings find them within one timeout.
 constexpr std::size_t failure_ping_count = 16;
+/// Until this share of the sessions has failed within exclusion_duration, a failure is isolated.
+/// It is four times the share in a pool that replaces a third of its supernodes in 20 minutes.
+constexpr double correlated_failure_share_min = 1.0 / 32;
 constexpr Rate failure_ping_rate{.units_per_second = 20, .burst_units = 2 * failure_ping_count};
 /// Several poll cycles of a group's changes, unless most of the pool restarts at once.
 constexpr std::size_t roster_changes_max = 16;
 /// A member sheds the pollers beyond this multiple of its even share.
 constexpr double poller_share_max = 3;
+/// Outside a storm, also those this far above its share. Their responses take about 25 kbit/s.
+constexpr double surplus_pollers_max = 160;
 /// Few enough that their whole subscriptions are sent in a few seconds.
 constexpr double stream_limit_min = 48;
 /// Until then the view is incomplete, so it does not limit the depth.
@@ -43,12 +48,15 @@ constexpr double high_churn_count_min = 3;
 template <typename Fields>
 std::vector<Lease> read_roster(const Fields& fields, Group group) {
   std::vector<Lease> roster;
+  roster.reserve(fields.size());
   for (const auto field : fields) {
     if (Lease{field} != Lease{} && group.contains(get_lease_position(Lease{field}))) {
       roster.push_back(Lease{field});
     }
   }
-  std::ranges::stable_sort(roster, {}, get_lease_position);
+  if (!std::ranges::is_sorted(roster, {}, get_lease_position)) {
+    std::ranges::stable_sort(roster, {}, get_lease_position);
+  }
   roster.erase(std::ranges::unique(roster, {}, get_lease_position).begin(), roster.end());
   return roster;
 }
@@ -75,7 +83,8 @@ Membership::Membership(TimePoint now, overlay::Context& context, overlay::Supern
       start_time_(now),
       view_(context.record_pool, compute_depth_min(host.get_supernode_count())),
       discovery_time_(now),
-      depth_supported_time_(now) {
+      depth_supported_time_(now),
+      depth_change_time_(now) {
   add_member(now, own_lease_);
 }
 
@@ -258,7 +267,9 @@ void Membership::apply_roster_changes(TimePoint now, Group group, const pb::Resp
   std::vector<Lease> leases = view_.list_leases(group);
   for (const std::uint64_t field : response.roster_changes()) {
     if (std::erase(leases, Lease{field}) == 0) {
-      leases.push_back(Lease{field});
+      leases.insert(std::ranges::upper_bound(leases, get_lease_position(Lease{field}), {},
+                                             get_lease_position),
+                    Lease{field});
     }
   }
   const std::vector<Lease> roster = read_roster(leases, group);
@@ -273,7 +284,10 @@ void Membership::apply_roster_changes(TimePoint now, Group group, const pb::Resp
 double Membership::compute_shedding_probability(std::size_t stream_count) const {
   const std::size_t group_size = view_.get_roster(own_position_).leases.size();
   const double even_share = static_cast<double>(view_.size()) / static_cast<double>(group_size);
-  const double limit = std::max(poller_share_max * even_share, stream_limit_min);
+  double limit = std::max(poller_share_max * even_share, stream_limit_min);
+  if (compute_churn_level() <= 1) {
+    limit = std::min(limit, even_share + surplus_pollers_max);
+  }
   // Half of the excess, because a poller that is shed is counted for another cycle.
   return (1 - limit / std::max(static_cast<double>(stream_count), limit)) / 2;
 }
@@ -304,6 +318,10 @@ void Membership::report_failure(TimePoint now, Lease member) {
   const Group group = get_group(get_lease_position(member));
   exclusion_end_times_[member] = now + exclusion_duration;
   send_ping(now, get_address(member), group);
+  if (static_cast<double>(exclusion_end_times_.size()) <
+      correlated_failure_share_min * (1U << get_depth())) {
+    return;
+  }
   std::vector<Lease> others = list_selectable(now, group);
   std::ranges::shuffle(others, context_.random);
   for (const Lease other : others | std::views::take(failure_ping_count)) {
@@ -403,7 +421,11 @@ void Membership::update_depth(TimePoint now) {
   } else if (now - depth_supported_time_ < merge_delay) {
     highest = std::max(highest, get_depth());
   }
-  view_.set_depth(std::clamp(majority_depth, lowest, highest));
+  if (const std::uint32_t depth = std::clamp(majority_depth, lowest, highest);
+      depth != get_depth()) {
+    view_.set_depth(depth);
+    depth_change_time_ = now;
+  }
 }
 
 }  // namespace cedarline::presence

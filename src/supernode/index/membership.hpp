@@ -31,13 +31,15 @@ class Membership {
   /// Reads the summary that `member` returned to a poll for `group`.
   void handle_summary(TimePoint now, Lease member, Group group, const pb::Response& response);
 
-  /// Excludes `member` from selection for a while, and checks it and others of its group.
+  /// Excludes `member` from selection for a while, and pings it. If many have failed, it also
+  /// pings others of its group.
   void report_failure(TimePoint now, Lease member);
   /// Pings `address` if it is in the view.
   void verify_member(TimePoint now, const Address& address);
 
   Lease get_own_lease() const { return own_lease_; }
   std::uint32_t get_depth() const { return view_.get_depth(); }
+  TimePoint get_depth_change_time() const { return depth_change_time_; }
   std::size_t get_member_count() const { return view_.size(); }
   Group get_group(Position position) const { return Group::from_position(position, get_depth()); }
   Group get_own_group() const { return get_group(own_position_); }
@@ -103,6 +105,7 @@ class Membership {
   TimePoint discovery_time_;
   /// When the view was last large enough for the depth.
   TimePoint depth_supported_time_;
+  TimePoint depth_change_time_;
   std::array<std::uint32_t, depth_max + 1> depth_votes_{};
 };
 

@@ -3,6 +3,7 @@
 #include "base/prefetch.hpp"
 #include "link/uplink_scheduler.hpp"
 #include "supernode/index/client_service.hpp"
+#include "supernode/index/fair_scheduler.hpp"
 #include "supernode/index/group_replica.hpp"
 
 namespace cedarline::supernode {
@@ -76,38 +77,49 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
                                            : clients.handle_request(now, message, request);
   }
 
-  /// Serves the four kinds of bulk traffic in turn, so each gets a quarter of a scarce budget.
+  /// Serves the four kinds of bulk traffic, so that each can get a quarter of a scarce budget.
   void send_pending(TimePoint now) override {
-    constexpr int source_count = 4;
     constexpr Duration cpu_shortage_delay = 20ms;
-    int idle_count = 0;
-    while (idle_count < source_count) {
+    for (bool has_work = true; has_work;) {
       if (messenger.deliver_loopback_request(now)) {
-        idle_count = 0;
-      } else if (context.uplink != nullptr && context.uplink->has_backlog(TrafficClass::presence)) {
+        continue;
+      }
+      if (context.uplink != nullptr && context.uplink->has_backlog(TrafficClass::presence)) {
         send_time = context.uplink->poll_timeout();
         return;
-      } else if (host.should_defer_presence(now)) {
+      }
+      if (host.should_defer_presence(now)) {
         send_time = now + cpu_shortage_delay;
         return;
-      } else if (budget.is_available(now)) {
-        source_index = (source_index + 1) % source_count;
-        idle_count = send_from_source(now) ? 0 : idle_count + 1;
-        // Outside a storm, table transfers use only spare budget, and never raise the rate.
-        if (idle_count == source_count) {
-          budget.record_idle();
-          idle_count = replica.get_gossip().continue_passes(now) ? 0 : idle_count;
-        }
-      } else {
+      }
+      if (!budget.is_available(now)) {
         budget.record_backlog(now);
         send_time = budget.get_refill_time();
         return;
       }
+      has_work = send_urgent(now) || send_background(now);
     }
     send_time = clients.get_sessions().poll_timeout();
   }
 
-  bool send_from_source(TimePoint now) {
+  bool send_urgent(TimePoint now) {
+    return scheduler.serve_next([&](std::size_t source_index) {
+      const std::uint64_t previous_size = budget.get_charged_size();
+      return send_from_source(now, source_index)
+                 ? std::optional(budget.get_charged_size() - previous_size)
+                 : std::nullopt;
+    });
+  }
+
+  /// Outside a storm, table transfers use only spare budget, and never raise the rate.
+  bool send_background(TimePoint now) {
+    budget.record_idle();
+    presence::Gossip& gossip = replica.get_gossip();
+    return gossip.send_next(now, /*includes_background_transfers=*/true) ||
+           gossip.continue_passes(now);
+  }
+
+  bool send_from_source(TimePoint now, std::size_t source_index) {
     switch (source_index) {
       case 0:
         return clients.get_sessions().send_next(now);
@@ -115,7 +127,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
         if (budget.is_raised()) {
           replica.get_gossip().continue_passes(now);
         }
-        return replica.get_gossip().send_next(now);
+        return replica.get_gossip().send_next(now, budget.is_raised());
       case 2:
         return replica.get_feed().send_next(now);
       default:
@@ -151,7 +163,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
   TimePoint maintenance_time;
   TimePoint garbage_collection_time;
   TimePoint send_time = no_deadline;
-  int source_index = 0;
+  presence::FairScheduler<4> scheduler;
 };
 
 PresenceIndex::PresenceIndex(overlay::Context& context, overlay::SupernodeHost& host)

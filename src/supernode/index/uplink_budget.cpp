@@ -44,6 +44,7 @@ void UplinkBudget::update_rate(TimePoint now, double churn_level) {
 }
 
 void UplinkBudget::charge_datagram(TimePoint now, std::size_t payload_size) {
+  charged_size_ += payload_size + datagram_overhead;
   const auto bit_count = static_cast<double>(8 * (payload_size + datagram_overhead));
   paid_time_ = std::min(std::max(paid_time_, now) + from_seconds(bit_count / (1000 * rate_kbps_)),
                         now + debt_max);

@@ -22,6 +22,7 @@ class UplinkBudget {
   double get_rate_kbps() const { return rate_kbps_; }
 
   void charge_datagram(TimePoint now, std::size_t payload_size);
+  std::uint64_t get_charged_size() const { return charged_size_; }
   /// Returns whether bulk traffic may be sent. Pings, lookups and responses do not wait.
   bool is_available(TimePoint now) const { return paid_time_ <= now + get_burst_duration(); }
   /// Records that bulk traffic has to wait.
@@ -37,6 +38,8 @@ class UplinkBudget {
   double uplink_kbps_;
   double rate_kbps_;
   bool is_raised_ = false;
+  /// Of all datagrams so far, in bytes.
+  std::uint64_t charged_size_ = 0;
   /// When everything sent so far has been paid for.
   TimePoint paid_time_ = TimePoint::min();
   TimePoint backlog_start_time_ = TimePoint::min();
