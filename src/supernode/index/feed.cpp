@@ -9,6 +9,8 @@ static_assert(2 * streams_max <= UINT16_MAX);
 /// Thirty times the mean, in about 4 MiB.
 constexpr std::size_t subscriptions_max = 300'000;
 constexpr Duration stream_idle_timeout = 3 * poll_cycle_max;
+/// With more closed streams, their memory is worth a scan of all subscriptions.
+constexpr std::size_t open_streams_per_closed_min = 8;
 /// A shorter queue costs less to send than a new subscription, so it is no backlog.
 constexpr std::size_t backlog_size_min = 8;
 constexpr std::size_t subscribed_users_per_update = 16;
@@ -24,12 +26,12 @@ pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link, const pb::
   }
   const auto entry = indexes_.find(stream);
   const bool is_new_request =
-      entry != indexes_.end() && request.sequence() == subscribers_[entry->second].next_sequence;
+      entry != indexes_.end() && request.sequence() == subscribers_[entry->second]->next_sequence;
   if (entry == indexes_.end() || !apply_changes(now, entry->second, request)) {
     close_stream(stream);
     return make_refusal();
   }
-  Subscriber& subscriber = subscribers_[entry->second];
+  Subscriber& subscriber = *subscribers_[entry->second];
   subscriber.link = link;
   subscriber.request_time = now;
   subscriber.updates.set_client(client);
@@ -69,19 +71,20 @@ bool Feed::take_updates(Subscriber& subscriber, pb::Updates& updates) {
 
 void Feed::open_stream(TimePoint now, StreamId stream) {
   if (closed_indexes_.size() >= streams_max) {
-    erase_closed_subscriptions(now);
+    collect_garbage(now);
   }
   if (free_indexes_.empty()) {
     free_indexes_.push_back(static_cast<SubscriberIndex>(subscribers_.size()));
     subscribers_.emplace_back();
   }
   indexes_[stream] = free_indexes_.back();
-  subscribers_[free_indexes_.back()].stream = stream;
+  subscribers_[free_indexes_.back()] =
+      std::make_unique<Subscriber>(Subscriber{.stream = stream, .generation = ++last_generation_});
   free_indexes_.pop_back();
 }
 
 bool Feed::apply_changes(TimePoint now, SubscriberIndex index, const pb::Subscribe& request) {
-  Subscriber& subscriber = subscribers_[index];
+  Subscriber& subscriber = *subscribers_[index];
   if (request.sequence() != subscriber.next_sequence) {
     return request.sequence() < subscriber.next_sequence;  // A retransmission.
   }
@@ -125,21 +128,20 @@ bool Feed::apply_changes(TimePoint now, SubscriberIndex index, const pb::Subscri
 
 void Feed::set_link(StreamId stream, link::LinkId link) {
   if (const auto entry = indexes_.find(stream); entry != indexes_.end()) {
-    subscribers_[entry->second].link = link;
+    subscribers_[entry->second]->link = link;
   }
 }
 
 void Feed::close_stream(StreamId stream) {
   if (const auto entry = indexes_.extract(stream)) {
-    Subscriber& subscriber = subscribers_[entry.mapped()];
-    subscriber = {.generation = static_cast<std::uint16_t>(subscriber.generation + 1)};
+    subscribers_[entry.mapped()].reset();
     closed_indexes_.push_back(entry.mapped());
   }
 }
 
 std::size_t Feed::count_streams_active_since(TimePoint time) const {
-  return std::ranges::count_if(subscribers_, [time](const Subscriber& subscriber) {
-    return subscriber.stream != StreamId{} && subscriber.request_time >= time;
+  return std::ranges::count_if(subscribers_, [time](const auto& subscriber) {
+    return subscriber && subscriber->request_time >= time;
   });
 }
 
@@ -148,26 +150,26 @@ Duration Feed::get_backlog_duration(StreamId stream) const {
   if (entry == indexes_.end()) {
     return {};
   }
-  const Subscriber& subscriber = subscribers_[entry->second];
+  const Subscriber& subscriber = *subscribers_[entry->second];
   return subscriber.request_time - subscriber.backlog_start_time;
 }
 
 void Feed::mark_changed(UserId user, const Version& previous_version) {
   for (const SubscriptionEntry& entry : subscriptions_.find_entries(user)) {
-    if (Subscriber& subscriber = subscribers_[entry.subscriber]; subscriber.stream != StreamId{}) {
-      subscriber.updates.mark_changed(user, previous_version);
+    if (const auto& subscriber = subscribers_[entry.subscriber]) {
+      subscriber->updates.mark_changed(user, previous_version);
       schedule_subscriber(entry.subscriber);
     }
   }
 }
 
 Feed::Subscriber* Feed::find_subscriber(SubscriberId id) {
-  Subscriber& subscriber = subscribers_[id.index];
-  return subscriber.generation == id.generation ? &subscriber : nullptr;
+  Subscriber* subscriber = subscribers_[id.index].get();
+  return subscriber != nullptr && subscriber->generation == id.generation ? subscriber : nullptr;
 }
 
 void Feed::schedule_subscriber(SubscriberIndex index) {
-  Subscriber& subscriber = subscribers_[index];
+  Subscriber& subscriber = *subscribers_[index];
   if (!subscriber.is_queued && (subscriber.is_released || !options_.is_polled) &&
       subscriber.updates.can_send()) {
     subscriber.is_queued = true;
@@ -213,18 +215,22 @@ void Feed::handle_batch_response(TimePoint now, SubscriberId id, const pb::Respo
   schedule_subscriber(id.index);
 }
 
-void Feed::collect_garbage(TimePoint now) {
-  for (const Subscriber& subscriber : subscribers_) {
-    if (options_.is_polled && now - subscriber.request_time > stream_idle_timeout) {
-      close_stream(subscriber.stream);
+void Feed::expire_streams(TimePoint now) {
+  for (const auto& subscriber : subscribers_) {
+    if (subscriber && now - subscriber->request_time > stream_idle_timeout) {
+      close_stream(subscriber->stream);
     }
   }
-  if (!closed_indexes_.empty()) {
-    erase_closed_subscriptions(now);
+  if (closed_indexes_.size() * open_streams_per_closed_min > indexes_.size()) {
+    collect_garbage(now);
   }
 }
 
-void Feed::erase_closed_subscriptions(TimePoint now) {
+void Feed::collect_garbage(TimePoint now) {
+  if (closed_indexes_.empty()) {
+    return;
+  }
+  indexes_.rehash(0);
   std::vector<bool> is_closed(subscribers_.size());
   for (const SubscriberIndex index : std::exchange(closed_indexes_, {})) {
     is_closed[index] = true;

@@ -27,7 +27,7 @@ class Feed {
 
   struct Options {
     link::Channel destination{};
-    /// If set, updates wait for the subscriber's next request, and a silent subscriber expires.
+    /// If set, updates wait for the subscriber's next request.
     bool is_polled = false;
     std::size_t stream_users_max = 0;
   };
@@ -54,7 +54,9 @@ class Feed {
   /// Serves the next subscriber in turn with one batch. Returns false if none is ready.
   bool send_next(TimePoint now);
 
-  /// Closes expired streams, and erases the subscriptions of closed ones.
+  /// Closes expired streams. If many are closed, it also calls collect_garbage.
+  void expire_streams(TimePoint now);
+  /// Erases the subscriptions of closed streams, in time proportional to all subscriptions.
   void collect_garbage(TimePoint now);
 
  private:
@@ -64,7 +66,7 @@ class Feed {
   /// Identifies a subscriber even after its index has been reused.
   struct SubscriberId {
     SubscriberIndex index = 0;
-    std::uint16_t generation = 0;
+    std::uint32_t generation = 0;
   };
 
   struct SubscriptionEntry {
@@ -73,13 +75,13 @@ class Feed {
   };
 
   struct Subscriber {
-    StreamId stream{};  ///< 0 once closed.
-    std::uint16_t generation = 0;
-    bool is_released = false;
-    bool is_queued = false;
+    StreamId stream{};
+    std::uint32_t generation = 0;
     link::LinkId link{};
     std::uint32_t next_sequence = 0;
-    std::uint32_t user_count = 0;
+    std::uint32_t user_count : 30 = 0;
+    bool is_released : 1 = false;
+    bool is_queued : 1 = false;
     TimePoint request_time;
     /// Of the last request that found no backlog.
     TimePoint backlog_start_time;
@@ -94,13 +96,14 @@ class Feed {
   bool take_updates(Subscriber& subscriber, pb::Updates& updates);
   void schedule_subscriber(SubscriberIndex index);
   void open_stream(TimePoint now, StreamId stream);
-  void erase_closed_subscriptions(TimePoint now);
   void handle_batch_response(TimePoint now, SubscriberId id, const pb::Response* response);
 
   Messenger& messenger_;
   Owner& owner_;
   Options options_;
-  std::deque<Subscriber> subscribers_;
+  /// Null once closed.
+  std::vector<std::unique_ptr<Subscriber>> subscribers_;
+  std::uint32_t last_generation_ = 0;
   absl::flat_hash_map<StreamId, SubscriberIndex> indexes_;
   /// A closed index becomes free once its subscriptions have been erased.
   std::vector<SubscriberIndex> closed_indexes_;

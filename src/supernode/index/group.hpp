@@ -20,6 +20,7 @@ inline constexpr std::uint32_t depth_max = 11;
 inline constexpr std::size_t small_group_size = 16;
 
 inline constexpr Duration maintenance_interval = 250ms;
+inline constexpr Duration expiry_interval = 5s;
 inline constexpr Duration garbage_collection_interval = 30s;
 
 /// Periodic work that is due at such times shares one wake-up.

@@ -283,6 +283,15 @@ void GroupReplica::notify_replaced_session(TimePoint now, const crypto::Ticket& 
   }
 }
 
+void GroupReplica::expire_state(TimePoint now) {
+  feed_.expire_streams(now);
+  erase_foreign_records(now);
+  // The repair in collect_garbage needs the replaced records.
+  if (!needs_repair_pass_) {
+    store_.expire_replaced_records(now);
+  }
+}
+
 void GroupReplica::collect_garbage(TimePoint now) {
   feed_.collect_garbage(now);
   requested_records_ = {};
@@ -293,7 +302,6 @@ void GroupReplica::collect_garbage(TimePoint now) {
     gossip_.restart_passes();
   }
   store_.expire_replaced_records(now);
-  erase_foreign_records(now);
   const Duration sweep_interval =
       std::clamp<Duration>(sweep_interval_per_record * get_record_count(),
                            garbage_collection_interval, unused_record_timeout);
@@ -305,9 +313,11 @@ void GroupReplica::collect_garbage(TimePoint now) {
 
 void GroupReplica::erase_foreign_records(TimePoint now) {
   if (get_record_count() < gossip_.get_record_count() + foreign_records_min ||
-      now < membership_.get_depth_change_time() + split_settling_duration) {
+      now < membership_.get_depth_change_time() + split_settling_duration ||
+      now < foreign_sweep_time_ + garbage_collection_interval) {
     return;
   }
+  foreign_sweep_time_ = now;
   store_.get_records().erase_entries_if([&](const RecordEntry& entry) {
     const UserId user = entry.record->get_user();
     return !membership_.is_hosted(now, user) && !feed_.has_subscriber(user);

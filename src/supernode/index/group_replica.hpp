@@ -22,6 +22,8 @@ class GroupReplica final : private Feed::Owner {
   void handle_detachments(TimePoint now, const Address& sender, const pb::VersionList& sessions);
   pb::Response handle_lookup(TimePoint now, UserId user);
   void handle_forgery_alert(TimePoint now, const Address& sender, UserId user);
+  /// Call it once in each expiry_interval.
+  void expire_state(TimePoint now);
   /// Call it once in each garbage_collection_interval.
   void collect_garbage(TimePoint now);
 
@@ -70,6 +72,7 @@ class GroupReplica final : private Feed::Owner {
   /// Until then no verification is deferred.
   TimePoint alert_end_time_ = TimePoint::min();
   TimePoint sweep_time_;
+  TimePoint foreign_sweep_time_ = TimePoint::min();
   TimePoint last_poll_time_;
   TimePoint poller_count_time_ = TimePoint::min();
   /// Until then, pollers have lately found no member that has loaded the group.

@@ -145,6 +145,10 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
       clients.run_maintenance(now);
       replica.get_gossip().update_neighbors(now);
     }
+    if (now >= expiry_time) {
+      expiry_time = now + presence::expiry_interval;
+      replica.expire_state(now);
+    }
     if (now >= garbage_collection_time) {
       garbage_collection_time = now + garbage_collection_interval;
       replica.collect_garbage(now);
@@ -162,6 +166,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
   presence::ClientService clients;
   TimePoint maintenance_time;
   TimePoint garbage_collection_time;
+  TimePoint expiry_time = TimePoint::min();
   TimePoint send_time = no_deadline;
   presence::FairScheduler<4> scheduler;
 };
