@@ -7,6 +7,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/scenario_arguments.hpp"
+#include "harness/heap/slab_heap.hpp"
 #include "harness/report/evaluation.hpp"
 #include "harness/simulator/fault_search.hpp"
 #include "harness/simulator/simulation.hpp"
@@ -71,6 +72,7 @@ void write_resources(const std::filesystem::path& output_directory,
 int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments& arguments) {
   // Each event touches a different host, so with 4 KiB pages most cache misses also miss the TLB.
   mi_option_enable(mi_option_large_os_pages);
+  harness::enable_slab_heap();
   harness::SimulationOptions options = harness::get_default_simulation_options(
       scenario, arguments.scenario.get_workload_options(scenario));
   options.thread_count = arguments.thread_count.value_or(options.thread_count);

@@ -7,11 +7,31 @@
 
 #include <malloc.h>
 
+#include "harness/heap/slab_heap.hpp"
+
 namespace cedarline::harness {
 namespace {
 
 [[gnu::tls_model("initial-exec")]] thread_local BlockCache* thread_cache = nullptr;
 [[gnu::tls_model("initial-exec")]] thread_local std::int64_t* thread_byte_count = nullptr;
+
+[[maybe_unused]] void* allocate_block(std::size_t size) {
+  void* block = allocate_slab_block(size);
+  return block != nullptr ? block : std::malloc(size);
+}
+
+void free_block(void* block) {
+  if (is_slab_block(block)) {
+    free_slab_block(block);
+  } else {
+    std::free(block);
+  }
+}
+
+[[maybe_unused]] std::int64_t get_block_size(void* block) {
+  return static_cast<std::int64_t>(is_slab_block(block) ? get_slab_block_size(block)
+                                                        : malloc_usable_size(block));
+}
 
 }  // namespace
 
@@ -21,7 +41,7 @@ BlockCache::~BlockCache() {
   thread_cache = nullptr;
   for (const Stack& stack : stacks_) {
     for (void* block : std::span(stack.blocks).first(stack.count)) {
-      std::free(block);
+      free_block(block);
     }
   }
 }
@@ -53,16 +73,15 @@ HeapAccountingScope::~HeapAccountingScope() { thread_byte_count = enclosing_byte
 
 #ifndef ABSL_HAVE_ADDRESS_SANITIZER
 
-using cedarline::harness::thread_byte_count;
-using cedarline::harness::thread_cache;
+using namespace cedarline::harness;
 
 void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
   void* block = thread_cache == nullptr ? nullptr : thread_cache->take_block(size);
   if (block == nullptr) {
-    block = std::malloc(size);
+    block = allocate_block(size);
   }
   if (thread_byte_count != nullptr) {
-    *thread_byte_count += static_cast<std::int64_t>(malloc_usable_size(block));
+    *thread_byte_count += get_block_size(block);
   }
   return block;
 }
@@ -77,10 +96,10 @@ void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
 // `size` is 0 if the caller does not know it.
 void operator delete(void* block, std::size_t size) noexcept {
   if (thread_byte_count != nullptr) {
-    *thread_byte_count -= static_cast<std::int64_t>(malloc_usable_size(block));
+    *thread_byte_count -= get_block_size(block);
   }
   if (thread_cache == nullptr || !thread_cache->try_add_block(block, size)) {
-    std::free(block);
+    free_block(block);
   }
 }
 

@@ -1,5 +1,5 @@
-// Two optional layers, for one thread each, between operator new and malloc. A program that links
-// this library gets its operator new and delete.
+// Two optional layers, for one thread each, between operator new and the allocator: the slab heap
+// if it is enabled, or malloc. A program that links this library gets its operator new and delete.
 #pragma once
 
 #include <array>
@@ -31,7 +31,7 @@ class BlockCache {
   bool try_add_block(void* block, std::size_t size);
 
  private:
-  /// The usable size of every block of malloc is a multiple of this.
+  /// The usable size of every block of either allocator is a multiple of this.
   static constexpr std::size_t size_step = 8;
   static constexpr std::size_t size_max = 1280;
 
