@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/pointee_key.hpp"
 #include "base/prefetch.hpp"
 
 namespace cedarline::link {
@@ -14,34 +15,22 @@ constexpr std::size_t unindexed_links_max = 12;
 /// Indexes are rebuilt when they have this many slots for each link.
 constexpr std::size_t slots_per_link_max = 3;
 
-Address get_remote_address(const Link* link) { return link->remote.address; }
+Address get_remote_address(const Link& link) { return link.remote.address; }
 
-/// Hashes and compares links by `Projection`, so that a table's slot holds only the pointer.
-template <auto Projection>
-struct LinkKey {
-  using is_transparent = void;
-  using Key = std::decay_t<std::invoke_result_t<decltype(Projection), Link*>>;
+template <auto Projection, typename Pointer = Link*>
+using LinkIndex =
+    absl::flat_hash_set<Pointer, PointeeKey<Link, Projection>, PointeeKey<Link, Projection>>;
 
-  static Key get_key(const Link* link) { return std::invoke(Projection, link); }
-  static Key get_key(const Key& key) { return key; }
-  static Key get_key(const PrefetchKey<Key>& key) { return key.key; }
-  std::size_t operator()(const auto& value) const { return absl::Hash<Key>()(get_key(value)); }
-  bool operator()(const auto& first, const auto& second) const {
-    return get_key(first) == get_key(second);
+void shrink_if_sparse(auto& index) {
+  if (index.capacity() > slots_per_link_max * index.size()) {
+    index.rehash(0);
   }
-  bool operator()(Link* const& link, const PrefetchKey<Key>& /*key*/) const {
-    prefetch_object(link);
-    return true;
-  }
-};
-
-template <auto Projection>
-using LinkIndex = absl::flat_hash_set<Link*, LinkKey<Projection>, LinkKey<Projection>>;
+}
 
 }  // namespace
 
 struct LinkSet::Indexes {
-  LinkIndex<&Link::id> by_id;
+  LinkIndex<&Link::id, std::unique_ptr<Link>> by_id;
   LinkIndex<get_remote_address> initiated_by_address;
   LinkIndex<&Link::connection_id> initiated;
   LinkIndex<&Link::connection_id> accepted;
@@ -50,59 +39,71 @@ struct LinkSet::Indexes {
 LinkSet::LinkSet() = default;
 LinkSet::~LinkSet() = default;
 
-void LinkSet::index_link(Link& link) {
-  indexes_->by_id.insert(&link);
-  if (!link.is_initiator) {
-    indexes_->accepted.insert(&link);
+void LinkSet::index_link(std::unique_ptr<Link> owned_link) {
+  Link* link = indexes_->by_id.insert(std::move(owned_link)).first->get();
+  if (!link->is_initiator) {
+    indexes_->accepted.insert(link);
     return;
   }
-  indexes_->initiated_by_address.insert(&link);
-  if (link.state != Link::State::idle) {
-    indexes_->initiated.insert(&link);
+  indexes_->initiated_by_address.insert(link);
+  if (link->state != Link::State::idle) {
+    indexes_->initiated.insert(link);
   }
 }
 
 Link& LinkSet::add_link(const Link& link) {
-  recent_link_ = links_.emplace_back(std::make_unique<Link>(link)).get();
-  recent_link_->id = LinkId{++created_link_count_};
-  if (indexes_) {
-    index_link(*recent_link_);
-  } else if (links_.size() > unindexed_links_max) {
+  // After the counter wraps, a duplicate in by_id would destroy the new link.
+  do {
+    ++created_link_count_;
+  } while (created_link_count_ == 0 || find_link(LinkId{created_link_count_}) != nullptr);
+  recent_link_ = unindexed_links_.emplace_back(std::make_unique<Link>(link)).get();
+  recent_link_->id = LinkId{created_link_count_};
+  if (unindexed_links_.size() > unindexed_links_max) {
     indexes_ = std::make_unique<Indexes>();
-    for (const auto& entry : links_) {
-      index_link(*entry);
+  }
+  if (indexes_) {
+    for (auto& entry : std::exchange(unindexed_links_, {})) {
+      index_link(std::move(entry));
     }
   }
   return *recent_link_;
 }
 
 void LinkSet::erase_links(absl::FunctionRef<bool(const Link&)> predicate) {
-  const auto erased = std::ranges::remove_if(links_, [&](const std::unique_ptr<Link>& link) {
+  recent_link_ = nullptr;
+  if (indexes_) {
+    erase_indexed_links(predicate);
+    return;
+  }
+  const auto erased =
+      std::ranges::remove_if(unindexed_links_, [&](const auto& link) { return predicate(*link); });
+  unindexed_links_.erase(erased.begin(), erased.end());
+  unindexed_links_.shrink_to_fit();
+}
+
+void LinkSet::erase_indexed_links(absl::FunctionRef<bool(const Link&)> predicate) {
+  absl::erase_if(indexes_->by_id, [&](const std::unique_ptr<Link>& link) {
     if (!predicate(*link)) {
       return false;
     }
-    if (indexes_) {
-      indexes_->by_id.erase(link->id);
-      (link->is_initiator ? indexes_->initiated : indexes_->accepted).erase(link->connection_id);
-      if (link->is_initiator) {
-        indexes_->initiated_by_address.erase(link->remote.address);
-      }
+    (link->is_initiator ? indexes_->initiated : indexes_->accepted).erase(link->connection_id);
+    if (link->is_initiator) {
+      indexes_->initiated_by_address.erase(link->remote.address);
     }
     return true;
   });
-  if (erased.empty()) {
+  if (auto& links = indexes_->by_id; links.size() <= unindexed_links_max) {
+    while (!links.empty()) {
+      unindexed_links_.push_back(std::move(links.extract(links.begin()).value()));
+    }
+    std::ranges::sort(unindexed_links_, {}, &Link::id);
+    indexes_.reset();
     return;
   }
-  recent_link_ = nullptr;
-  links_.erase(erased.begin(), erased.end());
-  if (links_.size() <= unindexed_links_max) {
-    links_.shrink_to_fit();
-    indexes_.reset();
-  } else if (indexes_->by_id.capacity() > slots_per_link_max * links_.size()) {
-    links_.shrink_to_fit();
-    // A copy of a hash table has the least capacity for its size.
-    indexes_ = std::make_unique<Indexes>(*indexes_);
-  }
+  shrink_if_sparse(indexes_->by_id);
+  shrink_if_sparse(indexes_->initiated_by_address);
+  shrink_if_sparse(indexes_->initiated);
+  shrink_if_sparse(indexes_->accepted);
 }
 
 void LinkSet::start_handshake(Link& link, ConnectionId connection_id) {
@@ -122,26 +123,31 @@ void LinkSet::reset_link(Link& link) {
 }
 
 void LinkSet::reset_initiated_links() {
-  for (const auto& link : links_) {
+  const auto reset_if_initiated = [this](const std::unique_ptr<Link>& link) {
     if (link->is_initiator && link->has_presented_credentials()) {
       reset_link(*link);
     }
+  };
+  std::ranges::for_each(unindexed_links_, reset_if_initiated);
+  if (indexes_) {
+    std::ranges::for_each(indexes_->by_id, reset_if_initiated);
   }
 }
 
 Link* LinkSet::search_links(auto index, const auto& key, const auto& is_match) const {
   if (!indexes_) {
     const auto* link =
-        std::ranges::find_if(links_, [&](const auto& entry) { return is_match(*entry); });
-    return link == links_.end() ? nullptr : link->get();
+        std::ranges::find_if(unindexed_links_, [&](const auto& entry) { return is_match(*entry); });
+    return link == unindexed_links_.end() ? nullptr : link->get();
   }
   const auto& table = *indexes_.*index;
   const auto entry = table.find(key);
   if (entry == table.end()) {
     return nullptr;
   }
-  prefetch_object(*entry);
-  return recent_link_ = *entry;
+  recent_link_ = std::to_address(*entry);
+  prefetch_object(recent_link_);
+  return recent_link_;
 }
 
 Link* LinkSet::find_link(LinkId id) const {
@@ -190,7 +196,7 @@ void LinkSet::prefetch_links() const {
     prefetch_object(indexes_.get());
     return;
   }
-  for (const auto& link : links_) {
+  for (const auto& link : unindexed_links_) {
     prefetch_object(link.get());
   }
 }

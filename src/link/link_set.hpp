@@ -70,6 +70,7 @@ class LinkSet {
 
   /// Assigns the id. An initiated link must be idle.
   Link& add_link(const Link& link);
+  /// Calls `predicate` in an order that varies between processes.
   void erase_links(absl::FunctionRef<bool(const Link&)> predicate);
 
   /// Takes an idle initiated link to Link::State::awaiting_cookie.
@@ -93,11 +94,13 @@ class LinkSet {
  private:
   struct Indexes;
 
-  void index_link(Link& link);
+  void index_link(std::unique_ptr<Link> owned_link);
+  void erase_indexed_links(absl::FunctionRef<bool(const Link&)> predicate);
   /// Uses `index` if there are indexes, and otherwise `is_match`.
   Link* search_links(auto index, const auto& key, const auto& is_match) const;
 
-  absl::InlinedVector<std::unique_ptr<Link>, attachments_max> links_;
+  /// Empty while there are indexes, which then own the links.
+  absl::InlinedVector<std::unique_ptr<Link>, attachments_max> unindexed_links_;
   std::unique_ptr<Indexes> indexes_;
   /// The link last found, which is nearly always the next one looked up.
   mutable Link* recent_link_ = nullptr;

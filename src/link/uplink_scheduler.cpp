@@ -41,9 +41,10 @@ void UplinkScheduler::send_in_class(const Endpoint& destination, ByteView datagr
     return;
   }
   Queue& queue = queues_.at(to_underlying(traffic_class));
-  if (queue.datagrams.size() < queued_datagrams_max) {
+  if (queue.datagrams->size() < queued_datagrams_max) {
     queue.virtual_time = std::max(queue.virtual_time, virtual_time_);
-    queue.datagrams.push_back({destination, now_ + queue_delay_max, to_bytes(datagram)});
+    queue.datagrams.get_mutable().push_back(
+        {destination, now_ + queue_delay_max, to_bytes(datagram)});
     ++queued_count_;
   }
 }
@@ -52,15 +53,15 @@ void UplinkScheduler::advance_time(TimePoint now) {
   now_ = now;
   while (queued_count_ > 0 && idle_time_ <= now + burst_duration) {
     Queue& queue = *std::ranges::min_element(queues_, {}, [](const Queue& candidate) {
-      return std::pair(candidate.datagrams.empty(), candidate.virtual_time);
+      return std::pair(candidate.datagrams->empty(), candidate.virtual_time);
     });
-    if (const Datagram& datagram = queue.datagrams.front(); datagram.expiry >= now) {
+    if (const Datagram& datagram = queue.datagrams->front(); datagram.expiry >= now) {
       virtual_time_ = queue.virtual_time;
       queue.virtual_time +=
           static_cast<double>(datagram.bytes.size() + udp_header_size) / queue.weight;
       send(datagram.destination, datagram.bytes);
     }
-    queue.datagrams.pop_front();
+    queue.datagrams.get_mutable().pop_front();
     --queued_count_;
   }
 }
@@ -71,7 +72,7 @@ TimePoint UplinkScheduler::poll_timeout() const {
 }
 
 bool UplinkScheduler::has_backlog(TrafficClass traffic_class) const {
-  return !queues_.at(to_underlying(traffic_class)).datagrams.empty();
+  return !queues_.at(to_underlying(traffic_class)).datagrams->empty();
 }
 
 }  // namespace cedarline::link

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 
+#include "base/lazy.hpp"
 #include "base/node.hpp"
 
 namespace cedarline::link {
@@ -42,7 +43,7 @@ class UplinkScheduler final : public Transport {
     double weight = 0;
     /// The bytes sent over the weight. The backlogged queue with the lowest value sends next.
     double virtual_time = 0;
-    std::deque<Datagram> datagrams;
+    Lazy<std::deque<Datagram>> datagrams;
   };
 
   Transport& transport_;

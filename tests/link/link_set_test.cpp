@@ -52,5 +52,15 @@ TEST_F(LinkSetTest, FindsTheSameLinksWhileItsIndexesAppearShrinkAndVanish) {
   }
 }
 
+TEST_F(LinkSetTest, ResetsInitiatedLinksWithAndWithoutIndexes) {
+  for (std::uint32_t number = 1; number <= 30; ++number) {
+    add_link(number);
+    Link& link = *expected_links[number];
+    link.state = Link::State::established;
+    links.reset_initiated_links();
+    EXPECT_EQ(link.state == Link::State::idle, link.is_initiator) << "link " << number;
+  }
+}
+
 }  // namespace
 }  // namespace cedarline::link

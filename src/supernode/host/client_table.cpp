@@ -10,7 +10,7 @@ constexpr std::size_t superseded_users_max = 1024;
 
 const ClientTable::Entry* ClientTable::find_entry(UserId user) const {
   const auto entry = entries_.find(user);
-  return entry == entries_.end() ? nullptr : &entry->second;
+  return entry == entries_.end() ? nullptr : entry->get();
 }
 
 void ClientTable::prefetch_entry(int depth, UserId user) const {
@@ -23,8 +23,12 @@ void ClientTable::prefetch_entry(int depth, UserId user) const {
 
 void ClientTable::store_entry(TimePoint now, const Entry& entry) {
   const overlay::AttachedClient& client = entry.client;
-  const overlay::AttachedClient previous =
-      std::exchange(entries_[client.session.user], entry).client;
+  overlay::AttachedClient previous;
+  if (const auto stored = entries_.find(client.session.user); stored != entries_.end()) {
+    previous = std::exchange(**stored, entry).client;
+  } else {
+    entries_.insert(std::make_unique<Entry>(entry));
+  }
   primary_count_ = primary_count_ + (client.is_primary ? 1 : 0) - (previous.is_primary ? 1 : 0);
   if (previous.session != client.session || previous.link != client.link ||
       previous.is_primary != client.is_primary) {
@@ -34,8 +38,8 @@ void ClientTable::store_entry(TimePoint now, const Entry& entry) {
 
 void ClientTable::detach_client(TimePoint now, UserId user, overlay::DetachReason reason) {
   if (const auto node = entries_.extract(user)) {
-    primary_count_ -= node.mapped().client.is_primary ? 1 : 0;
-    listener_.handle_client_detached(now, node.mapped().client, reason);
+    primary_count_ -= node.value()->client.is_primary ? 1 : 0;
+    listener_.handle_client_detached(now, node.value()->client, reason);
   }
 }
 
@@ -47,8 +51,8 @@ void ClientTable::detach_expired_clients(TimePoint now) {
 }
 
 void ClientTable::postpone_expiries(Duration delay) {
-  for (auto& [user, entry] : entries_) {
-    entry.expiry += delay;
+  for (const auto& entry : entries_) {
+    entry->expiry += delay;
   }
 }
 

@@ -2,11 +2,12 @@
 
 #include <array>
 #include <deque>
+#include <memory>
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
-#include "base/prefetch.hpp"
+#include "base/pointee_key.hpp"
 #include "overlay/supernode_services.hpp"
 
 namespace cedarline::supernode {
@@ -55,9 +56,9 @@ class ClientTable {
   template <typename Predicate>
   std::vector<overlay::AttachedClient> select_clients(Predicate predicate) const {
     std::vector<overlay::AttachedClient> clients;
-    for (const auto& [user, entry] : entries_) {
-      if (predicate(entry)) {
-        clients.push_back(entry.client);
+    for (const auto& entry : entries_) {
+      if (predicate(*entry)) {
+        clients.push_back(entry->client);
       }
     }
     std::ranges::sort(clients, {}, &overlay::AttachedClient::session);
@@ -65,21 +66,12 @@ class ClientTable {
   }
 
  private:
-  /// Hashes and compares users.
-  struct UserKey {
-    using is_transparent = void;
-    std::size_t operator()(UserId user) const { return absl::Hash<UserId>()(user); }
-    std::size_t operator()(PrefetchKey<UserId> user) const { return (*this)(user.key); }
-    bool operator()(UserId first, UserId second) const { return first == second; }
-    bool operator()(const UserId& stored_user, PrefetchKey<UserId> /*user*/) const {
-      prefetch_bytes(&stored_user, sizeof(UserId) + sizeof(Entry));
-      return true;
-    }
-  };
+  static UserId get_user(const Entry& entry) { return entry.client.session.user; }
+  using EntryKey = PointeeKey<Entry, get_user>;
 
   Listener& listener_;
   /// Up to half of a table's slots are empty, so they hold only pointers.
-  absl::node_hash_map<UserId, Entry, UserKey, UserKey> entries_;
+  absl::flat_hash_set<std::unique_ptr<Entry>, EntryKey, EntryKey> entries_;
   std::uint32_t primary_count_ = 0;
   absl::flat_hash_map<UserId, Epoch> superseding_epochs_;
   /// The keys of superseding_epochs_, the oldest first.

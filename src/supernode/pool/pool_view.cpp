@@ -12,6 +12,7 @@ void PoolView::merge_entry(const Entry& entry) {
     }
     entries_.erase(known);
   }
+  entries_.reserve(entries_max + 1);
   entries_.insert(
       std::ranges::upper_bound(entries_, entry.update_time, std::greater{}, &Entry::update_time),
       entry);

@@ -35,7 +35,8 @@ void DirectoryTunnel::handle_message(TimePoint now, const link::Message& message
   const Rate total_rate{uplink_share * context_.config.supernode.uplink_kbps * 1000 / 8,
                         total_burst_size};
   const auto size = static_cast<double>(request.size());
-  RateLimiter& link_limiter = link_limiters_[to_underlying(message.link) % link_limiters_.size()];
+  RateLimiter& link_limiter =
+      link_limiters_.get_mutable()[to_underlying(message.link) % link_limiters_->size()];
   if (!is_forwarding_ || context_.drops_forwarded_traffic ||
       !link_limiter.try_consume(now, link_rate, size) ||
       !total_limiter_.try_consume(now, total_rate, size)) {

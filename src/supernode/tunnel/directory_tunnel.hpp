@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/lazy.hpp"
 #include "base/rate_limiter.hpp"
 #include "directory/protocol/tunnel.hpp"
 #include "overlay/component.hpp"
@@ -30,7 +31,7 @@ class DirectoryTunnel final : private link::Handler {
   crypto::ShortKey route_key_;
   RateLimiter total_limiter_;
   /// Indexed by link id, modulo the size.
-  std::array<RateLimiter, 256> link_limiters_;
+  Lazy<std::array<RateLimiter, 256>> link_limiters_;
   bool is_forwarding_ = false;
   bool is_directory_reachable_ = true;
 };
