@@ -200,6 +200,9 @@ struct CommandReplied {
   ValueToken value = 0;  ///< get_profile
 };
 
+/// The start of this process is in the sample of `time_to_callable`, even if no prober dials it.
+struct StartProbeOpened {};
+
 /// The `call` command. The workload chooses `call`, unique in the run; small values compress best.
 struct CallDialed {
   CallId call{};
@@ -323,7 +326,8 @@ struct Record {
       record::Ringing, record::CallConnected, record::CallEnded, record::PresenceSeen,
       record::RoleChanged, record::AudioStarted, record::AudioGap, record::AudioSummary,
       record::AttemptStarted, record::AttemptDatagramsSent, record::PrimaryChanged,
-      record::MediaPathChanged, record::OverloadExit, record::VerificationsReused>;
+      record::MediaPathChanged, record::OverloadExit, record::VerificationsReused,
+      record::StartProbeOpened>;
 
   /// The harness's true time (not a peer's drifting clock) since an origin that all processes and
   /// hosts of the run share. It may be negative. Histories keep whole microseconds.

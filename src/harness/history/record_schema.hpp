@@ -213,4 +213,7 @@ inline constexpr auto schema<MediaPathChanged> =
 template <>
 inline constexpr auto schema<OverloadExit> = Schema("overload_exit");
 
+template <>
+inline constexpr auto schema<StartProbeOpened> = Schema("start_probe_opened");
+
 }  // namespace cedarline::harness::record

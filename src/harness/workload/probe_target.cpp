@@ -23,10 +23,18 @@ void ProbeTarget::open_probe(CallPurpose purpose) {
       !device_.is_sampled(workload.options.probe_sample_fraction)) {
     return;
   }
+  if (purpose == CallPurpose::start_probe) {
+    device_.add_record(record::StartProbeOpened{});
+  }
   purpose_ = purpose;
   has_rung_ = false;
   open_time_ = now;
   next_dial_ = now;
+}
+
+// If every host is probed and all restart, only hosts with an open probe are left to dial.
+bool ProbeTarget::allows_dial(const host_message::ProbeRequest& request) const {
+  return !is_open() || request.hop_count > probe_hops_max / 2;
 }
 
 std::uint32_t ProbeTarget::get_probe_number() const {

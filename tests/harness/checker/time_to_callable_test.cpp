@@ -43,6 +43,16 @@ TEST_F(TimeToCallable, KillWithinThirtySecondsIsCountedApart) {
   expect_metric("time_to_callable_p50", infinity, 1);
 }
 
+using ProbedStart = HistoryFixture;
+
+TEST_F(ProbedStart, IsInfiniteWithoutADialAndCountsOnceWithOne) {
+  add_restart(10s, 1);
+  add_record(10s, 1, record::StartProbeOpened{});
+  expect_metric("time_to_callable_p50", infinity, 1);
+  add_ring(11s, 0, {call, 1, CallPurpose::start_probe, false, 1}, 500ms);
+  expect_metric("time_to_callable_p50", 1.5, 1);
+}
+
 using ProbeOfAReplacedDevice = HistoryFixture;
 
 TEST_F(ProbeOfAReplacedDevice, OpensNoSampleForTheDeviceThatRings) {

@@ -12,6 +12,13 @@ void TimeToCallable::handle_time() {
   probes_.remove_expired(state_.get_time(), [](CallId, const Probe&) {});
 }
 
+void TimeToCallable::handle_record(const Device& device,
+                                   const record::StartProbeOpened& /*probe*/) {
+  if (purpose_ == CallPurpose::start_probe) {
+    open_sample(device);
+  }
+}
+
 void TimeToCallable::handle_record(const Device& device, const record::CallDialed& dial) {
   if (dial.purpose != purpose_ || !state_.is_observing()) {
     return;

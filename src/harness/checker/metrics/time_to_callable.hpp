@@ -16,6 +16,7 @@ class TimeToCallable : public Analyzer {
       : Analyzer(state), occupancy_(occupancy), purpose_(purpose) {}
 
   void handle_time();
+  void handle_record(const Device& device, const record::StartProbeOpened& probe);
   void handle_record(const Device& device, const record::CallDialed& dial);
   void handle_record(const Device& device, const record::DialReplied& reply);
   void handle_record(const Device& device, const record::Ringing& ringing);
