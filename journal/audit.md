@@ -106,6 +106,7 @@ The review found these; the random runs found nothing.
 | Finding and evidence | Fix | Test |
 |---|---|---|
 | **`sign_in_deadline`.** A command that was queued while the peer waited up to 4.5 s for its disk then got a full 4.5 s. With syncs of 3 s and no directory, a `sign_in` had no reply after 5 s. | Deadlines count from the submission, and queued commands and automatic retries bound the wait. Ending the wait at each new command was rejected: it would fail writes on any slow disk. | `test_command_that_waits_behind_a_slow_disk_is_answered_in_time` |
+| **`no_stale_ring`.** A ring could not end while the peer waited up to 4.5 s for its disk, so it outlasted the session's replacement. | The wait ends with the permit, and measurements are stored without a wait. | `test_ring_of_a_replaced_session_ends_while_its_peer_waits_for_the_disk` |
 | **Amplification.** A held signal got a notice and then a full-size reply: 175 bytes to a forged source for 152. | The notice counts against the reply, and invites are padded for both. | `CallRouterTest.NoticeAndReplyOfAHeldSignalTogetherAreNoLargerThanIt` |
 | **A loosened metric.** `directory_datagrams_per_start` omitted the new probes of replicas, so its values since they were added were too low. | Every probe counts. | `SignInTest.EveryDatagramOfASignInIsTracedIncludingItsProbes` |
 | Any signed-in peer could keep a new index member loading for 10 minutes. | Only offers of known members count. That ignored 277 of the 7,521 gossip offers that extended a load, in the warm-up and first 90 s of a 20,000-client `sharp-storm` with a capacity of 60. At 8,000 clients, presence p99 went from 25.9 to 22.9 s in `cascade` and from 34.6 to 34.9 s in `cold-start`. | `PresenceForgeryTest.OffersOfANonMemberDoNotKeepANewMemberLoading` |
@@ -140,7 +141,6 @@ unchanged. These changes to the harness and to existing tests were examined:
   withhold records.
 - A replaced session's goodbye shows the user offline if the new session takes over 2 s to publish.
   Excluding that needs the directory's word before each goodbye.
-- A ring cannot end while the peer waits for its own disk, which takes at most 4.5 s each time.
 - **Late replies without CPU.** Seed 1 had 12 late replies of 69,632, six of them to `sign_in`, while
   storms of a higher priority shared its cores and `get_status` took up to 2.3 s. A concurrent run was
   late in the same seconds. All six delays above 6 s in those two runs (up to 13 s) were of password
