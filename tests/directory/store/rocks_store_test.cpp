@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include "directory/store/store_builder.hpp"
@@ -115,6 +116,41 @@ TEST_F(RocksStoreTest, DetectsAWalThatNeedsDeletedQueueEntries) {
   }
   std::filesystem::resize_file(list_files(".log").back(), 0);
   EXPECT_THROW(RocksStore{path}, CorruptStoreError);
+}
+
+TEST_F(RocksStoreTest, CheckpointDuringCommitsHasTheQueueOfItsRevision) {
+  constexpr std::uint64_t queue_length = 8;
+  const auto format_key = [](std::uint64_t number) {
+    return make_bytes(fmt::format("q{:08}", number));
+  };
+  RocksStore store(path);
+  const std::jthread writer([&](const std::stop_token& stop_token) {
+    for (std::uint64_t revision = 1; !stop_token.stop_requested(); ++revision) {
+      store.put_value(format_key(revision), Bytes(100));
+      if (revision > queue_length) {
+        store.erase_value(format_key(revision - queue_length));
+      }
+      store.commit_revision(Revision{revision});
+      std::this_thread::sleep_for(100us);
+    }
+  });
+  const std::jthread syncer([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      store.sync_position();
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+  for (int index = 0; index < 20; ++index) {
+    const auto checkpoint_path = directory.get_path() / std::to_string(index);
+    store.write_checkpoint(checkpoint_path);
+    RocksStore checkpoint(checkpoint_path);
+    const std::uint64_t revision = checkpoint.get_position().revision();
+    std::uint64_t number = revision - std::min(revision, queue_length);
+    checkpoint.scan_prefix(make_bytes("q"), [&](ByteView key, ByteView) {
+      EXPECT_EQ(to_bytes(key), format_key(++number));
+    });
+    EXPECT_EQ(number, revision);
+  }
 }
 
 TEST_F(RocksStoreTest, RecoveryStopsAtAGapBetweenWalFiles) {
