@@ -27,6 +27,8 @@ constexpr Duration load_window = 200ms;
 constexpr Duration busy_batch_interval = 30ms;
 constexpr Duration saturated_batch_interval = 60ms;
 static_assert(saturated_batch_interval < batch_open_duration_max);
+/// For each entry, so that tick_delay_ is a minimum over about the last 50.
+constexpr Duration tick_delay_increment = 20us;
 /// By then the client has retransmitted, or has passed its deadline.
 constexpr Duration batch_lifetime = 3s;
 
@@ -65,7 +67,7 @@ void Proposer::open_batch(TimePoint now) {
               .requests = RequestsByFrontEnd(config_.front_end_count)};
   if (batch_interval_ > 0s &&
       std::max(last_append_time_, last_entry_time_) + batch_interval_ > now) {
-    const Duration log_time = state_.get_log_time(now);
+    const Duration log_time = state_.get_log_time(now) - tick_delay_;
     batch.tick = {(log_time / batch_interval_ + 1) * batch_interval_, batch_interval_};
     batch.due_time += batch.tick->time - log_time;
   }
@@ -85,9 +87,19 @@ Proposer::Batch& Proposer::add_command(TimePoint now, ByteView command) {
   return waiting_.back();
 }
 
+// One replica's log clock leads the others by the log's latency, because they learn it from its
+// entries. All replicas see the same entries, so the newest time in them gives all the same ticks.
+void Proposer::update_tick_delay(TimePoint now, std::span<const BatchHeader> headers) {
+  tick_delay_ += tick_delay_increment;
+  for (const BatchHeader& header : headers) {
+    tick_delay_ = std::min(tick_delay_, state_.get_log_time(now) - Duration(header.log_time_ns));
+  }
+}
+
 RequestsByFrontEnd Proposer::complete_entry(TimePoint now, std::span<const BatchHeader> headers) {
   const std::scoped_lock lock(mutex_);
   ++statistics_.applied_entry_count;
+  update_tick_delay(now, headers);
   last_entry_time_ = now;
   const auto header = std::ranges::find(headers, proposer_id_, &BatchHeader::proposer_id);
   if (header == headers.end()) {

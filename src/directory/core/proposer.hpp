@@ -108,6 +108,7 @@ class Proposer {
 
   TimePoint get_next_append_time() const;
   void update_batch_interval(TimePoint now, bool is_saturated);
+  void update_tick_delay(TimePoint now, std::span<const BatchHeader> headers);
   void open_batch(TimePoint now);
   Batch& add_command(TimePoint now, ByteView command);
   std::vector<DueEntry> collect_due_entries(TimePoint now, bool is_saturated);
@@ -129,6 +130,8 @@ class Proposer {
   std::deque<Batch> in_flight_;
   std::uint32_t sequence_ = 0;
   Duration batch_interval_ = config_.batch_interval;
+  /// How far the log clock has lately led the times in entries, at least.
+  Duration tick_delay_{};
   TimePoint last_append_time_;
   TimePoint last_commit_time_ = TimePoint::min();
   /// Of any proposer.
