@@ -24,6 +24,7 @@ class CapacityEstimator {
 
   void add_queue_delay(TimePoint now, Duration queue_delay) {
     min_queue_delay_ = std::min(min_queue_delay_, queue_delay);
+    max_queue_delay_ = std::max(max_queue_delay_, queue_delay);
     if (now < window_start_ + window) {
       return;
     }
@@ -34,8 +35,9 @@ class CapacityEstimator {
       saturation_end_time_ = now + saturation_hold_duration;
     }
     if (min_queue_delay_ <= queue_delay_target) {
-      rate_ =
-          std::min(std::max(rate_ * increase_factor, recovery_factor * saturated_rate_), rate_max);
+      const double factor =
+          max_queue_delay_ <= idle_queue_delay_max ? idle_increase_factor : increase_factor;
+      rate_ = std::min(std::max(rate_ * factor, recovery_factor * saturated_rate_), rate_max);
     } else if (work_rate > rate_min && queue_growth > -drain_rate_min) {
       flood_end_time_ = saturation_end_time_;
       const double service_rate = work_rate / (1 + queue_growth);
@@ -49,6 +51,7 @@ class CapacityEstimator {
     initial_queue_delay_ = queue_delay;
     work_ = 0;
     min_queue_delay_ = queue_delay;
+    max_queue_delay_ = queue_delay;
   }
 
  private:
@@ -57,6 +60,9 @@ class CapacityEstimator {
   /// Spans the time that the rate needs to rise to the capacity again.
   static constexpr Duration saturation_hold_duration = 3s;
   static constexpr double increase_factor = 1.05;
+  /// A window without a queue shows spare capacity, as after a short loss of CPU time.
+  static constexpr Duration idle_queue_delay_max = 15ms;
+  static constexpr double idle_increase_factor = 1.3;
   static constexpr double overbooking_factor = 1.05;
   /// The share of the saturated rate to which the rate returns as soon as the queue has drained.
   static constexpr double recovery_factor = 0.85;
@@ -77,6 +83,7 @@ class CapacityEstimator {
   double work_ = 0;
   Duration initial_queue_delay_{};
   Duration min_queue_delay_{};
+  Duration max_queue_delay_{};
 };
 
 }  // namespace cedarline::directory

@@ -45,6 +45,21 @@ TEST(CapacityEstimatorTest, OverflowingSocketLowersNeitherTheBookingRateNorTheLa
   EXPECT_GT(estimator.get_rate(), 0.8 * capacity);
 }
 
+TEST(CapacityEstimatorTest, RateRecoversWithinASecondOfAShortSlowdown) {
+  constexpr double offered_rate = 30'000;
+  CapacityEstimator estimator;
+  TimePoint now;
+  for (; now < TimePoint(400ms); now += 1ms) {
+    estimator.add_queue_delay(now, now.time_since_epoch() / 2);
+    estimator.add_work(offered_rate / 5 / 1000);
+  }
+  EXPECT_LT(estimator.get_rate(), offered_rate / 5);
+  for (; now < TimePoint(1400ms); now += 1ms) {
+    estimator.add_queue_delay(now, 2ms);
+  }
+  EXPECT_GT(estimator.get_rate(), offered_rate);
+}
+
 TEST(CapacityEstimatorTest, PauseUnderLightLoadDoesNotLowerTheRate) {
   CapacityEstimator estimator;
   const double initial_rate = estimator.get_rate();
