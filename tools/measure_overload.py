@@ -70,9 +70,13 @@ def measure_overload(replica: SingleReplica, pid: int,
     user_count = round(1.3 * rate * options.seconds)
     result = offer_rate(rate, user_count, options.seconds, "--real-clients")
     grants = list_grants_per_second(result)
+    # A throttled front end that sleeps misses some of its turns, so the search can end too low.
+    peak = max(peak, *(statistics.fmean(grants[second:second + PEAK_SECONDS])
+                       for second in range(options.seconds)))
     return {"peak_per_second": round(peak), "offered_per_second": round(rate),
             "clients": result["resume"]["offered"],
             "goodput_share": round(statistics.fmean(grants[:options.seconds]) / peak, 2),
+            "settled_goodput_share": round(statistics.fmean(grants[1:options.seconds]) / peak, 2),
             "drain_goodput_share": round(sum(grants) / result["elapsed_s"] / peak, 2),
             "generator_lag_max_ms": result["generator_lag_ms"]["max"],
             "grants_per_second": grants}
@@ -80,7 +84,7 @@ def measure_overload(replica: SingleReplica, pid: int,
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--core-share", type=float, default=0.05, help="of the front end")
+    parser.add_argument("--core-share", type=float, default=0.02, help="of the front end")
     parser.add_argument("--factor", type=float, default=10, help="the load over the peak rate")
     parser.add_argument("--seconds", type=int, default=5, help="how long clients keep starting")
     parser.add_argument("--peak", type=float, help="resumes a second; by default it is measured")

@@ -10,6 +10,12 @@
 namespace cedarline::directory {
 namespace {
 
+/// Filtering starts only above this share of shed datagrams. It causes retransmissions, and so
+/// would leave clients unanswered under a load that the front end can still refuse.
+constexpr double flood_shed_share = 0.75;
+constexpr Duration detection_duration = 200ms;
+constexpr std::uint32_t flood_count_min = 100;
+
 constexpr Duration sample_duration = 60ms;
 /// Passed datagrams for each served one. Shedding the excess takes about 3% of the CPU time.
 constexpr double surplus_factor = 1.4;
@@ -68,6 +74,10 @@ std::vector<sock_filter> build_sign_in_filter(double pass_share) {
 
 void PassShareController::record_datagram(TimePoint now, TimePoint arrival_time, bool was_shed) {
   last_datagram_time_ = now;
+  if (pass_share_ == 1) {
+    detect_flood(now, was_shed);
+    return;
+  }
   if (arrival_time < period_start_) {
     return;
   }
@@ -75,19 +85,37 @@ void PassShareController::record_datagram(TimePoint now, TimePoint arrival_time,
     period_start_ = arrival_time;
     first_read_time_ = now;
   }
-  work_ += was_shed ? shed_work : 1;
+  shed_count_ += was_shed ? 1 : 0;
   if (arrival_time < period_start_ + sample_duration) {
     return;
   }
   // Behind an older backlog, all are shed whatever their rate, but faster than they arrived.
-  const double service_rate = work_ / to_seconds(std::max<Duration>(now - first_read_time_, 1ms));
+  const double work = passed_count_ - (1 - shed_work) * shed_count_;
+  const double service_rate = work / to_seconds(std::max<Duration>(now - first_read_time_, 1ms));
   const double arrival_rate = passed_count_ / to_seconds(arrival_time - period_start_);
   scale_pass_share(now, std::clamp(surplus_factor * service_rate / arrival_rate,
                                    decrease_factor_min, surplus_factor));
 }
 
+void PassShareController::detect_flood(TimePoint now, bool was_shed) {
+  // The window starts with a shed datagram.
+  if (passed_count_ == 0) {
+    if (!was_shed) {
+      return;
+    }
+    first_read_time_ = now;
+  }
+  ++passed_count_;
+  shed_count_ += was_shed ? 1 : 0;
+  if (now >= first_read_time_ + detection_duration) {
+    const bool is_flood =
+        passed_count_ >= flood_count_min && shed_count_ > flood_shed_share * passed_count_;
+    scale_pass_share(now, is_flood ? 1 - flood_shed_share : 1);
+  }
+}
+
 void PassShareController::record_overflow(TimePoint now) {
-  if (now >= next_overflow_time_) {
+  if (pass_share_ < 1 && now >= next_overflow_time_) {
     next_overflow_time_ = now + overflow_interval;
     scale_pass_share(now, overflow_factor);
   }
@@ -104,7 +132,7 @@ void PassShareController::scale_pass_share(TimePoint now, double factor) {
       std::exchange(pass_share_, std::clamp(pass_share_ * factor, pass_share_min, 1.0));
   period_start_ = pass_share_ != previous_share ? now : period_start_;
   passed_count_ = 0;
-  work_ = 0;
+  shed_count_ = 0;
 }
 
 }  // namespace cedarline::directory

@@ -31,6 +31,7 @@ class PassShareController {
   void relax_filter(TimePoint now);
 
  private:
+  void detect_flood(TimePoint now, bool was_shed);
   void scale_pass_share(TimePoint now, double factor);
 
   double pass_share_ = 1;
@@ -40,8 +41,7 @@ class PassShareController {
   TimePoint first_read_time_;
   TimePoint last_datagram_time_;
   std::uint32_t passed_count_ = 0;
-  /// In answered datagrams.
-  double work_ = 0;
+  std::uint32_t shed_count_ = 0;
 };
 
 }  // namespace cedarline::directory

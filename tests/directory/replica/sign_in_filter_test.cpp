@@ -140,6 +140,11 @@ TEST_P(PassShareControllerTest, KeepsTheFrontEndAnsweringAndOpensAfterTheFlood) 
   EXPECT_EQ(controller.get_pass_share(), 1);
 }
 
+TEST_F(PassShareControllerTest, DoesNotFilterWhileTheFrontEndAnswersMuchOfTheLoad) {
+  offer_load(2, 3s);
+  EXPECT_EQ(controller.get_pass_share(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(CapacityMultiples, PassShareControllerTest,
                          testing::Values(1, 4, 20, 100));
 
