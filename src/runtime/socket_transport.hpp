@@ -1,12 +1,12 @@
 #pragma once
 
+#include <linux/filter.h>
+
 #include <memory>
 #include <span>
 
 #include "runtime/event_loop.hpp"
 #include "runtime/transport_options.hpp"
-
-struct sock_filter;
 
 namespace cedarline::runtime {
 
