@@ -97,9 +97,8 @@ One run each, worst generator:
 
 So pacing helped only the smaller load. Each 8M run followed 8M password sign-ins, and the store grew by
 about 1.3 GiB with each, so the paced compactions probably fell behind. The hosts also withheld more time
-in the last two. Unpaced runs were not repeated, and the comparison remains open.
-
-Not tried: blob files or a column family of their own, so that session pages are never compacted.
+in the last two. [directory-latency.md](directory-latency.md) removes these compactions, and repeats the
+comparison.
 
 ## Two faults that the larger machines showed
 

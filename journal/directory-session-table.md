@@ -3,15 +3,17 @@
 ## Session table
 
 The store must hold the whole state at every revision, so that a copy of it is a checkpoint, and it
-must take 200,000 resumes a second. Only the last option was built; the costs are calculated.
+must take 200,000 resumes a second. The last two options were built; the costs are calculated.
 
 | Option | Cost |
 |---|---|
 | One key per user | 200,000 random RocksDB writes a second on the applying thread |
 | A snapshot file beside the store | A second checkpoint to align, verify and transfer; 2.6 GB at a time for 40M users |
-| One delta per log entry, and pages rewritten in a cycle | 132 sequential bytes per resume; two writes and one erasure for an entry of 256 |
+| One delta per log entry, and pages rewritten in a cycle | 132 bytes per resume. We took them for sequential, but they shared table files with the accounts, and compactions rewrote both |
+| A queue of records that hold the delta and half as many rewritten rows, in a column family of its own (chosen) | 100 bytes per resume, written to the WAL and to one table file, which is later deleted whole |
 
-With the last, the stored deltas reach about twice the table's size, and a start reads them all.
+The queue holds about 3.1 times the table, and a start reads it all.
+[directory-latency.md](directory-latency.md) has the measurements.
 `SessionTableTest` reloads the table after each of 600 revisions. Loading 40M rows has not been timed.
 
 ## Supernode pool
