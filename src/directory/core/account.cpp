@@ -101,6 +101,9 @@ ListPage AccountStore::get_page(UserId user, const ListRange& range) const {
       page->entries.push_back({listed, contact_table_->find_summary(listed, user)});
     }
   }
+  if (SummaryIndex* index = store_.get_summary_index()) {
+    index->fill_summaries(user, page->entries);
+  }
   for (auto& [listed, summary] : page->entries) {
     if (const auto account = summary ? std::nullopt : find_account(listed)) {
       summary = account->summarize_for(user);

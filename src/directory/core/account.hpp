@@ -58,6 +58,14 @@ struct ListPage {
   bool operator==(const ListPage&) const = default;
 };
 
+/// Summarizes a store's accounts without reading their whole values.
+class SummaryIndex {
+ public:
+  virtual ~SummaryIndex() = default;
+  /// Sets the summary of each entry whose account it covers.
+  virtual void fill_summaries(UserId reader, std::span<ListPage::Entry> entries) = 0;
+};
+
 /// One stored value, so that one read gives a contact's name and decides access to its presence.
 struct Account {
   std::string name;

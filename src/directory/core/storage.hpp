@@ -44,6 +44,8 @@ class ReplicatedLog {
 /// in ascending order, erased in that order, and read only by scanning this prefix.
 inline constexpr std::uint8_t queue_key_prefix = 'q';
 
+class SummaryIndex;
+
 /// One replica's applied state. At every committed revision it holds the whole state, so a copy of
 /// it is a checkpoint. A crash takes it back to some earlier committed revision.
 class KeyValueStore {
@@ -64,6 +66,9 @@ class KeyValueStore {
   /// call get_value meanwhile.
   virtual void commit_revision(Revision revision) = 0;
   virtual Revision get_revision() const = 0;
+
+  /// Returns null if the store has none.
+  virtual SummaryIndex* get_summary_index() { return nullptr; }
 };
 
 }  // namespace cedarline::directory

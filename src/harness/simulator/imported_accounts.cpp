@@ -1,9 +1,11 @@
 #include "harness/simulator/imported_accounts.hpp"
 
+#include <cmath>
 #include <memory>
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/prefetch.hpp"
 #include "crypto/user_name.hpp"
 #include "directory/core/account.hpp"
 #include "directory/core/account_import.hpp"
@@ -14,14 +16,17 @@ namespace cedarline::harness {
 namespace {
 
 constexpr UserIndex users_per_chunk = 4096;
-/// A list of up to this size holds user indices, which take half the memory of ids and a cache miss
-/// each to read. Most reads are of longer lists, and most of the memory is in shorter ones.
-constexpr std::size_t indexed_contacts_max = 128;
-constexpr std::size_t words_per_id = sizeof(UserId) / sizeof(UserIndex);
+
+/// Returns an index that `id` rarely precedes in a sorted list, since ids are uniform.
+std::size_t estimate_lowest_index(std::size_t list_size, UserId id) {
+  const auto size = static_cast<double>(list_size);
+  const double mean = size * static_cast<double>(to_underlying(id)) * 0x1p-64;
+  return static_cast<std::size_t>(std::max(mean - std::sqrt(size), 0.0));
+}
 
 /// Stores the contact lists, which are slow to generate, and builds the rest of an account on each
 /// read.
-class ImportedAccounts {
+class ImportedAccounts final : public directory::SummaryIndex {
  public:
   ImportedAccounts(const Workload& workload, std::size_t thread_count)
       : population_(workload.population),
@@ -48,7 +53,7 @@ class ImportedAccounts {
     }
     directory::Account account{.name = format_user_name(*user),
                                .display_name = display_name_,
-                               .contacts = read_list(*user)};
+                               .contacts = convert_to_ids(get_list(*user))};
     if (population_.has_device(*user)) {
       account.password_verifier = directory::derive_password_verifier(
           get_model_suite(), account.name, format_password(*user), cheap_password_cost);
@@ -56,12 +61,42 @@ class ImportedAccounts {
     return directory::encode_account(account);
   }
 
+  // Each loop starts the cache misses of all entries, and the next one uses their results.
+  void fill_summaries(UserId reader_id, std::span<directory::ListPage::Entry> entries) override {
+    const auto reader = users_.find(reader_id);
+    if (reader == users_.end()) {
+      return;
+    }
+    for (const auto& entry : entries) {
+      users_.prefetch(entry.user);
+    }
+    std::vector<std::pair<UserIndex, directory::AccountSummary*>> summaries;
+    summaries.reserve(entries.size());
+    for (auto& entry : entries) {
+      if (const auto user = users_.find(entry.user); user != users_.end()) {
+        prefetch_object(&chunks_[*user / users_per_chunk].offsets[*user % users_per_chunk]);
+        summaries.emplace_back(*user, &entry.summary.emplace());
+      }
+    }
+    for (const auto& [user, summary] : summaries) {
+      const std::span list = get_list(user);
+      prefetch_start(list.subspan(estimate_lowest_index(list.size(), reader_id)));
+      *summary = directory::Account{.name = format_user_name(user)}.summarize_for(reader_id);
+    }
+    for (const auto& [user, summary] : summaries) {
+      const std::span list = get_list(user);
+      const auto start = list.subspan(estimate_lowest_index(list.size(), reader_id)).begin();
+      summary->grants_access = std::find(start, list.end(), *reader) != list.end() ||
+                               std::find(list.begin(), start, *reader) != start;
+    }
+  }
+
  private:
   struct Chunk {
-    /// In `words`: where each user's list starts, and the last one ends.
+    /// In `contacts`: where each user's list starts, and the last one ends.
     std::vector<std::uint32_t> offsets{0};
     /// Each list is in order of id.
-    std::vector<UserIndex> words;
+    std::vector<UserIndex> contacts;
   };
 
   /// Lets a set of user indices be searched by id.
@@ -92,17 +127,15 @@ class ImportedAccounts {
       if (!population_.has_device(user)) {
         std::erase_if(list, [&](UserIndex contact) { return !population_.has_device(contact); });
       }
-      std::ranges::sort(list, {}, [&](UserIndex contact) { return ids_[contact]; });
-      if (list.size() > indexed_contacts_max) {
-        const std::vector<UserId> ids = convert_to_ids(list);
-        list.resize(ids.size() * words_per_id);
-        std::memcpy(list.data(), ids.data(), std::span(ids).size_bytes());
+      for (const UserIndex contact : list) {
+        prefetch_object(&ids_[contact]);
       }
-      chunk.words.insert(chunk.words.end(), list.begin(), list.end());
-      chunk.offsets.push_back(chunk.words.size());
+      std::ranges::sort(list, {}, [&](UserIndex contact) { return ids_[contact]; });
+      chunk.contacts.insert(chunk.contacts.end(), list.begin(), list.end());
+      chunk.offsets.push_back(chunk.contacts.size());
     }
     chunk.offsets.shrink_to_fit();
-    chunk.words.shrink_to_fit();
+    chunk.contacts.shrink_to_fit();
   }
 
   std::vector<UserId> convert_to_ids(std::span<const UserIndex> users) const {
@@ -111,16 +144,10 @@ class ImportedAccounts {
     return ids;
   }
 
-  std::vector<UserId> read_list(UserIndex user) const {
+  std::span<const UserIndex> get_list(UserIndex user) const {
     const Chunk& chunk = chunks_[user / users_per_chunk];
-    const std::span words(chunk.words.begin() + chunk.offsets[user % users_per_chunk],
-                          chunk.words.begin() + chunk.offsets[user % users_per_chunk + 1]);
-    if (words.size() <= indexed_contacts_max) {
-      return convert_to_ids(words);
-    }
-    std::vector<UserId> ids(words.size() / words_per_id);
-    std::memcpy(ids.data(), words.data(), words.size_bytes());
-    return ids;
+    return {chunk.contacts.begin() + chunk.offsets[user % users_per_chunk],
+            chunk.contacts.begin() + chunk.offsets[user % users_per_chunk + 1]};
   }
 
   const Population& population_;

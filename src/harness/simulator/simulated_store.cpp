@@ -7,6 +7,7 @@
 
 #include "base/check.hpp"
 #include "base/ids.hpp"
+#include "directory/core/account_import.hpp"
 
 namespace cedarline::harness {
 namespace {
@@ -48,8 +49,10 @@ class SimulatedStore::ValuePool {
   absl::flat_hash_map<PaddedKey, absl::Cord> values_;
 };
 
-SimulatedStore::SimulatedStore(ImportedValueSource get_imported_value)
+SimulatedStore::SimulatedStore(ImportedValueSource get_imported_value,
+                               std::shared_ptr<SummaryIndex> imported_summaries)
     : get_imported_value_(std::move(get_imported_value)),
+      imported_summaries_(std::move(imported_summaries)),
       value_pool_(std::make_shared<ValuePool>()) {}
 
 SimulatedStore::PaddedKey SimulatedStore::pad_key(ByteView key) {
@@ -69,12 +72,25 @@ std::optional<Bytes> SimulatedStore::get_value(ByteView key) {
   return entry->second.empty() ? std::nullopt : std::optional(copy_bytes(entry->second));
 }
 
+void SimulatedStore::fill_summaries(UserId reader, std::span<directory::ListPage::Entry> entries) {
+  imported_summaries_->fill_summaries(reader, entries);
+  for (auto& [user, summary] : entries) {
+    if (written_accounts_.contains(user)) {
+      summary.reset();
+    }
+    read_count_ += summary ? 1 : 0;
+  }
+}
+
 void SimulatedStore::put_value(ByteView key, ByteView value) {
   CEDARLINE_CHECK(!value.empty());
   write_value(key, value);
 }
 
 void SimulatedStore::write_value(ByteView key, ByteView value) {
+  if (const std::optional<UserId> user = directory::parse_account_key(key)) {
+    written_accounts_.insert(*user);
+  }
   const auto [entry, is_new] = writes_.try_emplace(pad_key(key));
   undo_log_.push_back({entry->first, is_new ? std::nullopt : std::optional(entry->second)});
   entry->second = value_pool_->share_value(entry->first, value);
