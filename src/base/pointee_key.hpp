@@ -25,8 +25,8 @@ struct PointeeKey {
   bool operator()(const auto& first, const auto& second) const {
     return get_key(first) == get_key(second);
   }
-  bool operator()(const auto& pointer, const PrefetchKey<Key>& /*key*/) const {
-    prefetch_object(std::to_address(pointer));
+  bool operator()(const auto& pointer, const PrefetchKey<Key>& key) const {
+    key.batch.add_object(std::to_address(pointer));
     return true;
   }
 };

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <span>
 
@@ -29,26 +31,87 @@ template <typename Object>
   prefetch_bytes(object, sizeof(Object));
 }
 
-/// Starts to load the first cache lines of `elements`. The processor detects a longer scan.
-template <typename Element>
-[[gnu::always_inline]] inline void prefetch_start(std::span<Element> elements) {
-  prefetch_bytes(elements.data(), std::min(elements.size_bytes(), 8 * cache_line_size));
-}
+/// Collects prefetches and issues them in one short loop, when it is full or destroyed. A prefetch
+/// that misses the TLB retires only after its page walk, so only neighboring instructions overlap.
+class PrefetchBatch {
+ public:
+  PrefetchBatch() = default;
+  PrefetchBatch(const PrefetchBatch&) = delete;
+  PrefetchBatch& operator=(const PrefetchBatch&) = delete;
+  ~PrefetchBatch() { issue_prefetches(); }
 
-/// Starts to load the root node of an Abseil B-tree, whose address is the tree's first word: every
-/// public function that yields a node also reads it. With another layout this is only ineffective.
-template <typename Tree>
-[[gnu::always_inline]] inline void prefetch_root(const Tree& tree) {
-  const void* root = nullptr;
-  std::memcpy(static_cast<void*>(&root), static_cast<const void*>(&tree), sizeof(root));
-  prefetch_bytes(root, (tree.size() > 1 ? 3 : 1) * cache_line_size);
-}
+  /// `address` may be null.
+  void add_bytes(const void* address, std::size_t size) {
+    const auto start = reinterpret_cast<std::uintptr_t>(address);
+    const std::uintptr_t end = address == nullptr ? 0 : start + size;
+    for (auto line = start - start % cache_line_size; line < end; line += cache_line_size) {
+      if (line_count_ == lines_.size()) {
+        issue_prefetches();
+      }
+      lines_[line_count_++] = line;
+    }
+  }
 
-/// A key for a hash table of pointers. Finding it starts to load the
-/// probable element, and does not wait for it.
+  template <typename Object>
+  void add_object(const Object* object) {
+    add_bytes(object, sizeof(Object));
+  }
+
+  /// Adds the start of a contiguous range. The processor detects a longer scan.
+  void add_elements(const auto& elements) {
+    const std::span view(elements);
+    add_bytes(view.data(), std::min(view.size_bytes(), 16 * cache_line_size));
+  }
+
+  /// Adds the root node of an Abseil B-tree, whose address is the tree's first word: every public
+  /// function that yields a node also reads it. With another layout this is only ineffective.
+  void add_root_node(const auto& tree) {
+    const void* root = nullptr;
+    std::memcpy(static_cast<void*>(&root), static_cast<const void*>(&tree), sizeof(root));
+    add_bytes(root, std::min<std::size_t>(tree.size(), 4) * cache_line_size);
+  }
+
+  /// Adds the slot of a 64-bit key in an Abseil hash table, which outlives the batch.
+  template <typename Table, typename Key>
+  void add_slot(const Table& table, Key key) {
+    if (slot_count_ == slots_.size()) {
+      issue_prefetches();
+    }
+    slots_[slot_count_++] = {&table, static_cast<std::uint64_t>(key), [](const Slot& slot) {
+                               static_cast<const Table*>(slot.table)->prefetch(Key{slot.key});
+                             }};
+  }
+
+  void issue_prefetches() {
+    for (const Slot& slot : std::span(slots_).first(slot_count_)) {
+      slot.prefetch_slot(slot);
+    }
+    for (const std::uintptr_t line : std::span(lines_).first(line_count_)) {
+      __builtin_prefetch(reinterpret_cast<const void*>(line));  // NOLINT(*-no-int-to-ptr)
+      asm volatile("");
+    }
+    line_count_ = slot_count_ = 0;
+  }
+
+ private:
+  struct Slot {
+    const void* table;
+    std::uint64_t key;
+    void (*prefetch_slot)(const Slot& slot);
+  };
+
+  std::uint32_t line_count_ = 0;
+  std::uint32_t slot_count_ = 0;
+  // Not initialized, because a batch often stays almost empty.
+  std::array<std::uintptr_t, 512> lines_;
+  std::array<Slot, 32> slots_;
+};
+
+/// A key for a hash set of pointers. Finding it adds the probable element to `batch`, unread.
 template <typename Key>
 struct PrefetchKey {
   Key key;
+  PrefetchBatch& batch;
 };
 
 }  // namespace cedarline

@@ -5,7 +5,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/pointee_key.hpp"
-#include "base/prefetch.hpp"
 
 namespace cedarline::link {
 namespace {
@@ -176,28 +175,29 @@ Link* LinkSet::find_accepted_link(ConnectionId connection_id) const {
   });
 }
 
-const Link* LinkSet::prefetch_link(int depth, bool is_initiator, ConnectionId connection_id) const {
+const Link* LinkSet::prefetch_link(int depth, bool is_initiator, ConnectionId connection_id,
+                                   PrefetchBatch& batch) const {
   if (!indexes_) {
     return nullptr;
   }
   const auto& table = is_initiator ? indexes_->initiated : indexes_->accepted;
   if (depth == 0) {
-    table.prefetch(connection_id);
+    batch.add_slot(table, connection_id);
   } else if (depth == 1) {
-    table.contains(PrefetchKey<ConnectionId>{connection_id});
+    table.contains(PrefetchKey<ConnectionId>{connection_id, batch});
   } else if (const auto entry = table.find(connection_id); entry != table.end()) {
     return *entry;
   }
   return nullptr;
 }
 
-void LinkSet::prefetch_links() const {
+void LinkSet::prefetch_links(PrefetchBatch& batch) const {
   if (indexes_) {
-    prefetch_object(indexes_.get());
+    batch.add_object(indexes_.get());
     return;
   }
   for (const auto& link : unindexed_links_) {
-    prefetch_object(link.get());
+    batch.add_object(link.get());
   }
 }
 

@@ -8,6 +8,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/constants.hpp"
+#include "base/prefetch.hpp"
 #include "base/rtt_estimator.hpp"
 #include "crypto/replay_window.hpp"
 #include "crypto/suite.hpp"
@@ -86,10 +87,11 @@ class LinkSet {
 
   bool is_indexed() const { return indexes_ != nullptr; }
   /// Starts to load the indexes, or without them all links.
-  void prefetch_links() const;
+  void prefetch_links(PrefetchBatch& batch) const;
   /// Starts to load the link's slot in its index at depth 0, and the link at depth 1. Returns the
   /// link at any greater depth.
-  const Link* prefetch_link(int depth, bool is_initiator, ConnectionId connection_id) const;
+  const Link* prefetch_link(int depth, bool is_initiator, ConnectionId connection_id,
+                            PrefetchBatch& batch) const;
 
  private:
   struct Indexes;

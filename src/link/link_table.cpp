@@ -25,15 +25,16 @@ void increment_saturating(std::uint8_t& counter) { counter += counter < UINT8_MA
 
 }  // namespace
 
-std::optional<UserId> LinkTable::prefetch_state(int depth, ByteView datagram) const {
+std::optional<UserId> LinkTable::prefetch_state(int depth, ByteView datagram,
+                                                PrefetchBatch& batch) const {
   const LinkSet& links = connections_.get_links();
   if (depth == 0) {
-    links.prefetch_links();
-    prefetch_root(transmissions_);
-    prefetch_root(timers_);
+    links.prefetch_links(batch);
+    batch.add_root_node(transmissions_);
+    batch.add_root_node(timers_);
     return std::nullopt;
   }
-  if (depth > 1 && !links.is_indexed()) {
+  if (depth > 2 && !links.is_indexed()) {
     return std::nullopt;
   }
   const auto header = wire::parse_header(datagram);
@@ -41,14 +42,18 @@ std::optional<UserId> LinkTable::prefetch_state(int depth, ByteView datagram) co
     return std::nullopt;
   }
   const bool is_initiator = header->type == to_underlying(DatagramType::to_initiator);
-  if (depth == 1 && is_initiator) {
+  if (depth <= 2 && is_initiator) {
     for (const auto& entry : transmissions_ | std::views::take(prefetched_transmissions_max)) {
-      prefetch_object(entry.second.get());
+      if (depth == 1) {
+        batch.add_object(entry.second.get());
+      } else {
+        batch.add_bytes(entry.second->payload.data(), 1);
+      }
     }
   }
-  const Link* link =
-      links.prefetch_link(depth - 1, is_initiator,
-                          wire::Reader(datagram.subspan(wire::header_size)).read<ConnectionId>());
+  const Link* link = links.prefetch_link(
+      depth - 1, is_initiator,
+      wire::Reader(datagram.subspan(wire::header_size)).read<ConnectionId>(), batch);
   return link != nullptr && link->has_remote_session ? std::optional(link->remote_session.user)
                                                      : std::nullopt;
 }

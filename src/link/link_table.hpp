@@ -44,7 +44,7 @@ class LinkTable final : public Node, private Connections::Owner {
   }
 
   /// See Peer::prefetch_state. From depth 3, returns the user that `datagram` claims to be from.
-  std::optional<UserId> prefetch_state(int depth, ByteView datagram) const;
+  std::optional<UserId> prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const;
 
  private:
   friend class Port;

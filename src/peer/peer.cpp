@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.hpp"
 #include "crypto/user_name.hpp"
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
@@ -195,18 +194,18 @@ Status Peer::get_status() const {
   return status;
 }
 
-void Peer::prefetch_state(int depth, ByteView datagram) const {
+void Peer::prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const {
   if (depth == 0) {
-    prefetch_object(components_.get());
+    batch.add_object(components_.get());
     return;
   }
-  const auto sender = components_->links.prefetch_state(depth - 1, datagram);
+  const auto sender = components_->links.prefetch_state(depth - 1, datagram, batch);
   if (depth == 1) {
-    components_->attachments.prefetch_entries();
-    prefetch_object(components_->uplink.get());
-    prefetch_object(components_->supernode.get());
+    components_->attachments.prefetch_entries(batch);
+    batch.add_object(components_->uplink.get());
+    batch.add_object(components_->supernode.get());
   } else if (components_->supernode) {
-    components_->supernode->prefetch_state(depth - 2, sender);
+    components_->supernode->prefetch_state(depth - 2, sender, batch);
   }
 }
 

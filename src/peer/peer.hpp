@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/node.hpp"
+#include "base/prefetch.hpp"
 #include "overlay/config.hpp"
 #include "overlay/environment.hpp"
 
@@ -38,7 +39,7 @@ class Peer final : public Node {
 
   /// For a runner of many peers: starts to load the state that the input of `datagram` will read,
   /// or a timeout if it is empty. Each `depth` follows the pointers that the last has loaded.
-  void prefetch_state(int depth, ByteView datagram) const;
+  void prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const;
 
   /// States how long the next UDP datagram has waited in the socket. A supernode sheds load by it.
   void set_queue_delay(TimePoint now, Duration delay);

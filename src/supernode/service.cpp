@@ -52,14 +52,14 @@ void Service::handle_session_seen(TimePoint now, const link::SessionId& session)
   host_.detach_superseded(now, session);
 }
 
-void Service::prefetch_state(int depth, std::optional<UserId> sender) const {
+void Service::prefetch_state(int depth, std::optional<UserId> sender, PrefetchBatch& batch) const {
   if (depth == 0) {
-    prefetch_object(components_.get());
+    batch.add_object(components_.get());
   } else if (depth == 1) {
-    components_->presence_index.prefetch_state();
+    components_->presence_index.prefetch_state(batch);
   }
   if (sender) {
-    host_.prefetch_client(depth - 1, *sender);
+    host_.prefetch_client(depth - 1, *sender, batch);
   }
 }
 

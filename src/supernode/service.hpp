@@ -17,7 +17,7 @@ class Service final : public overlay::Component, private AttachmentHost::Listene
   AttachmentHost& get_host() { return host_; }
   void start_draining(TimePoint now);
   /// See Peer::prefetch_state.
-  void prefetch_state(int depth, std::optional<UserId> sender) const;
+  void prefetch_state(int depth, std::optional<UserId> sender, PrefetchBatch& batch) const;
 
   /// Takes the datagrams of wire::Family::relay.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);

@@ -1,6 +1,5 @@
 #include "supernode/supernode.hpp"
 
-#include "base/prefetch.hpp"
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
 #include "supernode/service.hpp"
@@ -65,11 +64,12 @@ std::uint32_t Supernode::get_primary_client_count() const {
   return service_ ? service_->get_host().get_clients().get_primary_count() : 0;
 }
 
-void Supernode::prefetch_state(int depth, std::optional<UserId> sender) const {
+void Supernode::prefetch_state(int depth, std::optional<UserId> sender,
+                               PrefetchBatch& batch) const {
   if (depth == 0) {
-    prefetch_object(service_.get());
+    batch.add_object(service_.get());
   } else if (service_) {
-    service_->prefetch_state(depth - 1, sender);
+    service_->prefetch_state(depth - 1, sender, batch);
   }
 }
 

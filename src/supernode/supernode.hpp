@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/prefetch.hpp"
 #include "overlay/services.hpp"
 #include "supernode/election/election.hpp"
 #include "supernode/election/reachability.hpp"
@@ -26,7 +27,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   std::uint32_t get_primary_client_count() const;
 
   /// See Peer::prefetch_state. `sender` is known from depth 2.
-  void prefetch_state(int depth, std::optional<UserId> sender) const;
+  void prefetch_state(int depth, std::optional<UserId> sender, PrefetchBatch& batch) const;
   void set_queue_delay(TimePoint now, Duration delay);
   /// Returns false for a handshake that must be dropped for lack of CPU time.
   bool admit_link_datagram(TimePoint now, std::uint8_t type) const;

@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/constants.hpp"
-#include "base/prefetch.hpp"
 #include "wire/datagram.hpp"
 
 namespace cedarline::harness {
@@ -110,9 +109,9 @@ std::optional<Duration> HostLink::enqueue_on_uplink(TimePoint now, Protocol prot
   return uplink_idle_time_ - now;
 }
 
-void HostLink::prefetch_flows() const {
+void HostLink::prefetch_flows(PrefetchBatch& batch) const {
   for (const Flow& flow : flows_ | std::views::take(attachments_max)) {
-    prefetch_object(&flow);
+    batch.add_object(&flow);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "base/address.hpp"
 #include "base/bytes.hpp"
 #include "base/lazy.hpp"
+#include "base/prefetch.hpp"
 #include "base/random.hpp"
 #include "harness/emulator/link_parameters.hpp"
 
@@ -69,7 +70,7 @@ class HostLink {
   /// Takes `kbps` out of the uplink, for relayed calls whose media is not sampled.
   void set_background_load(std::uint32_t kbps) { background_kbps_ = kbps; }
 
-  void prefetch_flows() const;
+  void prefetch_flows(PrefetchBatch& batch) const;
 
   const TrafficCounters& get_sent_traffic() const { return sent_traffic_; }
 

@@ -8,7 +8,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
-#include "base/prefetch.hpp"
 #include "harness/engine/round_scheduler.hpp"
 #include "harness/heap/thread_heap.hpp"
 
@@ -21,6 +20,8 @@ constexpr std::size_t shards_per_thread_max = 12;
 constexpr std::size_t actors_per_shard_min = 20'000;
 /// An actor whose timer is still due after this many calls at one instant never advances.
 constexpr int timeouts_per_instant_max = 100'000;
+/// The state of this many actors fits the level-2 cache and the TLB.
+constexpr std::size_t actors_per_prefetch_group = 32;
 constexpr std::size_t prefetched_inputs_max = 8;
 constexpr ActorIndex timer_sender = UINT32_MAX;
 
@@ -105,12 +106,15 @@ class alignas(cache_line_size) Engine::Shard {
         return event.receiver != first->receiver;
       });
       activations_.push_back({get_slot(first->receiver).actor.get(), {first, last}});
-      prefetch_object(activations_.back().actor);
       first = last;
     }
-    for (std::size_t index = 0; index < activations_.size(); ++index) {
-      prefetch_actors_after(batch, index);
-      run_actor(batch, activations_[index].events);
+    for (std::span<const Activation> remaining = activations_; !remaining.empty();) {
+      const auto group = remaining.first(std::min(remaining.size(), actors_per_prefetch_group));
+      prefetch_actors(batch, group);
+      for (const Activation& activation : group) {
+        run_actor(batch, activation.events);
+      }
+      remaining = remaining.subspan(group.size());
     }
     calendar_.erase(engine_.window_index_);
   }
@@ -172,9 +176,9 @@ class alignas(cache_line_size) Engine::Shard {
     const auto get_outbox = [&](Outboxes& outboxes) -> EventBatch& {
       return outboxes.batches[(engine_.window_index_ + 1) & 1][index_];
     };
-    for (Outboxes& outboxes : engine_.outboxes_) {
-      prefetch_start(std::span(get_outbox(outboxes).events));
-      prefetch_start(std::span(get_outbox(outboxes).payloads));
+    for (PrefetchBatch prefetches; Outboxes & outboxes : engine_.outboxes_) {
+      prefetches.add_elements(get_outbox(outboxes).events);
+      prefetches.add_elements(get_outbox(outboxes).payloads);
     }
     for (Outboxes& outboxes : engine_.outboxes_) {
       EventBatch& outbox = get_outbox(outboxes);
@@ -202,8 +206,10 @@ class alignas(cache_line_size) Engine::Shard {
     tagged_slots_.clear();
     for (std::size_t index = timer_tags_.find(tag); index != std::string::npos;
          index = timer_tags_.find(tag, index + 1)) {
-      prefetch_object(&slots_[index]);
       tagged_slots_.push_back(index);
+    }
+    for (const std::size_t index : tagged_slots_) {
+      prefetch_object(&slots_[index]);
     }
     for (const std::size_t index : tagged_slots_) {
       if (slots_[index].timer < get_window_start() + engine_.window_) {
@@ -212,20 +218,21 @@ class alignas(cache_line_size) Engine::Shard {
     }
   }
 
-  /// A pipeline: an actor's state is loaded one level deeper with each actor that runs before it.
-  void prefetch_actors_after(const EventBatch& batch, std::size_t index) const {
+  /// Loads the state of all actors of `group`, one level at a time.
+  static void prefetch_actors(const EventBatch& batch, std::span<const Activation> group) {
+    PrefetchBatch prefetches;
+    for (const auto& [actor, events] : group) {
+      prefetches.add_object(actor);
+      prefetches.add_elements(batch.get_payload(events.back()));
+    }
     for (int depth = 0; depth < Actor::prefetch_depth_count; ++depth) {
-      const std::size_t later_index = index + Actor::prefetch_depth_count - depth;
-      if (later_index >= activations_.size()) {
-        continue;
-      }
-      const auto& [actor, events] = activations_[later_index];
-      for (const QueuedEvent& event :
-           events.first(std::min(events.size(), prefetched_inputs_max))) {
-        if (depth == 0) {
-          prefetch_start(batch.get_payload(event));
+      prefetches.issue_prefetches();
+      for (const auto& [actor, events] : group) {
+        const std::size_t input_count =
+            depth < Actor::input_prefetch_depth_min ? 1 : prefetched_inputs_max;
+        for (const QueuedEvent& event : events.first(std::min(events.size(), input_count))) {
+          actor->prefetch_state(depth, batch.get_payload(event), prefetches);
         }
-        actor->prefetch_state(depth, batch.get_payload(event));
       }
     }
   }

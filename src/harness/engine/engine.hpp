@@ -9,6 +9,7 @@
 
 #include "base/address.hpp"
 #include "base/bytes.hpp"
+#include "base/prefetch.hpp"
 #include "base/time.hpp"
 
 namespace cedarline::harness {
@@ -29,9 +30,12 @@ class Actor {
   virtual TimePoint poll_timeout() const = 0;
 
   static constexpr int prefetch_depth_count = 7;
+  /// At a lower depth, all inputs need the same state.
+  static constexpr int input_prefetch_depth_min = 3;
   /// Starts to load the state that is `depth` pointers away from the actor, before the input of
   /// `datagram`, which is empty for a timeout.
-  virtual void prefetch_state(int /*depth*/, ByteView /*datagram*/) const {}
+  virtual void prefetch_state(int /*depth*/, ByteView /*datagram*/,
+                              PrefetchBatch& /*batch*/) const {}
 };
 
 /// The times are elapsed real time.

@@ -68,11 +68,11 @@ void HostActor::handle_timeout(TimePoint now) {
   update_busy_count();
 }
 
-void HostActor::prefetch_state(int depth, ByteView datagram) const {
+void HostActor::prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const {
   if (depth == 0) {
-    prefetch_object(this);
+    batch.add_object(this);
   } else {
-    host_.prefetch_state(depth - 1, datagram);
+    host_.prefetch_state(depth - 1, datagram, batch);
   }
 }
 

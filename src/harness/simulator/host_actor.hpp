@@ -17,7 +17,7 @@ class HostActor final : public Actor, private HostPlatform {
   TimePoint poll_timeout() const override {
     return processor_ ? processor_->poll_timeout(host_) : host_.poll_timeout();
   }
-  void prefetch_state(int depth, ByteView datagram) const override;
+  void prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const override;
   Role get_role() const { return host_.get_role(); }
 
  private:

@@ -72,17 +72,20 @@ class ImportedAccounts final : public directory::SummaryIndex {
     }
     std::vector<std::pair<UserIndex, directory::AccountSummary*>> summaries;
     summaries.reserve(entries.size());
+    PrefetchBatch batch;
     for (auto& entry : entries) {
       if (const auto user = users_.find(entry.user); user != users_.end()) {
-        prefetch_object(&chunks_[*user / users_per_chunk].offsets[*user % users_per_chunk]);
+        batch.add_object(&chunks_[*user / users_per_chunk].offsets[*user % users_per_chunk]);
         summaries.emplace_back(*user, &entry.summary.emplace());
       }
     }
+    batch.issue_prefetches();
     for (const auto& [user, summary] : summaries) {
       const std::span list = get_list(user);
-      prefetch_start(list.subspan(estimate_lowest_index(list.size(), reader_id)));
+      batch.add_bytes(list.data() + estimate_lowest_index(list.size(), reader_id), cache_line_size);
       *summary = directory::Account{.name = format_user_name(user)}.summarize_for(reader_id);
     }
+    batch.issue_prefetches();
     for (const auto& [user, summary] : summaries) {
       const std::span list = get_list(user);
       const auto start = list.subspan(estimate_lowest_index(list.size(), reader_id)).begin();

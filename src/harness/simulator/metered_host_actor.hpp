@@ -26,8 +26,8 @@ class MeteredHostActor final : public Actor {
   }
 
   TimePoint poll_timeout() const override { return actor_.poll_timeout(); }
-  void prefetch_state(int depth, ByteView datagram) const override {
-    actor_.prefetch_state(depth, datagram);
+  void prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const override {
+    actor_.prefetch_state(depth, datagram, batch);
   }
 
  private:

@@ -112,9 +112,9 @@ TimePoint Agent::poll_timeout() const {
                    traffic_meter_ ? traffic_meter_->poll_timeout() : no_deadline});
 }
 
-void Agent::prefetch_state() const {
-  prefetch_object(presence_watcher_.get());
-  prefetch_object(traffic_meter_.get());
+void Agent::prefetch_state(PrefetchBatch& batch) const {
+  batch.add_object(presence_watcher_.get());
+  batch.add_object(traffic_meter_.get());
 }
 
 void Agent::handle_reply(CommandId id, const Reply& reply) {

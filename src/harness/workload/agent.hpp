@@ -34,7 +34,7 @@ class Agent final : public overlay::Observer {
   void handle_stop();
   void handle_timeout();
   TimePoint poll_timeout() const;
-  void prefetch_state() const;
+  void prefetch_state(PrefetchBatch& batch) const;
 
   void handle_reply(CommandId id, const Reply& reply) override;
   void handle_event(const Event& event) override;

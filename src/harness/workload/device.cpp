@@ -113,12 +113,12 @@ void Device::destroy_peer() {
   link_.set_background_load(0);
 }
 
-void Device::prefetch_state(int depth, ByteView datagram) const {
+void Device::prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const {
   if (depth == 0) {
-    link_.prefetch_flows();
+    link_.prefetch_flows(batch);
   }
   if (peer_) {
-    peer_->prefetch_state(depth, datagram);
+    peer_->prefetch_state(depth, datagram, batch);
   }
 }
 

@@ -44,7 +44,7 @@ class Device final : private Transport, private overlay::PasswordHasher {
   void start_peer(overlay::Observer& observer);
   void request_shutdown();
   void destroy_peer();
-  void prefetch_state(int depth, ByteView datagram) const;
+  void prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const;
   void set_policy(const Policy& policy);
 
   /// These need a running peer.

@@ -140,11 +140,11 @@ TimePoint Host::poll_timeout() const {
                    is_shutting_down() ? shutdown_deadline_ : agent_->poll_timeout()});
 }
 
-void Host::prefetch_state(int depth, ByteView datagram) const {
+void Host::prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const {
   if (depth == 0 && agent_) {
-    agent_->prefetch_state();
+    agent_->prefetch_state(batch);
   }
-  device_.prefetch_state(depth, datagram);
+  device_.prefetch_state(depth, datagram, batch);
 }
 
 // An Observer must not call into the peer, so the agent acts on what it saw here.

@@ -41,7 +41,7 @@ class Host {
   /// It may be in the past.
   TimePoint poll_timeout() const;
   /// See Peer::prefetch_state.
-  void prefetch_state(int depth, ByteView datagram) const;
+  void prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const;
 
   /// Takes Phase::drain, then Phase::read_back.
   void begin_phase(TimePoint now, Phase phase);

@@ -1,7 +1,6 @@
 // The session's life cycle, and the steps that bring the attachments to their target.
 #include "peer/attachment/attachments.hpp"
 
-#include "base/prefetch.hpp"
 #include "protocol/attachment/protocol.hpp"
 
 namespace cedarline::peer {
@@ -130,9 +129,9 @@ std::size_t Attachments::get_target_count() const {
   return 1 + std::min<std::size_t>(context_.config.policy.standby_count, attachments_max - 1);
 }
 
-void Attachments::prefetch_entries() const {
+void Attachments::prefetch_entries(PrefetchBatch& batch) const {
   for (const Attachment& entry : entries_) {
-    prefetch_object(&entry);
+    batch.add_object(&entry);
   }
 }
 

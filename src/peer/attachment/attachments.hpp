@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch.hpp"
 #include "overlay/services.hpp"
 #include "peer/attachment/attachment_set.hpp"
 #include "peer/attachment/directory_fallback.hpp"
@@ -25,7 +26,7 @@ class Attachments final : public overlay::Component,
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_timeout(TimePoint now) override { update_attachments(now); }
   TimePoint poll_timeout() const override { return deadline_; }
-  void prefetch_entries() const;
+  void prefetch_entries(PrefetchBatch& batch) const;
 
   /// While every reachable supernode is full, the first is a standby too.
   const overlay::AddressList& get_attachments() const override { return published_; }

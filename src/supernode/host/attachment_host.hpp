@@ -45,7 +45,9 @@ class AttachmentHost final : public overlay::SupernodeHost {
 
   /// Refuses new clients and asks clients to leave at their next keepalive.
   void start_draining();
-  void prefetch_client(int depth, UserId user) const { clients_.prefetch_entry(depth, user); }
+  void prefetch_client(int depth, UserId user, PrefetchBatch& batch) const {
+    clients_.prefetch_entry(depth, user, batch);
+  }
   /// Asks every client for a keepalive now.
   void request_keepalives(TimePoint now);
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }

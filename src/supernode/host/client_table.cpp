@@ -13,11 +13,11 @@ const ClientTable::Entry* ClientTable::find_entry(UserId user) const {
   return entry == entries_.end() ? nullptr : entry->get();
 }
 
-void ClientTable::prefetch_entry(int depth, UserId user) const {
+void ClientTable::prefetch_entry(int depth, UserId user, PrefetchBatch& batch) const {
   if (depth == 0) {
-    entries_.prefetch(user);
+    batch.add_slot(entries_, user);
   } else {
-    entries_.contains(PrefetchKey<UserId>{user});
+    entries_.contains(PrefetchKey<UserId>{user, batch});
   }
 }
 

@@ -38,7 +38,7 @@ class ClientTable {
   /// The pointer is valid until the table next changes.
   const Entry* find_entry(UserId user) const;
   /// Starts to load the user's slot at depth 0, and its entry at depth 1.
-  void prefetch_entry(int depth, UserId user) const;
+  void prefetch_entry(int depth, UserId user, PrefetchBatch& batch) const;
   std::size_t get_client_count() const { return entries_.size(); }
   std::uint32_t get_primary_count() const { return primary_count_; }
 

@@ -1,6 +1,5 @@
 #include "supernode/index/presence_index.hpp"
 
-#include "base/prefetch.hpp"
 #include "link/uplink_scheduler.hpp"
 #include "supernode/index/client_service.hpp"
 #include "supernode/index/fair_scheduler.hpp"
@@ -205,7 +204,9 @@ TimePoint PresenceIndex::poll_timeout() const {
                    components_->clients.get_lookups().poll_timeout()});
 }
 
-void PresenceIndex::prefetch_state() const { prefetch_object(components_.get()); }
+void PresenceIndex::prefetch_state(PrefetchBatch& batch) const {
+  batch.add_object(components_.get());
+}
 
 PresenceIndex::Statistics PresenceIndex::get_statistics() const {
   return {.group_count = std::size_t{1} << components_->membership.get_depth(),

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/prefetch.hpp"
 #include "overlay/supernode_services.hpp"
 
 namespace cedarline::supernode {
@@ -28,7 +29,7 @@ class PresenceIndex final : public overlay::SupernodeComponent {
   TimePoint poll_timeout() const override;
 
   Statistics get_statistics() const;
-  void prefetch_state() const;
+  void prefetch_state(PrefetchBatch& batch) const;
 
  private:
   struct Components;
