@@ -52,6 +52,9 @@ class ClientService final : private Feed::Owner {
     std::uint32_t registration = 0;
   };
 
+  void prefetch_records(std::span<const UserId> users) const override {
+    watches_.prefetch_records(users);
+  }
   const Record* find_record(UserId user) const override { return watches_.find_record(user); }
   bool is_lapsed(UserId user, const Version& version) const override {
     return watches_.is_lapsed(user, version);

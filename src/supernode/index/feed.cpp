@@ -100,7 +100,12 @@ bool Feed::apply_changes(TimePoint now, SubscriberIndex index, const pb::Subscri
       }
     }
   }
-  for (const auto& [user, version] : read_versions(request.added())) {
+  const std::vector<UserVersion> added = read_versions(request.added());
+  std::vector<UserId> added_users(added.size());
+  std::ranges::transform(added, added_users.begin(), &UserVersion::user);
+  subscriptions_.prefetch_entries(added_users);
+  owner_.prefetch_records(added_users);
+  for (const auto& [user, version] : added) {
     if (subscriber.user_count >= options_.stream_users_max ||
         subscriptions_.size() >= subscriptions_max) {
       return false;
@@ -155,7 +160,11 @@ Duration Feed::get_backlog_duration(StreamId stream) const {
 }
 
 void Feed::mark_changed(UserId user, const Version& previous_version) {
-  for (const SubscriptionEntry& entry : subscriptions_.find_entries(user)) {
+  const auto entries = subscriptions_.find_entries(user);
+  for (const SubscriptionEntry& entry : entries) {
+    prefetch_object(subscribers_[entry.subscriber].get());
+  }
+  for (const SubscriptionEntry& entry : entries) {
     if (const auto& subscriber = subscribers_[entry.subscriber]) {
       subscriber->updates.mark_changed(user, previous_version);
       schedule_subscriber(entry.subscriber);

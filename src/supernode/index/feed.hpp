@@ -19,6 +19,7 @@ class Feed {
     /// `user` has gained its first subscriber, or lost its last.
     virtual void handle_user_added(TimePoint /*now*/, UserId /*user*/) {}
     virtual void handle_user_removed(TimePoint /*now*/, UserId /*user*/) {}
+    virtual void prefetch_records(std::span<const UserId> /*users*/) const {}
     /// The record of `user` is about to be queued for a new subscriber.
     virtual void prepare_record(TimePoint /*now*/, UserId /*user*/) {}
     /// The subscriber did not accept its updates, and its stream has been closed.

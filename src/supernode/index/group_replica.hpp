@@ -39,6 +39,9 @@ class GroupReplica final : private Feed::Owner {
     bool is_transferred = false;
   };
 
+  void prefetch_records(std::span<const UserId> users) const override {
+    store_.get_records().prefetch_entries(users);
+  }
   const Record* find_record(UserId user) const override {
     return store_.get_records().find_record(user);
   }

@@ -8,12 +8,7 @@ const Record* RecordTable::find_record(UserId user) const {
 }
 
 std::vector<Version> RecordTable::list_versions(std::span<const UserId> users) const {
-  for (const UserId user : users) {
-    for (const RecordEntry& entry : find_candidates(user)) {
-      __builtin_prefetch(&entry.record->version);
-      __builtin_prefetch(&entry.record->ticket.claims.user);
-    }
-  }
+  prefetch_entries(users);
   std::vector<Version> versions(users.size());
   std::ranges::transform(users, versions.begin(),
                          [this](UserId user) { return get_version(find_record(user)); });

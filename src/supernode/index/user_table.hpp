@@ -13,9 +13,30 @@ class UserTable {
  public:
   std::size_t size() const { return size_; }
 
-  /// Returns the entries of `user` and perhaps a few others, and reads no record.
-  std::span<const Entry> find_candidates(UserId user) const {
-    return chunks_[find_chunk(user)].find_candidates(user);
+  /// Loads the entries of `users`, and their records, with overlapping cache misses.
+  void prefetch_entries(std::span<const UserId> users) const {
+    if (users.size() < 2) {
+      return;
+    }
+    PrefetchBatch batch;
+    std::vector<const Chunk*> chunks(users.size());
+    for (std::size_t index = 0; index < users.size(); ++index) {
+      chunks[index] = &chunks_[find_chunk(users[index])];
+      batch.add_object(chunks[index]);
+    }
+    batch.issue_prefetches();
+    for (const Chunk* chunk : chunks) {
+      batch.add_elements(chunk->get_entries());
+    }
+    if constexpr (HasSortKey<Entry>) {
+      batch.issue_prefetches();
+      for (std::size_t index = 0; index < users.size(); ++index) {
+        for (const Entry& entry : chunks[index]->find_candidates(users[index])) {
+          batch.add_object(&entry.record->version);
+          batch.add_object(&entry.record->ticket.claims.user);
+        }
+      }
+    }
   }
   std::span<const Entry> find_entries(UserId user) const {
     return chunks_[find_chunk(user)].find_entries(user);

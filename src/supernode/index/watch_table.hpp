@@ -17,6 +17,7 @@ class WatchTable final : public RecordSource {
   const Record* find_record(UserId user) const override;
   bool is_lapsed(UserId user, const Version& version) const override;
 
+  void prefetch_records(std::span<const UserId> users) const { watches_.prefetch_entries(users); }
   void erase_record(UserId user);
   std::vector<UserId> list_watched(Group group) const { return client_feed_.list_users(group); }
   /// Returns the version to subscribe with, or nothing if `user` is not watched.
