@@ -102,13 +102,14 @@ void SimulatedReplica::run_due_work(TimePoint now) {
   Duration cpu_time =
       password_sign_in_cpu_time *
       (directory_->get_statistics().password_sign_in_count - previous_sign_in_count);
-  cpu_time += store_read_cpu_time_ * (store_.get_read_count() - previous_read_count);
+  cpu_time += store_read_cpu_time * (store_.get_read_count() - previous_read_count);
   if (!socket_queue_.empty() && cpu_idle_time_ <= now) {
     serve_datagram(socket_queue_.front());
     socket_queue_.pop_front();
     cpu_time += datagram_cpu_time;
   }
-  cpu_idle_time_ = std::max(cpu_idle_time_, now) + cpu_time / thread_count_;
+  cpu_idle_time_ =
+      std::max(cpu_idle_time_, now) + (is_cpu_limited_ ? cpu_time / thread_count_ : Duration{});
   if (directory_->poll_timeout() <= local_time) {
     directory_->handle_timeout(local_time);
   }
@@ -154,7 +155,7 @@ void SimulatedReplica::end_fault(TimePoint now, DirectoryFault fault) {
 void SimulatedReplica::begin_measurement(double sign_in_capacity) {
   config_.sign_in_capacity = sign_in_capacity;
   directory_->set_sign_in_capacity(sign_in_capacity);
-  store_read_cpu_time_ = store_read_cpu_time;
+  is_cpu_limited_ = true;
 }
 
 void SimulatedReplica::replace_store(const SimulatedStore& store) {

@@ -36,7 +36,7 @@ class SimulatedReplica final : private Transport, private directory::ReplicatedL
   /// Gives a killed replica the last checkpoint of `store`.
   void replace_store(const SimulatedStore& store);
 
-  /// Applies the sign-in capacity and the cost of store reads.
+  /// Applies the sign-in capacity and the CPU costs.
   void begin_measurement(double sign_in_capacity);
 
  private:
@@ -65,8 +65,8 @@ class SimulatedReplica final : private Transport, private directory::ReplicatedL
   std::optional<directory::Directory> directory_;
   std::deque<QueuedDatagram> socket_queue_;
   std::vector<std::pair<TimePoint, Bytes>> proposals_;
-  /// Zero in the warm-up, in which every client reads its contact list.
-  Duration store_read_cpu_time_{};
+  /// False in the warm-up, which compresses every client's first sign-in into two minutes.
+  bool is_cpu_limited_ = false;
   TimePoint now_;
   TimePoint cpu_idle_time_;
   TimePoint recovery_end_time_ = no_deadline;
