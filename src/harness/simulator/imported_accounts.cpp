@@ -164,10 +164,8 @@ class ImportedAccounts final : public directory::SummaryIndex {
 }  // namespace
 
 SimulatedStore import_accounts(const Workload& workload, std::size_t thread_count) {
-  return SimulatedStore(
-      [accounts = std::make_shared<const ImportedAccounts>(workload, thread_count)](ByteView key) {
-        return accounts->get_value(key);
-      });
+  const auto accounts = std::make_shared<ImportedAccounts>(workload, thread_count);
+  return SimulatedStore([accounts](ByteView key) { return accounts->get_value(key); }, accounts);
 }
 
 }  // namespace cedarline::harness
