@@ -42,14 +42,14 @@ class PrefetchBatch {
 
   /// `address` may be null.
   void add_bytes(const void* address, std::size_t size) {
-    const auto start = reinterpret_cast<std::uintptr_t>(address);
-    const std::uintptr_t end = address == nullptr ? 0 : start + size;
-    for (auto line = start - start % cache_line_size; line < end; line += cache_line_size) {
-      if (line_count_ == lines_.size()) {
-        issue_prefetches();
-      }
-      lines_[line_count_++] = line;
+    if (address == nullptr || size == 0) {
+      return;
     }
+    if (range_count_ == ranges_.size()) {
+      issue_prefetches();
+    }
+    ranges_[range_count_++] = {address, size};
+    ++added_count_;
   }
 
   template <typename Object>
@@ -77,6 +77,7 @@ class PrefetchBatch {
     if (slot_count_ == slots_.size()) {
       issue_prefetches();
     }
+    ++added_count_;
     slots_[slot_count_++] = {&table, static_cast<std::uint64_t>(key), [](const Slot& slot) {
                                static_cast<const Table*>(slot.table)->prefetch(Key{slot.key});
                              }};
@@ -86,24 +87,31 @@ class PrefetchBatch {
     for (const Slot& slot : std::span(slots_).first(slot_count_)) {
       slot.prefetch_slot(slot);
     }
-    for (const std::uintptr_t line : std::span(lines_).first(line_count_)) {
-      __builtin_prefetch(reinterpret_cast<const void*>(line));  // NOLINT(*-no-int-to-ptr)
-      asm volatile("");
+    for (const auto& [address, size] : std::span(ranges_).first(range_count_)) {
+      prefetch_bytes(address, size);
     }
-    line_count_ = slot_count_ = 0;
+    range_count_ = slot_count_ = 0;
   }
 
+  /// Includes those that have been issued.
+  std::uint32_t get_added_count() const { return added_count_; }
+
  private:
+  struct Range {
+    const void* address;
+    std::size_t size;
+  };
   struct Slot {
     const void* table;
     std::uint64_t key;
     void (*prefetch_slot)(const Slot& slot);
   };
 
-  std::uint32_t line_count_ = 0;
+  std::uint32_t added_count_ = 0;
+  std::uint32_t range_count_ = 0;
   std::uint32_t slot_count_ = 0;
   // Not initialized, because a batch often stays almost empty.
-  std::array<std::uintptr_t, 512> lines_;
+  std::array<Range, 128> ranges_;
   std::array<Slot, 32> slots_;
 };
 

@@ -203,9 +203,9 @@ void Peer::prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) co
   if (depth == 1) {
     components_->attachments.prefetch_entries(batch);
     batch.add_object(components_->uplink.get());
-    batch.add_object(components_->supernode.get());
-  } else if (components_->supernode) {
-    components_->supernode->prefetch_state(depth - 2, sender, batch);
+  }
+  if (components_->supernode) {
+    components_->supernode->prefetch_state(depth - 1, sender, batch);
   }
 }
 

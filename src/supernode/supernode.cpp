@@ -67,9 +67,12 @@ std::uint32_t Supernode::get_primary_client_count() const {
 void Supernode::prefetch_state(int depth, std::optional<UserId> sender,
                                PrefetchBatch& batch) const {
   if (depth == 0) {
+    batch.add_bytes(this, cache_line_size);
+    batch.add_bytes(&service_, cache_line_size);
+  } else if (depth == 1) {
     batch.add_object(service_.get());
   } else if (service_) {
-    service_->prefetch_state(depth - 1, sender, batch);
+    service_->prefetch_state(depth - 2, sender, batch);
   }
 }
 

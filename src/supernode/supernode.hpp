@@ -26,7 +26,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   Role get_role() const { return role_; }
   std::uint32_t get_primary_client_count() const;
 
-  /// See Peer::prefetch_state. `sender` is known from depth 2.
+  /// See Peer::prefetch_state. `sender` is known from depth 3.
   void prefetch_state(int depth, std::optional<UserId> sender, PrefetchBatch& batch) const;
   void set_queue_delay(TimePoint now, Duration delay);
   /// Returns false for a handshake that must be dropped for lack of CPU time.

@@ -1,6 +1,7 @@
 #include "harness/engine/engine.hpp"
 
 #include <algorithm>
+#include <bitset>
 #include <stdexcept>
 #include <string>
 #include <tuple>
@@ -225,14 +226,19 @@ class alignas(cache_line_size) Engine::Shard {
       prefetches.add_object(actor);
       prefetches.add_elements(batch.get_payload(events.back()));
     }
+    std::bitset<actors_per_prefetch_group> is_loaded;
     for (int depth = 0; depth < Actor::prefetch_depth_count; ++depth) {
       prefetches.issue_prefetches();
-      for (const auto& [actor, events] : group) {
-        const std::size_t input_count =
-            depth < Actor::input_prefetch_depth_min ? 1 : prefetched_inputs_max;
-        for (const QueuedEvent& event : events.first(std::min(events.size(), input_count))) {
+      const std::size_t input_count =
+          depth < Actor::input_prefetch_depth_min ? 1 : prefetched_inputs_max;
+      for (std::size_t index = 0; index < group.size(); ++index) {
+        const auto& [actor, events] = group[index];
+        const std::uint32_t previous_count = prefetches.get_added_count();
+        for (const QueuedEvent& event :
+             events.first(is_loaded[index] ? 0 : std::min(events.size(), input_count))) {
           actor->prefetch_state(depth, batch.get_payload(event), prefetches);
         }
+        is_loaded[index] = prefetches.get_added_count() == previous_count;
       }
     }
   }

@@ -33,7 +33,7 @@ class Actor {
   /// At a lower depth, all inputs need the same state.
   static constexpr int input_prefetch_depth_min = 3;
   /// Starts to load the state that is `depth` pointers away from the actor, before the input of
-  /// `datagram`, which is empty for a timeout.
+  /// `datagram`, which is empty for a timeout. A depth that adds nothing to `batch` is the last.
   virtual void prefetch_state(int /*depth*/, ByteView /*datagram*/,
                               PrefetchBatch& /*batch*/) const {}
 };

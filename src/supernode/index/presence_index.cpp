@@ -205,7 +205,11 @@ TimePoint PresenceIndex::poll_timeout() const {
 }
 
 void PresenceIndex::prefetch_state(PrefetchBatch& batch) const {
-  batch.add_object(components_.get());
+  if (components_) {
+    batch.add_bytes(components_.get(), 4 * cache_line_size);
+    batch.add_object(&components_->clients.get_lookups());
+    batch.add_object(&components_->send_time);
+  }
 }
 
 PresenceIndex::Statistics PresenceIndex::get_statistics() const {
