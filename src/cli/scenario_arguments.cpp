@@ -16,7 +16,7 @@ void ScenarioArguments::add_options(CLI::App& command) {
       ->allow_extra_args(false);
   add_duration_option(
       command, "--warm-up", {5s, 24h}, [this](Duration value) { warm_up_ = value; },
-      "The length of the warm-up; by default 25s to 160s, by population");
+      "The length of the warm-up; by default 25s to 250s, by population");
   const CLI::Range fraction(0.0, 1.0);
   command
       .add_option("--media-sample", media_sample_fraction_,

@@ -12,6 +12,10 @@ namespace {
 constexpr double absence_seconds_min = 10;
 /// From the last start of the warm-up to its end: a few cycles of election and presence.
 constexpr Duration settling_duration_max = 45s;
+/// The warm-up's pool grows from nothing, and a larger population's start rate would flood its
+/// first supernodes. The rate rises with a time constant that the pool can follow.
+constexpr double unramped_population_max = 300'000;
+constexpr double start_ramp_time_constant_seconds = 16;
 constexpr DurationRange flaky_downtime{10s, 40s};
 constexpr DurationRange repeat_uptime{1s, 30s};
 /// How long before an event a supernode asks whether it is a victim.
@@ -72,14 +76,23 @@ double get_relative_start_rate(double progress) {
 }
 
 /// Returns how long before the measured period a host of the initial population starts.
-Duration draw_initial_uptime(const WorkloadOptions& options, Random& random) {
+Duration draw_initial_uptime(const Workload& workload, Random& random) {
+  const WorkloadOptions& options = workload.options;
   // A falling start rate leaves a smaller backlog.
   constexpr Duration shaped_settling_duration_max = 25s;
   const Duration uptime_min =
       std::min(options.warm_up / 2,
                options.shapes_start_rate ? shaped_settling_duration_max : settling_duration_max);
   if (!options.shapes_start_rate) {
-    return random.draw_duration(uptime_min, options.warm_up);
+    const Duration ramp_end_uptime =
+        options.warm_up - compute_start_ramp_duration(workload.scenario);
+    Duration uptime = random.draw_duration(uptime_min, options.warm_up);
+    while (uptime > ramp_end_uptime &&
+           !random.draw_bernoulli(
+               std::exp(to_seconds(ramp_end_uptime - uptime) / start_ramp_time_constant_seconds))) {
+      uptime = random.draw_duration(uptime_min, options.warm_up);
+    }
+    return uptime;
   }
   double progress = random.draw_fraction();
   while (!random.draw_bernoulli(get_relative_start_rate(progress))) {
@@ -137,7 +150,7 @@ class ScheduleBuilder {
       return;
     }
     if (host_ < workload_.scenario.population.online) {
-      add_start(origin - draw_initial_uptime(workload_.options, random), StartCause::initial);
+      add_start(origin - draw_initial_uptime(workload_, random), StartCause::initial);
     }
     visit_churn(workload_, host_, workload_.measurement_end, [&](TimePoint time, bool is_arrival) {
       if (is_arrival) {
@@ -238,6 +251,11 @@ void add_partition(Impairment& impairment, const PartitionEvent& event) {
 }
 
 }  // namespace
+
+Duration compute_start_ramp_duration(const Scenario& scenario) {
+  const double rate_ratio = std::max(scenario.population.online / unramped_population_max, 1.0);
+  return from_seconds(std::round(start_ramp_time_constant_seconds * std::log(rate_ratio)));
+}
 
 std::vector<Action> build_schedule(const Workload& workload, DeviceIndex host) {
   return ScheduleBuilder(workload, host).build_actions();

@@ -53,4 +53,7 @@ std::uint64_t get_victim_bit(const Scenario& scenario, std::uint32_t event_index
 bool is_victim(const Workload& workload, std::uint32_t event_index, DeviceIndex host,
                bool is_supernode);
 
+/// Returns for how long the warm-up's start rate rises: 0 up to 300,000 online, 53 s at 8 million.
+Duration compute_start_ramp_duration(const Scenario& scenario);
+
 }  // namespace cedarline::harness

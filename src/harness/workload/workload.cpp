@@ -9,7 +9,7 @@ namespace cedarline::harness {
 namespace {
 
 constexpr double warm_up_seconds_min = 25;
-/// With the start of the processes, a warm-up stays under 3 minutes.
+/// With the start of the processes, a warm-up without a start ramp stays under 3 minutes.
 constexpr double warm_up_seconds_max = 160;
 /// What a supernode sends, for each contact of the mean list, until the presence backlog of the
 /// warm-up's cold start has cleared. It lengthens the warm-up only for small uplinks or long lists.
@@ -56,7 +56,8 @@ WorkloadOptions get_default_options(const Scenario& scenario) {
       0.7 * std::sqrt(online), cold_start_kbits_per_contact * scenario.population.contacts_mean /
                                    static_cast<double>(scenario.supernode.uplink_kbps.min)));
   return {.warm_up =
-              from_seconds(std::clamp(warm_up_seconds, warm_up_seconds_min, warm_up_seconds_max)),
+              from_seconds(std::clamp(warm_up_seconds, warm_up_seconds_min, warm_up_seconds_max)) +
+              compute_start_ramp_duration(scenario),
           .media_sample_fraction = concurrent_sampled_calls_max /
                                    std::max(concurrent_call_count, concurrent_sampled_calls_max),
           .probe_sample_fraction =
