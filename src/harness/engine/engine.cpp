@@ -21,8 +21,8 @@ constexpr std::size_t shards_per_thread_max = 12;
 constexpr std::size_t actors_per_shard_min = 20'000;
 /// An actor whose timer is still due after this many calls at one instant never advances.
 constexpr int timeouts_per_instant_max = 100'000;
-/// The state of this many actors fits the level-2 cache and the TLB.
-constexpr std::size_t actors_per_prefetch_group = 32;
+/// Enough page walks to overlap, and little enough state to stay in the nearest caches.
+constexpr std::size_t actors_per_prefetch_group = 8;
 constexpr std::size_t prefetched_inputs_max = 8;
 constexpr ActorIndex timer_sender = UINT32_MAX;
 

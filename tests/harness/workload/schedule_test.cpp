@@ -50,6 +50,19 @@ TEST(ScheduleTest, ShapedStartRateRisesThenFallsAndEndsBeforeTheMeasurement) {
   EXPECT_GT(start_counts.back(), 80);
 }
 
+TEST(ScheduleTest, StartRateOfALargePopulationRisesGraduallyToAConstant) {
+  const Workload workload =
+      make_test_workload("", {"population.online=8000000", "population.accounts=40000000"});
+  ASSERT_EQ(workload.options.warm_up, 213s);
+  std::array<int, 12> start_counts{};
+  for (DeviceIndex host = 0; host < 20'000; ++host) {
+    ++start_counts.at((build_schedule(workload, host)[0].time - TimePoint(1h)) / 14s);
+  }
+  EXPECT_GT(start_counts[2], 4 * start_counts[0]);
+  EXPECT_LT(start_counts[2], 8 * start_counts[0]);
+  EXPECT_NEAR(start_counts[4], start_counts.back(), 250);
+}
+
 TEST(ScheduleTest, EventsDrawTheirVictimsIndependentlyAndByRegion) {
   const std::string event = "[[event]]\nat = \"1s\"\nkind = \"rebind\"\n";
   const Workload workload =
