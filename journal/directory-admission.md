@@ -59,4 +59,43 @@ saturated too. With a first timeout of at least 220 ms it was 59,000, with a med
 
 **The limit.** A refusal is a datagram in and out, about 0.45 of a resume. If CPU time is the capacity
 and every client is refused once, goodput is at most 1 / 1.45 = 69% of the peak. Reaching 90% would mean
-leaving the excess to overflow the socket, with no retry time for those clients. That was not built.
+leaving the excess to overflow the socket, with no retry time for those clients.
+
+## A sustained flood
+
+Those bursts hid a collapse, and their generator was saturated: at 300,000 starts a second it lagged by 4 s.
+`tools/measure_overload.py` slows the front end instead. After 3 s at a nominal ten times the peak, the clients
+were still not all granted when the run was stopped at 170 s, its set-up included. An unanswered client sends eight
+datagrams, three TCP copies and probes, and merely dropping them takes all the CPU time. A refusal is mostly
+system calls, so it was not made cheaper; the drops were moved to the kernel.
+
+Grants a second from the replica's counter, duplicates included, in one run each at 30,000 starts a second. The
+capacity was roughly 3,000-5,000.
+
+| Version, each including the earlier ones | Result |
+|---|---|
+| A socket filter, whose share follows the front end's service rate | 0 for 7 s: connections got most turns of the loop, and the UDP queue reached 4 s |
+| A shed TCP request closes its connection; probes are shed too | About 1,400, with stalls after each batch of accepts |
+| Connections are accepted one at a time | About 2,500 after 3 s; a full socket hid the arrival rate |
+| The share falls while the socket is nearly full; no probe passes | About 3,300 after 1 s |
+
+docs/directory-performance.md has the final runs, which still miss 90%. Most is lost after the starts have ended,
+when retries keep the replica between refusing and filtering, and in the last clients' back-off of up to 30 s.
+
+**The price.** Filtering causes retransmissions, which keep the filter on. At 72,000 a second in an open loop,
+three times the peak, the earlier version answered everything and granted 12% (one run). Filtering from the first
+shed datagram left 0.002-2.4% unanswered (three runs). Starting it at 75% shed left 0%, 3.1% and 3.1%, so that
+threshold's gain is not shown at this load. Not tried: marking first transmissions, so that the share can ignore the others.
+
+## Refusals on a half-idle replica
+
+One benchmark run refused 9.2% of its password sign-ins at about 60% CPU use. A short loss of CPU time gives that
+symptom: the estimator takes it for the capacity, and then needs 3 s at 5% a window. That run's own cause was not
+recorded. With one replica at 3,500 a second for 6 s, stopped for 40 of every 48 ms during 0.5 s, in alternating runs:
+
+| Increase in a window without a queue | Refused |
+|---|---|
+| 5% | 35%, 28%, 25%, 21%, 33% |
+| 30% (chosen) | 9%, 14%, 12%, 9%, 13% |
+
+The slowdown itself covers 8% of such a run. An earlier pair of 8 s gave 2% and 9%: the first never lowered its rate far.

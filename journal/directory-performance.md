@@ -68,7 +68,7 @@ We suspected that copying each contact's whole account would matter, since popul
 2,000 entries. In a profile at 40M accounts, the leading symbol was RocksDB's index seek, at about ten
 times the copy of the lists. The number of reads matters, not their size, so the format stays. One
 list costs as much as 60 resumes; clients avoid most reads by storing their list. Reads from a cold
-disk were not measured.
+disk were not measured. [contact-table.md](contact-table.md) later moved these reads to memory.
 
 ## The 30-minute run
 

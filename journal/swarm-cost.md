@@ -88,8 +88,7 @@ shared the machine with it.
 
 With `--warm-up 400s --directory-cores 6`, the replicas kept up with the peak of 1,200 a second, at 0.8 to 1.0
 core each. So overload had cost nearly half of the goodput, as in docs/directory-performance.md. A warm-up
-under 3 minutes needs cheaper list reads, such as a compact table of what a page needs from each contact. That
-was not tried.
+under 3 minutes needs cheaper list reads, which came later ([contact-table.md](contact-table.md)).
 
 ## 20,000 clients, with the default options
 
