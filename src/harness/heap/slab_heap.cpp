@@ -1,5 +1,6 @@
 #include "harness/heap/slab_heap.hpp"
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -30,6 +31,7 @@ struct SizeClass;
 /// Describes slab_size bytes that hold blocks of one size.
 struct Slab {
   bool is_full() const { return free_blocks == nullptr && unused_offset + block_size > slab_size; }
+  std::size_t get_capacity() const { return slab_size - slab_size % block_size; }
 
   LIST_ENTRY(Slab) list_entry {};
   SizeClass* size_class = nullptr;
@@ -43,10 +45,14 @@ struct Slab {
 LIST_HEAD(SlabList, Slab);
 
 struct alignas(64) SizeClass {
+  bool is_fragmented() const { return free_size > std::max(2 * slab_size, live_size / 16); }
+
   /// Contended only when a thread frees a block of another thread's arena.
   std::mutex mutex;
   /// Those that are not full. One that was full lately comes first, so that sparse ones empty.
   SlabList slabs{};
+  std::size_t live_size = 0;
+  std::size_t free_size = 0;
 };
 
 using Arena = std::array<SizeClass, slab_block_size_max / size_step>;
@@ -93,12 +99,13 @@ void* reserve_memory(std::size_t size) {
   return memory;
 }
 
-Arena& get_thread_arena() {
+/// Returns the class in this thread's arena.
+SizeClass& get_size_class(std::size_t block_size) {
   if (thread_arena == nullptr) {
     static constinit std::atomic<std::size_t> thread_count = 0;
     thread_arena = &arenas[thread_count++ % arena_count];
   }
-  return *thread_arena;
+  return (*thread_arena)[block_size / size_step - 1];
 }
 
 std::size_t get_heap_offset(const void* block) {
@@ -114,13 +121,37 @@ std::uint16_t round_block_size(std::uint32_t size) {
   return steps_per_slab / (steps_per_slab / step_count) * size_step;
 }
 
-void* take_block(Slab& slab) {
-  ++slab.live_block_count;
+void* pop_free_block(Slab& slab) {
   if (slab.free_blocks != nullptr) {
     return std::exchange(slab.free_blocks, slab.free_blocks->next);
   }
   return heap_start + (&slab - slab_table) * slab_size +
          std::exchange(slab.unused_offset, slab.unused_offset + slab.block_size);
+}
+
+void* take_block(Slab& slab) {
+  void* block = pop_free_block(slab);
+  ++slab.live_block_count;
+  slab.size_class->live_size += slab.block_size;
+  slab.size_class->free_size -= slab.block_size;
+  if (slab.is_full()) {
+    LIST_REMOVE(&slab, list_entry);
+  }
+  return block;
+}
+
+/// Returns a block of about 1.5 times `block_size` at most from a fragmented class, or null. The
+/// caller may hold the lock of its class, because classes are locked in ascending order.
+void* take_larger_block(std::size_t block_size) {
+  for (std::size_t size = block_size; size < std::min(block_size * 3 / 2, slab_block_size_max);) {
+    size = round_block_size(size + 1);
+    SizeClass& size_class = get_size_class(size);
+    const std::scoped_lock lock(size_class.mutex);
+    if (size_class.is_fragmented()) {
+      return take_block(*LIST_FIRST(&size_class.slabs));
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -138,22 +169,22 @@ void* allocate_slab_block(std::size_t size) {
     return nullptr;
   }
   const std::uint16_t block_size = round_block_size(size);
-  SizeClass& size_class = get_thread_arena()[block_size / size_step - 1];
+  SizeClass& size_class = get_size_class(block_size);
   const std::scoped_lock lock(size_class.mutex);
   Slab* slab = LIST_FIRST(&size_class.slabs);
   if (slab == nullptr) {
+    if (void* block = take_larger_block(block_size)) {
+      return block;
+    }
     slab = slab_pool.take_slab();
     if (slab == nullptr) {
       return nullptr;
     }
     *slab = {.size_class = &size_class, .block_size = block_size};
     LIST_INSERT_HEAD(&size_class.slabs, slab, list_entry);
+    size_class.free_size += slab->get_capacity();
   }
-  void* block = take_block(*slab);
-  if (slab->is_full()) {
-    LIST_REMOVE(slab, list_entry);
-  }
-  return block;
+  return take_block(*slab);
 }
 
 bool is_slab_block(const void* block) { return get_heap_offset(block) < heap_size; }
@@ -166,10 +197,13 @@ void free_slab_block(void* block) {
     LIST_INSERT_HEAD(&slabs, &slab, list_entry);
   }
   slab.free_blocks = new (block) FreeBlock{slab.free_blocks};
+  slab.size_class->live_size -= slab.block_size;
+  slab.size_class->free_size += slab.block_size;
   const bool is_only_slab = LIST_NEXT(LIST_FIRST(&slabs), list_entry) == nullptr;
   // The only slab stays, so that a short-lived block does not lock the pool twice.
   if (--slab.live_block_count == 0 && !is_only_slab) {
     LIST_REMOVE(&slab, list_entry);
+    slab.size_class->free_size -= slab.get_capacity();
     slab_pool.add_slab(slab);
   }
 }

@@ -29,7 +29,8 @@ struct SlabHeapTest : testing::Test {
   }
 
   /// Allocates `total_size` bytes, frees them, and returns their sorted addresses.
-  static std::vector<void*> allocate_and_free_blocks(std::size_t block_size, std::size_t total_size) {
+  static std::vector<void*> allocate_and_free_blocks(std::size_t block_size,
+                                                     std::size_t total_size) {
     std::vector<void*> blocks(total_size / block_size);
     std::ranges::generate(blocks, [&] { return allocate_slab_block(block_size); });
     std::ranges::for_each(blocks, free_slab_block);
@@ -63,6 +64,21 @@ TEST_F(SlabHeapTest, ReusesEmptySlabsForAnotherSize) {
       large_blocks, [&](void* block) { return std::ranges::binary_search(small_blocks, block); });
   // The class of the large blocks may already have had one slab.
   EXPECT_GE(reused_count, std::ssize(large_blocks) - 64);
+}
+
+TEST_F(SlabHeapTest, TakesALargerBlockFromAFragmentedClassBeforeANewSlab) {
+  std::vector<void*> live_blocks;
+  std::vector<void*> freed_blocks;
+  for (int count = 0; count < 2000; ++count) {
+    live_blocks.push_back(allocate_slab_block(640));
+    freed_blocks.push_back(allocate_slab_block(640));
+  }
+  std::ranges::for_each(freed_blocks, free_slab_block);
+  for (int count = 0; count < 1000; ++count) {
+    live_blocks.push_back(allocate_slab_block(512));
+  }
+  EXPECT_EQ(std::ranges::count(freed_blocks, live_blocks.back()), 1);
+  std::ranges::for_each(live_blocks, free_slab_block);
 }
 
 TEST_F(SlabHeapTest, KeepsBlocksDisjointWhenOtherThreadsFreeThem) {
