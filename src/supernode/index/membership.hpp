@@ -34,6 +34,11 @@ class Membership {
   /// Excludes `member` from selection for a while, and pings it. If many have failed, it also
   /// pings others of its group.
   void report_failure(TimePoint now, Lease member);
+  /// Requests the roster of `group`, if this supernode is joining a large pool and knows no member
+  /// of that group. Returns whether that is the case.
+  bool try_discover_group(TimePoint now, Group group);
+  /// Returns once the member that answered that request, to which a link is open; otherwise 0.
+  Lease take_discovered_member(Group group);
   /// Pings `address` if it is in the view.
   void verify_member(TimePoint now, const Address& address);
 
@@ -96,6 +101,10 @@ class Membership {
   std::vector<Lease> ended_leases_;
   /// The destination and the first position of the group of each open ping.
   absl::flat_hash_set<std::pair<Address, Position>> open_pings_;
+  /// By the first position of each group of try_discover_group; 0 until a member has answered.
+  absl::flat_hash_map<Position, Lease> discovered_members_;
+  /// The first supernode that answered a ping, then the last that answered for its own group.
+  std::optional<Address> last_responder_;
   RateLimiter candidate_limiter_;
   RateLimiter failure_limiter_;
   /// The joins and departures of about the last churn_period.
