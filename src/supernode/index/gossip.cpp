@@ -8,6 +8,8 @@ constexpr std::size_t neighbors_max = 6;
 constexpr std::size_t temporary_neighbors_max = 4;
 /// One neighbor takes several seconds to send this many records, so more take part.
 constexpr std::size_t long_transfer_size_min = 1000;
+/// A longer pause could make a loading neighbor conclude that it has loaded the table.
+constexpr Duration background_interval_max = 2s;
 /// For a neighbor that is further behind, a new pass is cheaper than the queue.
 constexpr std::size_t unoffered_users_max = 100'000;
 
@@ -150,10 +152,12 @@ bool Gossip::send_next(TimePoint now, bool includes_background_transfers) {
     Neighbor& neighbor = neighbors_[++turn_ % neighbors_.size()];
     while (neighbor.is_pass_urgent && continue_pass(now, neighbor)) {
     }
-    if (neighbor.stream.get_ready_time() > now ||
-        (neighbor.is_background_transfer && !includes_background_transfers)) {
+    const bool is_deferred = neighbor.is_background_transfer && !includes_background_transfers &&
+                             now < neighbor.send_time + background_interval_max;
+    if (neighbor.stream.get_ready_time() > now || is_deferred) {
       continue;
     }
+    neighbor.send_time = now;
     if (auto request = neighbor.stream.take_request(now, records_)) {
       const bool is_offer = request->has_offer();
       request->set_record_count(is_offer ? std::max<std::uint32_t>(record_count_, 1) : 0);

@@ -32,6 +32,7 @@ class Gossip {
   bool continue_passes(TimePoint now);
 
   /// Serves the next neighbor in turn with one request. Returns false if none is ready.
+  /// Without `includes_background_transfers`, a loading neighbor gets only a minimal rate.
   bool send_next(TimePoint now, bool includes_background_transfers);
 
  private:
@@ -46,6 +47,7 @@ class Gossip {
     std::vector<UserId> transferred_users;
     bool is_pass_urgent = false;
     bool is_background_transfer = false;
+    TimePoint send_time;
     /// It gets one pass and no changes, and does not count toward neighbors_max.
     bool is_temporary = false;
     ReplicationStream stream;

@@ -114,7 +114,8 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
   bool send_background(TimePoint now) {
     budget.record_idle();
     presence::Gossip& gossip = replica.get_gossip();
-    return gossip.send_next(now, /*includes_background_transfers=*/true) ||
+    // A transfer would prolong the backlog that has raised the rate.
+    return gossip.send_next(now, /*includes_background_transfers=*/!budget.is_raised()) ||
            gossip.continue_passes(now);
   }
 
@@ -126,7 +127,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
         if (budget.is_raised()) {
           replica.get_gossip().continue_passes(now);
         }
-        return replica.get_gossip().send_next(now, budget.is_raised());
+        return replica.get_gossip().send_next(now, budget.is_raised_by_churn());
       case 2:
         return replica.get_feed().send_next(now);
       default:

@@ -150,6 +150,40 @@ TEST(PresenceLoadTest, MemberLoadsUntilItHoldsAsManyRecordsAsItsNeighbors) {
   EXPECT_FALSE(load.is_loading(now));
 }
 
+TEST(PresenceLoadTest, SlowTransferWithoutOffersIsStillLoading) {
+  TimePoint now;
+  presence::LoadTracker tracker(now);
+  for (; now < TimePoint{} + 1min; now += 2s) {
+    tracker.handle_transferred_record(now);
+  }
+  EXPECT_TRUE(tracker.is_loading(now));
+  EXPECT_FALSE(tracker.is_loading(now + 10s));
+}
+
+TEST(PresenceLoadTest, LateRecordDoesNotRestartLoading) {
+  presence::LoadTracker tracker(TimePoint{});
+  const TimePoint now = TimePoint{} + 1min;
+  tracker.handle_transferred_record(now);
+  EXPECT_FALSE(tracker.is_loading(now));
+}
+
+TEST_F(PresenceIndexTest, JoiningSupernodeSearchesForAGroupBeforeItPollsTheSuccessor) {
+  supernode_count_estimate = 2000;
+  add_supernodes(3);
+  const auto count_pollers = [&] {
+    std::size_t poller_count = 0;
+    for (const PresenceSupernode& supernode : supernodes) {
+      poller_count += supernode.index.get_statistics().poller_count;
+    }
+    return poller_count;
+  };
+  network.run_for(10s);
+  ASSERT_EQ(supernodes[0].index.get_statistics().group_count, 128);
+  EXPECT_EQ(count_pollers(), 3 * 3);
+  network.run_for(10s);
+  EXPECT_GE(count_pollers(), 3 * 128);
+}
+
 TEST_F(PresenceIndexTest, OneSupernodeServesEveryone) {
   add_supernodes(1);
   add_users(8);
