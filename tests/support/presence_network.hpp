@@ -20,7 +20,6 @@ struct PresenceWorld {
   PresenceAccounts accounts;
   /// The serving supernodes.
   std::vector<Address> pool;
-  std::optional<std::uint32_t> supernode_count_estimate;
 
   crypto::Ticket issue_ticket(const std::string& name, const crypto::SessionKeys& keys) {
     const crypto::SigningKeyPair directory_keys = suite->derive_signing_keys({1});
@@ -148,9 +147,7 @@ struct PresenceSupernode final : PresenceNode, overlay::SupernodeHost, link::Han
     std::erase(sample, host.address);
     return sample;
   }
-  std::uint32_t get_supernode_count() const override {
-    return world.supernode_count_estimate.value_or(world.pool.size());
-  }
+  std::uint32_t get_supernode_count() const override { return world.pool.size(); }
   void set_relay_utilization(double) override {}
 
   link::Port port{links, link::Channel::attachment_server, *this};

@@ -8,8 +8,6 @@ constexpr std::size_t neighbors_max = 6;
 constexpr std::size_t temporary_neighbors_max = 4;
 /// One neighbor takes several seconds to send this many records, so more take part.
 constexpr std::size_t long_transfer_size_min = 1000;
-/// A longer pause could make a loading neighbor conclude that it has loaded the table.
-constexpr Duration background_interval_max = 2s;
 /// For a neighbor that is further behind, a new pass is cheaper than the queue.
 constexpr std::size_t unoffered_users_max = 100'000;
 
@@ -20,11 +18,6 @@ void Gossip::update_neighbors(TimePoint now) {
   // After a merge, the old neighbors are all in one half of the group.
   if (std::exchange(depth_, membership_.get_depth()) > membership_.get_depth()) {
     neighbors_.clear();
-  }
-  // Some members may already hold records of a group that has emptied, which no pass has offered.
-  const std::uint32_t hosted_group_count = membership_.count_hosted_groups(now);
-  if (std::exchange(hosted_group_count_, hosted_group_count) < hosted_group_count) {
-    restart_passes();
   }
   std::vector<Lease> members = membership_.list_selectable(now, membership_.get_own_group());
   std::ranges::rotate(members, std::ranges::find(members, membership_.get_own_lease()));
@@ -157,12 +150,10 @@ bool Gossip::send_next(TimePoint now, bool includes_background_transfers) {
     Neighbor& neighbor = neighbors_[++turn_ % neighbors_.size()];
     while (neighbor.is_pass_urgent && continue_pass(now, neighbor)) {
     }
-    const bool is_deferred = neighbor.is_background_transfer && !includes_background_transfers &&
-                             now < neighbor.send_time + background_interval_max;
-    if (neighbor.stream.get_ready_time() > now || is_deferred) {
+    if (neighbor.stream.get_ready_time() > now ||
+        (neighbor.is_background_transfer && !includes_background_transfers)) {
       continue;
     }
-    neighbor.send_time = now;
     if (auto request = neighbor.stream.take_request(now, records_)) {
       const bool is_offer = request->has_offer();
       request->set_record_count(is_offer ? std::max<std::uint32_t>(record_count_, 1) : 0);

@@ -32,7 +32,6 @@ class Gossip {
   bool continue_passes(TimePoint now);
 
   /// Serves the next neighbor in turn with one request. Returns false if none is ready.
-  /// Without `includes_background_transfers`, a loading neighbor gets only a minimal rate.
   bool send_next(TimePoint now, bool includes_background_transfers);
 
  private:
@@ -47,7 +46,6 @@ class Gossip {
     std::vector<UserId> transferred_users;
     bool is_pass_urgent = false;
     bool is_background_transfer = false;
-    TimePoint send_time;
     /// It gets one pass and no changes, and does not count toward neighbors_max.
     bool is_temporary = false;
     ReplicationStream stream;
@@ -66,7 +64,6 @@ class Gossip {
   const RecordTable& records_;
   std::vector<Neighbor> neighbors_;
   std::uint32_t depth_ = 0;
-  std::uint32_t hosted_group_count_ = 0;
   std::uint64_t last_neighbor_id_ = 0;
   std::size_t record_count_ = 0;
   std::size_t turn_ = 0;

@@ -260,7 +260,6 @@ void GroupReplica::store_entry(TimePoint now, RecordEntry entry, const Address& 
   store_.store_entry(now, std::move(entry));
   const auto request = requested_records_.extract(user);
   if (request && request.mapped().is_transferred && request.mapped().sender == source) {
-    load_.handle_transferred_record(now);
     gossip_.spread_transferred_record(user, source);
   } else {
     gossip_.spread_record(user, source);

@@ -7,8 +7,6 @@ namespace {
 constexpr int subscription_polls_per_cycle = 4;
 /// Gives the pings that a failure triggers time to update the view.
 constexpr Duration reopen_delay = 250ms;
-/// Two pings and a handshake.
-constexpr Duration discovery_retry_delay = 1s;
 constexpr std::size_t session_detachments_max = 10'000;
 /// Changing members evens out their load, and bounds how long one can withhold records.
 constexpr Duration session_lifetime_min = 3min;
@@ -109,22 +107,16 @@ bool GroupSessions::is_member_suitable(TimePoint now, const Session& session) co
              .contains(get_position(get_address(session.member)));
 }
 
-Lease GroupSessions::select_next_member(TimePoint now, const Session& session) {
-  if (const Lease member = membership_.take_discovered_member(session.group); member != Lease{}) {
-    return member;
-  }
-  messenger_.charge_handshake(now);
+void GroupSessions::open_session(TimePoint now, Session& session) {
   // Gossip brings the own group's records anyway, so a subscription to itself costs no uplink.
   const bool selects_itself = session.group == membership_.get_own_group() &&
                               session.member != membership_.get_own_lease() &&
                               membership_.is_uplink_limited(session.group);
-  return selects_itself ? membership_.get_own_lease()
-                        : membership_.select_member(now, session.group, {&session.member, 1});
-}
-
-void GroupSessions::open_session(TimePoint now, Session& session) {
-  session.member = select_next_member(now, session);
+  session.member = selects_itself
+                       ? membership_.get_own_lease()
+                       : membership_.select_member(now, session.group, {&session.member, 1});
   session.subscription = Subscription(context_.random);
+  messenger_.charge_handshake(now);
   session.publications = {};
   session.detachments_in_flight_count = 0;
   session.poll_time = now;
@@ -162,11 +154,6 @@ bool GroupSessions::send_next(TimePoint now) {
   }
   Session& session = sessions_[timers_.extract(timers_.begin()).value().second];
   session.timer = no_deadline;
-  if (session.member == Lease{} && membership_.try_discover_group(now, session.group)) {
-    session.poll_time = now + discovery_retry_delay;
-    schedule_session(now, session);
-    return true;
-  }
   if (now >= session.expiry || !is_member_suitable(now, session)) {
     open_session(now, session);
   }

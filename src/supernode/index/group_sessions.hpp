@@ -67,7 +67,6 @@ class GroupSessions {
 
   Session& get_session(UserId user);
   bool is_member_suitable(TimePoint now, const Session& session) const;
-  Lease select_next_member(TimePoint now, const Session& session);
   void open_session(TimePoint now, Session& session);
   void schedule_session(TimePoint now, Session& session);
   void send_poll(TimePoint now, Session& session);

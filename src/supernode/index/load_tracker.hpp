@@ -22,13 +22,7 @@ class LoadTracker {
         unknown_user_count >= transfer_offer_size_min ||
         sender_record_count >= own_record_count + own_record_count / 20 + transfer_offer_size_min;
     if (lacks_records && (is_loading(now) || now < start_time_ + first_offer_timeout)) {
-      extend_loading(now);
-    }
-  }
-  /// The records of one offer can take longer than idle_timeout at a sender without spare budget.
-  void handle_transferred_record(TimePoint now) {
-    if (is_loading(now)) {
-      extend_loading(now);
+      end_time_ = std::min(now + idle_timeout, start_time_ + duration_max);
     }
   }
 
@@ -43,10 +37,6 @@ class LoadTracker {
   /// In a large pool, a new member takes a while to find its group.
   static constexpr Duration first_offer_timeout = 30s;
   static constexpr Duration duration_max = 10min;
-
-  void extend_loading(TimePoint now) {
-    end_time_ = std::min(now + idle_timeout, start_time_ + duration_max);
-  }
 
   TimePoint start_time_;
   TimePoint end_time_;

@@ -33,10 +33,6 @@ constexpr double surplus_pollers_max = 160;
 constexpr double stream_limit_min = 48;
 /// Until then the view is incomplete, so it does not limit the depth.
 constexpr Duration join_duration = 5s;
-/// With fewer groups, polling the wrong member once costs little, and a group may really be empty.
-constexpr std::uint32_t group_discovery_depth_min = 7;
-/// Twice as long as the rosters of 512 groups take at the normal rate.
-constexpr Duration group_discovery_duration = 12s;
 /// Outlasts a short partition, which would otherwise merge groups only to split them again.
 constexpr Duration merge_delay = 30s;
 /// Below this uplink, the survivors of a storm cannot serve every poller within the presence bound.
@@ -98,9 +94,6 @@ void Membership::run_maintenance(TimePoint now) {
     discovery_time_ = now + discovery_interval;
     discover_members(now);
     update_depth(now);
-    if (now - start_time_ > 2 * group_discovery_duration) {
-      discovered_members_ = {};
-    }
     absl::erase_if(ping_times_, [now](const auto& entry) { return entry.second < now; });
     absl::erase_if(exclusion_end_times_, [now](const auto& entry) { return entry.second <= now; });
     churn_count_ *= 1 - to_seconds(discovery_interval) / to_seconds(churn_period);
@@ -202,13 +195,6 @@ void Membership::handle_ping_response(TimePoint now, const Address& address, Gro
     }
     replace_roster(now, group, roster);
     roster.clear();
-    if (const auto entry = discovered_members_.find(group.get_first());
-        entry != discovered_members_.end()) {
-      entry->second = make_lease(address, response.incarnation());
-    }
-  }
-  if (group.contains(get_position(address)) || !last_responder_) {
-    last_responder_ = address;
   }
   add_member(now, make_lease(address, response.incarnation()));
   add_depth_vote(response.depth());
@@ -345,28 +331,6 @@ void Membership::report_failure(TimePoint now, Lease member) {
   }
 }
 
-bool Membership::try_discover_group(TimePoint now, Group group) {
-  if (group.depth < group_discovery_depth_min || now - start_time_ > group_discovery_duration ||
-      !view_.get_roster(group.get_first()).leases.empty()) {
-    return false;
-  }
-  if (last_responder_) {
-    // The roster in the response leads to a ping of one of its members, on a new link.
-    if (discovered_members_.try_emplace(group.get_first()).second) {
-      messenger_.charge_handshake(now);
-    }
-    send_ping(now, *last_responder_, group);
-  }
-  return true;
-}
-
-Lease Membership::take_discovered_member(Group group) {
-  const auto entry = discovered_members_.extract(group.get_first());
-  return entry && is_live(entry.mapped()) && group.contains(get_lease_position(entry.mapped()))
-             ? entry.mapped()
-             : Lease{};
-}
-
 void Membership::verify_member(TimePoint now, const Address& address) {
   if (view_.find_lease(get_position(address)) != Lease{}) {
     ping_candidate(now, address);
@@ -408,27 +372,14 @@ std::optional<Lease> Membership::find_live_lease(const Record& record) const {
   return std::nullopt;
 }
 
-bool Membership::has_selectable_member(TimePoint now, Group group) const {
-  return std::ranges::any_of(view_.get_roster(group.get_first()).leases,
-                             [&](Lease lease) { return is_selectable(now, lease); });
-}
-
 Group Membership::find_host_group(TimePoint now, Group group) const {
   // The loop ends at this supernode at the latest, which is never excluded.
   for (group = get_group(group.get_first());; group = get_group(group.get_last() + 1)) {
-    if (has_selectable_member(now, group)) {
+    if (std::ranges::any_of(view_.get_roster(group.get_first()).leases,
+                            [&](Lease lease) { return is_selectable(now, lease); })) {
       return group;
     }
   }
-}
-
-std::uint32_t Membership::count_hosted_groups(TimePoint now) const {
-  std::uint32_t count = 1;
-  for (Group group = get_group(get_own_group().get_first() - 1); !has_selectable_member(now, group);
-       group = get_group(group.get_first() - 1)) {
-    ++count;
-  }
-  return count;
 }
 
 bool Membership::is_hosted(TimePoint now, UserId user) const {

@@ -34,11 +34,6 @@ class Membership {
   /// Excludes `member` from selection for a while, and pings it. If many have failed, it also
   /// pings others of its group.
   void report_failure(TimePoint now, Lease member);
-  /// Requests the roster of `group`, if this supernode is joining a large pool and knows no member
-  /// of that group. Returns whether that is the case.
-  bool try_discover_group(TimePoint now, Group group);
-  /// Returns once the member that answered that request, to which a link is open; otherwise 0.
-  Lease take_discovered_member(Group group);
   /// Pings `address` if it is in the view.
   void verify_member(TimePoint now, const Address& address);
 
@@ -65,8 +60,6 @@ class Membership {
   Group find_host_group(TimePoint now, Group group) const;
   /// Returns whether the own group stores the record of `user`.
   bool is_hosted(TimePoint now, UserId user) const;
-  /// Counts the own group and the groups that have fallen to it.
-  std::uint32_t count_hosted_groups(TimePoint now) const;
   /// Returns the selectable members of `group` in ring order, which may include this supernode.
   std::vector<Lease> list_selectable(TimePoint now, Group group) const;
   /// Returns a random member of the host group of `group`; one of `excluded` if there is no other.
@@ -85,7 +78,6 @@ class Membership {
   void replace_roster(TimePoint now, Group group, const std::vector<Lease>& roster);
   void apply_roster_changes(TimePoint now, Group group, const pb::Response& response);
   bool is_selectable(TimePoint now, Lease lease) const;
-  bool has_selectable_member(TimePoint now, Group group) const;
   /// Returns a random member of a random group, which may be this supernode.
   Address draw_member() const;
   void add_depth_vote(std::uint32_t depth);
@@ -104,10 +96,6 @@ class Membership {
   std::vector<Lease> ended_leases_;
   /// The destination and the first position of the group of each open ping.
   absl::flat_hash_set<std::pair<Address, Position>> open_pings_;
-  /// By the first position of each group of try_discover_group; 0 until a member has answered.
-  absl::flat_hash_map<Position, Lease> discovered_members_;
-  /// The first supernode that answered a ping, then the last that answered for its own group.
-  std::optional<Address> last_responder_;
   RateLimiter candidate_limiter_;
   RateLimiter failure_limiter_;
   /// The joins and departures of about the last churn_period.

@@ -114,8 +114,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
   bool send_background(TimePoint now) {
     budget.record_idle();
     presence::Gossip& gossip = replica.get_gossip();
-    // A transfer would prolong the backlog that has raised the rate.
-    return gossip.send_next(now, /*includes_background_transfers=*/!budget.is_raised()) ||
+    return gossip.send_next(now, /*includes_background_transfers=*/true) ||
            gossip.continue_passes(now);
   }
 
@@ -127,7 +126,7 @@ struct PresenceIndex::Components final : presence::Messenger::Owner {
         if (budget.is_raised()) {
           replica.get_gossip().continue_passes(now);
         }
-        return replica.get_gossip().send_next(now, budget.is_raised_by_churn());
+        return replica.get_gossip().send_next(now, budget.is_raised());
       case 2:
         return replica.get_feed().send_next(now);
       default:

@@ -39,7 +39,6 @@ void UplinkBudget::update_rate(TimePoint now, double churn_level) {
       1 + to_seconds(backlog_duration - lasting_backlog_duration) / to_seconds(backlog_ramp_period);
   const double level = std::max({1.0, std::pow(churn_level, churn_exponent), backlog_level});
   is_raised_ = level > 1;
-  is_raised_by_churn_ = churn_level > 1;
   rate_kbps_ = std::min({uplink_share * uplink_kbps_, level * normal_rate_kbps,
                          std::max(storm_rate_kbps, storm_uplink_share * uplink_kbps_)});
 }

@@ -19,7 +19,6 @@ class UplinkBudget {
   /// A `churn_level` above 1 raises the rate.
   void update_rate(TimePoint now, double churn_level);
   bool is_raised() const { return is_raised_; }
-  bool is_raised_by_churn() const { return is_raised_by_churn_; }
   double get_rate_kbps() const { return rate_kbps_; }
 
   void charge_datagram(TimePoint now, std::size_t payload_size);
@@ -39,7 +38,6 @@ class UplinkBudget {
   double uplink_kbps_;
   double rate_kbps_;
   bool is_raised_ = false;
-  bool is_raised_by_churn_ = false;
   /// Of all datagrams so far, in bytes.
   std::uint64_t charged_size_ = 0;
   /// When everything sent so far has been paid for.

@@ -114,8 +114,8 @@ class UserChunk {
   }
 
  private:
-  /// In bytes. The spare capacity is then about a twentieth of a chunk.
-  static constexpr std::size_t growth_size = 64;
+  /// In bytes: the distance between allocators' size classes at the size of a chunk.
+  static constexpr std::size_t growth_size = 128;
 
   /// Maps the users of the chunk linearly to sort keys; those beyond either end saturate.
   struct KeyScale {

@@ -150,40 +150,6 @@ TEST(PresenceLoadTest, MemberLoadsUntilItHoldsAsManyRecordsAsItsNeighbors) {
   EXPECT_FALSE(load.is_loading(now));
 }
 
-TEST(PresenceLoadTest, SlowTransferWithoutOffersIsStillLoading) {
-  TimePoint now;
-  presence::LoadTracker tracker(now);
-  for (; now < TimePoint{} + 1min; now += 2s) {
-    tracker.handle_transferred_record(now);
-  }
-  EXPECT_TRUE(tracker.is_loading(now));
-  EXPECT_FALSE(tracker.is_loading(now + 10s));
-}
-
-TEST(PresenceLoadTest, LateRecordDoesNotRestartLoading) {
-  presence::LoadTracker tracker(TimePoint{});
-  const TimePoint now = TimePoint{} + 1min;
-  tracker.handle_transferred_record(now);
-  EXPECT_FALSE(tracker.is_loading(now));
-}
-
-TEST_F(PresenceIndexTest, JoiningSupernodeSearchesForAGroupBeforeItPollsTheSuccessor) {
-  supernode_count_estimate = 2000;
-  add_supernodes(3);
-  const auto count_pollers = [&] {
-    std::size_t poller_count = 0;
-    for (const PresenceSupernode& supernode : supernodes) {
-      poller_count += supernode.index.get_statistics().poller_count;
-    }
-    return poller_count;
-  };
-  network.run_for(10s);
-  ASSERT_EQ(supernodes[0].index.get_statistics().group_count, 128);
-  EXPECT_EQ(count_pollers(), 3 * 3);
-  network.run_for(10s);
-  EXPECT_GE(count_pollers(), 3 * 128);
-}
-
 TEST_F(PresenceIndexTest, OneSupernodeServesEveryone) {
   add_supernodes(1);
   add_users(8);
@@ -260,38 +226,6 @@ TEST_F(PresenceIndexTest, EmptyGroupFallsToItsSuccessor) {
   add_supernodes(15);
   network.run_for(25s);
   expect_true_presence(2);
-}
-
-TEST_F(PresenceIndexTest, RecordsLeftByASplitReachNewMembersWhenTheirGroupEmpties) {
-  add_supernodes(16);
-  network.run_for(10s);
-  add_users(60);
-  network.run_for(10s);
-  add_supernodes(2);
-  network.run_for(15s);
-  add_supernodes(14);
-  network.run_for(20s);
-  ASSERT_EQ(supernodes[0].index.get_statistics().group_count, 2);
-  for (PresenceSupernode& supernode : supernodes) {
-    if (presence::Group{1, 1}.contains(presence::get_position(supernode.host.address))) {
-      supernode.crash_process();
-    }
-  }
-  // Clients that keep a live lease do not publish again, so only a pass can spread their records.
-  const auto is_live = [&](const Address& address) {
-    return std::ranges::count(pool, address) > 0;
-  };
-  for (PresenceDevice& device : devices) {
-    if (!is_live(device.attachments.front())) {
-      device.repair_attachments();
-    }
-  }
-  network.run_for(25s);
-  for (const PresenceSupernode& supernode : supernodes) {
-    if (supernode.is_running()) {
-      EXPECT_EQ(supernode.index.get_statistics().record_count, 60);
-    }
-  }
 }
 
 TEST_F(PresenceIndexTest, RestartedSupernodeDoesNotKeepItsFormerClientOnline) {
