@@ -8,7 +8,7 @@ UNIT_RESULTS := build/unit-test.xml
 END_TO_END_RESULTS := build/end-to-end-test.xml
 
 .PHONY: all demo install package bench test unit-test end-to-end-test audit sanitize fuzz lint format clean
-.PHONY: simulator tidy packages test-packages configure test-programs
+.PHONY: tidy packages test-packages configure test-programs
 # Each recipe is parallel by itself, and two of them would share a build directory or apt's lock.
 .NOTPARALLEL:
 MAKEFLAGS += --no-print-directory
@@ -18,17 +18,6 @@ all: configure
 
 demo: all
 	$(CEDARLINE) storm scenarios/demo.toml --out build/demo
-
-# A second cedarline, optimized with the profile of a small simulation (docs/simulator.md).
-simulator: packages
-	rm -rf build/simulator
-	cmake --preset release -B build/simulator -DBUILD_TESTING=OFF -DCMAKE_CXX_FLAGS='-w -fprofile-generate'
-	cmake --build build/simulator --target cedarline
-	build/simulator/bin/cedarline simulate scenarios/patch-minute.toml --out build/simulator/training \
-	  --threads 1 --media-sample 0.01 --set duration=200s \
-	  --set population.online=5000 --set population.accounts=25000
-	cmake build/simulator -DCMAKE_CXX_FLAGS='-w -fprofile-use -fprofile-correction -fprofile-partial-training'
-	cmake --build build/simulator --target cedarline
 
 install: configure
 	cmake --build build/release --target cedarline cedarline_shared

@@ -117,6 +117,49 @@ Trials, each side by side and once, in user CPU seconds:
   process. Metering one eligible host in eight cost 2 KB for each client at 100,000, hence the cap.
 - Threads now keep their shards unless another steals them. Its own gain was not measured.
 
+## Page walks, and the start of 8 million
+
+The aim was to halve the CPU time, and it was missed. Side by side at 30,000 clients, a8477fc took 110 s
+and 6085f75 took 99 s, which includes the changes to presence and memory between them.
+
+Runs are `patch-minute` with `--threads 1 --media-sample 0.005` and a warm-up of 50 or 60 s, once each, at
+load averages of 5 to 70. The versions in a row ran at the same time, on whichever cores were free, so
+differences under 10% may be noise. Times are CPU seconds.
+
+| Change | Clients | Before | After | Kept |
+|---|---|---|---|---|
+| A scan of one byte for each timer instead of a calendar; prefetch of open requests | 40,000 | 220 | 223 | Yes: it lists no stale timers |
+| Prefetch of the datagram's link and client entry, in a pipeline | 40,000 | 223 | 217 | Replaced |
+| The same in batches of 32 hosts, with all of a supernode's fixed state (also other commits) | 40,000 | 158 | 179 | No |
+| Batch prefetch of a subscription's table entries | 40,000 | 179 | 173 | Yes |
+| Batches of 32 hosts with only the lines that most inputs read, against no prefetch of hosts | 30,000 | 102 | 92 | Yes |
+| Batches of 8 hosts | 30,000 | 92 | 86 | Yes |
+| Profile-guided optimization, two runs each (`make simulator` in commit 4d32645) | 10,000 | 20.7; 22.4 | 20.5; 23.3 | No |
+
+A microbenchmark explains why earlier prefetching gained so little. It reads objects at random addresses
+in 2 GiB, with 600 instructions between them. The time above that of cached objects was:
+
+| Prefetch | 2 cache lines | 16 cache lines |
+|---|---|---|
+| None | 442 ns | 559 ns |
+| Far ahead, 600 instructions apart | 211 ns | 251 ns |
+| 64 objects in one loop | 39 ns | 136 ns |
+
+So a prefetch seems to retire only after its page walk, and only neighbors overlap. Each further line
+still costs 7 ns, which is why loading whole supernodes lost. Misses are also not most of the cost: at
+2,000 clients, in 74 MiB, an event still takes 5 µs.
+
+The first 15 simulated seconds of 8 million online, with 9 million accounts and 4 threads, showed two
+more problems:
+
+- Encoding every contact's account for a page of a list was 39% of an early profile, all in the three
+  replicas' shards. They now summarize a page's contacts straight from the imported lists. The gain
+  was not measured by itself.
+- 70,000 starts a second flooded the first supernodes. Waiting clients cost up to 27 events a second each,
+  against 1.6 when attached: 203 million events for the first million clients. Hence the start ramp.
+  With it, the first 49 s took 92 million events for about 730,000 clients. Memory rose from 7.5 GiB
+  before the first start to 15.7 GiB. `cold-start` has no ramp, and may meet the same flood.
+
 ## What is left
 
 The time between windows was 0.75 s against 549 s of CPU time at 100,000 clients, which would cost 4%
