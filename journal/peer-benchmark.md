@@ -181,3 +181,38 @@ loopback it includes the delivery to a socket that is cold in the cache, and wak
 A sign-in does not read the account, so the row's flag needed a source. Reading it when the first permit is applied
 would put a disk read on every replica's log thread. A field in the challenge would tell anyone whether a user has
 blocked someone. So the flag is an input of the challenge's tag, and the replica tries both values.
+
+### Before and after
+
+`a8477fc` and `632612f` ran `make bench` alternately on one idle machine, three rounds each, with a process for
+each path. The benchmark's code is the same in both. Figures are µs per operation.
+
+| Path | `a8477fc` | `632612f` | Change of the median | Ratio to the peer, before and after (worst) |
+|---|---|---|---|---|
+| `resume` | 16.5, 15.9, 17.5 | 16.0, 16.3, 16.3 | None | 2.31 (2.15), 2.24 (2.16) |
+| `password_sign_in` | 136, 125, 134 | 151, 121, 132 | None | 5.37 (5.18), 5.63 (4.81) |
+| `call_setup` | 119, 129, 130 | 106, 117, 116 | -10% | 1.36 (1.35), **1.57 (1.50)** |
+| The same, relayed | 426, 452, 397 | 226, 324, 249 | -42% | 0.41, 0.74 |
+| The same, by a caller that has just started | 3,150, 3,230, 3,213 | 2,083, 2,378, 2,145 | -33% | |
+| `relay` | 8.07, 8.76, 7.71 | 5.76, 6.21, 7.71 | -23% | 1.86 (1.56), 2.22 (1.78) |
+| The bare echo loop | 5.77, 5.83, 5.97 | 5.03, 6.22, 6.82 | | |
+| Overload: share granted | 54%, 69%, 64% | 68%, 61%, **36%** | None | |
+
+- The worst `resume` run meets its target with both commits, so that is this machine's doing.
+- The calls run in closed loops, so part of each gain is a higher rate. A caller that has just started
+  sends 42 datagrams instead of 35, and its loop runs twice as fast.
+- The relay gained more than the 5% measured on the busy machine.
+- The last round was the slowest for the echo loop and for Kamailio's overload too. Whether that explains
+  the 36% was not investigated.
+
+| Median, µs | Supernodes | Replicas | etcd | Left to the roofline | Left to the target |
+|---|---|---|---|---|---|
+| `resume` | | 14.4 to 14.2 | 2.0 to 2.1 | 5 | Met by 1.9 |
+| `password_sign_in` | | 118 to 117 | 16 to 16 | 72 | Met by 241 |
+| `call_setup` | 79 to 76 | 38 to 29 | 12 to 12 | 69 | **25** |
+| The same, relayed | 322 to 186 | 73 to 43 | 32 to 19 | 146 | |
+| `relay` | 8.07 to 6.21 | | | 0 to 0.9 | Met by 2.4 |
+
+By estimate, a direct call reaches the target only with two datagrams fewer. The callee would have to ring on
+the invite and the permit alone, with the directory's clock instead of the caller's first packet as the proof
+that the invite is fresh. That weakens the protection against replays, and was not built.
