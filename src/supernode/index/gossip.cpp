@@ -19,6 +19,11 @@ void Gossip::update_neighbors(TimePoint now) {
   if (std::exchange(depth_, membership_.get_depth()) > membership_.get_depth()) {
     neighbors_.clear();
   }
+  // Some members may already hold records of a group that has emptied, which no pass has offered.
+  const std::uint32_t hosted_group_count = membership_.count_hosted_groups(now);
+  if (std::exchange(hosted_group_count_, hosted_group_count) < hosted_group_count) {
+    restart_passes();
+  }
   std::vector<Lease> members = membership_.list_selectable(now, membership_.get_own_group());
   std::ranges::rotate(members, std::ranges::find(members, membership_.get_own_lease()));
   members.erase(members.begin());

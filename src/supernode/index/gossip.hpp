@@ -64,6 +64,7 @@ class Gossip {
   const RecordTable& records_;
   std::vector<Neighbor> neighbors_;
   std::uint32_t depth_ = 0;
+  std::uint32_t hosted_group_count_ = 0;
   std::uint64_t last_neighbor_id_ = 0;
   std::size_t record_count_ = 0;
   std::size_t turn_ = 0;

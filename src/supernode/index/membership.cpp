@@ -372,14 +372,27 @@ std::optional<Lease> Membership::find_live_lease(const Record& record) const {
   return std::nullopt;
 }
 
+bool Membership::has_selectable_member(TimePoint now, Group group) const {
+  return std::ranges::any_of(view_.get_roster(group.get_first()).leases,
+                             [&](Lease lease) { return is_selectable(now, lease); });
+}
+
 Group Membership::find_host_group(TimePoint now, Group group) const {
   // The loop ends at this supernode at the latest, which is never excluded.
   for (group = get_group(group.get_first());; group = get_group(group.get_last() + 1)) {
-    if (std::ranges::any_of(view_.get_roster(group.get_first()).leases,
-                            [&](Lease lease) { return is_selectable(now, lease); })) {
+    if (has_selectable_member(now, group)) {
       return group;
     }
   }
+}
+
+std::uint32_t Membership::count_hosted_groups(TimePoint now) const {
+  std::uint32_t count = 1;
+  for (Group group = get_group(get_own_group().get_first() - 1); !has_selectable_member(now, group);
+       group = get_group(group.get_first() - 1)) {
+    ++count;
+  }
+  return count;
 }
 
 bool Membership::is_hosted(TimePoint now, UserId user) const {

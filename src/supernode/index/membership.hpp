@@ -60,6 +60,8 @@ class Membership {
   Group find_host_group(TimePoint now, Group group) const;
   /// Returns whether the own group stores the record of `user`.
   bool is_hosted(TimePoint now, UserId user) const;
+  /// Counts the own group and the groups that have fallen to it.
+  std::uint32_t count_hosted_groups(TimePoint now) const;
   /// Returns the selectable members of `group` in ring order, which may include this supernode.
   std::vector<Lease> list_selectable(TimePoint now, Group group) const;
   /// Returns a random member of the host group of `group`; one of `excluded` if there is no other.
@@ -78,6 +80,7 @@ class Membership {
   void replace_roster(TimePoint now, Group group, const std::vector<Lease>& roster);
   void apply_roster_changes(TimePoint now, Group group, const pb::Response& response);
   bool is_selectable(TimePoint now, Lease lease) const;
+  bool has_selectable_member(TimePoint now, Group group) const;
   /// Returns a random member of a random group, which may be this supernode.
   Address draw_member() const;
   void add_depth_vote(std::uint32_t depth);

@@ -228,6 +228,38 @@ TEST_F(PresenceIndexTest, EmptyGroupFallsToItsSuccessor) {
   expect_true_presence(2);
 }
 
+TEST_F(PresenceIndexTest, RecordsLeftByASplitReachNewMembersWhenTheirGroupEmpties) {
+  add_supernodes(16);
+  network.run_for(10s);
+  add_users(60);
+  network.run_for(10s);
+  add_supernodes(2);
+  network.run_for(15s);
+  add_supernodes(14);
+  network.run_for(20s);
+  ASSERT_EQ(supernodes[0].index.get_statistics().group_count, 2);
+  for (PresenceSupernode& supernode : supernodes) {
+    if (presence::Group{1, 1}.contains(presence::get_position(supernode.host.address))) {
+      supernode.crash_process();
+    }
+  }
+  // Clients that keep a live lease do not publish again, so only a pass can spread their records.
+  const auto is_live = [&](const Address& address) {
+    return std::ranges::count(pool, address) > 0;
+  };
+  for (PresenceDevice& device : devices) {
+    if (!is_live(device.attachments.front())) {
+      device.repair_attachments();
+    }
+  }
+  network.run_for(25s);
+  for (const PresenceSupernode& supernode : supernodes) {
+    if (supernode.is_running()) {
+      EXPECT_EQ(supernode.index.get_statistics().record_count, 60);
+    }
+  }
+}
+
 TEST_F(PresenceIndexTest, RestartedSupernodeDoesNotKeepItsFormerClientOnline) {
   add_supernodes(2);
   link_accounts("ann", "bob");
