@@ -110,3 +110,29 @@ largest was 168 ms. With a bound of 150 ms, no promise has a violation or an uno
 the times by the estimated offsets was not built.
 
 The peak of the control traffic rose, from 1,719 to 2,478 kbit/s.
+
+## One start time for all machines
+
+Widening every bound to cover the worst wall clock weakens the checks more as machines are added. Estimating
+offsets from the calls afterwards would make the checker depend on the system that it judges. So each machine
+now asks machine 0 for the time since the start, keeps the fastest of up to 20 exchanges, and adds half of that
+round trip to its bound. Drift during the run is still only declared, and checked against the calls.
+
+| Machines | Wall clocks against machine 0's | `patch-minute` with the default bound of 50 ms |
+|---|---|---|
+| 10 | -77 to -12 ms, at round trips of 2-3 ms | Passed |
+| 100 (ecb569e) | -67 to +17 ms | Passed: 0 of 253 calls failed, time to callable p99 1.00 s, worst lag 55 ms |
+
+On the 100, the median client machine used 14% of its core after the warm-up, and the busiest 50% during it.
+The replicas had four cores each, and used up to 48% of them in the warm-up, half of that withheld by the host.
+
+## The run on 1,000 machines left no result
+
+`patch-morning` was launched unchanged at ecb569e, with `--warm-up 210s`, on three four-core and 997
+single-core machines. All 1,000 commands started. The machines were released after 30 minutes without
+supervision, about three minutes before the run would have ended, and no history had been collected.
+Nothing is known of how it went.
+
+The mistake was to plan a single collection, at the end and by hand. The waits and the collections belong in
+the same script as the launch, with partial histories collected every few minutes. A rehearsal on 260 machines
+was also lost, to a launch script that passed `--warm-up` twice and had not been tried on a few machines first.

@@ -53,7 +53,7 @@ them; that was not verified. A first run blamed the index for roster pings that 
 
 With all three, `cold-start` at 5,000 clients for 130 s had a lag p99 of 67 and 49 s with seeds 2 and 3,
 against 49 and 42 s before any change of pacing, and 38 s with seed 3 at 6e1b8b5. The second is the
-suspect; they were not run apart. The third fixes a real defect, and should return alone.
+suspect; they were not run apart. The third fixes a real defect, and has since returned alone.
 
 With many groups and 8% of the supernodes restarting in 60 s, the worst lag was 52 s at 6e1b8b5. With
 the first change, 2 of 2,226 samples were never shown; with all three, 5 of 2,270 took up to 126 s.
