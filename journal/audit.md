@@ -159,3 +159,18 @@ unchanged. These changes to the harness and to existing tests were examined:
   1 s. The injector now scans in chunks, so that it releases the GIL.
 - In a first run of seeds 3 and 4, five peers died of SIGHUP: exactly those that were paused when the
   shell that had started both runs exited. The counts above are of the same seeds under `setsid`.
+
+## Review of the contact table, session queue and flood filter
+
+A reviewer who wrote none of it read the directory, link and checker changes from a8477fc to 6558df0, and ran
+nothing. Presence, the supernode and most of the simulator were not read. It found no broken promise.
+
+| Finding | Result |
+|---|---|
+| A probed host that dialled a probe counted as callable | Reverted ([start-tail.md](start-tail.md)) |
+| The simulator charged 1 µs for every store read, not only for the contact table's | Fixed |
+| If the kernel refused a new socket filter, the previous one stayed | It is now removed; no test provokes that refusal |
+| A test's exact drop count had become a lower bound | Exact again |
+| The log entry, store and device record changed with no migration | Accepted: no format is released |
+| The filter drops probes in a flood, so clients can move to TCP, which is throttled | Open |
+| A rejected probe over TCP closes its connection, with any pending reply | Open |

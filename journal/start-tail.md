@@ -128,5 +128,6 @@ the resumes that begin there 220 ms: a shorter timeout cannot tell it from a bus
 ## A gap in the metric
 
 With `--probe-sample 1`, `cold-start` passed with a p99 of 0.6 s, from 2 samples. A sample opened only at a dial, and
-a host that was being probed never dialled, so nobody did. A sample now opens at the start, and such a host dials
-as a last resort. A run of that kind has 5,019 samples and a p99 of 13.3 s; at the default share it is 9.9 s, as before.
+a host that was being probed never dialled, so nobody did. A sample now opens at the start, so such a run fails.
+Letting those hosts dial as a last resort gave it 5,019 samples and a p99 of 13.3 s, against 9.9 s at the default share.
+That was reverted: a host that dials is busy, and its busy reply closed its own sample without a ring.

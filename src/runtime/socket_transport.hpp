@@ -28,7 +28,8 @@ class SocketTransport final : public Transport {
 
   void send(const Endpoint& destination, ByteView datagram) override;
 
-  /// Replaces the UDP socket's classic BPF program. Returns false if the kernel refuses it.
+  /// Replaces the UDP socket's classic BPF program. If the kernel refuses it, removes the previous
+  /// one and returns false.
   bool set_udp_filter(std::span<sock_filter> program);
   /// Returns the share of the UDP receive buffer that is in use.
   double measure_udp_buffer_use() const;

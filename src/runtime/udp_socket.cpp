@@ -259,7 +259,11 @@ void UdpSocket::flush_sends() {
 
 bool UdpSocket::set_filter(std::span<sock_filter> program) {
   const sock_fprog filter{static_cast<std::uint16_t>(program.size()), program.data()};
-  return setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) == 0;
+  if (setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) == 0) {
+    return true;
+  }
+  set_socket_option(socket_, SOL_SOCKET, SO_DETACH_FILTER);
+  return false;
 }
 
 double UdpSocket::measure_buffer_use() const {

@@ -77,7 +77,7 @@ class HostileCall {
       default:
         peer::Path& path = *paths_->find_path(input.ConsumeBool() ? peer::PathId::direct
                                                                   : peer::PathId::first_relay);
-        paths_->send_frame(now, path, path.remote, bytes, true);
+        paths_->send_frame(now, path, path.remote, bytes, call::RelayType::data);
     }
     world_.network.run_for(input.PickValueInArray<Duration>({0ms, 20ms, 300ms, 5s}));
   }

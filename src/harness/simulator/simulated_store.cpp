@@ -64,7 +64,8 @@ SimulatedStore::PaddedKey SimulatedStore::pad_key(ByteView key) {
 }
 
 std::optional<Bytes> SimulatedStore::get_value(ByteView key) {
-  ++read_count_;
+  constexpr Duration store_read_cpu_time = 45us;
+  read_cpu_time_ += store_read_cpu_time;
   const auto entry = writes_.find(pad_key(key));
   if (entry == writes_.end()) {
     return get_imported_value_(key);
@@ -73,12 +74,13 @@ std::optional<Bytes> SimulatedStore::get_value(ByteView key) {
 }
 
 void SimulatedStore::fill_summaries(UserId reader, std::span<directory::ListPage::Entry> entries) {
+  constexpr Duration table_read_cpu_time = 1us;
   imported_summaries_->fill_summaries(reader, entries);
   for (auto& [user, summary] : entries) {
     if (written_accounts_.contains(user)) {
       summary.reset();
     }
-    read_count_ += summary ? 1 : 0;
+    read_cpu_time_ += summary ? table_read_cpu_time : Duration{};
   }
 }
 

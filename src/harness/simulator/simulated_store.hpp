@@ -35,7 +35,7 @@ class SimulatedStore final : public directory::KeyValueStore, private directory:
   SummaryIndex* get_summary_index() override { return imported_summaries_ ? this : nullptr; }
 
   directory::Revision get_checkpoint_revision() const { return checkpoint_revision_; }
-  std::uint64_t get_read_count() const { return read_count_; }
+  Duration get_read_cpu_time() const { return read_cpu_time_; }
 
   /// A crash: loses everything after the last checkpoint.
   void revert_to_checkpoint();
@@ -65,7 +65,7 @@ class SimulatedStore final : public directory::KeyValueStore, private directory:
   std::vector<UndoEntry> undo_log_;
   directory::Revision revision_{};
   directory::Revision checkpoint_revision_{};
-  std::uint64_t read_count_ = 0;
+  Duration read_cpu_time_{};
 };
 
 }  // namespace cedarline::harness

@@ -73,6 +73,9 @@ Address ClockServer::get_address() const { return runtime::get_socket_address(so
 std::optional<StartTimeSample> query_start_time(const Address& server, std::uint64_t run_id,
                                                 TimePoint deadline) {
   const runtime::Descriptor socket = runtime::open_socket(SOCK_DGRAM);
+  if (!socket.is_open()) {
+    runtime::throw_system_error("cannot open a UDP socket for the clock server's replies");
+  }
   std::optional<StartTimeSample> best_sample;
   int sample_count = 0;
   TimePoint now = read_boot_clock();

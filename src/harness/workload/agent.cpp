@@ -42,7 +42,7 @@ bool Agent::has_open_work(Phase phase) const {
 }
 
 bool Agent::try_dial_probe(const host_message::ProbeRequest& request) {
-  if (!is_attached() || calls_.has_call() || !probe_target_.allows_dial(request) ||
+  if (!is_attached() || calls_.has_call() || probe_target_.is_open() ||
       device_.get_workload().population.get_profile(request.target).user == device_.get_user()) {
     return false;
   }

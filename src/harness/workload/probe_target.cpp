@@ -32,11 +32,6 @@ void ProbeTarget::open_probe(CallPurpose purpose) {
   next_dial_ = now;
 }
 
-// If every host is probed and all restart, only hosts with an open probe are left to dial.
-bool ProbeTarget::allows_dial(const host_message::ProbeRequest& request) const {
-  return !is_open() || request.hop_count > probe_hops_max / 2;
-}
-
 std::uint32_t ProbeTarget::get_probe_number() const {
   return static_cast<std::uint32_t>(to_milliseconds(open_time_.time_since_epoch()).count());
 }

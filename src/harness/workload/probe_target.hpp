@@ -14,8 +14,6 @@ class ProbeTarget {
   void open_probe(CallPurpose purpose);
   void close_probe() { next_dial_ = no_deadline; }
   bool is_open() const { return next_dial_ != no_deadline; }
-  /// Returns whether this host may dial another's probe, which would make it busy for its own.
-  bool allows_dial(const host_message::ProbeRequest& request) const;
 
   void handle_success(const host_message::ProbeSucceeded& success, bool has_call);
   void handle_probe_ring();

@@ -134,6 +134,8 @@ TEST_F(AdmissionTest, FloodedReplicaDropsOnlyTheSignInsThatAreTooOldToRefuse) {
   devices[0].restart_process();
   const Packet packet = packets.at(0);
   directory::Directory& replica = *cluster.replicas[0].directory;
+  // The probes of other devices would be counted too.
+  network.filter = [](const Packet& /*packet*/) { return false; };
   const auto count_drops = [&](Duration queue_delay) {
     const auto previous_count = replica.get_statistics().expired_request_count;
     replica.set_queue_delay(queue_delay);
@@ -144,8 +146,7 @@ TEST_F(AdmissionTest, FloodedReplicaDropsOnlyTheSignInsThatAreTooOldToRefuse) {
     return replica.get_statistics().expired_request_count - previous_count;
   };
   EXPECT_EQ(count_drops(120ms), 0);
-  // The probes of other devices are dropped too.
-  EXPECT_GE(count_drops(200ms), 2000);
+  EXPECT_EQ(count_drops(200ms), 2000);
 }
 
 TEST_F(AdmissionTest, QueueOfListReadsDoesNotLowerTheSignInRateBelowTheirWork) {
