@@ -162,7 +162,7 @@ unchanged. These changes to the harness and to existing tests were examined:
 
 ## Review of the contact table, session queue and flood filter
 
-A reviewer who wrote none of it read the directory, link and checker changes from a8477fc to 6558df0, and ran
+A model that wrote none of it read the directory, link and checker changes from a8477fc to 6558df0, and ran
 nothing. Presence, the supernode and most of the simulator were not read. It found no broken promise.
 
 | Finding | Result |

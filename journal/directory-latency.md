@@ -73,3 +73,18 @@ The queue switches WAL files four times as often, so we read RocksDB 7.8's recov
 one WAL file at a record boundary, such as that of its last sync, and keeps part of the next, both are
 replayed. The replica would silently lack the entries between them. A `WalFilter` now ends the replay at
 the gap, and `RecoveryStopsAtAGapBetweenWalFiles` builds such files.
+
+## On nine machines
+
+The emulation predicted a p99 under 100 ms at 200,000 resumes a second. Five real replicas did not reach it.
+The two rows are from different machines, not alternated, so they show neither a gain nor a regression.
+
+| Commit | Granted | p99, ms | Store at the end |
+|---|---|---|---|
+| 1294cf0 | 100%, 95.2%, 99.9% | 118, 390, 236 | 12.7 GiB |
+| 6558df0 | 49.3%, 94.6%, 100% | 2,474, 321, 111 | 7.2 GiB, with etcd's files |
+
+One replica stopped serving eight times to catch up with the log. By the middle of the second run its own entries
+had taken 502 ms on average to commit, against 27-64 ms on the others, and it admitted only
+18,570 sign-ins a second. Why it was slower was not found. Nor was it found why the first run lost half of the
+load, when that replica had only a fifth of it.
