@@ -184,3 +184,8 @@ one key, the inline cache and the 30 s timeout:
 The allocator and freed transients add about a tenth. At 40,000 supernodes, 512 groups of 78 members add
 an estimated 3 KB of links, subscriptions and record entries. No remaining item closes the gap to 13 KiB:
 that needs a smaller index and a peer with much less fixed state.
+
+## The first run on 32 threads
+
+At b9eaf79, `patch-morning` at 300,000 took 430 s and 4,703 MiB for its first 1.1 billion events. A time limit
+ended it in the drain, with no verdict. Scaled linearly, 8 million would take 3.2 hours and 122 GiB.
