@@ -1,3 +1,6 @@
+#include <unistd.h>
+
+#include <fstream>
 #include <iostream>
 #include <thread>
 
@@ -12,6 +15,7 @@
 #include "harness/simulator/fault_search.hpp"
 #include "harness/simulator/simulation.hpp"
 #include "runtime/files.hpp"
+#include "runtime/termination_signal.hpp"
 
 namespace cedarline::cli {
 namespace {
@@ -37,6 +41,8 @@ struct ProcessUsage {
   std::size_t system_ms = 0;
   std::size_t peak_resident_bytes = 0;
 
+  double get_wall_seconds() const { return to_seconds(wall_ms * 1ms); }
+  double get_cpu_seconds() const { return to_seconds((user_ms + system_ms) * 1ms); }
   double get_peak_memory_mib() const {
     return static_cast<double>(peak_resident_bytes) / bytes_per_mib;
   }
@@ -49,13 +55,34 @@ ProcessUsage get_process_usage() {
   return usage;
 }
 
+/// mi_process_info counts only mimalloc's own pages as resident.
+double get_resident_memory_mib() {
+  double page_count = 0;
+  double resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count >> resident_page_count;
+  return resident_page_count * getpagesize() / bytes_per_mib;
+}
+
+void print_progress(const harness::Scenario& scenario,
+                    const harness::SimulationProgress& progress) {
+  const ProcessUsage usage = get_process_usage();
+  fmt::print(stderr,
+             "simulated time {:.0f} s of {:.0f} s, {} events, wall {:.0f} s (slowest shard {:.0f} "
+             "s, serial {:.0f} s), CPU {:.0f} s, memory {:.0f} MiB (peak {:.0f} MiB)\n",
+             to_seconds(progress.time), to_seconds(scenario.duration), progress.engine.event_count,
+             usage.get_wall_seconds(), to_seconds(progress.engine.slowest_shard_time),
+             to_seconds(progress.engine.serial_time), usage.get_cpu_seconds(),
+             get_resident_memory_mib(), usage.get_peak_memory_mib());
+}
+
 void write_resources(const std::filesystem::path& output_directory,
                      const harness::SimulationResources& resources) {
   const ProcessUsage usage = get_process_usage();
   nlohmann::ordered_json values{
+      {"is_complete", resources.is_complete},
       {"events", resources.engine.event_count},
-      {"wall_seconds", to_seconds(usage.wall_ms * 1ms)},
-      {"cpu_seconds", to_seconds((usage.user_ms + usage.system_ms) * 1ms)},
+      {"wall_seconds", usage.get_wall_seconds()},
+      {"cpu_seconds", usage.get_cpu_seconds()},
       {"shard_seconds", to_seconds(resources.engine.shard_time)},
       {"slowest_shard_seconds", to_seconds(resources.engine.slowest_shard_time)},
       {"serial_seconds", to_seconds(resources.engine.serial_time)},
@@ -72,6 +99,8 @@ void write_resources(const std::filesystem::path& output_directory,
 int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments& arguments) {
   // Each event touches a different host, so with 4 KiB pages most cache misses also miss the TLB.
   mi_option_enable(mi_option_large_os_pages);
+  // By default, the first 32 MiB of each thread get no huge pages.
+  mi_option_set(mi_option_eager_commit_delay, 0);
   harness::enable_slab_heap();
   harness::SimulationOptions options = harness::get_default_simulation_options(
       scenario, arguments.scenario.get_workload_options(scenario));
@@ -81,11 +110,11 @@ int simulate_scenario(const harness::Scenario& scenario, const SimulateArguments
   options.report_progress = [&](const harness::SimulationProgress& progress) {
     if (const auto now = std::chrono::steady_clock::now(); now >= next_report_time) {
       next_report_time = now + progress_interval;
-      fmt::print(stderr, "simulated time {:.0f} s of {:.0f} s, {} events, peak memory {:.0f} MiB\n",
-                 to_seconds(progress.time), to_seconds(scenario.duration), progress.event_count,
-                 get_process_usage().get_peak_memory_mib());
+      print_progress(scenario, progress);
     }
   };
+  const runtime::TerminationSignal termination_signal;
+  options.is_stop_requested = [&] { return termination_signal.is_received(); };
   harness::Evaluation evaluation({.runner = "simulate", .scenario = scenario.resolved_toml},
                                  {.output_directory = arguments.scenario.get_output_directory(),
                                   .writes_history = !arguments.omits_history,

@@ -1,9 +1,12 @@
 """`cedarline simulate`: determinism and random fault schedules."""
 
 import json
+import signal
+import subprocess
 from pathlib import Path
 
-from driver import REPOSITORY, Argument, run_successfully
+import pytest
+from driver import CEDARLINE, DEFAULT_TIMEOUT, REPOSITORY, Argument, run_successfully, wait_until
 
 EVERY_EVENT = Path(__file__).with_name("every-event.toml")
 RANDOM_FAULTS = REPOSITORY / "scenarios/random-faults.toml"
@@ -18,6 +21,23 @@ def test_history_depends_on_the_seed_and_not_on_the_thread_count(tmp_path: Path)
     history = simulate_history(tmp_path / "first", "--seed", 1, "--threads", 1)
     assert simulate_history(tmp_path / "second", "--seed", 1, "--threads", 3) == history
     assert simulate_history(tmp_path / "third", "--seed", 2, "--threads", 1) != history
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_a_signal_ends_the_run_with_an_invalid_report(tmp_path: Path, signal_number: int) -> None:
+    output_directory = tmp_path / "out"
+    with subprocess.Popen([CEDARLINE, "simulate", EVERY_EVENT, "--out", output_directory,
+                           "--set=duration=1h"]) as process:
+        try:
+            wait_until(output_directory.exists)
+            process.send_signal(signal_number)
+            assert process.wait(DEFAULT_TIMEOUT) == 2
+        finally:
+            process.kill()
+    report = json.loads((output_directory / "report.json").read_text())
+    assert report["verdict"] == "invalid"
+    assert "the history ends before the run finished" in report["invalid_reasons"]
+    assert not json.loads((output_directory / "resources.json").read_text())["is_complete"]
 
 
 def test_random_fault_schedules_keep_the_safety_promises(tmp_path: Path) -> None:

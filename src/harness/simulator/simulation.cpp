@@ -72,7 +72,8 @@ class Simulation {
       directory.finish_window(now);
       return finish_window(now);
     });
-    SimulationResources resources{engine_.get_statistics()};
+    SimulationResources resources{.engine = engine_.get_statistics(),
+                                  .is_complete = world_.phase == Phase::finished};
     for (const ShardOutput& output : world_.outputs) {
       resources.supernode_heap.add_samples(output.supernode_heap);
     }
@@ -95,7 +96,7 @@ class Simulation {
       next_totals_time_ += totals_interval;
       sink_.add_record({time, no_device, collect_totals()});
       if (options_.report_progress) {
-        options_.report_progress({world_.phase, time, engine_.get_statistics().event_count});
+        options_.report_progress({world_.phase, time, engine_.get_statistics()});
       }
     }
     const bool is_any_host_busy =
@@ -104,7 +105,8 @@ class Simulation {
       begin_next_phase(now);
       sink_.add_record({time, no_device, record::PhaseStarted{world_.phase}});
     }
-    return world_.phase != Phase::finished;
+    return world_.phase != Phase::finished &&
+           !(options_.is_stop_requested && options_.is_stop_requested());
   }
 
   void begin_next_phase(TimePoint now) {

@@ -12,7 +12,7 @@ struct SimulationProgress {
   Phase phase{};
   /// Since the start of the measured period.
   Duration time{};
-  std::uint64_t event_count = 0;
+  EngineStatistics engine;
 };
 
 struct SimulationOptions {
@@ -25,6 +25,8 @@ struct SimulationOptions {
   double supernode_core_share = 0;
   /// Called once per simulated second, if it is set.
   std::function<void(const SimulationProgress&)> report_progress;
+  /// Called after each window, if it is set. True ends the history there, which makes it invalid.
+  std::function<bool()> is_stop_requested;
 };
 
 /// Sizes in bytes.
@@ -44,6 +46,8 @@ struct HeapSamples {
 struct SimulationResources {
   EngineStatistics engine;
   HeapSamples supernode_heap;
+  /// False if SimulationOptions::is_stop_requested ended the run.
+  bool is_complete = false;
 };
 
 SimulationOptions get_default_simulation_options(const Scenario& scenario,
