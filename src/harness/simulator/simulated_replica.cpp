@@ -10,9 +10,16 @@ namespace {
 // docs/simulator.md gives the source of each cost.
 constexpr Duration datagram_cpu_time = 15us;
 constexpr Duration password_sign_in_cpu_time = 90us;
+constexpr Duration store_read_cpu_time = 45us;
+constexpr Duration table_read_cpu_time = 1us;
 constexpr Duration recovery_time_min = 1s;
 constexpr Duration recovery_time_max = 2s;
 constexpr std::size_t socket_queue_size_max = 4096;
+
+Duration compute_read_cpu_time(const SimulatedStore& store) {
+  const SimulatedStore::ReadCounts& counts = store.get_read_counts();
+  return store_read_cpu_time * counts.value_count + table_read_cpu_time * counts.summary_count;
+}
 
 }  // namespace
 
@@ -93,7 +100,7 @@ void SimulatedReplica::run_due_work(TimePoint now) {
   now_ = now;
   const TimePoint local_time = to_local_time(now);
   const std::uint64_t previous_sign_in_count = directory_->get_statistics().password_sign_in_count;
-  const Duration previous_read_cpu_time = store_.get_read_cpu_time();
+  const Duration previous_read_cpu_time = compute_read_cpu_time(store_);
   while (const Bytes* entry = log_.find_next_entry(config_.replica_index, store_.get_revision())) {
     directory_->handle_log_entry(
         local_time, directory::Revision{to_underlying(store_.get_revision()) + 1}, *entry);
@@ -101,7 +108,7 @@ void SimulatedReplica::run_due_work(TimePoint now) {
   Duration cpu_time =
       password_sign_in_cpu_time *
       (directory_->get_statistics().password_sign_in_count - previous_sign_in_count);
-  cpu_time += store_.get_read_cpu_time() - previous_read_cpu_time;
+  cpu_time += compute_read_cpu_time(store_) - previous_read_cpu_time;
   if (!socket_queue_.empty() && cpu_idle_time_ <= now) {
     serve_datagram(socket_queue_.front());
     socket_queue_.pop_front();

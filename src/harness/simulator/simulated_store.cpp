@@ -64,8 +64,7 @@ SimulatedStore::PaddedKey SimulatedStore::pad_key(ByteView key) {
 }
 
 std::optional<Bytes> SimulatedStore::get_value(ByteView key) {
-  constexpr Duration store_read_cpu_time = 45us;
-  read_cpu_time_ += store_read_cpu_time;
+  ++read_counts_.value_count;
   const auto entry = writes_.find(pad_key(key));
   if (entry == writes_.end()) {
     return get_imported_value_(key);
@@ -74,13 +73,12 @@ std::optional<Bytes> SimulatedStore::get_value(ByteView key) {
 }
 
 void SimulatedStore::fill_summaries(UserId reader, std::span<directory::ListPage::Entry> entries) {
-  constexpr Duration table_read_cpu_time = 1us;
   imported_summaries_->fill_summaries(reader, entries);
   for (auto& [user, summary] : entries) {
     if (written_accounts_.contains(user)) {
       summary.reset();
     }
-    read_cpu_time_ += summary ? table_read_cpu_time : Duration{};
+    read_counts_.summary_count += summary ? 1 : 0;
   }
 }
 

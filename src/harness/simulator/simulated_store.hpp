@@ -21,6 +21,11 @@ class SimulatedStore final : public directory::KeyValueStore, private directory:
   /// Thread-safe.
   using ImportedValueSource = std::function<std::optional<Bytes>(ByteView key)>;
 
+  struct ReadCounts {
+    std::int64_t value_count = 0;
+    std::int64_t summary_count = 0;
+  };
+
   /// `imported_summaries` is thread-safe, or null.
   explicit SimulatedStore(ImportedValueSource get_imported_value,
                           std::shared_ptr<SummaryIndex> imported_summaries = nullptr);
@@ -35,7 +40,7 @@ class SimulatedStore final : public directory::KeyValueStore, private directory:
   SummaryIndex* get_summary_index() override { return imported_summaries_ ? this : nullptr; }
 
   directory::Revision get_checkpoint_revision() const { return checkpoint_revision_; }
-  Duration get_read_cpu_time() const { return read_cpu_time_; }
+  const ReadCounts& get_read_counts() const { return read_counts_; }
 
   /// A crash: loses everything after the last checkpoint.
   void revert_to_checkpoint();
@@ -65,7 +70,7 @@ class SimulatedStore final : public directory::KeyValueStore, private directory:
   std::vector<UndoEntry> undo_log_;
   directory::Revision revision_{};
   directory::Revision checkpoint_revision_{};
-  Duration read_cpu_time_{};
+  ReadCounts read_counts_;
 };
 
 }  // namespace cedarline::harness
