@@ -19,10 +19,12 @@ inline constexpr Duration nat_timeout_min = 30s;
 inline constexpr Duration tcp_idle_timeout = 45s;
 /// A link that has received nothing for this long is forgotten.
 inline constexpr Duration link_idle_timeout = 90s;
+/// The same for a link that has carried only the presence index, which polls every 10 s at most.
+inline constexpr Duration index_link_idle_timeout = 31s;
 /// A link cookie is accepted in the period of its issue and in the next.
 inline constexpr Duration link_cookie_period = 15s;
 // A replayed handshake must find either its link or an expired cookie, or it would reuse nonces.
-static_assert(2 * link_cookie_period < link_idle_timeout);
+static_assert(2 * link_cookie_period < index_link_idle_timeout);
 
 // Accounts
 

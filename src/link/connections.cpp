@@ -16,6 +16,23 @@ constexpr std::uint64_t make_nonce(std::uint64_t packet_number, bool is_from_ini
   return is_from_initiator ? packet_number : packet_number | responder_nonce_bit;
 }
 
+/// `frame` is from the initiator of `link`.
+void record_channel(Link& link, ByteView frame) {
+  wire::Reader reader(frame);
+  if (const auto type = reader.read<FrameType>();
+      type == FrameType::message || type == FrameType::request) {
+    const bool is_index = reader.read<Channel>() == Channel::presence_index;
+    link.has_index_traffic |= is_index;
+    link.has_other_traffic |= !is_index;
+  }
+}
+
+// In a growing pool the index abandons links faster than it uses them.
+Duration get_idle_timeout(const Link& link) {
+  return link.has_index_traffic && !link.has_other_traffic ? index_link_idle_timeout
+                                                           : link_idle_timeout;
+}
+
 }  // namespace
 
 Connections::Connections(const Dependencies& dependencies, Owner& owner)
@@ -43,9 +60,9 @@ void Connections::erase_idle_links(TimePoint now) {
     return;
   }
   next_sweep_time_ = now + sweep_interval;
-  // Most clients are behind a NAT, which may have closed the path of a link this idle.
-  const Duration timeout = dependencies_.accepts_links ? link_idle_timeout : nat_timeout_min;
   links_.erase_links([&](const Link& link) {
+    // Most clients are behind a NAT, which may have closed the path of a link this idle.
+    const Duration timeout = dependencies_.accepts_links ? get_idle_timeout(link) : nat_timeout_min;
     if (now - link.receive_time < timeout ||
         (link.is_initiator && now - link.initiator.send_time < timeout)) {
       return false;
@@ -68,7 +85,7 @@ void Connections::handle_unanswered_request(TimePoint now, Link& link) {
 }
 
 bool Connections::prepare_to_send(TimePoint now, Link& link) {
-  if (link.is_initiator && now - link.initiator.send_time >= link_idle_timeout - 1s) {
+  if (link.is_initiator && now - link.initiator.send_time >= get_idle_timeout(link) - 1s) {
     links_.reset_link(link);  // The responder may have forgotten it.
   }
   if (link.state == Link::State::idle) {
@@ -108,6 +125,7 @@ void Connections::send_frame(TimePoint now, Link& link, ByteView frame,
                              TrafficClass traffic_class) {
   if (link.is_initiator) {
     link.initiator.send_time = now;
+    record_channel(link, frame);
   }
   if (link.state == Link::State::opening) {
     wire::Writer open;
@@ -334,6 +352,9 @@ bool Connections::decrypt_packet(Link& link, wire::Reader& packet, wire::Writer&
 void Connections::handle_frame(TimePoint now, const Endpoint& source, Link& link, ByteView frame) {
   link.receive_time = now;
   link.state = Link::State::established;
+  if (!link.is_initiator) {
+    record_channel(link, frame);
+  }
   // An unvalidated address is never sent more bytes than came from it.
   if (!link.is_initiator && source != link.remote &&
       frame.size() >= sizeof(FrameType) + sizeof(PathToken)) {

@@ -45,6 +45,9 @@ struct Link {
   bool is_initiator : 1 = false;
   /// The initiator of this accepted link has presented a ticket.
   bool has_remote_session : 1 = false;
+  /// Whether the initiator has sent to Channel::presence_index, and to any other channel.
+  bool has_index_traffic : 1 = false;
+  bool has_other_traffic : 1 = false;
   ConnectionId connection_id{};
   /// While awaiting_cookie, when the handshake began.
   TimePoint receive_time;

@@ -20,17 +20,27 @@ constexpr Duration untagged_read_delay_max = 4s;
 
 }  // namespace
 
-void ContactBook::Observation::set_timers(const Timers& values) {
-  const bool is_set = std::min(values.absence_deadline, values.access_read_time) != no_deadline;
-  timers = is_set ? std::make_unique<Timers>(values) : nullptr;
+ContactBook::Timers ContactBook::get_timers(UserId user) const {
+  const auto entry = timers_->find(user);
+  return entry != timers_->end() ? entry->second : Timers{};
+}
+
+void ContactBook::set_timers(UserId user, const Timers& timers) {
+  if (std::min(timers.absence_deadline, timers.access_read_time) != no_deadline) {
+    timers_.get_mutable()[user] = timers;
+  } else if (timers_.is_allocated()) {
+    timers_.get_mutable().erase(user);
+    timers_.reset_if_empty();
+  }
 }
 
 void ContactBook::reset_contacts(TimePoint now, UserId owner) {
   for (Observation& observation : observations_) {
-    show_presence(now, get_contacts().find_contact(observation.user)->user_name, observation,
+    show_presence(now, get_contacts().find_contact(observation.get_user())->user_name, observation,
                   Presence::offline);
   }
   observations_ = std::vector<Observation>();
+  timers_.reset();
   contacts_ = {};
   owner_ = owner;
   timeout_ = no_deadline;
@@ -78,15 +88,16 @@ void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
                      context_.record_pool, advance_header(list.list_version, list.own_presence_key),
                      std::move(list.contacts)));
   for (Observation& observation : observations_) {
-    if (auto contact = get_contacts().find_contact(observation.user)) {
+    if (auto contact = get_contacts().find_contact(observation.get_user())) {
       evaluate_contact(now, std::move(*contact), observation);
     } else {
-      show_presence(now, old_contacts->find_contact(observation.user)->user_name, observation,
+      show_presence(now, old_contacts->find_contact(observation.get_user())->user_name, observation,
                     Presence::offline);
+      set_timers(observation.get_user(), {});
     }
   }
   std::erase_if(observations_, [this](const Observation& observation) {
-    return !get_contacts().find_contact(observation.user);
+    return !get_contacts().find_contact(observation.get_user());
   });
 }
 
@@ -102,6 +113,7 @@ void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::strin
     contact.reset();
     if (Observation* observation = find_observation(user)) {
       show_presence(now, user_name, *observation, Presence::offline);
+      set_timers(user, {});
       observations_.erase(observations_.begin() + (observation - observations_.data()));
     }
   }
@@ -119,8 +131,8 @@ ContactTable::Header ContactBook::advance_header(std::uint32_t list_version,
 
 std::optional<Version> ContactBook::get_held_version(UserId user) const {
   if (const Observation* observation = find_observation(user)) {
-    return observation->get_timers().absence_deadline == no_deadline ? observation->get_version()
-                                                                     : Version{};
+    return get_timers(user).absence_deadline == no_deadline ? observation->get_version()
+                                                            : Version{};
   }
   return get_contacts().find_contact(user) ? std::optional(Version{}) : std::nullopt;
 }
@@ -136,7 +148,7 @@ bool ContactBook::handle_update(TimePoint now, const Update& update) {
   if (update.is_absence()) {
     const Duration timeout =
         update.kind == UpdateKind::lapsed ? lapsed_record_timeout : missing_record_timeout;
-    absence_deadline = std::min(observation->get_timers().absence_deadline, now + timeout);
+    absence_deadline = std::min(get_timers(update.user).absence_deadline, now + timeout);
   } else if (observation != nullptr && is_redundant(update, contact->access, *observation)) {
     // The unverified version is not kept, so it cannot hide a later record.
     observation->is_detached |= update.record.version.is_detached();
@@ -147,7 +159,7 @@ bool ContactBook::handle_update(TimePoint now, const Update& update) {
     ++context_.drops.unauthenticated;
     return true;
   }
-  observation->set_timers({absence_deadline, observation->get_timers().access_read_time});
+  set_timers(update.user, {absence_deadline, get_timers(update.user).access_read_time});
   evaluate_contact(now, std::move(*contact), *observation);
   return true;
 }
@@ -184,8 +196,8 @@ ContactBook::Observation* ContactBook::accept_record(Update update, Observation*
   }
   Observation& observation = held != nullptr ? *held : insert_observation(update.user);
   const Version signed_version{record.version.epoch, 2 * record.version.get_sequence()};
-  observation.record =
-      share_record(context_.record_pool, VerifiedRecord{signed_version, record.body, key});
+  observation.record = share_record(context_.record_pool,
+                                    VerifiedRecord{update.user, signed_version, record.body, key});
   observation.is_detached = record.version.is_detached();
   observation.has_ignored_record = false;
   return &observation;
@@ -194,25 +206,23 @@ ContactBook::Observation* ContactBook::accept_record(Update update, Observation*
 std::vector<UserId> ContactBook::handle_timeout(TimePoint now) {
   timeout_ = no_deadline;
   std::vector<UserId> due_users;
-  for (Observation& observation : observations_) {
-    if (observation.timers) {
-      evaluate_contact(now, *get_contacts().find_contact(observation.user), observation);
-    }
-    if (observation.get_timers().access_read_time <= now) {
-      due_users.push_back(observation.user);
+  // A copy, because evaluate_contact erases timers.
+  for (const auto& [user, timers] : std::vector(timers_->begin(), timers_->end())) {
+    evaluate_contact(now, *get_contacts().find_contact(user), *find_observation(user));
+    if (get_timers(user).access_read_time <= now) {
+      due_users.push_back(user);
     }
   }
   std::ranges::sort(due_users, {}, [this](UserId user) {
-    return std::pair(find_observation(user)->timers->access_read_time, user);
+    return std::pair(get_timers(user).access_read_time, user);
   });
   return due_users;
 }
 
 std::uint32_t ContactBook::postpone_access_read(UserId user, TimePoint read_time) {
-  Observation& observation = *find_observation(user);
-  observation.set_timers({observation.get_timers().absence_deadline, read_time});
+  set_timers(user, {get_timers(user).absence_deadline, read_time});
   timeout_ = std::min(timeout_, read_time);
-  return observation.record->content.list_version;
+  return find_observation(user)->record->content.list_version;
 }
 
 void ContactBook::apply_access(TimePoint now, const overlay::ContactAccess& access) {
@@ -232,20 +242,20 @@ void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
   const Version version = observation.get_version();
   const RecordContent& content = observation.record->content;
   const std::optional<overlay::PresenceKey>& key = contact.access.presence_key;
-  Timers timers = observation.get_timers();
+  Timers timers = get_timers(observation.get_user());
   const bool is_offline = version.is_detached() || timers.absence_deadline <= now;
   const std::optional<Duration> read_delay_max = get_access_read_delay(contact.access, content);
   // The change tags cover only the last few versions of a list.
   if (!read_delay_max && !key && content.list_version > contact.access.list_version) {
     contact.access.list_version = content.list_version;
-    update_contact(get_contacts().get_header(), observation.user, contact);
+    update_contact(get_contacts().get_header(), observation.get_user(), contact);
   }
   if (!read_delay_max || is_offline) {
     timers.access_read_time = no_deadline;
   } else if (timers.access_read_time == no_deadline) {
     timers.access_read_time = now + context_.random.draw_duration(1ms, *read_delay_max);
   }
-  observation.set_timers(timers);
+  set_timers(observation.get_user(), timers);
   for (const TimePoint time : {timers.access_read_time, timers.absence_deadline}) {
     timeout_ = time > now ? std::min(timeout_, time) : timeout_;
   }
@@ -280,7 +290,8 @@ std::optional<Duration> ContactBook::get_access_read_delay(const overlay::Contac
 
 void ContactBook::show_presence(TimePoint now, const std::string& user_name,
                                 Observation& observation, Presence presence) {
-  if (std::exchange(observation.shown_presence, presence) != presence) {
+  if (observation.shown_presence != presence) {
+    observation.shown_presence = presence;
     context_.emit_event(
         now, {.kind = EventKind::presence_changed, .user = user_name, .presence = presence});
   }
@@ -291,9 +302,20 @@ Presence ContactBook::get_shown_presence(UserId user) const {
   return observation != nullptr ? observation->shown_presence : Presence::offline;
 }
 
+std::vector<ContactBook::Observation>::const_iterator ContactBook::find_lower_bound(
+    UserId user) const {
+  const std::uint16_t prefix = compute_prefix(user);
+  return std::ranges::partition_point(observations_, [&](const Observation& observation) {
+    return observation.prefix != prefix ? observation.prefix < prefix
+                                        : observation.get_user() < user;
+  });
+}
+
 const ContactBook::Observation* ContactBook::find_observation(UserId user) const {
-  const auto entry = std::ranges::lower_bound(observations_, user, {}, &Observation::user);
-  return entry != observations_.end() && entry->user == user ? &*entry : nullptr;
+  const auto entry = find_lower_bound(user);
+  const bool is_found = entry != observations_.end() && entry->prefix == compute_prefix(user) &&
+                        entry->get_user() == user;
+  return is_found ? &*entry : nullptr;
 }
 
 ContactBook::Observation* ContactBook::find_observation(UserId user) {
@@ -303,10 +325,11 @@ ContactBook::Observation* ContactBook::find_observation(UserId user) {
 ContactBook::Observation& ContactBook::insert_observation(UserId user) {
   // Doubling would leave a quarter of the memory unused.
   if (observations_.size() == observations_.capacity()) {
-    observations_.reserve(observations_.size() + observations_.size() / 16 + 1);
+    observations_.reserve(observations_.size() + observations_.size() / 16 + 2);
   }
   return *observations_.insert(
-      std::ranges::lower_bound(observations_, user, {}, &Observation::user), {.user = user});
+      find_lower_bound(user),
+      Observation{.record = Shared<VerifiedRecord>(), .prefix = compute_prefix(user)});
 }
 
 }  // namespace cedarline::presence

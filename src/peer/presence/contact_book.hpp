@@ -4,6 +4,9 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/btree_map.h>
+
+#include "base/lazy.hpp"
 #include "peer/presence/contact_table.hpp"
 #include "protocol/presence/record_pool.hpp"
 #include "protocol/presence/update.hpp"
@@ -55,29 +58,38 @@ class ContactBook {
     TimePoint access_read_time = no_deadline;
   };
 
+  static constexpr int prefix_bit_count = 11;
+
   struct Observation {
-    UserId user{};
     Shared<VerifiedRecord> record;
-    Presence shown_presence = Presence::offline;
+    Presence shown_presence : 3 = Presence::offline;
     bool is_detached : 1 = false;
     /// The server has sent a later record, which was ignored because it changes nothing.
     bool has_ignored_record : 1 = false;
-    /// Null while neither timer is set.
-    std::unique_ptr<Timers> timers;
+    /// The first bits of the user, so that a search reads only about one record.
+    std::uint16_t prefix : prefix_bit_count = 0;
 
+    UserId get_user() const { return record->user; }
     Version get_version() const {
       return is_detached ? record->version.to_detached() : record->version;
     }
-    Timers get_timers() const { return timers ? *timers : Timers{}; }
-    void set_timers(const Timers& values);
   };
+  static_assert(sizeof(Observation) == 8);
 
+  static std::uint16_t compute_prefix(UserId user) {
+    return to_underlying(user) >> (64 - prefix_bit_count);
+  }
+  Timers get_timers(UserId user) const;
+  void set_timers(UserId user, const Timers& timers);
   /// Returns an empty table without a list.
   const ContactTable& get_contacts() const;
   void update_contact(const ContactTable::Header& header, UserId user,
                       const std::optional<overlay::ContactEntry>& contact);
   const Observation* find_observation(UserId user) const;
   Observation* find_observation(UserId user);
+  /// Returns the first observation whose user is not below `user`.
+  std::vector<Observation>::const_iterator find_lower_bound(UserId user) const;
+  /// The caller must set the record.
   Observation& insert_observation(UserId user);
   /// Returns the header of the list at `list_version`, with unknown tags for the new changes.
   ContactTable::Header advance_header(std::uint32_t list_version,
@@ -101,6 +113,8 @@ class ContactBook {
   std::shared_ptr<const ContactTable> contacts_;
   /// Sorted by user. Only contacts have one, and most offline contacts have none.
   std::vector<Observation> observations_;
+  /// Only of the observations that have a timer set.
+  Lazy<absl::btree_map<UserId, Timers>> timers_;
   TimePoint timeout_ = no_deadline;
 };
 

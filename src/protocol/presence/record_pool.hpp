@@ -17,6 +17,7 @@ struct Roster {
 
 /// What a watching client keeps of a record that it has verified.
 struct VerifiedRecord {
+  UserId user{};
   Version version;  ///< Without the detached bit.
   RecordContent content;
   crypto::PublicKey signing_key{};

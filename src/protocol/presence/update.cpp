@@ -47,7 +47,10 @@ bool read_update(wire::Reader& reader, Update& update) {
 }  // namespace
 
 bool append_update(Bytes& batch, const Record& record, const Version& base) {
-  const UpdateKind kind = select_kind(record.version, base);
+  return append_record(batch, record, select_kind(record.version, base));
+}
+
+bool append_record(Bytes& batch, const Record& record, UpdateKind kind) {
   wire::Writer writer;
   writer.write(kind, record.get_user(), record.version.epoch, record.version.revision);
   if (kind >= UpdateKind::body) {

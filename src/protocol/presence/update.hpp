@@ -26,6 +26,7 @@ struct Update {
 /// Appends `record` for a receiver that holds `base`. Returns false, and appends nothing, if
 /// `batch` would exceed batch_size_max.
 bool append_update(Bytes& batch, const Record& record, const Version& base);
+bool append_record(Bytes& batch, const Record& record, UpdateKind kind);
 bool append_header(Bytes& batch, UpdateKind kind, UserId user, const Version& base);
 
 /// Returns nothing if any update is malformed.

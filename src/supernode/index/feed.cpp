@@ -35,6 +35,9 @@ pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link, const pb::
   subscriber.link = link;
   subscriber.request_time = now;
   subscriber.updates.set_client(client);
+  subscriber.is_leaving = false;
+  subscriber.is_request_repeated = !is_new_request;
+  pb::Response response;
   if (is_new_request) {
     if (!subscriber.is_released ||
         subscriber.updates.get_pending_count() <
@@ -49,14 +52,13 @@ pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link, const pb::
     }
     if (pb::Updates updates; options_.is_polled && subscriber.updates.has_only_small_batch() &&
                              take_updates(subscriber, updates)) {
-      subscriber.returned_updates = std::make_unique<pb::Updates>(std::move(updates));
+      subscriber.returned_updates = std::make_unique<ReturnedUpdates>(updates, owner_);
+      *response.mutable_updates() = std::move(updates);
     }
     subscriber.is_released = !subscriber.updates.is_empty();
     schedule_subscriber(entry->second);
-  }
-  pb::Response response;
-  if (subscriber.returned_updates) {
-    *response.mutable_updates() = *subscriber.returned_updates;
+  } else if (subscriber.returned_updates) {
+    *response.mutable_updates() = subscriber.returned_updates->build_message(stream);
   }
   return response;
 }
@@ -134,6 +136,14 @@ bool Feed::apply_changes(TimePoint now, SubscriberIndex index, const pb::Subscri
 void Feed::set_link(StreamId stream, link::LinkId link) {
   if (const auto entry = indexes_.find(stream); entry != indexes_.end()) {
     subscribers_[entry->second]->link = link;
+  }
+}
+
+void Feed::mark_leaving(StreamId stream) {
+  if (const auto entry = indexes_.find(stream); entry != indexes_.end()) {
+    // The subscriber may have acted on another response to a repeated request.
+    Subscriber& subscriber = *subscribers_[entry->second];
+    subscriber.is_leaving = !subscriber.is_request_repeated;
   }
 }
 
@@ -226,7 +236,12 @@ void Feed::handle_batch_response(TimePoint now, SubscriberId id, const pb::Respo
 
 void Feed::expire_streams(TimePoint now) {
   for (const auto& subscriber : subscribers_) {
-    if (subscriber && now - subscriber->request_time > stream_idle_timeout) {
+    if (!subscriber) {
+      continue;
+    }
+    // A retransmission of the last request can arrive for request_timeout.
+    const bool is_finished = subscriber->is_leaving && !subscriber->is_released;
+    if (now - subscriber->request_time > (is_finished ? request_timeout : stream_idle_timeout)) {
       close_stream(subscriber->stream);
     }
   }

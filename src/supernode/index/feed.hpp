@@ -6,7 +6,7 @@
 
 #include "protocol/presence/unaligned.hpp"
 #include "supernode/index/messenger.hpp"
-#include "supernode/index/update_stream.hpp"
+#include "supernode/index/returned_updates.hpp"
 #include "supernode/index/user_table.hpp"
 
 namespace cedarline::presence {
@@ -41,6 +41,8 @@ class Feed {
                                 UserId client = {});
   void set_link(StreamId stream, link::LinkId link);
   void close_stream(StreamId stream);
+  /// The subscriber will send no new request, so `stream` expires once its updates are sent.
+  void mark_leaving(StreamId stream);
   /// These two count a closed stream until collect_garbage.
   bool has_subscriber(UserId user) const { return subscriptions_.find_entry(user) != nullptr; }
   std::vector<UserId> list_users(Group group) const { return subscriptions_.list_users(group); }
@@ -80,7 +82,9 @@ class Feed {
     std::uint32_t generation = 0;
     link::LinkId link{};
     std::uint32_t next_sequence = 0;
-    std::uint32_t user_count : 30 = 0;
+    std::uint32_t user_count : 28 = 0;
+    bool is_leaving : 1 = false;
+    bool is_request_repeated : 1 = false;
     bool is_released : 1 = false;
     bool is_queued : 1 = false;
     TimePoint request_time;
@@ -88,7 +92,7 @@ class Feed {
     TimePoint backlog_start_time;
     UpdateStream updates;
     /// Those in the response to the last poll, which may be repeated.
-    std::unique_ptr<pb::Updates> returned_updates;
+    std::unique_ptr<ReturnedUpdates> returned_updates;
   };
 
   Subscriber* find_subscriber(SubscriberId id);

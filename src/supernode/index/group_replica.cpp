@@ -59,6 +59,9 @@ GroupReplica::GroupReplica(TimePoint now, overlay::Context& context, Messenger& 
 pb::Response GroupReplica::handle_poll(TimePoint now, link::LinkId link,
                                        const pb::Subscribe& request) {
   last_poll_time_ = now;
+  if (request.replaced_stream_id() != 0) {
+    feed_.close_stream(StreamId{request.replaced_stream_id()});
+  }
   pb::Response response;
   if (load_.is_loading(now) && request.requires_loaded_member()) {
     response.set_is_loading(true);
@@ -69,6 +72,9 @@ pb::Response GroupReplica::handle_poll(TimePoint now, link::LinkId link,
         feed_.get_backlog_duration(StreamId{request.stream_id()}) >= backlog_duration_max &&
         membership_.is_uplink_limited(membership_.get_own_group());
     response.set_is_overloaded(should_shed_poller(now) || is_backlogged);
+    if (response.is_overloaded()) {
+      feed_.mark_leaving(StreamId{request.stream_id()});
+    }
   }
   membership_.write_summary(request.roster_digest(), response);
   return response;

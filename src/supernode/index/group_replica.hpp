@@ -45,6 +45,9 @@ class GroupReplica final : private Feed::Owner {
   const Record* find_record(UserId user) const override {
     return store_.get_records().find_record(user);
   }
+  SharedRecord get_shared_record(UserId user) const override {
+    return store_.get_records().find_entry(user)->record;
+  }
   bool is_incomplete() const override { return load_.is_loading(last_poll_time_); }
   void prepare_record(TimePoint now, UserId user) override { find_verified_record(now, user); }
 

@@ -13,6 +13,8 @@ constexpr Duration session_lifetime_min = 3min;
 constexpr Duration session_lifetime_max = 10min;
 /// After this many members that are loading, the whole group may be new.
 constexpr std::uint32_t redirections_max = 2;
+/// With fewer groups the abandoned streams and links are few, and a new draw evens out the load.
+constexpr std::uint32_t member_retention_depth_min = 6;
 
 }  // namespace
 
@@ -24,12 +26,19 @@ void GroupSessions::update_groups(TimePoint now) {
   }
   const auto old_sessions = std::exchange(sessions_, std::vector<Session>(group_count));
   timers_.clear();
+  retained_members_.clear();
   for (std::uint32_t index = 0; index < group_count; ++index) {
     sessions_[index].group = {depth, index};
     sessions_[index].poll_time = now + reopen_delay;
     schedule_session(now, sessions_[index]);
   }
   for (const Session& session : old_sessions) {
+    if (depth >= member_retention_depth_min && depth > session.group.depth &&
+        session.expiry > now && session.group.contains(get_lease_position(session.member)) &&
+        membership_.is_live(session.member)) {
+      retained_members_[membership_.get_group(get_lease_position(session.member)).index] = {
+          session.member, session.subscription.get_id()};
+    }
     for (const link::SessionId& client : *session.detachments) {
       report_detachment(now, client);
     }
@@ -115,8 +124,13 @@ void GroupSessions::open_session(TimePoint now, Session& session) {
   session.member = selects_itself
                        ? membership_.get_own_lease()
                        : membership_.select_member(now, session.group, {&session.member, 1});
+  if (const auto retained = retained_members_.find(session.group.index);
+      retained != retained_members_.end() && membership_.is_live(retained->second.member)) {
+    session.member = retained->second.member;
+  } else {
+    messenger_.charge_handshake(now);
+  }
   session.subscription = Subscription(context_.random);
-  messenger_.charge_handshake(now);
   session.publications = {};
   session.detachments_in_flight_count = 0;
   session.poll_time = now;
@@ -179,6 +193,9 @@ void GroupSessions::send_poll(TimePoint now, Session& session) {
   pb::Request request = session.subscription.take_request(
       [this](UserId user) { return watches_.get_held_version(user); });
   pb::Subscribe& subscribe = *request.mutable_subscribe();
+  if (const auto retained = retained_members_.extract(session.group.index)) {
+    subscribe.set_replaced_stream_id(to_underlying(retained.mapped().stream));
+  }
   subscribe.set_roster_digest(membership_.compute_digest(session.group));
   subscribe.set_requires_loaded_member(subscribe.sequence() == 0 &&
                                        session.redirection_count < redirections_max &&

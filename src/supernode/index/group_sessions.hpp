@@ -65,6 +65,11 @@ class GroupSessions {
     }
   };
 
+  struct RetainedMember {
+    Lease member{};
+    StreamId stream{};
+  };
+
   Session& get_session(UserId user);
   bool is_member_suitable(TimePoint now, const Session& session) const;
   void open_session(TimePoint now, Session& session);
@@ -84,6 +89,9 @@ class GroupSessions {
   RecordTable published_;
   /// Indexed by group.
   std::vector<Session> sessions_;
+  /// By group, the members that a split has left in it, until its first poll. They keep their
+  /// links.
+  absl::btree_map<std::uint32_t, RetainedMember> retained_members_;
   absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;
 };
 

@@ -7,8 +7,6 @@ namespace {
 
 /// About 250 complete records a second at a round-trip time of 200 ms.
 constexpr std::uint32_t batches_in_flight_max = 18;
-/// Leaves room for the other fields of the response to a poll.
-constexpr std::size_t small_batch_updates_max = 2;
 static_assert(small_batch_updates_max * sizeof(Update) + 200 < batch_size_max);
 
 }  // namespace

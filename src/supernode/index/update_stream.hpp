@@ -3,15 +3,23 @@
 #include <absl/container/btree_map.h>
 
 #include "base/lazy.hpp"
+#include "protocol/presence/record_pool.hpp"
 #include "protocol/presence/update.hpp"
 
 namespace cedarline::presence {
+
+/// Leaves room for the other fields of the response to a poll.
+inline constexpr std::size_t small_batch_updates_max = 2;
 
 class RecordSource {
  public:
   virtual ~RecordSource() = default;
   /// Returns null if the record is absent.
   virtual const Record* find_record(UserId user) const = 0;
+  /// Requires that the record is present.
+  virtual SharedRecord get_shared_record(UserId user) const {
+    return SharedRecord(*find_record(user));
+  }
   /// Returns whether the absent record of `user` has lapsed at `version` or a higher one.
   virtual bool is_lapsed(UserId /*user*/, const Version& /*version*/) const { return false; }
   /// Returns whether an absent record may only be late, so that it must not be reported yet.

@@ -114,8 +114,8 @@ class UserChunk {
   }
 
  private:
-  /// In bytes: the distance between allocators' size classes at the size of a chunk.
-  static constexpr std::size_t growth_size = 128;
+  /// In bytes. Half of it is unused on average.
+  static constexpr std::size_t growth_size = 64;
 
   /// Maps the users of the chunk linearly to sort keys; those beyond either end saturate.
   struct KeyScale {
