@@ -117,6 +117,22 @@ TEST_F(LinkTest, LargestPayloadOpensALinkAndIsEncrypted) {
   }
 }
 
+TEST_F(LinkTest, OnlyALinkOfThePresenceIndexAloneExpiresEarly) {
+  const auto measure_exchange_after_pause = [&] {
+    EXPECT_TRUE(exchange_request("first"));
+    network.run_for(2 * index_link_idle_timeout);
+    const TimePoint start_time = network.now;
+    EXPECT_TRUE(exchange_request("second"));
+    return network.now - start_time;
+  };
+  server_channel = Channel::presence_index;
+  server.emplace(*this, server_host, server_channel);
+  EXPECT_EQ(measure_exchange_after_pause(), 100ms);
+  client.port.send_message(network.now, client.port.connect(network.now, server_address),
+                           Channel::call_router, {});
+  EXPECT_EQ(measure_exchange_after_pause(), 50ms);
+}
+
 TEST_F(LinkTest, RequestsSurviveLoss) {
   network.filter = [&](Packet&) { return !random.draw_bernoulli(0.15); };
   for (int index = 0; index < 200; ++index) {

@@ -136,6 +136,50 @@ TEST_F(PresenceIndexTest, MemberWithASmallUplinkShedsABackloggedPoller) {
   EXPECT_THAT(overloads, testing::ElementsAre(false, false, true));
 }
 
+TEST_F(PresenceIndexTest, RepeatedPollReturnsTheSameUpdatesAfterTheRecordHasChanged) {
+  add_supernodes(1);
+  presence::pb::Request request;
+  request.mutable_subscribe()->set_stream_id(1);
+  presence::VersionListWriter added(*request.mutable_subscribe()->mutable_added());
+  added.append_version(add_device("online").ticket.claims.user, {});
+  added.append_version(crypto::derive_user_id("offline"), {Epoch{1}, 2});
+  network.run_for(1min);
+  AcknowledgingPoller poller(*this, allocate_address(), "poller");
+  std::vector<std::string> batches;
+  for (const Presence presence : {away, busy}) {
+    poller.port.send_request(
+        network.now, poller.port.connect(network.now, pool[0]), link::Channel::presence_index,
+        wire::serialize_message(request), 1s, [&](TimePoint, std::optional<ByteView> payload) {
+          batches.push_back(presence::parse_response(payload).value().updates().batch());
+        });
+    network.run_for(1s);
+    set_presence_everywhere(presence);
+    network.run_for(2s);
+  }
+  EXPECT_EQ(presence::parse_updates(as_byte_view(batches.at(0))).value().size(), 2U);
+  EXPECT_EQ(batches.at(1), batches.at(0));
+}
+
+TEST_F(PresenceIndexTest, GroupLargerThanOneRosterMessageShowsEveryUser) {
+  // 145 of 155 supernodes are in the first of 16 groups, and a roster message lists 138.
+  while (supernodes.size() < 155) {
+    const Address address = allocate_address();
+    if (presence::Group{4, 0}.contains(presence::get_position(address)) ==
+        (supernodes.size() < 145)) {
+      supernodes.emplace_back(*this, address);
+    }
+  }
+  network.run_for(40s);
+  add_users(30);
+  for (std::size_t index = 145; index < supernodes.size(); ++index) {
+    const std::string name = "watcher" + std::to_string(index);
+    link_accounts(name, "watcher" + std::to_string(index ^ 1U));
+    add_device(name, {index});
+  }
+  network.run_for(20s);
+  expect_true_presence(1);
+}
+
 TEST(PresenceLoadTest, MemberLoadsUntilItHoldsAsManyRecordsAsItsNeighbors) {
   TimePoint now;
   presence::LoadTracker load(now);
