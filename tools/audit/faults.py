@@ -70,6 +70,12 @@ class FaultInjector(contextlib.ExitStack):
                 self._run_logged(inject_fault)
                 self._wait_for_recovery()
 
+    def kill_supernode_share(self, fraction: float) -> None:
+        """Kill `fraction` of the supernodes, and at least one. They stay down."""
+        nodes = self.network.supernodes
+        self._run_logged(self._kill_nodes,
+                         self._random.sample(nodes, max(1, int(fraction * len(nodes)))))
+
     def _run_logged(self, function: Callable[..., None], *arguments: object) -> None:
         self.log.append((read_clock(), function.__name__.lstrip("_")))
         function(*arguments)

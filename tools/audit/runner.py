@@ -1,4 +1,4 @@
-"""Runs the workload and the faults together, and then checks that the network has converged."""
+"""Runs the workload and the faults together, and then checks convergence and a restart storm."""
 
 import contextlib
 import dataclasses
@@ -18,6 +18,8 @@ from audit.workload import Account, Device
 from driver import PRESENCE_DEADLINE, Peer, connect_call, wait_for_audio, wait_until
 
 DEVICES_PER_USER = 3
+STORM_FRACTION = 0.3
+STORM_RECOVERY_DEADLINE = 600.0
 
 
 @contextlib.contextmanager
@@ -80,6 +82,32 @@ def check_convergence(devices: list[Device], verdict: Verdict) -> None:
         wait_until(lambda: is_presence_correct(devices), PRESENCE_DEADLINE)
 
 
+def check_restart_storm(devices: list[Device], injector: FaultInjector, verdict: Verdict) -> None:
+    """Kill STORM_FRACTION of the supernodes and of `devices`, which hold one session each."""
+    victims = devices[:max(1, int(STORM_FRACTION * len(devices)))]
+    survivors = devices[len(victims):]
+    with check_assertions(verdict, "presence_lag.converges"):
+        for victim, survivor in itertools.product(victims, survivors):
+            for device, contact in ((victim, survivor), (survivor, victim)):
+                device.peer.run_command("unblock_user", user=contact.account.user)
+                device.peer.run_command("add_contact", user=contact.account.user)
+        for victim in victims:
+            victim.peer.run_command("set_presence", presence="online")
+        wait_until(lambda: is_presence_correct(devices), PRESENCE_DEADLINE)
+    for victim in victims:
+        victim.stop_process()
+    injector.kill_supernode_share(STORM_FRACTION)
+    with check_assertions(verdict, "presence_lag.crash_is_shown"):
+        wait_until(lambda: is_presence_correct(survivors), PRESENCE_DEADLINE)
+    for victim in victims:
+        victim.resume_process()
+    for victim in victims:
+        with check_assertions(verdict, "storm_recovery.device_resumes"):
+            victim.peer.wait_for_event("signed_in", STORM_RECOVERY_DEADLINE)
+    with check_assertions(verdict, "presence_lag.return_is_shown"):
+        wait_until(lambda: is_presence_correct(devices), PRESENCE_DEADLINE)
+
+
 def run_audit(output_directory: Path, seed: int, duration: float, user_count: int,
               replica_count: int) -> tuple[Verdict, list[str]]:
     """Write record.json into `output_directory`. Return the verdict and the faults injected."""
@@ -103,6 +131,8 @@ def run_audit(output_directory: Path, seed: int, duration: float, user_count: in
         run_under_load(devices, lambda: injector.run_faults(duration), verdict)
         if not verdict.violations:
             check_convergence(devices, verdict)
+        if not verdict.violations:
+            check_restart_storm(devices[::DEVICES_PER_USER], injector, verdict)
         for peer in call_ends:
             with check_assertions(verdict, "call_continuity.relayed_call_survives"):
                 assert not peer.list_events("call_ended"), peer.list_events("call_ended")

@@ -80,6 +80,10 @@ class Device:
     def stop_process(self, signal_number: int = signal.SIGKILL) -> None:
         self.records.append(self.peer.finish_record(signal_number))
 
+    def resume_process(self) -> None:
+        """Start a process on the state directory that `stop_process` left."""
+        self._start_process(self.records[-1].list_logins())
+
     def _start_process(self, logins: list[Request]) -> None:
         name = f"{self._state_directory.name}.{len(self.records)}"
         options = ["--relay-only"] if self._random.random() < 0.5 else []
