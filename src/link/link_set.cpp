@@ -81,6 +81,9 @@ void LinkSet::erase_links(absl::FunctionRef<bool(const Link&)> predicate) {
 }
 
 void LinkSet::erase_indexed_links(absl::FunctionRef<bool(const Link&)> predicate) {
+  for (PrefetchBatch batch; const auto& link : indexes_->by_id) {
+    batch.add_object(&link->receive_time);
+  }
   absl::erase_if(indexes_->by_id, [&](const std::unique_ptr<Link>& link) {
     if (!predicate(*link)) {
       return false;

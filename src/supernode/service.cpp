@@ -60,6 +60,9 @@ void Service::prefetch_state(int depth, std::optional<UserId> sender, PrefetchBa
   }
   if (sender) {
     host_.prefetch_client(depth - 1, *sender, batch);
+  } else if (depth > 0) {
+    // Nearly every timeout and response of a supernode belongs to the index.
+    components_->presence_index.prefetch_queues(depth - 1, batch);
   }
 }
 

@@ -106,9 +106,13 @@ class alignas(cache_line_size) Engine::Shard {
       const auto last = std::find_if(first, batch.events.end(), [&](const QueuedEvent& event) {
         return event.receiver != first->receiver;
       });
-      activations_.push_back({get_slot(first->receiver).actor.get(), {first, last}});
+      const Slot& slot = get_slot(first->receiver);
+      // A packet's size is a good guess at its type.
+      activations_.push_back(
+          {slot.actor.get(), {first, last}, slot.kind << 24 | std::prev(last)->payload_size});
       first = last;
     }
+    std::ranges::sort(activations_, {}, &Activation::rank);
     for (std::span<const Activation> remaining = activations_; !remaining.empty();) {
       const auto group = remaining.first(std::min(remaining.size(), actors_per_prefetch_group));
       prefetch_actors(batch, group);
@@ -138,12 +142,16 @@ class alignas(cache_line_size) Engine::Shard {
   struct Slot {
     std::unique_ptr<Actor> actor;
     TimePoint timer = no_deadline;
+    /// Actor::get_kind after the last input.
+    std::uint32_t kind = 0;
   };
 
   /// One actor's inputs in the current window.
   struct Activation {
     const Actor* actor = nullptr;
     std::span<const QueuedEvent> events;
+    /// Actors are independent within a window, so their order affects only the speed.
+    std::uint32_t rank = 0;
   };
 
   bool has_busy_actor() const { return index_ < engine_.busy_actor_count_; }
@@ -222,7 +230,7 @@ class alignas(cache_line_size) Engine::Shard {
   /// Loads the state of all actors of `group`, one level at a time.
   static void prefetch_actors(const EventBatch& batch, std::span<const Activation> group) {
     PrefetchBatch prefetches;
-    for (const auto& [actor, events] : group) {
+    for (const auto& [actor, events, rank] : group) {
       prefetches.add_object(actor);
       prefetches.add_elements(batch.get_payload(events.back()));
     }
@@ -232,7 +240,7 @@ class alignas(cache_line_size) Engine::Shard {
       const std::size_t input_count =
           depth < Actor::input_prefetch_depth_min ? 1 : prefetched_inputs_max;
       for (std::size_t index = 0; index < group.size(); ++index) {
-        const auto& [actor, events] = group[index];
+        const auto& [actor, events, rank] = group[index];
         const std::uint32_t previous_count = prefetches.get_added_count();
         for (const QueuedEvent& event :
              events.first(is_loaded[index] ? 0 : std::min(events.size(), input_count))) {
@@ -259,6 +267,7 @@ class alignas(cache_line_size) Engine::Shard {
       }
     }
     schedule_timer(index, run_timers(index, timeout, get_window_start() + engine_.window_ - 1ns));
+    get_slot(index).kind = actor.get_kind();
   }
 
   /// Fires the actor's timers from `timeout` to `limit`, and returns the next one.

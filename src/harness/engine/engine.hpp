@@ -29,6 +29,9 @@ class Actor {
   virtual void handle_timeout(TimePoint now) = 0;
   virtual TimePoint poll_timeout() const = 0;
 
+  /// Actors of one kind run much the same code, so the engine runs them one after another.
+  virtual std::uint8_t get_kind() const { return 0; }
+
   static constexpr int prefetch_depth_count = 7;
   /// At a lower depth, all inputs need the same state.
   static constexpr int input_prefetch_depth_min = 3;

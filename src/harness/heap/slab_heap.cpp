@@ -123,6 +123,7 @@ std::uint16_t round_block_size(std::uint32_t size) {
 
 void* pop_free_block(Slab& slab) {
   if (slab.free_blocks != nullptr) {
+    __builtin_prefetch(slab.free_blocks->next);
     return std::exchange(slab.free_blocks, slab.free_blocks->next);
   }
   return heap_start + (&slab - slab_table) * slab_size +

@@ -18,6 +18,7 @@ class HostActor final : public Actor, private HostPlatform {
     return processor_ ? processor_->poll_timeout(host_) : host_.poll_timeout();
   }
   void prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const override;
+  std::uint8_t get_kind() const override { return to_underlying(get_role()); }
   Role get_role() const { return host_.get_role(); }
 
  private:

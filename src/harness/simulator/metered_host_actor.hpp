@@ -26,6 +26,7 @@ class MeteredHostActor final : public Actor {
   }
 
   TimePoint poll_timeout() const override { return actor_.poll_timeout(); }
+  std::uint8_t get_kind() const override { return actor_.get_kind(); }
   void prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const override {
     actor_.prefetch_state(depth, datagram, batch);
   }

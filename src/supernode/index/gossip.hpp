@@ -33,6 +33,7 @@ class Gossip {
 
   /// Serves the next neighbor in turn with one request. Returns false if none is ready.
   bool send_next(TimePoint now, bool includes_background_transfers);
+  void prefetch_neighbors(PrefetchBatch& batch) const { batch.add_elements(neighbors_); }
 
  private:
   struct Neighbor {

@@ -34,6 +34,7 @@ class GroupSessions {
   /// Serves the session that has been due for longest. Returns false if none is due.
   bool send_next(TimePoint now);
   TimePoint poll_timeout() const { return timers_.empty() ? no_deadline : timers_.begin()->first; }
+  void prefetch_timers(PrefetchBatch& batch) const { batch.add_root_node(timers_); }
 
  private:
   struct Session {

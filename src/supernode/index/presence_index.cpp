@@ -212,6 +212,15 @@ void PresenceIndex::prefetch_state(PrefetchBatch& batch) const {
   }
 }
 
+void PresenceIndex::prefetch_queues(int depth, PrefetchBatch& batch) const {
+  if (depth == 0) {
+    batch.add_object(components_.get());
+  } else if (components_) {
+    components_->replica.get_gossip().prefetch_neighbors(batch);
+    components_->clients.get_sessions().prefetch_timers(batch);
+  }
+}
+
 PresenceIndex::Statistics PresenceIndex::get_statistics() const {
   return {.group_count = std::size_t{1} << components_->membership.get_depth(),
           .supernode_count = components_->membership.get_member_count(),

@@ -30,6 +30,8 @@ class PresenceIndex final : public overlay::SupernodeComponent {
 
   Statistics get_statistics() const;
   void prefetch_state(PrefetchBatch& batch) const;
+  /// Starts to load what the search for pending traffic reads, at depths 0 and 1.
+  void prefetch_queues(int depth, PrefetchBatch& batch) const;
 
  private:
   struct Components;
