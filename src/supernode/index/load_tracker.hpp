@@ -17,9 +17,13 @@ class LoadTracker {
 
   void handle_offer(TimePoint now, std::size_t unknown_user_count, std::size_t sender_record_count,
                     std::size_t own_record_count) {
+    // While a large table grows, every offer has unknown users, because they are new to all
+    // members.
+    const bool are_counts_sufficient =
+        own_record_count >= large_table_size_min && sender_record_count > 0;
     // The tolerance is for the gossip delay in a growing table.
     const bool lacks_records =
-        unknown_user_count >= transfer_offer_size_min ||
+        (unknown_user_count >= transfer_offer_size_min && !are_counts_sufficient) ||
         sender_record_count >= own_record_count + own_record_count / 20 + transfer_offer_size_min;
     if (lacks_records && (is_loading(now) || now < start_time_ + first_offer_timeout)) {
       end_time_ = std::min(now + idle_timeout, start_time_ + duration_max);
@@ -33,6 +37,7 @@ class LoadTracker {
   }
 
  private:
+  static constexpr std::size_t large_table_size_min = 1000;
   static constexpr Duration idle_timeout = 8s;
   /// In a large pool, a new member takes a while to find its group.
   static constexpr Duration first_offer_timeout = 30s;

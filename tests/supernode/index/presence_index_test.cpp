@@ -194,6 +194,15 @@ TEST(PresenceLoadTest, MemberLoadsUntilItHoldsAsManyRecordsAsItsNeighbors) {
   EXPECT_FALSE(load.is_loading(now));
 }
 
+TEST(PresenceLoadTest, MemberThatKeepsUpWithAGrowingLargeTableHasLoaded) {
+  TimePoint now;
+  presence::LoadTracker load(now);
+  for (std::size_t record_count = 8000; now < TimePoint(20s); now += 1s, record_count += 100) {
+    load.handle_offer(now, 100, record_count + 100, record_count);
+  }
+  EXPECT_FALSE(load.is_loading(now));
+}
+
 TEST_F(PresenceIndexTest, OneSupernodeServesEveryone) {
   add_supernodes(1);
   add_users(8);
