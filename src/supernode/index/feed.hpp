@@ -95,6 +95,8 @@ class Feed {
     std::unique_ptr<ReturnedUpdates> returned_updates;
   };
 
+  static_assert(sizeof(Subscriber) <= 80);
+
   Subscriber* find_subscriber(SubscriberId id);
   bool apply_changes(TimePoint now, SubscriberIndex index, const pb::Subscribe& request);
   /// Returns false if the queued updates were obsolete.

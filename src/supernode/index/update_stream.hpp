@@ -73,9 +73,9 @@ class UpdateStream {
   /// The last user of the batches in flight. Only later users may join them, so two updates of one
   /// user are never reordered.
   UserId last_sent_user_{};
-  UserId client_{};  ///< 0 if the receiver is a supernode.
-  std::uint64_t round_ = 0;
-  std::uint32_t in_flight_count_ = 0;
+  UserId client_{};          ///< 0 if the receiver is a supernode.
+  std::uint32_t round_ = 0;  ///< At one for each round trip, it outlasts any stream.
+  std::uint8_t in_flight_count_ = 0;
   bool is_wrapped_batch_in_flight_ = false;
 };
 
