@@ -90,6 +90,9 @@ bool Connections::prepare_to_send(TimePoint now, Link& link) {
   }
   if (link.state == Link::State::idle) {
     links_.start_handshake(link, ConnectionId{dependencies_.random()});
+    // The responder will have a new link, and both ends must select one idle timeout.
+    link.has_index_traffic = false;
+    link.has_other_traffic = false;
     link.receive_time = now;
   }
   if (link.state != Link::State::awaiting_cookie) {

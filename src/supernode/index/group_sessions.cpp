@@ -127,6 +127,8 @@ void GroupSessions::open_session(TimePoint now, Session& session) {
   if (const auto retained = retained_members_.find(session.group.index);
       retained != retained_members_.end() && membership_.is_live(retained->second.member)) {
     session.member = retained->second.member;
+  } else if (const auto member = membership_.take_first_member(now, session.group)) {
+    session.member = *member;
   } else {
     messenger_.charge_handshake(now);
   }

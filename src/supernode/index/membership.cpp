@@ -193,6 +193,9 @@ void Membership::handle_ping_response(TimePoint now, const Address& address, Gro
       std::ranges::copy_if(view_.list_leases(group), std::back_inserter(roster),
                            [last](Lease lease) { return get_lease_position(lease) > last; });
     }
+    if (group.depth == get_depth() && view_.get_roster(group.get_first()).leases.empty()) {
+      first_members_[group.get_first()] = make_lease(address, response.incarnation());
+    }
     replace_roster(now, group, roster);
     roster.clear();
   }
@@ -416,6 +419,13 @@ Lease Membership::select_member(TimePoint now, Group group, std::span<const Leas
   return leases[context_.random.draw_below(leases.size())];
 }
 
+std::optional<Lease> Membership::take_first_member(TimePoint now, Group group) {
+  const auto entry = first_members_.extract(group.get_first());
+  return entry && is_live(entry.mapped()) && is_selectable(now, entry.mapped())
+             ? std::optional(entry.mapped())
+             : std::nullopt;
+}
+
 void Membership::add_depth_vote(std::uint32_t depth) { ++depth_votes_[std::min(depth, depth_max)]; }
 
 // The view allows two depths. Following the majority makes the pool settle on one of them.
@@ -438,6 +448,7 @@ void Membership::update_depth(TimePoint now) {
       depth != get_depth()) {
     view_.set_depth(depth);
     depth_change_time_ = now;
+    first_members_.clear();
   }
 }
 

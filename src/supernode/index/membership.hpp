@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -66,6 +67,8 @@ class Membership {
   std::vector<Lease> list_selectable(TimePoint now, Group group) const;
   /// Returns a random member of the host group of `group`; one of `excluded` if there is no other.
   Lease select_member(TimePoint now, Group group, std::span<const Lease> excluded = {}) const;
+  /// Returns, once, the member that sent the first roster of `group`, to which a link is open.
+  std::optional<Lease> take_first_member(TimePoint now, Group group);
 
  private:
   void send_ping(TimePoint now, const Address& address, Group group);
@@ -97,6 +100,8 @@ class Membership {
   /// The leases that last joined or left the own group, newest first.
   std::vector<Lease> roster_changes_;
   std::vector<Lease> ended_leases_;
+  /// By the first position of the group.
+  absl::btree_map<Position, Lease> first_members_;
   /// The destination and the first position of the group of each open ping.
   absl::flat_hash_set<std::pair<Address, Position>> open_pings_;
   RateLimiter candidate_limiter_;
