@@ -17,8 +17,8 @@ namespace {
 
 /// Threads idle for about half of a shard's time in each window, and each shard has a fixed cost.
 constexpr std::size_t shards_per_thread_min = 3;
-constexpr std::size_t shards_per_thread_max = 12;
-constexpr std::size_t actors_per_shard_min = 20'000;
+constexpr std::size_t shards_per_thread_max = 20;
+constexpr std::size_t actors_per_shard_min = 12'000;
 /// An actor whose timer is still due after this many calls at one instant never advances.
 constexpr int timeouts_per_instant_max = 100'000;
 /// Enough page walks to overlap, and little enough state to stay in the nearest caches.
@@ -42,6 +42,17 @@ struct EventBatch {
     event.payload_size = static_cast<std::uint32_t>(payload.size());
     events.push_back(event);
     payloads.insert(payloads.end(), payload.begin(), payload.end());
+  }
+
+  /// Keeps the capacity, unless a burst has left much more than this batch used.
+  void clear() {
+    constexpr std::size_t spare_capacity_min = 4096;
+    if (payloads.capacity() > spare_capacity_min + 4 * payloads.size()) {
+      *this = {};
+    } else if (!events.empty()) {
+      events.clear();
+      payloads.clear();
+    }
   }
 
   ByteView get_payload(const QueuedEvent& event) const {
@@ -194,10 +205,7 @@ class alignas(cache_line_size) Engine::Shard {
       for (const QueuedEvent& event : outbox.events) {
         calendar_[get_window_index(event.time)].add_event(event, outbox.get_payload(event));
       }
-      if (!outbox.events.empty()) {
-        outbox.events.clear();
-        outbox.payloads.clear();
-      }
+      outbox.clear();
     }
   }
 
