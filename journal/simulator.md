@@ -189,3 +189,45 @@ that needs a smaller index and a peer with much less fixed state.
 
 At b9eaf79, `patch-morning` at 300,000 took 430 s and 4,703 MiB for its first 1.1 billion events. A time limit
 ended it in the drain, with no verdict. Scaled linearly, 8 million would take 3.2 hours and 122 GiB.
+
+## Measuring single changes
+
+At da5bd40, `patch-minute` at 1 million on 28 threads took 4,615 CPU seconds and 15.3 GiB. After the warm-up,
+a simulated second had 1.85 million events of 5.3 µs each. At 8 million, 512 groups add an estimated 0.55
+events for each client-second, and the whole of `patch-morning` takes an estimated 200,000 CPU seconds.
+The aim was 20% less. **It was missed:** the kept changes add up to about 5%.
+
+Separate runs differ by more than most changes gain. So a temporary patch switched each change on or off at
+random for each shard and window of one run, and compared the threads' CPU time for each event. Unused switches
+showed differences of 0.3% or less over a few thousand windows, and at most 1.1% over 2,000. The runs had
+80,000 clients and a `supernode.capacity` of 100 or 200, for more traffic between supernodes. Two figures are two runs.
+
+| Change | CPU time | Kept |
+|---|---|---|
+| Run a shard's hosts in order of role and packet size | -1.1%, -2.3% | Yes |
+| Prefetch the index's queues before a supernode's timeout or response | -1.7%, -1.8% | Yes |
+| The same before a request of another supernode | +0.1%, +0.5% | No |
+| Prefetch a slab's next free block | -0.9%, -0.9% | Yes |
+| Prefetch all links before the sweep for idle ones | -0.4%, -0.9% | Yes |
+| Prefetch the closure of an open request | -0.5%, -0.7% | No: it depends on the layout of `std::function` |
+| Prefetch the next due index sessions and their links, four more levels | +0.7%, +1.1% | No |
+| Prefetch groups of 16 hosts; of 4 | +2.5%; +0.3% | No |
+| A pipeline that loads one level of each later host after each host | +3.4% | No |
+| The engine's prefetches into the second-level cache only | +19% | No |
+| Prefetch the records and subscriptions of a gossip batch | 0% | No |
+| Interpolation search within a table's chunk; among its chunks (warm-up, then later) | +2.5%, then 0%; +1.5%, then 0% | No |
+
+- Profile-guided and link-time optimization together took 4 to 5% less in three pairs of runs at 10,000 clients, each
+  pair on one core, with the same history. Its two builds take longer than that saves in one run of 8 million.
+- The guess that page walks dominate was wrong for huge pages: a chain of reads over 32 MiB took 7 ns for each read with
+  them, and 38 ns without. Over 2 GiB it took 263 ns, which is probably the memory's own latency.
+- At 1,500 clients, mostly in the cache, an event takes 1.8 µs, of which the prefetch logic is about 15%.
+- Up to 20 shards for each thread, not 12, should shorten the idle time at the end of a window by 1.7% of the
+  window. That, and freeing an outbox after a burst, are calculated and not measured.
+- mimalloc gave each thread's first 32 MiB no huge pages: 1.3 GiB at 1 million. It now does.
+- Imported accounts keep one bit for each contact, "lists this user too", instead of the lists of users without a
+  device. That saves a calculated 1.4 GB at 8 million, and the histories stayed byte-identical.
+
+At 8 million on 12 threads, the import and the creation of the hosts took 500 CPU seconds and 10.7 GiB, of which the
+hosts have 5.5 GiB. The freed lists stay resident, and later allocations reuse them. In the first 45 simulated
+seconds the slowest shard took half of the wall time, so 32 threads are not all busy there.
