@@ -1,13 +1,16 @@
 """`cedarline load` against real replicas."""
 
 import json
+import os
+import signal
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, kill_replicas, start_replicas
+from cluster import (RECOVERY_TIMEOUT, Cluster, kill_replicas, start_replicas,
+                     wait_until_serving)
 from driver import CEDARLINE, Message, run_cedarline, run_successfully, wait_until
 
 ACCOUNTS_OPTION = "--accounts=4000"
@@ -23,11 +26,12 @@ def create_cluster(tmp_path: Path) -> Iterator[Cluster]:
 
 
 class Generator:
-    def __init__(self, cluster: Cluster, *arguments: str) -> None:
+    def __init__(self, cluster: Cluster, *arguments: str, seconds: int = 2) -> None:
         self.process = cluster.enter_context(subprocess.Popen(
             [CEDARLINE, "load", f"--network={cluster.directory / 'network.toml'}", ACCOUNTS_OPTION,
              "--users=2000", "--sign-ins=400", "--password-share=0.2", "--writes=100",
-             "--permits=20", "--list-reads=20", "--seconds=2", "--wait-for-start", *arguments],
+             "--permits=20", "--list-reads=20", f"--seconds={seconds}", "--wait-for-start",
+             *arguments],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         cluster.callback(self.process.kill)
         assert self.process.stdout
@@ -90,3 +94,33 @@ def test_more_users_than_accounts_is_refused(cluster: Cluster) -> None:
     result = run_cedarline("load", "--network", cluster.directory / "network.toml",
                            ACCOUNTS_OPTION, "--users=4001", "--sign-ins=1")
     assert result.returncode == 2 and "--users is 4001" in result.stderr
+
+
+def test_lagging_replica_redirects_its_clients_until_it_has_caught_up(cluster: Cluster) -> None:
+    start_replicas(cluster.replicas)
+    generator = Generator(cluster)
+    follower = cluster.list_leader_first()[1]
+    [etcd_pid] = follower.list_child_pids()
+    os.kill(etcd_pid, signal.SIGSTOP)
+    wait_until(lambda: follower.get_metric("lagging") == 1)
+    datagram_count = follower.get_metric("datagrams_total")
+    measured = generator.read_events()["measured"]
+    assert all(measured[kind]["answered_within_5s"] == 1 for kind in KINDS)
+    # Only the requests that are not redirected reach this counter.
+    assert follower.get_metric("datagrams_total") - datagram_count < 100
+    os.kill(etcd_pid, signal.SIGCONT)
+    wait_until(lambda: follower.get_metric("lagging") == 0)
+    wait_until_serving([follower])
+
+
+def test_leader_with_a_slow_disk_resigns(cluster: Cluster) -> None:
+    start_replicas(cluster.replicas)
+    Generator(cluster, seconds=60).start_load()
+    leader = cluster.list_leader_first()[0]
+    [etcd_pid] = leader.list_child_pids()
+    # The delay is below the election timeout, so the followers keep their leader.
+    tracer = cluster.enter_context(subprocess.Popen(
+        ["strace", "--quiet=all", "--follow-forks", f"--attach={etcd_pid}", "--output=/dev/null",
+         "--trace=fdatasync", "--inject=fdatasync:delay_enter=150ms"]))
+    cluster.callback(tracer.terminate)
+    wait_until(lambda: not leader.get_health()["is_leader"], RECOVERY_TIMEOUT)

@@ -34,6 +34,8 @@ struct DirectoryStatistics {
   std::uint64_t applied_entry_count = 0;
   /// From proposing to applying, summed over the proposed entries.
   std::uint64_t commit_latency_us = 0;
+  /// Of the thread that applies the log, its waits for the state lock and the store included.
+  std::uint64_t apply_duration_us = 0;
 };
 
 inline DirectoryStatistics operator+(const DirectoryStatistics& left,

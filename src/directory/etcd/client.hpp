@@ -31,6 +31,7 @@ class Client final : public MemberClient {
   std::vector<recovery::Member> add_learner(const recovery::MemberAddress& address) override;
   void promote_learner(std::uint64_t member_id) override;
   void remove_member(std::uint64_t member_id) override;
+  void transfer_leadership(std::uint64_t member_id) override;
 
   /// Appends an entry of only `loss_time`, which means that entries before it may have been lost.
   void append_loss_marker(std::uint32_t loss_time);

@@ -71,6 +71,8 @@ class MemberClient {
   virtual std::vector<recovery::Member> add_learner(const recovery::MemberAddress& address) = 0;
   virtual void promote_learner(std::uint64_t member_id) = 0;
   virtual void remove_member(std::uint64_t member_id) = 0;
+  /// The local member must be the leader.
+  virtual void transfer_leadership(std::uint64_t member_id) = 0;
 };
 
 }  // namespace cedarline::directory::etcd

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "directory/core/epoch_floor.hpp"
+#include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/front_end_loop.hpp"
 #include "directory/supervisor/batch_router.hpp"
 #include "directory/supervisor/event_log.hpp"
@@ -35,7 +36,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
               crypto::get_sodium_suite(), crypto::SecureRandom()(), *this, store),
         report_timer_(loop_, [this](TimePoint now) { exchange_state(now); }) {
     while (front_ends_.size() < initial_config_.thread_count) {
-      front_ends_.emplace_back(core_, front_ends_.size(), initial_config_, state_, is_caught_up_);
+      front_ends_.emplace_back(core_, front_ends_.size(), initial_config_, state_, is_up_to_date_);
     }
   }
 
@@ -97,9 +98,11 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
 
   void exchange_state(TimePoint now) {
     router_.update_leader();
+    update_lag(now);
     const ReplicaConfig latest_config = service_.config.load();
     core_.admission.set_tier_capacity(latest_config.sign_in_capacity);
     DirectoryStatistics statistics = core_.proposer.get_statistics();
+    statistics.apply_duration_us = apply_duration_us_;
     for (FrontEndLoop& front_end : front_ends_) {
       statistics = statistics + front_end.get_statistics();
       front_end.post_refresh(latest_config.policy);
@@ -108,14 +111,32 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     report_timer_.set_deadline(now + report_interval);
   }
 
+  void update_lag(TimePoint now) {
+    const recovery::ClusterView view = state_.get_view();
+    const bool is_lagging = lag_detector_.detect_lag(now, view);
+    if (is_lagging != view.get_own_status().store().is_lagging()) {
+      log_event(is_lagging ? "lag_started" : "lag_ended");
+      modify_store_status([&](auto& status) { status.set_is_lagging(is_lagging); });
+    }
+  }
+
+  template <typename Function>
+  void modify_store_status(const Function& modify) {
+    state_.store_status.modify([&](recovery::StoreStatus& status) {
+      modify(status);
+      is_up_to_date_ = recovery::is_up_to_date(status);
+    });
+  }
+
+  // A lagging replica would repeat batches that the log has long committed.
   void append_entry(Bytes entry) override {
-    if (is_caught_up_) {
+    if (is_up_to_date_) {
       state_.append_entry(entry);
     }
   }
 
   void append_scheduled_entry(Bytes entry, const Tick& tick) override {
-    if (is_caught_up_) {
+    if (is_up_to_date_) {
       router_.route_batch(entry, tick);
     }
   }
@@ -128,9 +149,13 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   }
 
   void apply_entries(std::vector<etcd::Entry> entries) override {
+    const TimePoint start_time = runtime::read_boot_clock();
     for (auto entry = entries.begin(); entry != entries.end() && !has_ended_; ++entry) {
       apply_entry(*entry);
+      state_.store_status.modify(
+          [&](auto& status) { status.set_applied_revision(entry->revision); });
     }
+    apply_duration_us_ += (runtime::read_boot_clock() - start_time) / 1us;
   }
 
   void apply_entry(const etcd::Entry& entry) {
@@ -155,15 +180,21 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
       // The log may still be trimmed on a claim that this replica made before a rollback.
       store_.sync_position();
     }
-    is_caught_up_ = is_caught_up && !has_ended_;
-    state_.store_status.modify([&](auto& status) { status.set_is_caught_up(is_caught_up_); });
+    const Revision revision = store_.get_revision();
+    modify_store_status([&](auto& status) {
+      status.set_is_caught_up(is_caught_up && !has_ended_);
+      status.set_applied_revision(to_underlying(revision));
+    });
   }
 
   ReplicaState& state_;
   ServiceState& service_;
   RocksStore& store_;
   const ReplicaConfig initial_config_;
-  std::atomic<bool> is_caught_up_ = false;
+  /// Follows the store's status, and is read for each datagram.
+  std::atomic<bool> is_up_to_date_ = false;
+  std::atomic<std::uint64_t> apply_duration_us_ = 0;
+  recovery::LagDetector lag_detector_;
   /// The follower has delivered a loss marker, after which this service applies nothing.
   bool has_ended_ = false;
   BatchRouter router_{state_};

@@ -65,6 +65,8 @@ void add_request_metrics(MetricList& list, const DirectoryStatistics& counts) {
   list.add_counter("commit_seconds",
                    "Time from proposing to applying, summed over the proposed entries.",
                    1e-6 * static_cast<double>(counts.commit_latency_us));
+  list.add_counter("apply_seconds", "Time spent applying entries and writing them to the store.",
+                   1e-6 * static_cast<double>(counts.apply_duration_us));
 }
 
 void add_load_metrics(MetricList& list, const ReplicaStatus& status) {
@@ -82,8 +84,12 @@ void add_replication_metrics(MetricList& list, const ReplicaState& state,
   const recovery::ClusterView view = state.get_view();
   const recovery::ReplicaStatus& own = view.get_own_status();
   list.add_gauge("serving", "1 while the replica answers clients.", health.is_serving);
+  list.add_gauge("lagging", "1 while it redirects clients because it lags behind a majority.",
+                 own.store().is_lagging());
   list.add_gauge("voter", "1 while its etcd member votes.", health.is_voter);
   list.add_gauge("leader", "1 while its etcd member leads.", health.is_leader);
+  list.add_gauge("member_stall_share", "The share of the last second in which etcd was stalled.",
+                 own.member().stall_share());
   list.add_gauge("generation", "The number of its generation.", health.generation);
   list.add_gauge("replicas", "Configured replicas.", view.get_replica_count());
   list.add_gauge(

@@ -1,6 +1,7 @@
 #include "directory/replica/redirector.hpp"
 
 #include "directory/protocol/envelope.hpp"
+#include "directory/recovery/lag_detector.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -27,7 +28,7 @@ void Redirector::refresh_targets(TimePoint now) {
   const recovery::ClusterView view = state_.get_view();
   targets_.clear();
   for (const std::uint32_t index : recovery::list_active_voters(view)) {
-    if (index != view.own_index && view.statuses[index]->store().is_caught_up()) {
+    if (index != view.own_index && recovery::is_up_to_date(view.statuses[index]->store())) {
       targets_.push_back(static_cast<std::uint8_t>(index));
     }
   }

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "directory/recovery/leader_transfer.hpp"
 #include "directory/recovery/member_watchdog.hpp"
 #include "directory/recovery/trimming.hpp"
 #include "directory/supervisor/event_log.hpp"
@@ -85,10 +86,12 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->client = process.get_client();
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
+  recovery::LeaderTransferPolicy transfer_policy;
   TimePoint next_maintenance_time{};
   TimePoint status_expiry_time{};
   bool is_newly_promoted = start.learner_id.has_value();
   while (!stop_token.stop_requested()) {
+    const TimePoint request_time = state_.read_clock();
     const std::optional<etcd::Status> status = member->client->query_status(status_timeout);
     // etcd takes its id from a peer's member list, where another member may have its address.
     if (status && start.learner_id && status->member_id != *start.learner_id) {
@@ -99,6 +102,9 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
       publish_status(status.value_or(etcd::Status()), member);
       status_expiry_time = now + status_lifetime;
     }
+    state_.member_status.modify([&](recovery::MemberStatus& own) {
+      own.set_stall_share(transfer_policy.record_status_request(request_time, now));
+    });
     const bool is_active = status && status->leader_id != 0 && !status->is_learner;
 
     const recovery::ClusterView view = state_.get_view();
@@ -113,6 +119,9 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     try {
       if (status && status->is_learner) {
         request_promotion(view);
+      } else if (const auto successor_id = transfer_policy.choose_successor(now, view)) {
+        log_event("leader_transfer_started");
+        member->client->transfer_leadership(*successor_id);
       } else if (is_active && now >= next_maintenance_time) {
         next_maintenance_time = now + maintenance_interval;
         maintain_log(*member, view);
@@ -122,7 +131,8 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
         }
       }
     } catch (const rpc::RpcError& error) {
-      log_failure(is_active ? "maintenance_failed" : "promotion_failed", error.what());
+      log_failure(status && status->is_learner ? "promotion_failed" : "maintenance_failed",
+                  error.what());
     }
     if (const auto exit_status =
             process.wait_for_exit(is_active ? status_interval : state_poll_interval)) {

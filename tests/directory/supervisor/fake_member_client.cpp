@@ -87,6 +87,9 @@ class FakeMemberClient final : public etcd::MemberClient {
     commit_entry({.type = Type::remove, .member_id = member_id});
   }
 
+  // No simulated store reports a lag.
+  void transfer_leadership(std::uint64_t /*member_id*/) override {}
+
  private:
   void wait_for_member(const Scheduler::Predicate& predicate, TimePoint request_time) {
     if (!scheduler_.wait_until([&] { return member_->is_ready() && predicate(); },
