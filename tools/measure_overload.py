@@ -2,25 +2,22 @@
 """Measures a CPU-bound replica's goodput under real clients at a multiple of its peak rate.
 
 A refused or unanswered client costs its generator far more than a grant costs the replica. So that
-the generator keeps up, a busy loop leaves the replica's front end only a share of one core.
+the generator keeps up, bench/throttle limits the replica's front end to a share of one core.
 """
 
 import argparse
 import contextlib
 import json
-import multiprocessing
 import os
 import statistics
-import time
+import struct
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from single_replica import CORES, SingleReplica, find_peak_rate, list_grants_per_second
+from single_replica import CEDARLINE, CORES, SingleReplica, find_peak_rate, list_grants_per_second
 
-SLEEP_DURATION = 0.0003
-DUTY_PERIOD_MAX = 0.03
-FRONT_END_CORE, *OTHER_CORES = CORES
+CORE_SHARE_VARIABLE = "CEDARLINE_CORE_SHARE_FILE"
 PEAK_USER_COUNT = 10_000
 PEAK_SECONDS = 3
 PEAK_RATE_FACTOR = 1.15
@@ -28,38 +25,25 @@ PEAK_RATE_FACTOR = 1.15
 INITIAL_RATE_PER_CORE = 40_000
 
 
-def occupy_core(free_share: float) -> None:
-    os.sched_setaffinity(0, {FRONT_END_CORE})
-    while True:
-        sleep_time = time.monotonic()
-        time.sleep(SLEEP_DURATION)
-        # A sleep takes longer than requested, by a varying amount.
-        period = min((time.monotonic() - sleep_time) / free_share, DUTY_PERIOD_MAX)
-        while time.monotonic() < sleep_time + period:
-            pass
+def set_core_share(core_share: float) -> None:
+    with open(os.environ[CORE_SHARE_VARIABLE], "r+b") as file:
+        file.write(struct.pack("d", core_share))
 
 
 @contextlib.contextmanager
-def throttle_front_end(pid: int, core_share: float) -> Iterator[None]:
-    [thread_id] = [int(task.name) for task in Path(f"/proc/{pid}/task").iterdir()
-                   if (task / "comm").read_text() == "front-end\n"]
-    os.sched_setaffinity(thread_id, {FRONT_END_CORE})
-    os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
-    busy_loop = multiprocessing.Process(target=occupy_core, args=(core_share,), daemon=True)
-    busy_loop.start()
+def throttle_front_end(core_share: float) -> Iterator[None]:
+    set_core_share(core_share)
     try:
         yield
     finally:
-        busy_loop.kill()
-        busy_loop.join()
+        set_core_share(1)
 
 
-def measure_overload(replica: SingleReplica, pid: int,
-                     options: argparse.Namespace) -> dict[str, Any]:
+def measure_overload(replica: SingleReplica, options: argparse.Namespace) -> dict[str, Any]:
     def offer_rate(rate: float, user_count: int, seconds: int, *flags: str) -> dict[str, Any]:
         with (replica.enrol_users(f"--users={user_count}", f"--sign-ins={rate}",
                                   f"--seconds={seconds}", *flags) as run_load,
-              throttle_front_end(pid, options.core_share)):
+              throttle_front_end(options.core_share)):
             return run_load()
 
     peak = options.peak or find_peak_rate(
@@ -89,15 +73,21 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=5, help="how long clients keep starting")
     parser.add_argument("--peak", type=float, help="resumes a second; by default it is measured")
     parser.add_argument("--accounts", type=int, default=400_000)
+    parser.add_argument("--throttle-library", type=Path,
+                        default=CEDARLINE.parent.parent / "bench/throttle/libbench_throttle.so")
     parser.add_argument("--runs", type=int, default=3)
     return parser.parse_args()
 
 
 def run_measurements(options: argparse.Namespace) -> None:
     with SingleReplica(options.accounts) as replica:
+        share_file = replica.directory / "core-share"
+        share_file.write_bytes(struct.pack("d", 1))
+        os.environ[CORE_SHARE_VARIABLE] = str(share_file)
+        os.environ["LD_PRELOAD"] = str(options.throttle_library.resolve(strict=True))
         for _ in range(options.runs):
-            with replica.run_process(1, OTHER_CORES, OTHER_CORES) as pid:
-                print(json.dumps(measure_overload(replica, pid, options)), flush=True)
+            with replica.run_process(1, CORES, CORES):
+                print(json.dumps(measure_overload(replica, options)), flush=True)
 
 
 if __name__ == "__main__":

@@ -9,11 +9,19 @@ constexpr Duration queue_delay_max = 2s;
 /// retransmit before the refusal arrives, and each copy costs five times as much to refuse as to
 /// drop.
 constexpr Duration refusal_queue_delay_max = 150ms;
+/// The same while the socket's filter drops nearly all of those retransmissions.
+constexpr Duration filtered_queue_delay_max = 300ms;
 /// Bounds the memory of the arrival queue to about 100 MB.
 constexpr std::size_t arrival_queue_size_max = 200'000;
 
 bool is_later_page(const proto::PageRequest& page) {
   return page.offset() > 0 || page.is_block_list();
+}
+
+/// A client whose probe with a cookie is dropped takes UDP for blocked.
+bool is_sheddable(const RequestEnvelope& request) {
+  return request.type != DatagramType::session_request && request.header.token.tag == 0 &&
+         (request.type != DatagramType::probe_request || request.header.cookie == 0);
 }
 
 }  // namespace
@@ -64,8 +72,10 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
     ++statistics_.drops.malformed;
     return;
   }
-  if ((socket_queue_delay_ > refusal_queue_delay_max || flood_state_.is_socket_nearly_full) &&
-      envelope->type != DatagramType::session_request && envelope->header.token.tag == 0 &&
+  const Duration queue_delay_limit =
+      flood_state_.is_heavily_filtered ? filtered_queue_delay_max : refusal_queue_delay_max;
+  if ((socket_queue_delay_ > queue_delay_limit || flood_state_.is_socket_nearly_full) &&
+      is_sheddable(*envelope) &&
       core_.admission.try_shed_request(now, policy_, socket_queue_delay_)) {
     ++shed_count_;
     ++statistics_.expired_request_count;

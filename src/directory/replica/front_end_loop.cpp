@@ -21,10 +21,9 @@ constexpr Duration backlog_queue_delay_min = 20ms;
 /// A fast front end's socket overflows before its delay is long enough for shedding.
 constexpr double socket_buffer_use_max = 0.75;
 constexpr Duration buffer_check_interval = 250us;
-/// Below this share, half of the attempts lose all of their eight transmissions.
-constexpr double heavily_filtered_pass_share = 1.0 / 12;
 /// A connection costs about as much as two resumes, so rejected ones take about 3% of the time.
-constexpr Duration accept_delay_per_rejection = 1ms;
+constexpr int service_durations_per_rejection = 60;
+constexpr Duration accept_delay_min = 1ms;
 
 runtime::SocketTransport bind_transport(runtime::EventLoop& loop, const ReplicaConfig& config) {
   try {
@@ -44,14 +43,14 @@ runtime::SocketTransport bind_transport(runtime::EventLoop& loop, const ReplicaC
 }  // namespace
 
 FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const ReplicaConfig& config,
-                           const SupervisorState& state, const std::atomic<bool>& is_caught_up)
+                           const SupervisorState& state, const std::atomic<bool>& is_up_to_date)
     : policy_(config.policy),
       transport_(bind_transport(loop_, config)),
       redirector_(state, transport_),
-      front_end_(core, index, policy_, transport_, random_),
+      front_end_(core, index, policy_, rejecter_, random_),
       driver_(loop_, front_end_) {
   transport_.set_receiver([&](TimePoint now, const runtime::ReceivedDatagram& datagram) {
-    if (is_caught_up) {
+    if (is_up_to_date) {
       serve_datagram(now, datagram);
     } else {
       redirector_.handle_datagram(now, datagram.source, datagram.bytes);
@@ -68,7 +67,7 @@ void FrontEndLoop::serve_datagram(TimePoint now, const runtime::ReceivedDatagram
   const bool has_backlog = queue_delay > backlog_queue_delay_min;
   const bool is_sampled = (has_backlog || pass_share_ < 1) && is_filterable(datagram.bytes);
   if (is_sampled && !is_udp &&
-      (datagram.source == last_rejected_source_ || !random_.draw_bernoulli(pass_share_))) {
+      (rejecter_.is_being_rejected(datagram.source) || !random_.draw_bernoulli(pass_share_))) {
     reject_connection(datagram.source);
     return;
   }
@@ -80,6 +79,7 @@ void FrontEndLoop::serve_datagram(TimePoint now, const runtime::ReceivedDatagram
   const std::uint64_t shed_count = front_end_.get_shed_count();
   front_end_.set_queue_delay(queue_delay);
   front_end_.set_flood_state(flood_state_);
+  rejecter_.add_request(now, datagram.source);
   driver_.handle_datagram(now, datagram.source, datagram.bytes);
   const bool was_shed = front_end_.get_shed_count() != shed_count;
   if (is_sampled && is_udp) {
@@ -89,17 +89,15 @@ void FrontEndLoop::serve_datagram(TimePoint now, const runtime::ReceivedDatagram
     }
     update_filter();
   } else if (was_shed && !is_udp) {
+    rejecter_.remove_request(datagram.source);
     reject_connection(datagram.source);
   }
 }
 
-// Unanswered clients fall back to TCP, and the loop gives each connection as many turns as the UDP
-// socket.
 void FrontEndLoop::reject_connection(const Endpoint& source) {
-  transport_.reject_connection(source, accept_delay_per_rejection);
-  if (!std::exchange(last_rejected_source_, source)) {
-    loop_.post([this] { last_rejected_source_.reset(); });
-  }
+  rejecter_.reject_connection(
+      source, std::max(accept_delay_min, service_durations_per_rejection *
+                                             pass_share_controller_.get_service_duration()));
 }
 
 // If the kernel refuses the filter, the front end still sheds by itself.
@@ -107,9 +105,10 @@ void FrontEndLoop::update_filter() {
   const double pass_share = pass_share_controller_.get_pass_share();
   if (std::exchange(pass_share_, pass_share) != pass_share) {
     std::vector<sock_filter> program = build_sign_in_filter(pass_share);
-    flood_state_.is_heavily_filtered =
-        transport_.set_udp_filter(program) && pass_share < heavily_filtered_pass_share;
+    is_filter_attached_ = transport_.set_udp_filter(program);
   }
+  flood_state_.is_heavily_filtered =
+      is_filter_attached_ && pass_share_controller_.is_heavily_filtered();
 }
 
 // TCP has no arrival times. Taking its delay for 0 would hide an overload from the admission.
@@ -156,7 +155,9 @@ void FrontEndLoop::post_answers(PendingRequests requests) {
 void FrontEndLoop::post_refresh(const Policy& policy) {
   loop_.post([this, policy] {
     policy_ = policy;
-    pass_share_controller_.relax_filter(runtime::read_boot_clock());
+    const TimePoint now = runtime::read_boot_clock();
+    rejecter_.erase_expired_requests(now);
+    pass_share_controller_.relax_filter(now);
     update_filter();
     statistics_.store(front_end_.get_statistics());
   });

@@ -5,6 +5,7 @@
 
 #include "crypto/secure_random.hpp"
 #include "directory/core/front_end.hpp"
+#include "directory/replica/connection_rejecter.hpp"
 #include "directory/replica/redirector.hpp"
 #include "directory/replica/service_state.hpp"
 #include "directory/replica/sign_in_filter.hpp"
@@ -17,10 +18,10 @@ namespace cedarline::directory {
 /// of a replica by source address.
 class FrontEndLoop {
  public:
-  /// Clients are redirected unless `is_caught_up`. Throws InputError if the address cannot be
+  /// Clients are redirected unless `is_up_to_date`. Throws InputError if the address cannot be
   /// bound.
   FrontEndLoop(DirectoryCore& core, std::uint32_t index, const ReplicaConfig& config,
-               const SupervisorState& state, const std::atomic<bool>& is_caught_up);
+               const SupervisorState& state, const std::atomic<bool>& is_up_to_date);
 
   void run_until_stopped(const std::stop_token& stop_token);
 
@@ -43,15 +44,15 @@ class FrontEndLoop {
   runtime::EventLoop loop_;
   runtime::SocketTransport transport_;
   Redirector redirector_;
+  ConnectionRejecter rejecter_{loop_, transport_};
   FrontEnd front_end_;
   runtime::NodeDriver driver_;
   Guarded<DirectoryStatistics> statistics_;
   PassShareController pass_share_controller_;
   /// Of the socket's filter.
   double pass_share_ = 1;
+  bool is_filter_attached_ = false;
   FloodState flood_state_;
-  /// Its remaining requests are still delivered, but cannot be answered.
-  std::optional<Endpoint> last_rejected_source_;
   TimePoint next_buffer_check_time_;
   TimePoint last_arrival_time_;
   /// When the datagrams that are now in the UDP socket will have been read, by estimate.

@@ -16,9 +16,28 @@ constexpr double flood_shed_share = 0.75;
 constexpr Duration detection_duration = 200ms;
 constexpr std::uint32_t flood_count_min = 100;
 
+/// A surge is this multiple of the rate at which the front end answers.
+/// Refusing it is impossible, and shedding it would take most of the CPU time.
+constexpr double surge_load_min = 4;
+/// A burst that has already ended looks like any multiple.
+constexpr double surge_load_max = 16;
+constexpr Duration surge_window_duration = 40ms;
+
+/// Below this share, half of the attempts lose all of their eight transmissions.
+constexpr double heavy_filter_start_share = 1.0 / 12;
+/// Refusals are cheaper than grants, so starting them raises the share, which keeps them going.
+constexpr double heavy_filter_end_share = 1.0 / 3;
+
 constexpr Duration sample_duration = 60ms;
+/// Ends the sample of a sudden excess early.
+constexpr Duration sample_work_max = 2 * sample_duration;
 /// Passed datagrams for each served one. Shedding the excess takes about 3% of the CPU time.
 constexpr double surplus_factor = 1.4;
+/// A heavy filter aims at this queue delay instead, so that nothing is shed.
+constexpr Duration queue_delay_target = 100ms;
+constexpr Duration correction_duration = 400ms;
+/// Spans several batches of grants.
+constexpr Duration service_history_duration = 500ms;
 /// The CPU time of shedding a datagram, relative to answering it.
 constexpr double shed_work = 0.12;
 /// A sample is noisy, because grants are sent in bursts.
@@ -53,19 +72,20 @@ bool is_filterable(ByteView datagram) {
 // Register X holds the size of the tunnel prefix. Four bytes of a cookie or tag stand for all
 // eight.
 std::vector<sock_filter> build_sign_in_filter(double pass_share) {
-  const std::uint8_t probe_skip_count = pass_share < probe_pass_share_min ? 7 : 0;
+  const std::uint8_t probe_skip_count = pass_share < probe_pass_share_min ? 3 : 0;
   return {{BPF_LDX | BPF_IMM, 0, 0, 0},
           {BPF_LD | BPF_B | BPF_ABS, 0, 0, family_offset},
           {BPF_JMP | BPF_JEQ, 0, 1, to_underlying(wire::Family::tunnel)},
           {BPF_LDX | BPF_IMM, 0, 0, wire::header_size + sizeof(TunnelRoute)},
           {BPF_LD | BPF_B | BPF_IND, 0, 0, type_offset},
-          {BPF_JMP | BPF_JEQ, 8, 0, to_underlying(DatagramType::session_request)},
-          {BPF_JMP | BPF_JGT, 7, 0, to_underlying(DatagramType::probe_request)},
-          {BPF_JMP | BPF_JEQ, probe_skip_count, 0, to_underlying(DatagramType::probe_request)},
+          {BPF_JMP | BPF_JEQ, 9, 0, to_underlying(DatagramType::session_request)},
+          {BPF_JMP | BPF_JGT, 8, 0, to_underlying(DatagramType::probe_request)},
           {BPF_LD | BPF_IND, 0, 0, cookie_offset},
-          {BPF_JMP | BPF_JEQ, 0, 4, 0},
+          {BPF_JMP | BPF_JEQ, 0, 6, 0},
           {BPF_LD | BPF_IND, 0, 0, tag_offset},
-          {BPF_JMP | BPF_JEQ, 0, 2, 0},
+          {BPF_JMP | BPF_JEQ, 0, 4, 0},
+          {BPF_LD | BPF_B | BPF_IND, 0, 0, type_offset},
+          {BPF_JMP | BPF_JEQ, probe_skip_count, 0, to_underlying(DatagramType::probe_request)},
           {BPF_LD | BPF_ABS, 0, 0, random_offset},
           {BPF_JMP | BPF_JGT, 1, 0, static_cast<std::uint32_t>(pass_share * UINT32_MAX)},
           {BPF_RET, 0, 0, UINT32_MAX},
@@ -73,28 +93,78 @@ std::vector<sock_filter> build_sign_in_filter(double pass_share) {
 }
 
 void PassShareController::record_datagram(TimePoint now, TimePoint arrival_time, bool was_shed) {
-  last_datagram_time_ = now;
+  const Duration gap = now - std::exchange(last_datagram_time_, now);
+  const double work = was_shed ? shed_work : 1;
   if (pass_share_ == 1) {
-    detect_flood(now, was_shed);
+    detect_surge(now, arrival_time, gap, work);
+    if (pass_share_ == 1) {
+      detect_flood(now, was_shed);
+    }
     return;
+  }
+  // Behind an older backlog, all are shed whatever their rate, but faster than they arrived.
+  recent_work_ += work;
+  recent_duration_ += gap;
+  if (recent_duration_ > service_history_duration) {
+    recent_work_ /= 2;
+    recent_duration_ /= 2;
   }
   if (arrival_time < period_start_) {
     return;
   }
   if (passed_count_++ == 0) {
     period_start_ = arrival_time;
-    first_read_time_ = now;
   }
-  shed_count_ += was_shed ? 1 : 0;
-  if (arrival_time < period_start_ + sample_duration) {
+  const Duration sample_work = passed_count_ * get_service_duration();
+  if (arrival_time < period_start_ + sample_duration && sample_work < sample_work_max) {
     return;
   }
-  // Behind an older backlog, all are shed whatever their rate, but faster than they arrived.
-  const double work = passed_count_ - (1 - shed_work) * shed_count_;
-  const double service_rate = work / to_seconds(std::max<Duration>(now - first_read_time_, 1ms));
-  const double arrival_rate = passed_count_ / to_seconds(arrival_time - period_start_);
-  scale_pass_share(now, std::clamp(surplus_factor * service_rate / arrival_rate,
-                                   decrease_factor_min, surplus_factor));
+  const double load =
+      to_seconds(sample_work) / to_seconds(std::max<Duration>(arrival_time - period_start_, 1ms));
+  // The delay of a datagram that arrives now.
+  const double queue_delay = load * to_seconds(now - arrival_time);
+  const double target_load = is_heavily_filtered_
+                                 ? std::clamp(1 + (to_seconds(queue_delay_target) - queue_delay) /
+                                                      to_seconds(correction_duration),
+                                              decrease_factor_min, surplus_factor)
+                                 : surplus_factor;
+  scale_pass_share(now, std::clamp(target_load / load,
+                                   is_heavily_filtered_ ? overflow_factor : decrease_factor_min,
+                                   surplus_factor));
+}
+
+Duration PassShareController::get_service_duration() const {
+  return from_seconds(to_seconds(recent_duration_) / std::max(recent_work_, 1.0));
+}
+
+void PassShareController::detect_surge(TimePoint now, TimePoint arrival_time, Duration gap,
+                                       double work) {
+  SurgeWindow& window = surge_window_;
+  if (window.count++ == 0) {
+    window.first_read_time = now;
+    window.first_arrival_time = arrival_time;
+    return;
+  }
+  window.work += work;
+  window.longest_gap = std::max(window.longest_gap, gap);
+  const Duration elapsed = now - window.first_read_time;
+  const double arrival_seconds =
+      to_seconds(std::max<Duration>(arrival_time - window.first_arrival_time, 1us));
+  // One stall of the thread is no surge.
+  const Duration busy_duration = elapsed - window.longest_gap;
+  if (busy_duration < surge_window_duration || window.count < flood_count_min) {
+    return;
+  }
+  const double load_factor = window.count / window.work / arrival_seconds;
+  if (load_factor * to_seconds(busy_duration) >= surge_load_min) {
+    recent_work_ = window.work;
+    recent_duration_ = elapsed;
+    is_heavily_filtered_ = true;
+    // The backlog is enough to keep the front end busy.
+    scale_pass_share(
+        now, decrease_factor_min / std::min(load_factor * to_seconds(elapsed), surge_load_max));
+  }
+  window = {};
 }
 
 void PassShareController::detect_flood(TimePoint now, bool was_shed) {
@@ -110,6 +180,8 @@ void PassShareController::detect_flood(TimePoint now, bool was_shed) {
   if (now >= first_read_time_ + detection_duration) {
     const bool is_flood =
         passed_count_ >= flood_count_min && shed_count_ > flood_shed_share * passed_count_;
+    recent_work_ = passed_count_ - (1 - shed_work) * shed_count_;
+    recent_duration_ = now - first_read_time_;
     scale_pass_share(now, is_flood ? 1 - flood_shed_share : 1);
   }
 }
@@ -130,6 +202,9 @@ void PassShareController::relax_filter(TimePoint now) {
 void PassShareController::scale_pass_share(TimePoint now, double factor) {
   const double previous_share =
       std::exchange(pass_share_, std::clamp(pass_share_ * factor, pass_share_min, 1.0));
+  is_heavily_filtered_ =
+      pass_share_ < (is_heavily_filtered_ ? heavy_filter_end_share : heavy_filter_start_share);
+  surge_window_ = {};
   period_start_ = pass_share_ != previous_share ? now : period_start_;
   passed_count_ = 0;
   shed_count_ = 0;

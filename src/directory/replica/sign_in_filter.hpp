@@ -15,13 +15,17 @@ namespace cedarline::directory {
 bool is_filterable(ByteView datagram);
 
 /// Returns a UDP socket filter that passes `pass_share` of the filterable datagrams, and all
-/// others. Below a share of one half, it passes no probe.
+/// others. Below a share of one half, it passes no filterable probe.
 std::vector<sock_filter> build_sign_in_filter(double pass_share);
 
 /// Finds the share of filterable datagrams at which the front end sheds only a few by itself.
 class PassShareController {
  public:
   double get_pass_share() const { return pass_share_; }
+  /// Returns whether the flood is too large to be refused. See AdmissionRequest.
+  bool is_heavily_filtered() const { return is_heavily_filtered_; }
+  /// The time per answered datagram while the filter is on.
+  Duration get_service_duration() const;
 
   /// For each filterable datagram that passed the filter.
   void record_datagram(TimePoint now, TimePoint arrival_time, bool was_shed);
@@ -31,10 +35,24 @@ class PassShareController {
   void relax_filter(TimePoint now);
 
  private:
+  struct SurgeWindow {
+    TimePoint first_read_time;
+    TimePoint first_arrival_time;
+    std::uint32_t count = 0;
+    double work = 0;
+    Duration longest_gap{};
+  };
+
+  void detect_surge(TimePoint now, TimePoint arrival_time, Duration gap, double work);
   void detect_flood(TimePoint now, bool was_shed);
   void scale_pass_share(TimePoint now, double factor);
 
   double pass_share_ = 1;
+  bool is_heavily_filtered_ = false;
+  /// In answered datagrams.
+  double recent_work_ = 0;
+  Duration recent_duration_{};
+  SurgeWindow surge_window_;
   /// Earlier arrivals passed the previous filter, so they are not counted.
   TimePoint period_start_;
   TimePoint next_overflow_time_;

@@ -21,6 +21,8 @@ constexpr Duration batch_delay_max = 60ms;
 /// A replica grants a sign-in without a slot after at most 100 ms in its socket and one batch.
 constexpr Duration sign_in_retransmit_timeout_min = 220ms;
 constexpr Duration replica_search_timeout = 1s;
+/// A flooded replica drops the probes that have no cookie. It verifies none, so any value serves.
+constexpr std::uint64_t udp_probe_cookie = UINT64_MAX;
 
 }  // namespace
 
@@ -208,6 +210,9 @@ void DirectoryClient::transmit_request(TimePoint now, Exchange& exchange, const 
   DirectoryRequest& request = exchange.request;
   if (request.encode_plaintext) {
     request.plaintext = request.encode_plaintext(now);
+  }
+  if (request.requires_direct_udp && request.key.type == DatagramType::probe_request) {
+    cookie = udp_probe_cookie;
   }
   const std::uint64_t nonce = context_.random();
   exchange.transmissions.push_back({nonce, now, path});

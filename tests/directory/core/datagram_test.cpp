@@ -71,6 +71,28 @@ TEST_F(DatagramTest, EveryCorruptedRequestIsDroppedAndCounted) {
       corrupted_count);
 }
 
+TEST_F(DatagramTest, FloodedReplicaAnswersOnlyTheProbesWithACookie) {
+  const auto count_answers = [&](const directory::RequestHeader& header) {
+    const std::uint64_t initial_count = replica.get_statistics().cookie_count;
+    const wire::Writer probe = directory::encode_request(
+        crypto::get_sodium_suite(), {.type = directory::DatagramType::probe_request}, header, {});
+    replica.handle_datagram(network.now, {{0x0c000001, 1}}, probe.get_view());
+    return replica.get_statistics().cookie_count - initial_count;
+  };
+  const auto resume = std::ranges::find_if(requests, [](const Packet& packet) {
+    return directory::parse_request(packet.datagram).value().type ==
+           directory::DatagramType::resume_request;
+  });
+  network.filter = [](const Packet&) { return false; };
+  replica.set_queue_delay(400ms);
+  for (int step = 0; step < 4000; ++step) {
+    replica.handle_datagram(network.now, {resume->source}, resume->datagram);
+    network.run_for(100us);
+  }
+  EXPECT_EQ(count_answers({.nonce = 1}), 0);
+  EXPECT_EQ(count_answers({.nonce = 1, .cookie = 1}), 1);
+}
+
 TEST_F(DatagramTest, StatusQueryReturnsTheReplicaStatus) {
   Bytes reply;
   network.filter = [&](const Packet& packet) {

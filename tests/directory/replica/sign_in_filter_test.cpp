@@ -57,7 +57,7 @@ TEST_F(SignInFilterTest, DropsOnlyProbesAndSignInsWithoutCookieOrToken) {
         const Bytes datagram = make_request(type, header, is_tunnelled);
         const bool is_drop_expected = type != session_request && header.nonce == 1;
         EXPECT_EQ(is_filterable(datagram), is_drop_expected);
-        EXPECT_EQ(count_passed(0, datagram, 1), is_drop_expected || type == probe_request ? 0 : 1);
+        EXPECT_EQ(count_passed(0, datagram, 1), is_drop_expected ? 0 : 1);
         EXPECT_EQ(count_passed(1, datagram, 1), 1);
       }
     }
@@ -70,7 +70,7 @@ TEST_F(SignInFilterTest, PassesStatusRequests) {
   EXPECT_EQ(count_passed(0, to_bytes(datagram.get_view()), 1), 1);
 }
 
-TEST_F(SignInFilterTest, PassesTheShareOfSignInsAndNoProbe) {
+TEST_F(SignInFilterTest, PassesTheShareOfSignInsAndNoProbeWithoutACookie) {
   // The kernel's random numbers have no seed, so the tolerance is six standard deviations.
   EXPECT_NEAR(count_passed(0.1, make_request(DatagramType::resume_request, {}), 1000), 100, 57);
   EXPECT_EQ(count_passed(0.1, make_request(DatagramType::probe_request, {}), 1000), 0);
@@ -111,7 +111,9 @@ class PassShareControllerTest : public testing::TestWithParam<int> {
       }
       for (; !queue.empty() && idle_time < now + service_duration; queue.pop_front()) {
         const bool is_nearly_full = queue.size() > queue_size_max * 3 / 4;
-        const bool is_shed = is_nearly_full || now - queue.front() > 150ms;
+        const bool is_shed =
+            is_nearly_full ||
+            now - queue.front() > (controller.is_heavily_filtered() ? 300ms : 150ms);
         controller.record_datagram(now, queue.front(), is_shed);
         if (is_nearly_full) {
           controller.record_overflow(now);
@@ -142,6 +144,23 @@ TEST_P(PassShareControllerTest, KeepsTheFrontEndAnsweringAndOpensAfterTheFlood) 
 
 TEST_F(PassShareControllerTest, DoesNotFilterWhileTheFrontEndAnswersMuchOfTheLoad) {
   offer_load(2, 3s);
+  EXPECT_EQ(controller.get_pass_share(), 1);
+}
+
+TEST_F(PassShareControllerTest, SurgeIsFilteredBeforeAnythingIsShed) {
+  offer_load(8, 45ms);
+  EXPECT_TRUE(controller.is_heavily_filtered());
+  EXPECT_LT(controller.get_pass_share(), 1.0 / 8);
+  EXPECT_NEAR(to_seconds(controller.get_service_duration()), to_seconds(service_duration), 2e-6);
+  EXPECT_GT(offer_load(8, 2s), 0.98);
+  offer_load(2, 2s);
+  EXPECT_FALSE(controller.is_heavily_filtered());
+}
+
+TEST_F(PassShareControllerTest, SingleStallIsNoSurge) {
+  offer_load(1, 20ms);
+  idle_time = now + 400ms;
+  offer_load(1, 2s);
   EXPECT_EQ(controller.get_pass_share(), 1);
 }
 

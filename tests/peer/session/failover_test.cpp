@@ -259,6 +259,19 @@ TEST(FailoverTest, LearnsAndStoresTcpAndReturnsToUdp) {
   EXPECT_EQ(device.get_context().links.get_preferred_protocol(), Protocol::udp);
 }
 
+TEST(FailoverTest, DeviceReturnsToUdpWhileAFloodFilterDropsRequestsWithoutACookie) {
+  DistantWorld world(1);
+  SessionDevice& device = world.add_signed_in_device("ann");
+  world.network.filter = [&](const Packet& packet) {
+    return is_tcp(packet) || !world.cluster.is_replica(packet.destination.address) ||
+           directory::parse_request(packet.datagram).value().header.cookie != 0;
+  };
+  device.restart_process();
+  EXPECT_TRUE(device.wait_until_signed_in(500ms));
+  world.network.run_for(1s);
+  EXPECT_EQ(device.get_context().links.get_preferred_protocol(), Protocol::udp);
+}
+
 TEST(FailoverTest, OneTcpReplyDoesNotDisplaceWorkingUdp) {
   DistantWorld world(1);
   SessionDevice& device = world.add_signed_in_device("ann");
