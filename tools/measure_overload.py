@@ -15,14 +15,23 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from single_replica import CEDARLINE, CORES, SingleReplica, find_peak_rate, list_grants_per_second
+from single_replica import (CORES, THROTTLE_LIBRARY, SingleReplica, find_peak_rate,
+                            list_grants_per_second)
 
 CORE_SHARE_VARIABLE = "CEDARLINE_CORE_SHARE_FILE"
+FRONT_END_CORE, *OTHER_CORES = CORES
 PEAK_USER_COUNT = 10_000
 PEAK_SECONDS = 3
 PEAK_RATE_FACTOR = 1.15
 # The search must start below the peak.
 INITIAL_RATE_PER_CORE = 40_000
+
+
+def pin_front_end(pid: int) -> None:
+    """On a core of its own, its caches stay warm while it sleeps."""
+    [thread_id] = [int(task.name) for task in Path(f"/proc/{pid}/task").iterdir()
+                   if (task / "comm").read_text() == "front-end\n"]
+    os.sched_setaffinity(thread_id, {FRONT_END_CORE})
 
 
 def set_core_share(core_share: float) -> None:
@@ -73,8 +82,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=5, help="how long clients keep starting")
     parser.add_argument("--peak", type=float, help="resumes a second; by default it is measured")
     parser.add_argument("--accounts", type=int, default=400_000)
-    parser.add_argument("--throttle-library", type=Path,
-                        default=CEDARLINE.parent.parent / "bench/throttle/libbench_throttle.so")
     parser.add_argument("--runs", type=int, default=3)
     return parser.parse_args()
 
@@ -84,9 +91,10 @@ def run_measurements(options: argparse.Namespace) -> None:
         share_file = replica.directory / "core-share"
         share_file.write_bytes(struct.pack("d", 1))
         os.environ[CORE_SHARE_VARIABLE] = str(share_file)
-        os.environ["LD_PRELOAD"] = str(options.throttle_library.resolve(strict=True))
+        os.environ["LD_PRELOAD"] = str(THROTTLE_LIBRARY.resolve(strict=True))
         for _ in range(options.runs):
-            with replica.run_process(1, CORES, CORES):
+            with replica.run_process(1, OTHER_CORES, OTHER_CORES) as pid:
+                pin_front_end(pid)
                 print(json.dumps(measure_overload(replica, options)), flush=True)
 
 

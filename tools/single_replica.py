@@ -15,6 +15,7 @@ from cluster import Cluster  # noqa: E402
 from driver import CEDARLINE, JsonProcess, Message, run_successfully, wait_until  # noqa: E402
 
 TIMEOUT = 600.0
+THROTTLE_LIBRARY = CEDARLINE.parent.parent / "bench/throttle/libbench_throttle.so"
 CORES = sorted(os.sched_getaffinity(0))
 
 

@@ -18,15 +18,16 @@ constexpr std::uint32_t flood_count_min = 100;
 
 /// A surge is this multiple of the rate at which the front end answers.
 /// Refusing it is impossible, and shedding it would take most of the CPU time.
-constexpr double surge_load_min = 4;
+constexpr double surge_load_min = 6;
+/// Below this multiple in the first sample, the surge was a short loss of CPU time. Filtering would
+/// then cause the retransmissions that keep it going.
+constexpr double confirmed_surge_load_min = 4;
 /// A burst that has already ended looks like any multiple.
 constexpr double surge_load_max = 16;
 constexpr Duration surge_window_duration = 40ms;
 
 /// Below this share, half of the attempts lose all of their eight transmissions.
-constexpr double heavy_filter_start_share = 1.0 / 12;
-/// Refusals are cheaper than grants, so starting them raises the share, which keeps them going.
-constexpr double heavy_filter_end_share = 1.0 / 3;
+constexpr double heavily_filtered_pass_share = 1.0 / 12;
 
 constexpr Duration sample_duration = 60ms;
 /// Ends the sample of a sudden excess early.
@@ -121,16 +122,25 @@ void PassShareController::record_datagram(TimePoint now, TimePoint arrival_time,
   }
   const double load =
       to_seconds(sample_work) / to_seconds(std::max<Duration>(arrival_time - period_start_, 1ms));
+  if (std::exchange(is_surge_unconfirmed_, false) &&
+      load < confirmed_surge_load_min * pass_share_) {
+    scale_pass_share(now, 1 / pass_share_min);
+    return;
+  }
   // The delay of a datagram that arrives now.
   const double queue_delay = load * to_seconds(now - arrival_time);
-  const double target_load = is_heavily_filtered_
+  const double target_load = is_heavily_filtered()
                                  ? std::clamp(1 + (to_seconds(queue_delay_target) - queue_delay) /
                                                       to_seconds(correction_duration),
                                               decrease_factor_min, surplus_factor)
                                  : surplus_factor;
   scale_pass_share(now, std::clamp(target_load / load,
-                                   is_heavily_filtered_ ? overflow_factor : decrease_factor_min,
+                                   is_heavily_filtered() ? overflow_factor : decrease_factor_min,
                                    surplus_factor));
+}
+
+bool PassShareController::is_heavily_filtered() const {
+  return pass_share_ < heavily_filtered_pass_share;
 }
 
 Duration PassShareController::get_service_duration() const {
@@ -157,9 +167,9 @@ void PassShareController::detect_surge(TimePoint now, TimePoint arrival_time, Du
   }
   const double load_factor = window.count / window.work / arrival_seconds;
   if (load_factor * to_seconds(busy_duration) >= surge_load_min) {
-    recent_work_ = window.work;
-    recent_duration_ = elapsed;
-    is_heavily_filtered_ = true;
+    recent_work_ = 0;
+    recent_duration_ = {};
+    is_surge_unconfirmed_ = true;
     // The backlog is enough to keep the front end busy.
     scale_pass_share(
         now, decrease_factor_min / std::min(load_factor * to_seconds(elapsed), surge_load_max));
@@ -202,8 +212,6 @@ void PassShareController::relax_filter(TimePoint now) {
 void PassShareController::scale_pass_share(TimePoint now, double factor) {
   const double previous_share =
       std::exchange(pass_share_, std::clamp(pass_share_ * factor, pass_share_min, 1.0));
-  is_heavily_filtered_ =
-      pass_share_ < (is_heavily_filtered_ ? heavy_filter_end_share : heavy_filter_start_share);
   surge_window_ = {};
   period_start_ = pass_share_ != previous_share ? now : period_start_;
   passed_count_ = 0;

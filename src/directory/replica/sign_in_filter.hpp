@@ -23,7 +23,7 @@ class PassShareController {
  public:
   double get_pass_share() const { return pass_share_; }
   /// Returns whether the flood is too large to be refused. See AdmissionRequest.
-  bool is_heavily_filtered() const { return is_heavily_filtered_; }
+  bool is_heavily_filtered() const;
   /// The time per answered datagram while the filter is on.
   Duration get_service_duration() const;
 
@@ -48,7 +48,7 @@ class PassShareController {
   void scale_pass_share(TimePoint now, double factor);
 
   double pass_share_ = 1;
-  bool is_heavily_filtered_ = false;
+  bool is_surge_unconfirmed_ = false;
   /// In answered datagrams.
   double recent_work_ = 0;
   Duration recent_duration_{};

@@ -150,11 +150,15 @@ TEST_F(PassShareControllerTest, DoesNotFilterWhileTheFrontEndAnswersMuchOfTheLoa
 TEST_F(PassShareControllerTest, SurgeIsFilteredBeforeAnythingIsShed) {
   offer_load(8, 45ms);
   EXPECT_TRUE(controller.is_heavily_filtered());
-  EXPECT_LT(controller.get_pass_share(), 1.0 / 8);
+  offer_load(20, 1s);
+  EXPECT_GT(offer_load(20, 2s), 0.98);
   EXPECT_NEAR(to_seconds(controller.get_service_duration()), to_seconds(service_duration), 2e-6);
-  EXPECT_GT(offer_load(8, 2s), 0.98);
-  offer_load(2, 2s);
-  EXPECT_FALSE(controller.is_heavily_filtered());
+}
+
+TEST_F(PassShareControllerTest, FilterOpensAfterItsFirstSampleIfTheSurgeHasEnded) {
+  offer_load(8, 45ms);
+  offer_load(1, 400ms);
+  EXPECT_EQ(controller.get_pass_share(), 1);
 }
 
 TEST_F(PassShareControllerTest, SingleStallIsNoSurge) {
