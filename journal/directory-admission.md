@@ -79,13 +79,37 @@ capacity was roughly 3,000-5,000.
 | Connections are accepted one at a time | About 2,500 after 3 s; a full socket hid the arrival rate |
 | The share falls while the socket is nearly full; no probe passes | About 3,300 after 1 s |
 
-docs/directory-performance.md has the final runs, which still miss 90%. Most is lost after the starts have ended,
+The final runs of that version gave 63% of the peak at 9.7 times the peak. Most is lost after the starts have ended,
 when retries keep the replica between refusing and filtering, and in the last clients' back-off of up to 30 s.
 
 **The price.** Filtering causes retransmissions, which keep the filter on. At 72,000 a second in an open loop,
 three times the peak, the earlier version answered everything and granted 12% (one run). Filtering from the first
 shed datagram left 0.002-2.4% unanswered (three runs). Starting it at 75% shed left 0%, 3.1% and 3.1%, so that
 threshold's gain is not shown at this load. Not tried: marking first transmissions, so that the share can ignore the others.
+
+## The flood again
+
+A review found that the filter dropped the probe with which a client checks UDP, and that a rejected TCP request
+closed a connection with a pending reply. Both are fixed. Neither explains the goodput: accepting 17 times fewer
+connections changed nothing measurable.
+
+The busy loop that slowed the front end left it 6-14% of a core instead of 2%. `bench/throttle` now holds the share
+exactly. The table has the replica's counters at 3% of a core and 24,000 starts a second, on a busy machine where
+a grant's cost alone varied from 13 to 30 µs. The peak was about 2,400.
+
+| Version, each including the earlier ones | Grants in the first second | Dropped after reading, per grant, in seconds 3-5 | Runs |
+|---|---|---|---|
+| Before | 360, 314 | 0.50, 1.82 | 2 |
+| The filter starts when the queue grows five times as fast as it is read | 692, 783 | 0.16, 0.16 | 2 |
+| The share follows the queue delay; drops start at 300 ms | 787, 937, 1,068 | 0, 0, 0 | 3 |
+
+What remains is the start. The front end reads 4,000-6,000 datagrams that arrived before the filter, only to drop
+them: two seconds of the slowed core's work, where the socket holds 0.1 s of a whole core's. Granting them would
+delay permits by as much. Not built: a second, short socket for new sign-ins, whose overflow would need no controller.
+
+**A wrong turn.** With a threshold of four and hysteresis on granting, one of three runs at 72,000 a second on one
+core took a loss of CPU time for a surge, stayed filtered by its own retransmissions and left 1% unanswered. With a
+threshold of six, no hysteresis and a check by the first sample, five runs answered everything.
 
 ## Refusals on a half-idle replica
 
