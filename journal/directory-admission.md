@@ -99,8 +99,8 @@ a grant's cost alone varied from 13 to 30 µs. The peak was about 2,400.
 
 | Version, each including the earlier ones | Grants in the first second | Dropped after reading, per grant, in seconds 3-5 | Runs |
 |---|---|---|---|
-| Before | 360, 314 | 0.50, 1.82 | 2 |
-| The filter starts when the queue grows five times as fast as it is read | 692, 783 | 0.16, 0.16 | 2 |
+| Before | 360, 314 | 0.51, 1.90 | 2 |
+| The filter starts when the queue grows five times as fast as it is read | 692, 783 | 0.44, 0.16 | 2 |
 | The share follows the queue delay; drops start at 300 ms | 787, 937, 1,068 | 0, 0, 0 | 3 |
 
 What remains is the start. The front end reads 4,000-6,000 datagrams that arrived before the filter, only to drop
