@@ -15,6 +15,8 @@ namespace {
 constexpr double flood_shed_share = 0.75;
 constexpr Duration detection_duration = 200ms;
 constexpr std::uint32_t flood_count_min = 100;
+/// Datagrams are recorded only in a backlog, so a longer gap separates two backlogs.
+constexpr Duration backlog_gap_max = 1s;
 
 /// A surge is this multiple of the rate at which the front end answers.
 /// Refusing it is impossible, and shedding it would take most of the CPU time.
@@ -97,6 +99,9 @@ void PassShareController::record_datagram(TimePoint now, TimePoint arrival_time,
   const Duration gap = now - std::exchange(last_datagram_time_, now);
   const double work = was_shed ? shed_work : 1;
   if (pass_share_ == 1) {
+    if (gap > backlog_gap_max) {
+      reset_windows();
+    }
     detect_surge(now, arrival_time, gap, work);
     if (pass_share_ == 1) {
       detect_flood(now, was_shed);
@@ -167,8 +172,6 @@ void PassShareController::detect_surge(TimePoint now, TimePoint arrival_time, Du
   }
   const double load_factor = window.count / window.work / arrival_seconds;
   if (load_factor * to_seconds(busy_duration) >= surge_load_min) {
-    recent_work_ = 0;
-    recent_duration_ = {};
     is_surge_unconfirmed_ = true;
     // The backlog is enough to keep the front end busy.
     scale_pass_share(
@@ -212,8 +215,17 @@ void PassShareController::relax_filter(TimePoint now) {
 void PassShareController::scale_pass_share(TimePoint now, double factor) {
   const double previous_share =
       std::exchange(pass_share_, std::clamp(pass_share_ * factor, pass_share_min, 1.0));
-  surge_window_ = {};
   period_start_ = pass_share_ != previous_share ? now : period_start_;
+  if (pass_share_ == 1) {
+    is_surge_unconfirmed_ = false;
+    recent_work_ = 0;
+    recent_duration_ = {};
+  }
+  reset_windows();
+}
+
+void PassShareController::reset_windows() {
+  surge_window_ = {};
   passed_count_ = 0;
   shed_count_ = 0;
 }

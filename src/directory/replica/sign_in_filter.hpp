@@ -24,7 +24,7 @@ class PassShareController {
   double get_pass_share() const { return pass_share_; }
   /// Returns whether the flood is too large to be refused. See AdmissionRequest.
   bool is_heavily_filtered() const;
-  /// The time per answered datagram while the filter is on.
+  /// The time per answered datagram while the filter is on, and otherwise 0.
   Duration get_service_duration() const;
 
   /// For each filterable datagram that passed the filter.
@@ -46,6 +46,7 @@ class PassShareController {
   void detect_surge(TimePoint now, TimePoint arrival_time, Duration gap, double work);
   void detect_flood(TimePoint now, bool was_shed);
   void scale_pass_share(TimePoint now, double factor);
+  void reset_windows();
 
   double pass_share_ = 1;
   bool is_surge_unconfirmed_ = false;

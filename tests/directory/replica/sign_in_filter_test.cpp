@@ -168,6 +168,19 @@ TEST_F(PassShareControllerTest, SingleStallIsNoSurge) {
   EXPECT_EQ(controller.get_pass_share(), 1);
 }
 
+TEST_F(PassShareControllerTest, EarlierBacklogDoesNotAffectTheNextOne) {
+  for (const int shed_count : {1, 200}) {
+    for (int index = 0; index < shed_count; ++index) {
+      now += 100us;
+      controller.record_datagram(now, now - 200ms, true);
+    }
+    now += 10min;
+    controller.record_datagram(now, now - 30ms, false);
+    EXPECT_EQ(controller.get_pass_share(), 1);
+    EXPECT_EQ(controller.get_service_duration(), 0s);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(CapacityMultiples, PassShareControllerTest,
                          testing::Values(1, 4, 20, 100));
 
