@@ -100,6 +100,44 @@ about 1.3 GiB with each, so the paced compactions probably fell behind. The host
 in the last two. [directory-latency.md](directory-latency.md) removes these compactions, and repeats the
 comparison.
 
+Over all sign-ins of that run (59b3f1a) the p99 was 722 ms, with 13% refused and 0.11% unanswered. In its second
+half, the host withheld 30-50% of the cores' time. The wiped replica took 370 s, on tmpfs.
+
+| Seconds | Conditions | Sign-in p99 of each 10 s: median (range), ms | Refused | Unanswered |
+|---|---|---|---|---|
+| 0-810 | Checkpoints, trimming and compaction | 43 (34-541); under 50 in 48 of 81 | 0.02% | 0 |
+| 810-830 | No write for 11 s; load average 205 | Over 5,000 | 55% | 76,554 |
+| 830-930 | Load average about 200 | 59 (37-1,716) | 5% | 0 |
+| 930-1,200 | Short of CPU time | 286 (33-4,161) | 22% | 950 |
+| 1,200-1,800 | Short of CPU time; the kill and the wipe | 607 (187-826) | 27% | 0 |
+
+No fault was injected at 810 s. Delaying etcd's syncs by 300 ms gives the same symptoms with the
+proposer of that commit, and no timeout with the later one ([journal](recovery-liveness.md)).
+
+Reduced runs, on commit 2a3baaa, had the replicas on four cores with one thread each: `--accounts 1000000
+--users 100000 --threads 2 --permits 15 --seconds 14 --set contact_table_mib=0`, and no faults. Scale
+permits with users: a sign-in waits up to 2.1 s for its user's last permit.
+
+| `batch_interval_ms` | Sign-in p50 | p99 of three runs | Replicas and etcd |
+|---|---|---|---|
+| 15 (default) | 21 ms | 42, 59, 43 ms | 2.0 cores |
+| 10 | 17 ms | 42, 46, 41 ms | 2.3 cores |
+
+On those four cores, a 330 s run of b9d2f35 with 10M accounts had a p99 of 51-140 ms in most 5 s intervals, and refused
+about 20% of the resumes while a replica was rebuilt.
+
+## The second 30-minute run
+
+At da5bd40 the p99 was 31 ms, and nothing was refused or unanswered; `docs/directory-performance.md` has the tables.
+The code had the changes of [directory-latency.md](directory-latency.md), but the replicas also had ten cores of a
+faster machine, so the two runs do not measure those changes. The store's peak fell from 24.4 to 20.6 GiB, as
+expected of the session queue, and the contact table raised the memory from 2.8 to 4.6 GiB.
+
+Ten of the twelve intervals above 50 ms followed a fault, seven of them while the wiped replica downloaded 20 GiB onto
+the disk that all three logs sync to. The cause of the two others, at 500 and 910 s, was not found.
+In the read-back, 0.3% of the list reads timed out. Another job had just been given the same cores; whether
+that was the cause was not examined.
+
 ## Two faults that the larger machines showed
 
 - An import of 40M accounts filled 24 GB of disk. Runs were partitioned only from 50,000 accounts on,
