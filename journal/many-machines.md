@@ -136,3 +136,63 @@ Nothing is known of how it went.
 The mistake was to plan a single collection, at the end and by hand. The waits and the collections belong in
 the same script as the launch, with partial histories collected every few minutes. A rehearsal on 260 machines
 was also lost, to a launch script that passed `--warm-up` twice and had not been tried on a few machines first.
+
+## The run on 400 machines
+
+The remaining machine time allowed one run, on 400 machines and not 1,000. Its figures are in
+`docs/many-machines.md`. It is invalid, and was not repeated.
+
+A rehearsal of the launch script on five machines found that the replicas lacked `etcdctl`. Its second attempt
+kept all promises, but its 1,510 clients gave no presence sample at the full size's sampling rate. At 755 clients
+a machine it used under 20% of a core. In the full run, every machine got machine 0's time at a round trip of at most
+4 ms, and 299,245 clients were signed in after the warm-up of 240 s. The wiped leader served again 18 s after its
+restart.
+
+**The wrong guess was that the load would be the limit.** A client machine's own use in the measured period was 10
+to 46% of its core. What differed was the steal time in `/proc/stat`, sampled every 10 s:
+
+| Worst lag | Client machines | Mean steal time | Its worst 10 s | Own use |
+|---|---|---|---|---|
+| Up to 250 ms | 198 | 2% | 16% | 27% |
+| Up to 1 s | 122 | 6% | 44% | 28% |
+| Up to 3 s | 38 | 13% | 59% | 31% |
+| Up to 44.5 s | 38 | 30% | 66% | 33% |
+
+The last three columns are medians over the machines. One replica lost 33% of its time too. One client machine
+with a mean of only 2% stalled for 17 s and for 23 s, and had a part in 9 of the 18 dropped calls. Only 0.38% of all
+actions were late, which is within the checker's limit of 1%; the worst lag is what invalidates the run. A check
+60 s into the warm-up had shown a few machines above 80%, steal time included, but 99% of the clients attached,
+so the run went on. Next time, measure the steal time under load first and replace the worst tenth of the machines.
+
+**Failed calls.** A separate script recomputed the metric from the history, and found 498 failures in 60,487 calls.
+It grouped them by the machines of both ends, their primary supernodes and their relays. A shard reports its lag
+every 10 s, so "at the time" is that coarse.
+
+| Those machines at the time | Calls | Failed |
+|---|---|---|
+| One lagged by 250 ms or more | 17,207 | 498 |
+| None did, but one had 25% steal time or more | 9,291 | 0 |
+| None did, but one is the machine without a history | 137 | 0 |
+| All others | 33,852 | 0 |
+
+Of the failures, 194 had no ring, 88 a late ring, 81 a permit that expired during the ring, and 135 late or no audio.
+This is a correlation, and it does not excuse the product: a client stays with a supernode that is slow but answers,
+and real users' machines can be slow too. Whether leaving such a supernode would have saved calls was not tested.
+
+**Dropped calls and deadlines.** Each of the 18 dropped calls had an end or a relay on one of four machines, during
+a stall of 16 to 45 s. Of 37 late sign-in attempts and 121 late dial replies, 152 were on a machine that lagged by
+500 ms or more at the time. The other 6 were in the warm-up, whose lag is not recorded, on machines with 48 to 70%
+steal time.
+
+**The lost machine** still served as a primary supernode in the drain, and was gone before the collection. The
+advice above, to collect partial histories during the run, had not been followed; it would have kept this machine's
+measured period. Its 830 devices are a function of the seed, so its users could be listed:
+
+| Promise | Violations | Finding |
+|---|---|---|
+| `single_session` | 7 devices superseded without a newer login | The machine had exactly 7 second devices, of exactly these users. |
+| `no_stale_ring` | 279 successful dials without a ring | All 279 callees had a device there. |
+| `presence_lag` | 77 | With the pairs that watch those users removed from the history, `check` finds none in 50,965 samples. |
+
+**Open: the checker lists these as violations.** It relaxes the promises for a history that ends early, but not for
+one that is missing altogether. The verdict, invalid, is right either way.
