@@ -176,10 +176,18 @@ every 10 s, so "at the time" is that coarse.
 | All others | 33,852 | 0 |
 
 Of the failures, 194 had no ring, 88 a late ring, 81 a permit that expired during the ring, and 135 late or no audio.
-This is a correlation, and it does not excuse the product: a client stays with a supernode that is slow but answers,
-and real users' machines can be slow too. Whether leaving such a supernode would have saved calls was not tested.
+We suspected that clients stay with a supernode that is slow but answers. Splitting the first row shows no such failure:
 
-**Dropped calls and deadlines.** Each of the 18 dropped calls had an end or a relay on one of four machines, during
+| Lagging by 250 ms or more at the time | Calls | Failed |
+|---|---|---|
+| The caller's or callee's machine, by 1 s or more | 2,613 | 491 |
+| The same, by less | 6,714 | 7 |
+| Only a primary supernode's | 7,854 | 0 |
+| Only a relay's | 26 | 0 |
+
+So the standbys covered for slow supernodes, and calls failed only where an end's own machine was slow.
+
+**Dropped calls and deadlines.** Each of the 18 dropped calls had an end on one of four machines, during
 a stall of 16 to 45 s. Of 37 late sign-in attempts and 121 late dial replies, 152 were on a machine that lagged by
 500 ms or more at the time. The other 6 were in the warm-up, whose lag is not recorded, on machines with 48 to 70%
 steal time.
@@ -194,5 +202,6 @@ measured period. Its 830 devices are a function of the seed, so its users could 
 | `no_stale_ring` | 279 successful dials without a ring | All 279 callees had a device there. |
 | `presence_lag` | 77 | With the pairs that watch those users removed from the history, `check` finds none in 50,965 samples. |
 
-**Open: the checker lists these as violations.** It relaxes the promises for a history that ends early, but not for
-one that is missing altogether. The verdict, invalid, is right either way.
+The checker had relaxed the promises for a history that ends early, but not for one that is missing altogether. It now
+treats both alike: the first row is `unordered`, the second is gone, and the third is reported but not judged. The
+verdict is invalid either way.

@@ -39,7 +39,7 @@ VerdictRules::VerdictRules(const RunState& state, const HistoryHeader& header,
     : Analyzer(state),
       clients_(clients),
       host_count_(header.host_count),
-      recorded_host_count_(std::max<std::size_t>(header.merged_hosts.size(), 1)) {}
+      recorded_host_count_(header.get_recorded_host_count()) {}
 
 void VerdictRules::add_defect(const std::string& message) {
   if (++defect_count_ <= defect_messages_max) {

@@ -27,6 +27,10 @@ struct HostClock {
 
 /// The first line of a history file.
 struct HistoryHeader {
+  std::size_t get_recorded_host_count() const {
+    return merged_hosts.empty() ? 1 : merged_hosts.size();
+  }
+
   /// `storm`, `simulate` or `swarm`.
   std::string runner;
   /// Scenario::resolved_toml. A part may leave it empty if another part of the run has it.

@@ -87,6 +87,14 @@ TEST_F(SingleSession, SupersedingTheNewestLoginFails) {
   expect_violation("single_session", "no other device has a newer login");
 }
 
+TEST_F(SingleSession, NewerLoginMayBeOnAHostWithoutAHistory) {
+  add_record(20s, 1, record::Superseded{});
+  expect_violation("single_session", "no other device has a newer login");
+  header.host_count = 2;
+  expect_invalid("covers 1 of 2 hosts");
+  EXPECT_EQ(get_promise("single_session").violation_count, 0);
+}
+
 TEST_F(SingleSession, RefusingTheOwnersResumeFails) {
   add_restart(20s, 1);
   add_record(21s, 1, record::SignInRefused{ErrorCode::superseded, 1000});

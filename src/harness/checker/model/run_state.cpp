@@ -48,7 +48,8 @@ bool is_write(CommandKind kind) {
          kind == CommandKind::unblock_user;
 }
 
-RunState::RunState(const Scenario& scenario, const HistoryHeader& header) : scenario_(scenario) {
+RunState::RunState(const Scenario& scenario, const HistoryHeader& header)
+    : scenario_(scenario), has_lost_host_(header.get_recorded_host_count() < header.host_count) {
   for (const HostClock& clock : header.merged_hosts) {
     clock_error_bounds_[clock.host_index] = clock.error_bound;
   }

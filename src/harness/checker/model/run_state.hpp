@@ -79,7 +79,7 @@ class RunState {
 
   /// The most by which the recorded times of the two devices can disagree.
   Duration get_clock_error(const Device& first, const Device& second) const;
-  /// The end of a host's history is missing, so some effects may have no recorded cause.
+  /// A host's history, or its end, is missing, so some effects may have no recorded cause.
   bool has_lost_host() const { return has_lost_host_; }
 
   const std::set<std::pair<std::uint8_t, DirectoryFault>>& get_directory_faults() const {
@@ -124,7 +124,7 @@ class RunState {
   absl::flat_hash_map<DeviceIndex, AttachedClients> attached_clients_;
   std::set<std::pair<std::uint8_t, DirectoryFault>> directory_faults_;
   Duration directory_fault_changed_at_ = infinite_past;
-  bool has_lost_host_ = false;
+  bool has_lost_host_;
   std::vector<StatusChange> status_changes_;
 };
 
