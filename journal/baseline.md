@@ -74,3 +74,56 @@ All six runs passed, with no violation of the seven promises and no overload exi
 - Each commit was judged by its own checker.
 - `audio_gap_p99` has 33-47 samples a run, so it is each run's longest gap. Three runs cannot tell its
   increase, or that of the control traffic's peak, from noise.
+
+## Against `e705cea`, on the same storm and seed
+
+```sh
+time cedarline storm scenarios/sharp-storm.toml --seed 2 --warm-up 99s --out out
+```
+
+The two commits ran alternately, the baseline first, on a 32-core AMD EPYC virtual machine with 128 GiB that ran
+nothing else. Its host had other tenants. Each cell lists the three runs in order, and no run was discarded or
+repeated. All six passed, with no violation of the seven promises and no overload exit.
+
+| Figure | `9caa87c` | `e705cea` | Change of the median |
+|---|---|---|---|
+| Failed calls | 0 of 1,720; 0 of 1,716; 0 of 1,718 | 0 of 1,722; 0 of 1,720; **4 of 1,717** | |
+| Dropped calls | 0 of 6,027 in all | 0 of 6,023 in all | |
+| `time_to_callable_p50`, s | 0.72, 0.74, 0.73 | 0.61, 0.63, **0.82** | -14% |
+| `time_to_callable_p95`, s | 1.13, 1.10, 1.11 | 0.82, 0.83, **1.44** | -25% |
+| `time_to_callable_p99`, s | 1.25, 1.29, 1.22 | 0.99, 0.96, **1.73** | -21% |
+| `ring_latency_p50`, s | 0.54, 0.54, 0.55 | 0.53, 0.53, **0.63** | -3% |
+| `ring_latency_p99`, s | 0.96, 1.00, 1.00 | 0.91, 0.86, **1.56** | -9% |
+| `orphan_recovery_p99`, s | 1.11, 1.16, 1.08 | 1.01, 1.06, **1.60** | -4% |
+| `audio_gap_p99`, s | 0.39, 0.40, 0.74 | 0.40, 0.39, 0.77 | None |
+| `presence_lag_p99`, s | 17.5, 17.6, 17.8 | 15.8, 17.1, 17.2 | -3% |
+| `presence_lag_max`, s | 28.6, 33.4, 26.6 | 29.8, 26.8, 30.2 | +4%, within the baseline's range |
+| `directory_amplification` | 1.008, 1.007, 1.010 | 1.011, 1.015, 1.017 | +0.6% |
+| `supernode_load_mean` | 191, 190, 192 | 193, 192, 192 | None |
+| `supernode_control_kbps_mean` | 307, 311, 323 | 282, 278, 300 | -9% |
+| `supernode_control_kbps_max` | 1,332, 1,361, 1,385 | **1,847, 2,142, 1,872** | **+38%** |
+| `idle_client_kbps` | 0.36, 0.37, 0.39 | 0.34, 0.35, 0.38 | -8% |
+| The harness's worst lag, ms | 10, 11, 15 | 8, 10, **1,334** | |
+| Time that the virtual CPUs waited for the host, s | 38, 45, 25 | 20, 33, **2,367** | |
+| Wall time, s | 344, 344, 344 | 346, 346, 346 | None |
+| User and system CPU time, s | 936 + 925, 851 + 950, 845 + 916 | 682 + 418, 690 + 421, 620 + 734 | -38% |
+| CPU time of the whole machine, measured by its host, s | 2,413, 2,335, 2,285 | 1,361, 1,374, 1,441 | -41% |
+
+- **The last run misses the goal of 0.1% failed calls**, with 0.23%: two `permit_expired_while_ringing`, one
+  `late_audio` and one `no_audio`. The host withheld a fifth of the machine's CPU time during it. That is the
+  likely cause, but the history was not kept, so the calls were not matched to the stalls. The checker judged the run
+  valid. No run of the baseline met such a host.
+- **The peak of a supernode's control traffic has regressed.** It is above the baseline's range in all three runs,
+  as in two of the three of `0077c7f`. The cause was not investigated.
+- `audio_gap_p99` has 21-57 samples a run, so it is each run's longest gap.
+
+Each commit ran its own harness and checker. These differences bear on the table:
+
+| Difference in `e705cea` | Figures affected |
+|---|---|
+| A probe is matched to the device that asked for it, not to its user's current device. A probed start that nobody dials counts as never callable. | Time to callable and orphan recovery. The former has 658-661 samples in all six runs. |
+| The warm-up has a shaped start rate, and its starts end 25 s before the measured period instead of 45 s. | The state at the start: 106-108 supernodes against 105-110, and 20,000 clients signed in with both. |
+| Timers fall on ticks of half the least round trip, from 4 to 10 ms, instead of 4 ms. | Latencies and CPU time |
+| The harness is cheaper (swarm-cost.md). | CPU time. The product's share of the gain was not measured apart. |
+
+The checker's code for the other metrics is the same in both commits.

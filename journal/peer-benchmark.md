@@ -216,3 +216,39 @@ each path. The benchmark's code is the same in both. Figures are µs per operati
 By estimate, a direct call reaches the target only with two datagrams fewer. The callee would have to ring on
 the invite and the permit alone, with the directory's clock instead of the caller's first packet as the proof
 that the invite is fresh. That weakens the protection against replays, and was not built.
+
+## `632612f` against `e705cea`
+
+The commits ran `make bench BENCH_OPTIONS="--runs 1 --paths PATH"` for each path, alternately on one machine, three
+rounds each. The benchmark's code is the same in both, and no change between them aimed at the cost of these paths.
+No round was discarded or repeated. Figures are µs per operation.
+
+| Path | `632612f` | `e705cea` | Change of the median | Ratio to the peer, before and after (worst) |
+|---|---|---|---|---|
+| `resume` | 16.0, 17.5, 16.0 | 17.8, 16.9, 19.4 | **+11%** | 2.33 (2.07), 2.26 (**1.86**) |
+| Kamailio beside it | 37.3, 37.7, 36.3 | 36.2, 40.3, 45.4 | +8% | |
+| `password_sign_in` | 123, 138, 121 | 123, 125, 154 | None | 5.78 (5.13), 5.81 (4.66) |
+| Kamailio beside it | 712, 725, 707 | 725, 719, 857 | +2% | |
+| `call_setup` | 113, 111, 110 | 115, 115, 153 | +4% | 1.58 (1.50), **1.63 (1.19)** |
+| The same, relayed | 265, 265, 218 | 274, 271, 243 | +2% | 0.66, 0.69 |
+| The same, by a caller that has just started | 2,565, 2,220, 2,142 | 2,087, 2,236, 2,470 | None | |
+| Kamailio beside it | 175, 192, 169 | 182, 187, 215 | +7% | |
+| `relay` | 6.63, 7.01, 6.38 | 7.04, 6.76, 6.56 | None | 2.27 (2.02), 2.16 (1.95) |
+| coturn beside it | 15.6, 14.2, 15.0 | 13.7, 14.6, 21.3 | -3% | |
+| The bare echo loop | 5.84, 5.68, 5.51 | 5.77, 5.65, 5.52 | None | |
+| Overload: share granted | 69%, 71%, 59% | 60%, 71%, 61% | Within the old range | |
+| Time that the virtual CPUs waited for the host, s | 5, 1, 1 | 1, 3, **143** | | |
+
+- The host was contended in the last round, and Kamailio and coturn had their worst runs in it too. The worst
+  ratio divides the peer's best round by that one. Within that round, `resume` has 2.34 and `call_setup` 1.41.
+- Without that round, `resume` takes 16.9-17.8 µs against 16.0-17.5, and a direct call 115 against 110-113. Three
+  runs neither show nor rule out a regression of a few percent.
+- Both commits answered every overload request within 5 s. The worst p99 rose from 375 to 607 ms.
+
+| Median of `e705cea`, µs | Supernodes | Replicas | etcd | Left to the roofline | Left to the target |
+|---|---|---|---|---|---|
+| `resume` | | 15.6 | 2.2 | 7 | Met by 2.3 |
+| `password_sign_in` | | 111 | 14 | 66 | Met by 238 |
+| `call_setup` | 76 | 28 | 12 | 71 | **21** |
+| The same, relayed | 205 | 46 | 20 | 176 | |
+| `relay` | 6.76 | | | 1.1 | Met by 2.3 |
