@@ -30,7 +30,7 @@ A later run did: see "Open".
 | Recovery | All replicas serve after each fault, with no operator; each user signs in at the end | 24 users |
 | Interface | One reply within 5 s to each other request | 155,560 |
 
-It does not judge `storm_recovery`, presence or audio gaps during the faults, partitions, packet loss
+It does not judge presence or audio gaps during the faults, partitions, packet loss
 or a power loss that drops unsynced writes. The register rule is necessary for linearizability, not sufficient.
 
 ## The checker can fail
@@ -172,5 +172,24 @@ nothing. Presence, the supernode and most of the simulator were not read. It fou
 | If the kernel refused a new socket filter, the previous one stayed | It is now removed; no test provokes that refusal |
 | A test's exact drop count had become a lower bound | Exact again |
 | The log entry, store and device record changed with no migration | Accepted: no format is released |
-| The filter drops probes in a flood, so clients can move to TCP, which is throttled | Open |
-| A rejected probe over TCP closes its connection, with any pending reply | Open |
+| The filter drops probes in a flood, so clients can move to TCP, which is throttled | Fixed in d607eb1: the probe of UDP passes |
+| A rejected probe over TCP closes its connection, with any pending reply | Fixed in d607eb1 |
+
+## Review of presence, the simulator, slow replicas and the surge filter
+
+A model that wrote none of it read the presence, supernode and simulator changes from a8477fc to da5bd40,
+and every change of code from there to e705cea. It found no broken promise, and no loosened scenario or metric.
+
+| Finding | Result |
+|---|---|
+| The flood filter's detection window stayed open while no datagram was sampled. One shed sign-in, and the next backlog 10 minutes later, gave a service time of 9 minutes. Each rejected TCP connection then postponed accepts by 1 s instead of 1 ms, and the filter could close with no flood. | Fixed in e705cea: `PassShareControllerTest.EarlierBacklogDoesNotAffectTheNextOne` |
+| A link's initiator kept its choice of idle timeout across a new handshake, so the ends could use 90 s and 31 s. That cost a round trip, or a one-way message. | Fixed in 28990ba, without a test |
+| The audit did not judge `storm_recovery`, or presence after a crash. | It now ends with a storm: 30% of the signed-in devices and one supernode are killed. No broken build has been run against these rules. |
+| The gauge `serving` and the health endpoint report a lagging replica as serving while it redirects. | Open; the gauge `lagging` shows it |
+
+| Change | Judgement |
+|---|---|
+| `SignInFilterTest` expects a probe with a cookie to pass | The new rule, and as exact. The cookie is not verified, but any sender could already bypass the filter with a session request |
+| `SurgeIsFilteredBeforeAnythingIsShed`, new in d607eb1, checks goodput at 20 times the capacity since d341a3f, not at 8 | No test covers 8 times; 4, 20 and 100 are covered |
+| A member with 1,000 records or more finishes loading within 5% of its neighbors' count | It may report that 5% as missing, and watchers wait 25 s for them. The storms' presence lag is the check |
+| Simulated replicas pay no CPU time in the warm-up, and its start rate is ramped above 300,000 online | The measured period is unchanged. The simulator says nothing about a real warm-up |
