@@ -30,7 +30,7 @@ A later run did: see "Open".
 | Recovery | All replicas serve after each fault, with no operator; each user signs in at the end | 24 users |
 | Interface | One reply within 5 s to each other request | 155,560 |
 
-It does not judge presence or audio gaps during the faults, partitions, packet loss
+The audit does not judge presence or audio gaps during the faults, partitions, packet loss
 or a power loss that drops unsynced writes. The register rule is necessary for linearizability, not sufficient.
 
 ## The checker can fail
@@ -193,3 +193,24 @@ and every change of code from there to e705cea. It found no broken promise, and 
 | `SurgeIsFilteredBeforeAnythingIsShed`, new in d607eb1, checks goodput at 20 times the capacity since d341a3f, not at 8 | No test covers 8 times; 4, 20 and 100 are covered |
 | A member with 1,000 records or more finishes loading within 5% of its neighbors' count | It may report that 5% as missing, and watchers wait 25 s for them. The storms' presence lag is the check |
 | Simulated replicas pay no CPU time in the warm-up, and its start rate is ramped above 300,000 online | The measured period is unchanged. The simulator says nothing about a real warm-up |
+
+A second model read the one later change of code, c104b81, which exempts events that a missing history could
+explain. It cannot change a verdict, because the same condition makes the run invalid. In such a run it applies to all
+users, so zero violations of `single_session` or `no_stale_ring` there are weak evidence. Only the exemption of
+`single_session` has a test.
+
+## Repeat on the final code
+
+`tools/run_audit.py` (seed 1) and `--seed 5 --replicas 5` at d34c1c2, on an idle machine of 8 cores, summed. They
+ran 1,421 peer processes. Neither had a violation.
+
+| Promise | Checked |
+|---|---|
+| `durability` | 71,702 list entries, 2,143 profiles, 1,078 passwords |
+| `sign_in_deadline` | 1,306 replies, 1,248 refusals, 280 automatic retries |
+| `single_session` | 1,042 grants, 805 logins in order, 28,770 commands |
+| `no_stale_ring` | 412 rings, each with its end; 412 successful calls |
+| `call_continuity` | 4 cases of a relayed call that outlasts the faults |
+| `presence_lag` | 6 sweeps; the crashes and returns of 2 storms |
+| `storm_recovery` | 6 killed devices resume |
+| Interface | 280,477 other replies within 5 s |

@@ -76,15 +76,22 @@ the gap, and `RecoveryStopsAtAGapBetweenWalFiles` builds such files.
 
 ## On nine machines
 
-The emulation predicted a p99 under 100 ms at 200,000 resumes a second. Five real replicas did not reach it.
-The two rows are from different machines, not alternated, so they show neither a gain nor a regression.
+The emulation predicted a p99 under 100 ms at 200,000 resumes a second. Five real replicas did not reach it at first.
+The rows are from different machines, not alternated, so they prove neither a gain nor a regression.
 
 | Commit | Granted | p99, ms | Store at the end |
 |---|---|---|---|
 | 1294cf0 | 100%, 95.2%, 99.9% | 118, 390, 236 | 12.7 GiB |
 | 6558df0 | 49.3%, 94.6%, 100% | 2,474, 321, 111 | 7.2 GiB, with etcd's files |
+| d34c1c2 | 100%, 100%, 99.89% | 74, 77, 245 | The same |
 
-One replica stopped serving eight times to catch up with the log. By the middle of the second run its own entries
+At 6558df0, one replica stopped serving eight times to catch up with the log. By the middle of the second run its own entries
 had taken 502 ms on average to commit, against 27-64 ms on the others, and it admitted only
 18,570 sign-ins a second. Why it was slower was not found. Nor was it found why the first run lost half of the
 load, when that replica had only a fifth of it.
+
+At d34c1c2, a [lagging replica redirects its clients](directory-slow-replica.md), and we recorded the time that each
+host withheld. The third run had the same kind of replica: its host withheld 2.5 cores, and it stopped serving
+repeatedly. That cost 0.11% of the requests, all refused by that replica, and no other replica refused any.
+So withheld CPU time is the probable cause of the earlier runs too. The leader was on the least disturbed
+machine throughout, so these runs do not test its resignation.
