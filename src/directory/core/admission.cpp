@@ -13,11 +13,9 @@ static_assert(reserved_duration < burst_duration);
 /// How far the holders of slots, whose arrivals jitter, may run ahead of the rate.
 constexpr Duration overcommit_duration = 1s;
 
-/// The socket queue delays above which a sign-in is refused, without and with a slot. A later grant
-/// would not reach the client before it retransmits to another replica.
+/// As booked_queue_delay_max, for a sign-in without a slot.
 constexpr Duration unbooked_queue_delay_max = 100ms;
-constexpr Duration booked_queue_delay_max = 200ms;
-/// The same while the socket's filter drops nearly all of those retransmissions.
+/// For any sign-in while the socket's filter drops nearly all retransmissions.
 constexpr Duration filtered_queue_delay_max = 500ms;
 /// Above this delay, reading lists yields to permits and to booked sign-ins.
 constexpr Duration list_read_queue_delay_max = 200ms;
@@ -53,6 +51,9 @@ AdmissionDecision Admission::decide_admission(TimePoint now, const Policy& polic
   queue_delay_ = queue_delay;
   if (!policy.booked_retries) {
     return {tier_capacity_ == 0 || is_continuation ? Verdict::admit : Verdict::enqueue};
+  }
+  if (is_heavily_filtered) {
+    estimator_.confirm_flood(now);
   }
   estimator_.add_queue_delay(now, queue_delay_);
   RecentClient& client = recent_clients_[client_id % recent_client_count];
@@ -202,7 +203,8 @@ std::optional<Admission::Slot> Admission::verify_token(TimePoint now, std::uint6
   if (token.tag == 0 || token.tag != authority_.compute_token_tag(client_id, token.slot)) {
     return std::nullopt;
   }
-  const Slot slot{now + (Duration(token.slot / 2) - state_.get_log_time(now)), token.slot % 2 == 1};
+  const Slot slot{now + (Duration(token.slot / 2) - state_.get_log_time(now)),
+                  is_continuation_token(token)};
   return now <= slot.time + slot_lifetime ? std::optional(slot) : std::nullopt;
 }
 

@@ -10,6 +10,13 @@
 
 namespace cedarline::directory {
 
+/// The socket queue delay above which a sign-in with a slot is not admitted. A later grant would
+/// not reach the client before it retransmits to another replica.
+constexpr Duration booked_queue_delay_max = 200ms;
+
+/// Returns whether `token` claims to be for the second step of a password sign-in, unverified.
+inline bool is_continuation_token(const AdmissionToken& token) { return token.slot % 2 == 1; }
+
 struct AdmissionRequest {
   /// Equal in all transmissions and retries of one sign-in.
   std::uint64_t client_id = 0;

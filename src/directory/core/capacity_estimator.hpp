@@ -21,6 +21,8 @@ class CapacityEstimator {
   /// The same, while there was enough work for sign-ins to be the cause.
   bool is_flooded(TimePoint now) const { return now < flood_end_time_; }
   void add_work(double work) { work_ += work; }
+  /// Sign-ins are known to fill the queue, so even a low rate of work is the capacity.
+  void confirm_flood(TimePoint now) { confirmation_end_time_ = now + confirmation_duration; }
 
   void add_queue_delay(TimePoint now, Duration queue_delay) {
     min_queue_delay_ = std::min(min_queue_delay_, queue_delay);
@@ -34,12 +36,17 @@ class CapacityEstimator {
     if (min_queue_delay_ > queue_delay_target && queue_growth > -drain_rate_min) {
       saturation_end_time_ = now + saturation_hold_duration;
     }
+    const bool is_flood_confirmed = now < confirmation_end_time_;
+    const double rate_min = is_flood_confirmed ? confirmed_rate_min : unconfirmed_rate_min;
     if (min_queue_delay_ <= queue_delay_target) {
       const double factor =
           max_queue_delay_ <= idle_queue_delay_max ? idle_increase_factor : increase_factor;
       rate_ = std::min(std::max(rate_ * factor, recovery_factor * saturated_rate_), rate_max);
     } else if (work_rate > rate_min && queue_growth > -drain_rate_min) {
       flood_end_time_ = saturation_end_time_;
+      if (is_flood_confirmed) {
+        confirm_flood(now);
+      }
       const double service_rate = work_rate / (1 + queue_growth);
       saturated_rate_ =
           std::midpoint(saturated_rate_ > 0 ? saturated_rate_ : service_rate, service_rate);
@@ -71,13 +78,17 @@ class CapacityEstimator {
   static constexpr double drain_rate_min = 0.1;
   static constexpr double drain_rate_max = 0.5;
   /// Below this rate, sign-ins are not what fills the queue.
-  static constexpr double rate_min = 1000;
+  static constexpr double unconfirmed_rate_min = 1000;
+  static constexpr double confirmed_rate_min = 50;
+  /// Spans the longest back-off of a client.
+  static constexpr Duration confirmation_duration = 30s;
   static constexpr double rate_max = 500'000;
 
   double rate_ = rate_max;
   TimePoint window_start_;
   TimePoint saturation_end_time_ = TimePoint::min();
   TimePoint flood_end_time_ = TimePoint::min();
+  TimePoint confirmation_end_time_ = TimePoint::min();
   /// The rate of work while a queue persisted; 0 until one has.
   double saturated_rate_ = 0;
   double work_ = 0;

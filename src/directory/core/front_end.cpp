@@ -18,10 +18,22 @@ bool is_later_page(const proto::PageRequest& page) {
   return page.offset() > 0 || page.is_block_list();
 }
 
-/// A client whose probe with a cookie is dropped takes UDP for blocked.
-bool is_sheddable(const RequestEnvelope& request) {
-  return request.type != DatagramType::session_request && request.header.token.tag == 0 &&
-         (request.type != DatagramType::probe_request || request.header.cookie == 0);
+bool should_shed(const RequestEnvelope& request, Duration queue_delay, const FloodState& state) {
+  const AdmissionToken& token = request.header.token;
+  // A client whose probe with a cookie is dropped takes UDP for blocked.
+  if (request.type == DatagramType::session_request || is_continuation_token(token) ||
+      (request.type == DatagramType::probe_request && request.header.cookie != 0)) {
+    return false;
+  }
+  const bool has_slot = token.tag != 0;
+  if (state.is_socket_nearly_full && !has_slot) {
+    return true;
+  }
+  if (state.is_heavily_filtered) {
+    return queue_delay > filtered_queue_delay_max;
+  }
+  // Refusing a slot's holder books another slot, so a queue of them would never drain.
+  return queue_delay > (has_slot ? booked_queue_delay_max : refusal_queue_delay_max);
 }
 
 }  // namespace
@@ -55,8 +67,7 @@ void FrontEnd::handle_datagram(TimePoint now, const Endpoint& source, ByteView d
     transport_.send(source, encode_status_reply(*nonce, core_.get_status(now)));
     return;
   }
-  if (core_.proposer.is_full() ||
-      (policy_.booked_retries && socket_queue_delay_ > queue_delay_max)) {
+  if (core_.proposer.is_full()) {
     ++statistics_.expired_request_count;
     return;
   }
@@ -72,10 +83,12 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
     ++statistics_.drops.malformed;
     return;
   }
-  const Duration queue_delay_limit =
-      flood_state_.is_heavily_filtered ? filtered_queue_delay_max : refusal_queue_delay_max;
-  if ((socket_queue_delay_ > queue_delay_limit || flood_state_.is_socket_nearly_full) &&
-      is_sheddable(*envelope) &&
+  if (policy_.booked_retries && socket_queue_delay_ > queue_delay_max) {
+    shed_count_ += envelope->type != DatagramType::session_request ? 1 : 0;
+    ++statistics_.expired_request_count;
+    return;
+  }
+  if (should_shed(*envelope, socket_queue_delay_, flood_state_) &&
       core_.admission.try_shed_request(now, policy_, socket_queue_delay_)) {
     ++shed_count_;
     ++statistics_.expired_request_count;

@@ -34,7 +34,7 @@ class FrontEnd final : public Node {
 
   void set_queue_delay(Duration queue_delay) { socket_queue_delay_ = queue_delay; }
   void set_flood_state(const FloodState& state) { flood_state_ = state; }
-  /// Counts the sign-ins that were dropped because there was no time to refuse them.
+  /// Counts the sign-ins and probes that were dropped because there was no time to refuse them.
   std::uint64_t get_shed_count() const { return shed_count_; }
   const DirectoryStatistics& get_statistics() const { return statistics_; }
 

@@ -110,7 +110,9 @@ void PassShareController::record_datagram(TimePoint now, TimePoint arrival_time,
   }
   // Behind an older backlog, all are shed whatever their rate, but faster than they arrived.
   recent_work_ += work;
-  recent_duration_ += gap;
+  // The front end may have been idle until the arrival. Taking that for service time would make
+  // any trickle look like a full load, and so keep the filter closed.
+  recent_duration_ += std::min(gap, now - arrival_time);
   if (recent_duration_ > service_history_duration) {
     recent_work_ /= 2;
     recent_duration_ /= 2;

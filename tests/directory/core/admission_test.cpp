@@ -149,6 +149,30 @@ TEST_F(AdmissionTest, FloodedReplicaDropsOnlyTheSignInsThatAreTooOldToRefuse) {
   EXPECT_EQ(count_drops(200ms), 2000);
 }
 
+TEST_F(AdmissionTest, FloodedReplicaDropsTheHoldersOfSlotsThatAreTooOldToGrant) {
+  cluster.set_sign_in_capacity(0);
+  network.filter = [](const Packet& /*packet*/) { return false; };
+  directory::Directory& replica = *cluster.replicas[0].directory;
+  const auto count_drops = [&](Duration queue_delay, const directory::AdmissionToken& token) {
+    const auto previous_count = replica.get_statistics().expired_request_count;
+    wire::Writer request = directory::encode_request(
+        cluster.suite, {directory::DatagramType::password_request, directory::ExchangeId{}},
+        {.token = token}, {});
+    request.pad_to(directory::envelope_size_max);
+    replica.set_queue_delay(queue_delay);
+    for (int count = 0; count < 4000; ++count) {
+      replica.handle_datagram(network.now, {}, request.get_view());
+      network.run_for(100us);
+    }
+    return replica.get_statistics().expired_request_count - previous_count;
+  };
+  constexpr directory::AdmissionToken slot_token{.slot = 2, .tag = 1};
+  constexpr directory::AdmissionToken continuation_token{.slot = 3, .tag = 1};
+  EXPECT_EQ(count_drops(190ms, slot_token), 0);
+  EXPECT_EQ(count_drops(210ms, slot_token), 4000);
+  EXPECT_EQ(count_drops(210ms, continuation_token), 0);
+}
+
 TEST_F(AdmissionTest, QueueOfListReadsDoesNotLowerTheSignInRateBelowTheirWork) {
   cluster.set_sign_in_capacity(0);
   std::vector<Packet> packets;

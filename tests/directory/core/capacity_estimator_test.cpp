@@ -70,6 +70,28 @@ TEST(CapacityEstimatorTest, PauseUnderLightLoadDoesNotLowerTheRate) {
   EXPECT_EQ(estimator.get_rate(), initial_rate);
 }
 
+TEST(CapacityEstimatorTest, ConfirmedFloodFindsALowCapacityForAsLongAsItLasts) {
+  constexpr double capacity = 400;
+  CapacityEstimator estimator;
+  TimePoint now;
+  const auto run_for = [&](Duration duration, Duration queue_delay) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += 10ms) {
+      estimator.add_queue_delay(now, queue_delay);
+      estimator.add_work(capacity / 100);
+    }
+  };
+  estimator.confirm_flood(now);
+  run_for(2min, 300ms);
+  EXPECT_TRUE(estimator.is_flooded(now));
+  EXPECT_NEAR(estimator.get_booking_rate(), capacity, capacity / 10);
+
+  run_for(1min, 0ms);
+  const double recovered_rate = estimator.get_rate();
+  run_for(2s, 1s);
+  EXPECT_FALSE(estimator.is_flooded(now));
+  EXPECT_EQ(estimator.get_rate(), recovered_rate);
+}
+
 TEST(CapacityEstimatorTest, OnlyAQueueThatDoesNotDrainMeansSaturation) {
   CapacityEstimator estimator;
   TimePoint now{1s};

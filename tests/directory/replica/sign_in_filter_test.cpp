@@ -161,6 +161,18 @@ TEST_F(PassShareControllerTest, FilterOpensAfterItsFirstSampleIfTheSurgeHasEnded
   EXPECT_EQ(controller.get_pass_share(), 1);
 }
 
+TEST_F(PassShareControllerTest, FilterOpensUnderATrickleThatLeavesTheFrontEndIdle) {
+  offer_load(100, 2s);
+  ASSERT_TRUE(controller.is_heavily_filtered());
+  // These are too frequent for relax_filter, and each is read at once.
+  for (const TimePoint end_time = now + 10s; now < end_time;) {
+    now += 150ms;
+    controller.relax_filter(now);
+    controller.record_datagram(now, now - 20us, false);
+  }
+  EXPECT_EQ(controller.get_pass_share(), 1);
+}
+
 TEST_F(PassShareControllerTest, SingleStallIsNoSurge) {
   offer_load(1, 20ms);
   idle_time = now + 400ms;
