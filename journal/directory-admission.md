@@ -111,6 +111,49 @@ delay permits by as much. Not built: a second, short socket for new sign-ins, wh
 core took a loss of CPU time for a surge, stayed filtered by its own retransmissions and left 1% unanswered. With a
 threshold of six, no hysteresis and a check by the first sample, five runs answered everything.
 
+## Four states of zero goodput
+
+The first complete run of the exact throttle, at its default of 2% of a core (984 resumes a second), never ended: after
+8 minutes the replica had granted about 6,000 of 49,000 clients and dropped 2.3 million requests. The earlier runs had
+read counters for a few seconds only. A temporary log of the pass share, the queue delay and the requests of each kind
+in each second showed four states that sustain themselves.
+
+| | State | Fix |
+|---|---|---|
+| A | The estimator ignored a queue at under 1,000 units a second, so the replica was never "flooded", shed nothing and booked slots faster than it could refuse | A heavy filter confirms the flood, and lowers that floor to 50 |
+| B | Requests older than 2 s were dropped but not counted as shed. The filter took them for answers and opened, and their TCP connections stayed: about 7,000 requests a second came over TCP | They count as shed, except session requests |
+| C | The filter measured its service time as the gap between datagrams, idle time included. At the least share, 4 datagrams a second looked like a full load, and **an idle replica granted 4 a second for minutes** | Only the time for which the next datagram had waited counts |
+| D | A slot's holder was refused above 200 ms and booked again. Behind a queue of seconds it sent up to eight copies, each refused, which kept the queue | It is dropped above 200 ms, so whatever is read can be granted |
+
+Runs on two machines, not alternated; the hosts withheld up to 0.6 core on average. A run is stuck if it granted next to
+nothing for over a minute and had not ended at its time limit.
+
+| Fixes | Runs that ended | Stuck | In which state |
+|---|---|---|---|
+| None | 0 | 2 | A and B |
+| B | 0 | 1 | A and D |
+| A | 1 | 1 | Probably C, by its counters |
+| A, B | 2 | 2 | C |
+| A, C | 5 | 1 | B |
+| A, B, C | 4 | 1 | D, by its counters |
+| All (5d0f10b) | 6 | 0 | |
+
+Six runs do not exclude a rarer state. The goodput of the first 5 s varied from 3% to 86% across these runs, with no
+trend, so the fixes gain recovery and not goodput. At 5% of a core, A alone gave 89%, 76% and 75%, and all four 76%, 85%
+and 90%. With B alone at 5%, a further slowdown to 1% for 5 s ended by itself. By reading, C does not need a slow
+replica, only a flood that takes the share to its minimum and then recedes.
+
+Two wrong guesses: that B was the whole cause, and after one good run, that A was. Lowering the floor always was
+rejected, because a log without a quorum would then space slots 20 ms apart.
+
+**The price.** Alternating d34c1c2 and 5d0f10b, a resume took 17.1, 17.7 and 17.3 µs against 16.8, 18.1 and 14.3.
+At 72,000 a second on one core both answered everything, and granted 58%, 42% and 92% against 41%, 61% and 75%. A model
+that did not write the change found three side effects by reading, none tested or fixed:
+
+- After a pause of over 2 s, a sign-in over TCP that is read during the UDP backlog loses its connection.
+- That backlog can start the filter, at a share of 1/4, for a moment.
+- A false surge confirms a flood too, so a log that is slow at that time lowers the rate below 1,000 until it recovers.
+
 ## Refusals on a half-idle replica
 
 One benchmark run refused 9.2% of its password sign-ins at about 60% CPU use. A short loss of CPU time gives that
