@@ -77,3 +77,22 @@ third replica changed its offer, and so left the plan, before the source had see
 replica watched only the source, which still held the plan. The first fix made it give up when the source
 had not started and the plan was no longer unanimous; [recovery-liveness.md](recovery-liveness.md) has the
 rule that replaced it. The spin model found neither this hang nor the previous one, and neither lost data.
+
+## A table file that RocksDB skipped
+
+An audit run at 5d0f10b overwrote 7 bytes in the first block of one table file. The replica then exited with "the
+sequence of session records in the store is malformed", instead of replacing its store. There were two faults.
+
+- That check threw the error for bad input. A malformed stored value now means a corrupt store.
+- The scan had returned a gap and no error. This matches RocksDB's
+  [pull request 11782](https://github.com/facebook/rocksdb/pull/11782), which Debian's 7.8.3 predates: a scan or
+  compaction can ignore an error at the start of a file. Skipping the queue's last file could have passed the check and
+  loaded old sessions, until the background verification found the damage.
+
+Our first guess, that the two column families had recovered to different points, was wrong: a second start with the
+same disk named the block. The store now opens with compactions off and reads each table file's first block. That
+disk is then reported corrupt before anything is loaded. Verifying whole files first was rejected, because it reads
+20 GiB before each start. The check's time was not measured at that size.
+
+**Left.** A first block that is damaged while the replica runs can still be dropped by a compaction, on that replica,
+with no error. A RocksDB with that fix would close this.

@@ -8,6 +8,7 @@
 #include <fmt/core.h>
 
 #include "base/result.hpp"
+#include "directory/core/corrupt_store_error.hpp"
 #include "directory/core/storage.hpp"
 #include "wire/codec.hpp"
 
@@ -50,7 +51,7 @@ inline wire::Reader open_versioned_value(ByteView value, std::string_view descri
 
 inline void check_stored_value(bool is_well_formed, std::string_view description) {
   if (!is_well_formed) {
-    throw InputError(fmt::format("{} in the store is malformed", description));
+    throw CorruptStoreError(fmt::format("{} in the store is malformed", description));
   }
 }
 

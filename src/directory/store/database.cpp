@@ -1,10 +1,13 @@
 #include "directory/store/database.hpp"
 
+#include <utility>
+
 #include <fmt/format.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/rate_limiter.h>
 #include <rocksdb/sst_file_manager.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 
 #include "base/result.hpp"
@@ -80,6 +83,20 @@ rocksdb::ColumnFamilyOptions make_queue_options() {
   return options;
 }
 
+// RocksDB 7.8's scans and compactions can skip a table file whose first block is damaged, and
+// report no error (journal/recovery.md).
+void verify_first_blocks(rocksdb::DB& instance) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  instance.GetLiveFilesMetaData(&files);
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    rocksdb::SstFileReader reader(instance.GetOptions());
+    check_status(reader.Open(file.db_path + file.name));
+    const std::unique_ptr<rocksdb::Iterator> iterator(reader.NewIterator({}));
+    iterator->SeekToFirst();
+    check_status(iterator->status());
+  }
+}
+
 }  // namespace
 
 void check_status(const rocksdb::Status& status) {
@@ -125,16 +142,24 @@ std::unique_ptr<Database> open_database(const std::filesystem::path& directory,
   auto database = std::make_unique<Database>();
   database->wal_filter = std::make_unique<WalGapFilter>();
   options.wal_filter = database->wal_filter.get();
+  const bool should_compact = !std::exchange(options.disable_auto_compactions, true);
+  rocksdb::ColumnFamilyOptions queue_options = make_queue_options();
+  queue_options.disable_auto_compactions = true;
   rocksdb::DB* instance = nullptr;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   check_status(rocksdb::DB::Open(
       options, directory,
-      {{rocksdb::kDefaultColumnFamilyName, options}, {queue_family_name, make_queue_options()}},
-      &families, &instance));
+      {{rocksdb::kDefaultColumnFamilyName, options}, {queue_family_name, queue_options}}, &families,
+      &instance));
   // The instance has its own handle of the default family.
   delete families[0];
   database->instance.reset(instance);
   database->queue.reset(families[1]);
+  verify_first_blocks(*instance);
+  check_status(instance->EnableAutoCompaction({database->queue.get()}));
+  if (should_compact) {
+    check_status(instance->EnableAutoCompaction({instance->DefaultColumnFamily()}));
+  }
   return database;
 }
 

@@ -7,6 +7,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "directory/core/corrupt_store_error.hpp"
 #include "directory/core/storage.hpp"
 #include "directory/recovery/status.pb.h"
 
@@ -17,12 +18,6 @@ class WriteBatch;
 namespace cedarline::directory {
 
 struct Database;
-
-/// The store's files are damaged. Any other failure, such as a full disk, is a std::runtime_error.
-class CorruptStoreError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
 
 /// The KeyValueStore of a replica process. Keys are not empty. A commit survives the death of the
 /// process, and a power loss once sync_position has returned it. After an exception, reopen it.

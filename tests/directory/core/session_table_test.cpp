@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "directory/core/corrupt_store_error.hpp"
 #include "support/memory_key_value_store.hpp"
 
 namespace cedarline::directory {
@@ -35,6 +36,18 @@ TEST(SessionTableTest, StoreHoldsTheWholeTableAtEveryRevisionInBoundedSpace) {
     }
     ASSERT_LT(stored_size, 5 * user_count * sizeof(SessionRow));
   }
+}
+
+TEST(SessionTableTest, MissingRecordMeansACorruptStore) {
+  test::MemoryKeyValueStore store;
+  SessionTable table(store);
+  for (std::uint32_t epoch = 1; epoch <= 3; ++epoch) {
+    table.put_row({.user = UserId{epoch}, .epoch = epoch});
+    table.persist_changes();
+  }
+  ASSERT_EQ(store.values.size(), 3);
+  store.values.erase(std::next(store.values.begin()));
+  EXPECT_THROW(SessionTable{store}, CorruptStoreError);
 }
 
 }  // namespace

@@ -175,6 +175,24 @@ TEST_F(RocksStoreTest, RecoveryStopsAtAGapBetweenWalFiles) {
   }
 }
 
+TEST_F(RocksStoreTest, DamagedFirstBlockOfALaterTableFileIsFoundOnOpening) {
+  {
+    RocksStore store(path);
+    fill_queue(store);
+  }
+  std::size_t damaged_count = 0;
+  for (const auto& file : list_files(".sst")) {
+    std::string contents = runtime::read_file(file).value_or("");
+    if (const auto offset = contents.find("value-q3"); offset != std::string::npos) {
+      contents[offset] = 'V';
+      runtime::write_file_atomically(file, contents);
+      ++damaged_count;
+    }
+  }
+  ASSERT_EQ(damaged_count, 1);
+  EXPECT_THROW(RocksStore{path}, CorruptStoreError);
+}
+
 TEST_F(RocksStoreTest, DetectsACorruptValue) {
   for (const auto& entry : std::filesystem::directory_iterator(path)) {
     std::string contents = runtime::read_file(entry).value_or("");
