@@ -199,18 +199,25 @@ explain. It cannot change a verdict, because the same condition makes the run in
 users, so zero violations of `single_session` or `no_stale_ring` there are weak evidence. Only the exemption of
 `single_session` has a test.
 
-## Repeat on the final code
+## Repeats on the final code
 
-`tools/run_audit.py` (seed 1) and `--seed 5 --replicas 5` at d34c1c2, on an idle machine of 8 cores, summed. They
-ran 1,421 peer processes. Neither had a violation.
+`tools/run_audit.py` (seed 1) and `--seed 5 --replicas 5`, on a machine of 8 cores:
+
+| Commit | Result |
+|---|---|
+| d34c1c2 | No violation |
+| 5d0f10b | Seed 1 had none. In seed 5, **a replica with a damaged table file exited instead of rebuilding itself** ([recovery.md](recovery.md#a-table-file-that-rocksdb-skipped)); no answer was wrong |
+| 00e13da, which fixes that | No violation. A seed does not fix which file is damaged, so the fix was also checked on the saved disk |
+
+The last two runs, summed, had 1,388 peer processes. A second model has not read 00e13da.
 
 | Promise | Checked |
 |---|---|
-| `durability` | 71,702 list entries, 2,143 profiles, 1,078 passwords |
-| `sign_in_deadline` | 1,306 replies, 1,248 refusals, 280 automatic retries |
-| `single_session` | 1,042 grants, 805 logins in order, 28,770 commands |
-| `no_stale_ring` | 412 rings, each with its end; 412 successful calls |
+| `durability` | 95,457 list entries, 2,193 profiles, 1,087 passwords |
+| `sign_in_deadline` | 1,327 replies, 1,187 refusals, 270 automatic retries |
+| `single_session` | 1,086 grants, 825 logins in order, 29,455 commands |
+| `no_stale_ring` | 460 rings, each with its end; 460 successful calls |
 | `call_continuity` | 4 cases of a relayed call that outlasts the faults |
 | `presence_lag` | 6 sweeps; the crashes and returns of 2 storms |
 | `storm_recovery` | 6 killed devices resume |
-| Interface | 280,477 other replies within 5 s |
+| Interface | 275,929 other replies within 5 s |

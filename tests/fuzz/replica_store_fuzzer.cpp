@@ -1,4 +1,5 @@
-// The input is the values of a replica's store, as from a backup. They load, or are an InputError.
+// The input is the values of a replica's store, as from a backup. They load, or are refused as
+// corrupt or of an unknown format.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "directory/core/replicated_state.hpp"
@@ -24,5 +25,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   state.get_pool().sample_supernodes(random);
   return 0;
 } catch (const cedarline::InputError&) {
+  return 0;
+} catch (const cedarline::directory::CorruptStoreError&) {
   return 0;
 }
