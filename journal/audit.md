@@ -221,3 +221,8 @@ The last two runs, summed, had 1,388 peer processes. A second model has not read
 | `presence_lag` | 6 sweeps; the crashes and returns of 2 storms |
 | `storm_recovery` | 6 killed devices resume |
 | Interface | 275,929 other replies within 5 s |
+
+**Open.** At 00e13da, `test_two_instances_get_correct_answers_while_the_leader_is_killed[4]` failed once, with three
+tests on 8 cores: an operation had no answer within 5 s. The replicas' logs show an ordinary election, and the kind of
+operation was not recorded. It then passed 21 times on that commit and 21 times on d34c1c2, so the cause is unknown. The
+assertion now prints the counts.

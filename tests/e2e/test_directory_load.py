@@ -59,7 +59,9 @@ def test_two_instances_get_correct_answers_while_the_leader_is_killed(
     for generator in generators:
         events = generator.read_events()
         assert generator.process.returncode == 0
-        assert all(events["measured"][kind]["answered_within_5s"] == 1 for kind in KINDS)
+        for kind in KINDS:
+            counts = events["measured"][kind]
+            assert counts["answered_within_5s"] == 1, (kind, counts)
         assert events["read_back"]["list_read"]["succeeded"] > 0
         assert events["interval"]["start_s"] == 1
 
