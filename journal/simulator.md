@@ -231,3 +231,33 @@ showed differences of 0.3% or less over a few thousand windows, and at most 1.1%
 At 8 million on 12 threads, the import and the creation of the hosts took 500 CPU seconds and 10.7 GiB, of which the
 hosts have 5.5 GiB. The freed lists stay resident, and later allocations reuse them. In the first 45 simulated
 seconds the slowest shard took half of the wall time, so 32 threads are not all busy there.
+
+## The run of 8 million
+
+At d34c1c2, on 32 threads, the whole of `patch-morning` took 35.3 billion events, 273,200 CPU seconds and 9,589 s, of
+which the warm-up of 400 s took 2,000. The estimate had been 200,000 CPU seconds: an event took 7.7 µs, not 5.3. A
+simulated second took 3.4 to 6.5 s, varying with the host's other load, and a few compilations ran beside it. The threads were
+busy 90% of the time, and the time between windows was 42 s, so more parallelism cannot give the hour; that needs events
+of 3 µs. Memory was 107 GiB after the warm-up and 115 at the end.
+
+It broke `presence_lag`, which no smaller run of this scenario has done. No history was written, and no cause has been
+looked for yet. An untested guess is the size of an index group, about 80 members here, which a smaller run could
+imitate with a lower limit on the number of groups. The violations, each with its time in seconds and its watcher:
+
+```
+260 20512252 user 1048807 was away from 175.280 s (set_presence), which was shown or outdated 84.4 s later
+427 3934146 user 5101541 was offline from 270.248 s (false_display), which was shown or outdated 156.7 s later
+585 30181660 user 4970633 was away from 503.208 s (set_presence), which was shown or outdated 82.0 s later
+828 15532678 user 2367811 was away from 651.732 s (set_presence), which was shown or outdated 176.2 s later
+828 22303091 user 2332733 was offline from 734.026 s (went_offline), which was shown or outdated 94.2 s later
+914 11409665 user 11996302 was away from 836.203 s (set_presence), which was shown or outdated 78.1 s later
+949 35811651 user 19225876 was online from 853.541 s (came_online), which was shown or outdated 95.9 s later
+1112 8368119 user 19159504 was offline from 1017.813 s (went_offline), which was shown or outdated 94.6 s later
+1225 34128853 user 19320564 was offline from 1146.297 s (went_offline), which was shown or outdated 78.3 s later
+1240 4733646 user 39550 was online from 1150.044 s (came_online), which was shown or outdated 89.6 s later
+1362 39911669 user 26921600 was online from 1300.332 s (set_presence), which was shown or outdated 62.0 s later
+1415 2870596 user 15013160 was online from 1339.121 s (set_presence), which was shown or outdated 75.5 s later
+1425 10040724 user 39523477 was away from 1347.421 s (set_presence), which was shown or outdated 77.2 s later
+1431 34128853 user 19320564 was busy from 1301.361 s (came_online), which was shown or outdated 130.1 s later
+1680 15218059 user 4283784 was online from 1503.096 s (came_online), which was still not shown 176.9 s later
+```
