@@ -272,7 +272,7 @@ void Connections::handle_cookie(TimePoint now, const Endpoint& source, Link& lin
   }
   // The first exchange over TCP includes the connection's own handshake.
   if (link.hello_count == 1 && source.protocol == Protocol::udp) {
-    link.rtt.add_sample(now - link.initiator.send_time);
+    add_rtt_sample(link, now - link.initiator.send_time);
   }
   link.remote = source;
   link.state = Link::State::opening;

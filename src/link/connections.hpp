@@ -60,6 +60,16 @@ class Connections {
 
   ProtocolSelector& get_protocol_selector() { return protocol_selector_; }
 
+  RttEstimator& get_typical_rtt() { return typical_rtt_; }
+  /// `link` may be null.
+  const RttEstimator& get_rtt_estimator(const Link* link) const {
+    return link != nullptr && link->rtt.has_sample() ? link->rtt : typical_rtt_;
+  }
+  void add_rtt_sample(Link& link, Duration rtt) {
+    link.rtt.add_sample(rtt);
+    typical_rtt_.add_sample(rtt);
+  }
+
   /// Returns whether send_frame may be called. If not, advances the handshake.
   bool prepare_to_send(TimePoint now, Link& link);
   void send_frame(TimePoint now, Link& link, ByteView frame,
@@ -119,6 +129,7 @@ class Connections {
   LinkSet links_;
   Lazy<ResponderState> responder_;
   TimePoint next_sweep_time_;
+  RttEstimator typical_rtt_;
   ProtocolSelector protocol_selector_;
 };
 

@@ -158,9 +158,9 @@ void LinkTable::handle_response(TimePoint now, Link& link, const RequestHandle& 
   }
   const Transmission& transmission = *entry->second;
   if (request.attempt == 1) {
-    link.rtt.add_sample(now - transmission.first_send_time);
+    connections_.add_rtt_sample(link, now - transmission.first_send_time);
   } else if (request.attempt > 1 && request.attempt == transmission.attempt) {
-    link.rtt.add_sample(now - transmission.last_send_time);
+    connections_.add_rtt_sample(link, now - transmission.last_send_time);
   }
   if (const ResponseCallback callback = finish_transmission(request.request_id)) {
     callback(now, payload);

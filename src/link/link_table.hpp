@@ -31,6 +31,10 @@ class LinkTable final : public Node, private Connections::Owner {
   /// Returns whether this peer has initiated a link to `address` that has not yet expired.
   bool has_link_to(const Address& address) const { return connections_.has_link_to(address); }
 
+  /// Returns the estimator over all of this peer's paths, which stands in for that of a path with
+  /// no sample. Components that measure round trips outside links add their samples to it.
+  RttEstimator& get_typical_rtt() { return connections_.get_typical_rtt(); }
+
   ProtocolSelector& get_protocol_selector() { return connections_.get_protocol_selector(); }
   Protocol get_preferred_protocol() { return get_protocol_selector().get_preferred_protocol(); }
 

@@ -81,9 +81,8 @@ TimePoint Port::get_send_time(LinkId link) const {
   return state != nullptr && state->is_initiator ? state->initiator.send_time : TimePoint::min();
 }
 
-Duration Port::get_rtt(LinkId link) const {
-  const Link* state = table_.connections_.find_link(link);
-  return (state != nullptr ? state->rtt : RttEstimator{}).get_rtt();
+const RttEstimator& Port::get_rtt_estimator(LinkId link) const {
+  return table_.connections_.get_rtt_estimator(table_.connections_.find_link(link));
 }
 
 }  // namespace cedarline::link

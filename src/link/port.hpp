@@ -15,6 +15,7 @@
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
 #include "base/node.hpp"
+#include "base/rtt_estimator.hpp"
 #include "base/time.hpp"
 
 namespace cedarline::link {
@@ -112,8 +113,9 @@ class Port {
 
   void send_response(TimePoint now, const RequestHandle& request, ByteView payload);
 
-  /// Returns the smoothed round-trip time, or a conservative default before the first sample.
-  Duration get_rtt(LinkId link) const;
+  /// Returns the estimator of `link`, or LinkTable::get_typical_rtt before its first sample.
+  const RttEstimator& get_rtt_estimator(LinkId link) const;
+  Duration get_rtt(LinkId link) const { return get_rtt_estimator(link).get_rtt(); }
 
   /// Returns when any component last sent on `link`, or TimePoint::min() if it has expired or was
   /// not initiated by this peer.

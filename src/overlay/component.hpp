@@ -62,6 +62,9 @@ struct Context : Environment {
   /// While a command is being started, how long it has already waited; otherwise 0.
   Duration command_queue_delay{};
 
+  /// Returns the rate at which this peer may send now. It changes, so read it at each use.
+  std::uint32_t get_uplink_kbps() const { return config.supernode.uplink_kbps; }
+
   TimePoint get_command_deadline(TimePoint now) const {
     return now - command_queue_delay + command_timeout;
   }
