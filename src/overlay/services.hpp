@@ -16,6 +16,8 @@ using Callback = std::function<void(TimePoint now, Result<Value> result)>;
 struct Location {
   Epoch epoch{};
   AddressList supernodes;  ///< Empty when the user is not known to be attached.
+  /// Only in a location hint: the directory's log time when it answered.
+  Duration log_time{};
 };
 
 /// A random sample of the peers that report to one replica.
@@ -82,6 +84,8 @@ struct ListChangeResult {
 struct RingPermit {
   /// permit_lifetime after the request was first sent. It may already have passed.
   TimePoint expiry;
+  /// The directory's log time when it granted the permit.
+  Duration log_time{};
 };
 
 /// The directory, as the signed-in session sees it. Requests are retransmitted and fail over
@@ -147,6 +151,10 @@ class LocationService {
   /// Asks the presence index where `user`, who need not be a contact, is attached. The answer is
   /// only a routing hint. Fails quickly when this peer has no attachment.
   virtual void find_user(TimePoint now, UserId user, Callback<Location> callback) = 0;
+
+  /// Returns the attachments in the last presence record of `user` that this peer has verified, or
+  /// none. They may be stale.
+  virtual AddressList get_cached_attachments(UserId /*user*/) const { return {}; }
 
   /// While set, the other party's new sessions are broadcast through handle_session_seen.
   virtual void set_call_party(TimePoint now, std::optional<UserId> user) = 0;

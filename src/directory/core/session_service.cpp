@@ -142,12 +142,16 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
   const Request& request = pending.request;
   const AccountStore& accounts = context_.state.get_accounts();
   const auto load_lists = [&] { return ContactQueries(accounts, context_.authority, row.user); };
+  const auto add_log_time = [&](proto::Response dated) {
+    dated.set_log_time_ns(context_.state.get_log_time(now).count());
+    return dated;
+  };
   proto::Response response;
   switch (request.operation_case()) {
     case Request::kGetPermit:
-      return evaluate_permit(row, request.get_permit());
+      return add_log_time(evaluate_permit(row, request.get_permit()));
     case Request::kGetLocation:
-      return find_location(UserId{request.get_location()});
+      return find_location(UserId{request.get_location()}).map(add_log_time);
     case Request::kChangePassword:
       return evaluate_password_change(now, request.change_password(), row);
     case Request::kChangeLists:

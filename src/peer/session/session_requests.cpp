@@ -159,7 +159,7 @@ void Session::request_permit(TimePoint now, const link::SessionId& caller,
                            TimePoint now,
                            const proto::Response& response) -> Result<overlay::RingPermit> {
     if (response.verdict() == proto::GRANTED) {
-      return overlay::RingPermit{expiry};
+      return overlay::RingPermit{expiry, Duration(response.log_time_ns())};
     }
     if (response.verdict() == proto::CALLER_BLOCKED) {
       return make_directory_error(ErrorCode::blocked);
@@ -177,7 +177,8 @@ void Session::fetch_location_hint(TimePoint now, UserId user,
   request.set_get_location(to_underlying(user));
   const auto convert = [](TimePoint /*now*/, const proto::Response& response) {
     return overlay::Location{Epoch{response.epoch()},
-                             convert_addresses<overlay::AddressList>(response.pool().supernodes())};
+                             convert_addresses<overlay::AddressList>(response.pool().supernodes()),
+                             Duration(response.log_time_ns())};
   };
   send_request(now, std::move(request), now + location_hint_timeout,
                adapt_callback(std::move(callback), convert));
