@@ -29,7 +29,7 @@ class HandlerTable {
   }
 
  private:
-  static constexpr std::size_t client_channel_count = 4;
+  static constexpr std::size_t client_channel_count = 5;
   static_assert(channel_count <= 32);
 
   static std::uint32_t get_bit(Channel channel) { return 1U << to_underlying(channel); }

@@ -37,8 +37,9 @@ enum class Channel : std::uint8_t {
   reachability,
   pool_gossip,
   presence_index,
+  takeover,
 };
-inline constexpr std::size_t channel_count = to_underlying(Channel::presence_index) + 1;
+inline constexpr std::size_t channel_count = to_underlying(Channel::takeover) + 1;
 
 constexpr TrafficClass get_traffic_class(Channel channel) {
   using enum Channel;

@@ -36,6 +36,9 @@ class Listener {
   /// A verified ticket or the directory has shown that `session` exists, so every session of that
   /// user with a lower epoch has been replaced.
   virtual void handle_session_seen(TimePoint /*now*/, const link::SessionId& /*session*/) {}
+
+  /// `user` is the other end of this peer's ringing or connected call, if it has one.
+  virtual void handle_call_party_changed(TimePoint /*now*/, std::optional<UserId> /*user*/) {}
 };
 
 /// The timer contract is that of Node, except that handle_timeout is called only when it is due.

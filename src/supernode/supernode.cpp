@@ -64,6 +64,10 @@ std::uint32_t Supernode::get_primary_client_count() const {
   return service_ ? service_->get_host().get_clients().get_primary_count() : 0;
 }
 
+const overlay::AttachedClient* Supernode::find_client(UserId user) const {
+  return service_ ? service_->get_host().find_client(user) : nullptr;
+}
+
 void Supernode::prefetch_state(int depth, std::optional<UserId> sender,
                                PrefetchBatch& batch) const {
   if (depth == 0) {

@@ -4,6 +4,7 @@
 
 #include "base/prefetch.hpp"
 #include "overlay/services.hpp"
+#include "overlay/supernode_services.hpp"
 #include "supernode/election/election.hpp"
 #include "supernode/election/reachability.hpp"
 #include "supernode/election/role_reporter.hpp"
@@ -25,6 +26,8 @@ class Supernode final : public overlay::Component, private link::Handler {
 
   Role get_role() const { return role_; }
   std::uint32_t get_primary_client_count() const;
+  /// Returns the user's attached session, or null.
+  const overlay::AttachedClient* find_client(UserId user) const;
 
   /// See Peer::prefetch_state. `sender` is known from depth 3.
   void prefetch_state(int depth, std::optional<UserId> sender, PrefetchBatch& batch) const;

@@ -53,6 +53,7 @@ void CallManager::update_calls(TimePoint now) {
                          : std::nullopt;
   if (std::exchange(call_party_, party) != party) {
     context_.locations.set_call_party(now, party);
+    context_.peer.broadcast.handle_call_party_changed(now, party);
   }
 }
 
