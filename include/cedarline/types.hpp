@@ -130,6 +130,9 @@ struct Reply {
   std::vector<Contact> contacts;           ///< list_contacts
   std::vector<std::string> blocked_users;  ///< list_contacts
   Status status;                           ///< get_status
+  /// list_contacts: the directory is unreachable, so `contacts` is this device's latest copy and
+  /// `blocked_users` is not set.
+  bool is_cached = false;
 };
 
 enum class CallEndReason : std::uint8_t {

@@ -143,6 +143,9 @@ OutputJson describe_result(CommandKind kind, const Reply& reply) {
       for (const Contact& contact : reply.contacts) {
         contacts.push_back({{"user", contact.user}, {"presence", to_string(contact.presence)}});
       }
+      if (reply.is_cached) {
+        return {{"contacts", std::move(contacts)}, {"cached", true}};
+      }
       return {{"contacts", std::move(contacts)}, {"blocked_users", reply.blocked_users}};
     }
     default:

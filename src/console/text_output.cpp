@@ -38,7 +38,8 @@ std::string format_status(const Status& status) {
 }
 
 std::string format_contacts(const Reply& reply) {
-  std::string text = fmt::format("Contacts: {}", reply.contacts.size());
+  std::string text = fmt::format("Contacts: {}{}", reply.contacts.size(),
+                                 reply.is_cached ? " (cached: the directory is unreachable)" : "");
   for (const Contact& contact : reply.contacts) {
     text += fmt::format("\n  {:<8} {}", to_string(contact.presence), contact.user);
   }

@@ -134,11 +134,13 @@ void Peer::handle_command(TimePoint now, CommandId id, Command command, Duration
     case get_profile:
       components_->session.handle_command(now, id, command);
       break;
+    case list_contacts:
+      command.user = components_->session.get_user_name();
+      [[fallthrough]];
     case add_contact:
     case remove_contact:
     case block_user:
     case unblock_user:
-    case list_contacts:
     case set_presence:
       components_->presence.handle_command(now, id, command);
       break;

@@ -14,6 +14,7 @@ static_assert(file_names.size() == overlay::state_key_count);
 
 /// A file is the record, which starts with its own format version, and then the record's digest.
 constexpr std::size_t digest_size = std::tuple_size_v<crypto::Digest>;
+constexpr std::uint8_t invalid_format_version = 0;
 
 crypto::Digest compute_digest(ByteView record) {
   return crypto::get_sodium_suite().compute_hash(record);
@@ -38,7 +39,15 @@ std::optional<Bytes> FileStateStore::load_record(overlay::StateKey key) {
     return slots_[to_underlying(key)].record;
   }
   const std::filesystem::path path = directory_ / file_names[to_underlying(key)];
-  const auto contents = read_file(path);
+  std::optional<std::string> contents;
+  try {
+    contents = read_file(path);
+  } catch (const std::system_error&) {
+    if (key != overlay::StateKey::presence) {
+      throw;
+    }
+    contents.emplace();
+  }
   if (!contents) {
     return std::nullopt;
   }
@@ -47,6 +56,13 @@ std::optional<Bytes> FileStateStore::load_record(overlay::StateKey key) {
   if (!std::ranges::equal(compute_digest(record), bytes.subspan(record.size()))) {
     if (key == overlay::StateKey::session && on_warning_) {
       on_warning_(path.string() + " is corrupt, so the session cannot be resumed; sign in again");
+    }
+    if (key == overlay::StateKey::presence) {
+      if (on_warning_) {
+        on_warning_(path.string() + " is corrupt, so the presence is invisible until set_presence");
+      }
+      confirmed_presence_ = {invalid_format_version};
+      return confirmed_presence_;
     }
     return std::nullopt;
   }

@@ -23,8 +23,9 @@ class FileStateStore final : public overlay::StateStore {
   explicit FileStateStore(const std::filesystem::path& directory, WarningCallback on_warning = {},
                           DeadlineCallback get_deadline = {});
 
-  /// A corrupt record is absent, with a warning if it is the session: the others are caches. Throws
-  /// std::system_error if the file cannot be read.
+  /// A corrupt record is absent, with a warning if it is the session. A corrupt or unreadable
+  /// presence is returned as an invalid record, because an absent one means `online`. Throws
+  /// std::system_error if another file cannot be read.
   std::optional<Bytes> load_record(overlay::StateKey key) override;
 
   /// Waits for a durable record until `get_deadline()`, and at most command_timeout. A session

@@ -227,6 +227,7 @@ class Cluster(contextlib.ExitStack):
 
     def read_contacts(self, replica: Replica) -> set[str]:
         reply = self.start_writer(replica).run_command("list_contacts")
+        assert not reply.get("cached")
         return {contact["user"] for contact in reply["contacts"]}
 
     def check_durability(self) -> None:

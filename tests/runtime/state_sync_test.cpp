@@ -59,6 +59,18 @@ TEST(StateSync, StalledSyncFailsAtTheDeadlineAndTheRetrySucceedsWithoutAnotherWr
   EXPECT_EQ(get_sync_count(), 2);
 }
 
+TEST(StateSync, DamagedOrUnreadablePresenceIsInvalidAndNotAbsent) {
+  const test::TemporaryDirectory root;
+  const auto path = root.get_path() / "presence";
+  for (const std::string& contents : {std::string(), std::string(45, 'x')}) {
+    write_file_atomically(path, contents, {});
+    EXPECT_EQ(FileStateStore(root.get_path()).load_record(overlay::StateKey::presence), Bytes{0});
+  }
+  std::filesystem::remove(path);
+  std::filesystem::create_directory(path);
+  EXPECT_EQ(FileStateStore(root.get_path()).load_record(overlay::StateKey::presence), Bytes{0});
+}
+
 TEST(StateSync, PresenceThatWasRefusedIsNotKept) {
   const test::TemporaryDirectory root;
   {

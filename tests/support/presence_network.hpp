@@ -68,6 +68,7 @@ struct PresenceNode : Node,
   }
   bool store_record(overlay::StateKey key, ByteView record) override {
     state[key] = to_bytes(record);
+    ++store_counts[key];
     return true;
   }
   void hash_password(std::string, const crypto::Salt&, const crypto::PasswordCost&,
@@ -92,6 +93,7 @@ struct PresenceNode : Node,
   link::LinkTable links;
   overlay::Context context;
   std::map<overlay::StateKey, Bytes> state;
+  std::map<overlay::StateKey, int> store_counts;
   std::vector<Reply> replies;
   std::map<std::string, Presence> shown_presence;
   std::map<std::string, int> event_counts;

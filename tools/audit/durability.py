@@ -63,7 +63,7 @@ def collect_writes(record: Record) -> dict[Key, list[Write]]:
 
 def collect_reads(record: Record) -> Iterator[Read]:
     for process, request in record.list_requests("list_contacts"):
-        if request.outcome == "ok":
+        if request.outcome == "ok" and not request.replies[0].get("cached"):
             reply = request.replies[0]
             contacts = {contact["user"] for contact in reply["contacts"]}
             for user in sorted(record.grants.keys() - {process.user}):

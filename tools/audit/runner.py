@@ -51,7 +51,7 @@ def is_presence_correct(devices: list[Device]) -> bool:
     lists, presences = {}, {}
     for device in devices:
         reply = device.peer.try_command("list_contacts")
-        if reply["ok"]:
+        if reply["ok"] and not reply.get("cached"):
             lists[device.account.user] = reply
             presences[device.account.user] = device.peer.get_status()["presence"]
     displays = {(user, contact["user"]): contact["presence"]

@@ -175,6 +175,10 @@ void AccountAgent::handle_password_reply(const Reply& reply) {
 }
 
 void AccountAgent::handle_reply(CommandId id, const Reply& reply) {
+  if (reply.is_cached) {  // It is not a read of the directory.
+    handle_reply(id, {.error = Error{ErrorCode::unavailable}});
+    return;
+  }
   const auto number = static_cast<std::uint32_t>(id);
   --pending_count_;
   record::CommandReplied replied{.id = number};

@@ -46,13 +46,30 @@ void ContactBook::reset_contacts(TimePoint now, UserId owner) {
   timeout_ = no_deadline;
 }
 
-void ContactBook::load_cache() {
-  const auto record =
-      has_list() ? std::nullopt : context_.state_store.load_record(overlay::StateKey::contacts);
-  auto stored = record ? ContactTable::parse_record(context_.record_pool, *record) : std::nullopt;
-  if (stored && stored->get_header().owner == owner_) {
-    contacts_ = std::make_shared<const ContactTable>(std::move(*stored));
+void ContactBook::load_cache() { contacts_ = load_table(owner_); }
+
+std::shared_ptr<const ContactTable> ContactBook::load_table(UserId owner) const {
+  if (has_list() && owner == owner_) {
+    return contacts_;
   }
+  const auto record = context_.state_store.load_record(overlay::StateKey::contacts);
+  auto stored = record ? ContactTable::parse_record(context_.record_pool, *record) : std::nullopt;
+  return stored && stored->get_header().owner == owner
+             ? std::make_shared<const ContactTable>(std::move(*stored))
+             : nullptr;
+}
+
+std::optional<std::vector<overlay::ContactEntry>> ContactBook::list_cached_contacts(
+    UserId owner) const {
+  const auto table = load_table(owner);
+  if (!table) {
+    return std::nullopt;
+  }
+  std::vector<overlay::ContactEntry> contacts;
+  for (const UserId user : table->list_users()) {
+    contacts.push_back(*table->find_contact(user));
+  }
+  return contacts;
 }
 
 const ContactTable& ContactBook::get_contacts() const {

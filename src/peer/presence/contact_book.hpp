@@ -29,6 +29,8 @@ class ContactBook {
   /// Does nothing if a list is held, or if the cache is missing, damaged or another user's.
   void load_cache();
   void store_cache() const;
+  /// Returns the contacts of `owner` from memory, or else from the cache.
+  std::optional<std::vector<overlay::ContactEntry>> list_cached_contacts(UserId owner) const;
 
   /// Returns the version of the contact's record to subscribe with; nothing for another user.
   std::optional<Version> get_held_version(UserId user) const;
@@ -79,6 +81,8 @@ class ContactBook {
   static std::uint16_t compute_prefix(UserId user) {
     return to_underlying(user) >> (64 - prefix_bit_count);
   }
+  /// Returns null if no list of `owner` is held or cached.
+  std::shared_ptr<const ContactTable> load_table(UserId owner) const;
   Timers get_timers(UserId user) const;
   void set_timers(UserId user, const Timers& timers);
   /// Returns an empty table without a list.

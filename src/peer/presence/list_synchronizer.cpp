@@ -45,36 +45,54 @@ void ListSynchronizer::end_session(TimePoint now) {
   list_read_time_ = no_deadline;
 }
 
-void ListSynchronizer::list_contacts(TimePoint now, CommandId id) {
+void ListSynchronizer::list_contacts(TimePoint now, CommandId id, const std::string& owner_name) {
   directory_.fetch_contact_list(
-      now, [this, id, generation = generation_](TimePoint time, Result<overlay::ContactList> list) {
-        if (!list) {
-          context_.fail_command(id, std::move(list.error()));
+      now, [this, id, owner = crypto::derive_user_id(owner_name), generation = generation_](
+               TimePoint time, Result<overlay::ContactList> list) {
+        if (list) {
+          if (generation == generation_) {
+            handle_list(time, *list);
+          }
+          send_list_reply(id, std::move(list->contacts),
+                          {.blocked_users = std::move(list->blocked_users)});
           return;
         }
-        if (generation == generation_) {
-          handle_list(time, *list);
+        const bool is_offline = list.error().code == ErrorCode::unavailable ||
+                                (directory_.get_session() == nullptr && directory_.is_signing_in());
+        if (auto contacts = is_offline && generation == generation_ && !has_unread_changes()
+                                ? book_.list_cached_contacts(owner)
+                                : std::nullopt) {
+          send_list_reply(id, std::move(*contacts), {.is_cached = true});
+        } else {
+          context_.fail_command(id, std::move(list.error()));
         }
-        Reply reply{.blocked_users = std::move(list->blocked_users)};
-        for (overlay::ContactEntry& entry : list->contacts) {
-          reply.contacts.push_back(
-              {std::move(entry.user_name), book_.get_shown_presence(entry.access.user)});
-        }
-        std::ranges::sort(reply.contacts, {}, &Contact::user);
-        std::ranges::sort(reply.blocked_users);
-        context_.observer.handle_reply(id, reply);
       });
+}
+
+void ListSynchronizer::send_list_reply(CommandId id, std::vector<overlay::ContactEntry> contacts,
+                                       Reply reply) {
+  for (overlay::ContactEntry& entry : contacts) {
+    reply.contacts.push_back(
+        {std::move(entry.user_name), book_.get_shown_presence(entry.access.user)});
+  }
+  std::ranges::sort(reply.contacts, {}, &Contact::user);
+  std::ranges::sort(reply.blocked_users);
+  context_.observer.handle_reply(id, reply);
 }
 
 void ListSynchronizer::change_list(TimePoint now, CommandId id, CommandKind kind,
                                    const std::string& user_name) {
-  ++open_change_count_;
+  // After a crash, list_contacts must not return a cache that lacks an acknowledged change.
+  if (open_change_count_++ == 0 && book_.has_list() && std::exchange(is_cache_stored_, false)) {
+    context_.state_store.store_record(overlay::StateKey::contacts, {});
+  }
   directory_.change_list(now, kind, user_name,
                          [this, id, kind, user_name, generation = generation_](
                              TimePoint time, const Result<overlay::ListChangeResult>& result) {
                            --open_change_count_;
                            if (generation == generation_) {
                              handle_change_result(time, kind, user_name, result);
+                             schedule_store(time);
                            }
                            context_.observer.handle_reply(
                                id, result ? Reply{} : Reply{.error = result.error()});
@@ -96,14 +114,13 @@ void ListSynchronizer::handle_change_result(TimePoint now, CommandKind kind,
   }
   // Of overlapping commands, one without effect may return the version that another has made.
   if (!book_.has_list() || result->list_version != book_.get_list_version() + 1 ||
-      open_change_count_ > 0 || is_reading_list_ || list_read_time_ != no_deadline) {
+      has_unread_changes()) {
     schedule_list_read(open_change_count_ > 0 ? now + read_delay_during_changes : now);
     return;
   }
   book_.apply_change(now, kind, user_name, *result);
   connection_.mark_subscription_changed(now, crypto::derive_user_id(user_name));
   connection_.mark_record_changed(now);
-  schedule_store(now);
 }
 
 void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
@@ -191,8 +208,9 @@ void ListSynchronizer::read_access(TimePoint now, const std::vector<UserId>& use
 }
 
 void ListSynchronizer::flush_cache() {
-  if (std::exchange(store_time_, no_deadline) != no_deadline) {
+  if (std::exchange(store_time_, no_deadline) != no_deadline && !has_unread_changes()) {
     book_.store_cache();
+    is_cache_stored_ = true;
   }
 }
 

@@ -17,7 +17,8 @@ class ListSynchronizer {
   void start_session(TimePoint now, const overlay::SessionInfo& session);
   void end_session(TimePoint now);
 
-  void list_contacts(TimePoint now, CommandId id);
+  /// If the directory is unreachable, replies from the cache of `owner_name`.
+  void list_contacts(TimePoint now, CommandId id, const std::string& owner_name);
   void change_list(TimePoint now, CommandId id, CommandKind kind, const std::string& user_name);
 
   void handle_timeout(TimePoint now);
@@ -26,6 +27,11 @@ class ListSynchronizer {
   }
 
  private:
+  /// Returns whether the directory may hold a change that the contact book lacks.
+  bool has_unread_changes() const {
+    return open_change_count_ > 0 || is_reading_list_ || list_read_time_ != no_deadline;
+  }
+  void send_list_reply(CommandId id, std::vector<overlay::ContactEntry> contacts, Reply reply);
   void read_list(TimePoint now);
   void read_access(TimePoint now, const std::vector<UserId>& users);
   void handle_list(TimePoint now, overlay::ContactList list);
@@ -44,6 +50,7 @@ class ListSynchronizer {
   std::uint32_t open_change_count_ = 0;
   std::uint8_t read_failure_count_ = 0;
   bool is_reading_list_ = false;
+  bool is_cache_stored_ = true;
   /// Until then, a change with an unknown outcome may still be applied.
   TimePoint uncertainty_end_time_ = TimePoint::min();
   TimePoint list_read_time_ = no_deadline;

@@ -31,7 +31,7 @@ void PresenceClient::handle_command(TimePoint now, CommandId id, const Command& 
   if (command.kind == CommandKind::set_presence) {
     set_presence(now, id, command.presence);
   } else if (command.kind == CommandKind::list_contacts) {
-    synchronizer_.list_contacts(now, id);
+    synchronizer_.list_contacts(now, id, command.user);
   } else {
     synchronizer_.change_list(now, id, command.kind, command.user);
   }
@@ -51,29 +51,47 @@ void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence
     context_.fail_command(id, {ErrorCode::not_signed_in, "set_presence requires a session"});
     return;
   }
+  if (!unstored_presence_) {
+    unstored_presence_ = std::make_unique<UnstoredPresence>(UnstoredPresence{.store_time = now});
+  }
+  unstored_presence_->presence = presence;
+  unstored_presence_->commands.push_back(id);
+}
+
+void PresenceClient::store_presence(TimePoint now) {
+  const std::unique_ptr<UnstoredPresence> unstored = std::move(unstored_presence_);
+  if (!unstored) {
+    return;
+  }
   pb::StoredPresence stored;
   stored.set_format_version(presence_format_version);
   stored.set_owner(to_underlying(own_user_));
-  stored.set_presence(to_underlying(presence));
+  stored.set_presence(to_underlying(unstored->presence));
+  Reply reply;
   // Without the record, a restart would show an invisible user as online.
   if (!context_.state_store.store_record(overlay::StateKey::presence,
                                          wire::serialize_message(stored))) {
-    context_.fail_command(
-        id, {ErrorCode::storage_failure, "cannot write the presence to the state directory"});
-    return;
-  }
-  if (std::exchange(presence_, presence) != presence) {
+    reply.error = {ErrorCode::storage_failure, "cannot write the presence to the state directory"};
+  } else if (std::exchange(presence_, unstored->presence) != unstored->presence) {
     connection_.mark_record_changed(now);
   }
-  context_.observer.handle_reply(id, {});
+  for (const CommandId id : unstored->commands) {
+    context_.observer.handle_reply(id, reply);
+  }
 }
 
 Presence PresenceClient::load_presence() const {
   const auto record = context_.state_store.load_record(overlay::StateKey::presence);
-  const auto stored = record ? wire::parse_message<pb::StoredPresence>(*record) : std::nullopt;
-  const bool is_valid = stored && stored->format_version() == presence_format_version &&
-                        UserId{stored->owner()} == own_user_ && is_settable(stored->presence());
-  return is_valid ? static_cast<Presence>(stored->presence()) : Presence::online;
+  if (!record || record->empty()) {
+    return Presence::online;
+  }
+  const auto stored = wire::parse_message<pb::StoredPresence>(*record);
+  if (!stored || stored->format_version() != presence_format_version ||
+      !is_settable(stored->presence())) {
+    return Presence::invisible;  // The user may have chosen it.
+  }
+  return UserId{stored->owner()} == own_user_ ? static_cast<Presence>(stored->presence())
+                                              : Presence::online;
 }
 
 void PresenceClient::find_user(TimePoint now, UserId user,
@@ -96,6 +114,7 @@ void PresenceClient::set_call_party(TimePoint now, std::optional<UserId> user) {
 
 void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
   using enum overlay::Change;
+  store_presence(now);
   if (const overlay::SessionInfo* session = directory_.get_session();
       change == signed_in && session != nullptr) {
     own_user_ = session->ticket.claims.user;
@@ -113,6 +132,7 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
 }
 
 void PresenceClient::handle_timeout(TimePoint now) {
+  store_presence(now);
   // A callback may start another lookup, so this iterates over a copy.
   for (const auto& lookup : std::vector(lookups_)) {
     if (lookup->poll_timeout() <= now) {
@@ -134,7 +154,8 @@ void PresenceClient::handle_timeout(TimePoint now) {
 
 TimePoint PresenceClient::poll_timeout() const {
   TimePoint timeout =
-      std::min({synchronizer_.poll_timeout(), connection_.poll_timeout(), call_party_time_});
+      std::min({synchronizer_.poll_timeout(), connection_.poll_timeout(), call_party_time_,
+                unstored_presence_ ? unstored_presence_->store_time : no_deadline});
   for (const auto& lookup : lookups_) {
     timeout = std::min(timeout, lookup->poll_timeout());
   }

@@ -18,7 +18,7 @@ class PresenceClient final : public overlay::Component,
                  overlay::AttachmentService& attachments);
 
   /// Takes add_contact, remove_contact, block_user, unblock_user, list_contacts and set_presence.
-  /// `command.user` is normalized.
+  /// `command.user` is normalized; for list_contacts it is the device's own user, if it has one.
   void handle_command(TimePoint now, CommandId id, const Command& command);
 
   /// Returns the presence that the user has chosen, or `offline` without a session.
@@ -33,6 +33,13 @@ class PresenceClient final : public overlay::Component,
   TimePoint poll_timeout() const override;
 
  private:
+  /// The set_presence commands of one turn of the event loop, which share one durable write.
+  struct UnstoredPresence {
+    TimePoint store_time;
+    Presence presence{};
+    std::vector<CommandId> commands;
+  };
+
   void handle_message(TimePoint now, const link::Message& message) override;
   bool has_presence_key() const override;
   void fill_record_body(const presence::Version& version,
@@ -44,6 +51,7 @@ class PresenceClient final : public overlay::Component,
   std::vector<link::SessionId> handle_updates(TimePoint now,
                                               const std::vector<presence::Update>& updates);
   void set_presence(TimePoint now, CommandId id, Presence presence);
+  void store_presence(TimePoint now);
   Presence load_presence() const;
 
   overlay::Context& context_;
@@ -54,6 +62,7 @@ class PresenceClient final : public overlay::Component,
   presence::ListSynchronizer synchronizer_;
   UserId own_user_{};
   Presence presence_ = Presence::online;
+  std::unique_ptr<UnstoredPresence> unstored_presence_;
   std::optional<UserId> call_party_;
   /// When the subscription of call_party_ is due; no_deadline once it has been made.
   TimePoint call_party_time_ = no_deadline;

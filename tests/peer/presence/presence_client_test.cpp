@@ -36,6 +36,49 @@ TEST_F(PresenceClientTest, OfflineCannotBeSet) {
   EXPECT_EQ(reply.error.value().code, ErrorCode::invalid_argument);
 }
 
+TEST_F(PresenceClientTest, DamagedStoredPresenceIsInvisible) {
+  PresenceDevice& ann = add_device("ann");
+  const PresenceDevice& bob = add_device("bob", {}, {{overlay::StateKey::presence, Bytes{0}}});
+  EXPECT_EQ(bob.client.get_presence(), invisible);
+  EXPECT_FALSE(ann.wait_until_shown("bob", online, 10s));
+}
+
+TEST_F(PresenceClientTest, QueuedPresenceCommandsShareOneWrite) {
+  PresenceDevice& bob = add_device("bob");
+  for (int index = 0; index < 10'000; ++index) {
+    bob.client.handle_command(
+        network.now, {},
+        {.kind = CommandKind::set_presence, .presence = index % 2 == 0 ? away : busy});
+  }
+  network.run_for(1ms);
+  EXPECT_EQ(std::ranges::count_if(bob.replies, [](const Reply& reply) { return !reply.error; }),
+            10'000);
+  EXPECT_EQ(bob.store_counts[overlay::StateKey::presence], 1);
+  EXPECT_EQ(add_device("bob", {}, bob.state).client.get_presence(), busy);
+}
+
+TEST_F(PresenceClientTest, OfflineListComesFromTheCacheUnlessAChangeMayBeMissing) {
+  PresenceDevice& ann = add_device("ann");
+  network.run_for(2s);
+  PresenceDevice& restarted = devices.emplace_back(*this, allocate_address(), "ann");
+  restarted.state = ann.state;
+  restarted.directory.session = ann.directory.session;
+  const Command list{.kind = CommandKind::list_contacts, .user = "ann"};
+  for (PresenceDevice* device : {&ann, &restarted}) {
+    device->directory.error_code = ErrorCode::unavailable;
+    const Reply reply = device->run_command(list);
+    EXPECT_TRUE(reply.is_cached);
+    EXPECT_THAT(reply.contacts, ElementsAre(Contact{"bob", offline}));
+  }
+  EXPECT_TRUE(restarted.run_command({.kind = CommandKind::list_contacts, .user = "eve"}).error);
+  ann.directory.error_code = ErrorCode::outcome_unknown;
+  ann.run_command({.kind = CommandKind::add_contact, .user = "eve"});
+  ann.directory.error_code = ErrorCode::unavailable;
+  restarted.state = ann.state;
+  EXPECT_TRUE(ann.run_command(list).error);
+  EXPECT_TRUE(restarted.run_command(list).error);
+}
+
 TEST_F(PresenceClientTest, PresenceFollowsTheOtherUsersList) {
   PresenceDevice& ann = add_device("ann");
   PresenceDevice& eve = add_device("eve");
