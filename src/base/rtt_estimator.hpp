@@ -2,16 +2,21 @@
 
 #include <algorithm>
 
+#include "base/backoff.hpp"
 #include "base/time.hpp"
 
 namespace cedarline {
 
-/// Smoothed round-trip time with the gains of RFC 6298. Its timeouts are shorter than TCP's,
-/// because a spurious retransmission costs one datagram and a late one can fail a call.
+/// Smoothed round-trip time with the gains of RFC 9002. Every liveness timer is a multiple of
+/// get_retransmit_timeout(), which is that RFC's probe timeout.
 class RttEstimator {
  public:
+  /// Assumed before the first sample.
+  static constexpr Duration initial_rtt = 220ms;
+
   void add_sample(Duration rtt) {
-    const ShortDuration sample = std::clamp<Duration>(rtt, 1us, sample_max);
+    const auto sample =
+        std::chrono::duration_cast<ShortDuration>(std::clamp<Duration>(rtt, 1us, sample_max));
     if (!has_sample()) {
       smoothed_ = sample;
       deviation_ = sample / 8;
@@ -27,14 +32,22 @@ class RttEstimator {
     return get_rtt() + std::max(4 * Duration(deviation_), margin_min);
   }
 
+  /// Returns how long to wait for an answer after `timeout_count` consecutive timeouts. Most losses
+  /// are isolated and a late retransmission can fail a call, so the first few do not back off.
+  Duration get_retransmit_interval(int timeout_count) const {
+    const Duration timeout = get_retransmit_timeout();
+    return Backoff{timeout, std::max(timeout, backoff_max)}.get_limit(timeout_count + 1 -
+                                                                      constant_interval_count);
+  }
+
  private:
-  static constexpr Duration initial_rtt = 220ms;
   static constexpr Duration margin_min = 30ms;
   /// Bounds the effect of a sample taken across a suspend.
-  static constexpr Duration sample_max = 2s;
+  static constexpr Duration sample_max = 3s;
+  static constexpr Duration backoff_max = 2s;
+  static constexpr int constant_interval_count = 3;
 
-  using ShortDuration = std::chrono::duration<std::int32_t, Duration::period>;
-  static_assert(sample_max <= ShortDuration::max());
+  using ShortDuration = std::chrono::duration<std::int32_t, std::micro>;
 
   ShortDuration smoothed_{};
   ShortDuration deviation_{};

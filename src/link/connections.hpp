@@ -67,7 +67,13 @@ class Connections {
   }
   void add_rtt_sample(Link& link, Duration rtt) {
     link.rtt.add_sample(rtt);
-    typical_rtt_.add_sample(rtt);
+    add_typical_rtt_sample(rtt);
+  }
+  /// A few near servers say nothing of the next one, so only long round trips move the estimate.
+  void add_typical_rtt_sample(Duration rtt) {
+    if (rtt > RttEstimator::initial_rtt || typical_rtt_.has_sample()) {
+      typical_rtt_.add_sample(std::max(rtt, RttEstimator::initial_rtt));
+    }
   }
 
   /// Returns whether send_frame may be called. If not, advances the handshake.
@@ -130,7 +136,7 @@ class Connections {
   Lazy<ResponderState> responder_;
   TimePoint next_sweep_time_;
   RttEstimator typical_rtt_;
-  ProtocolSelector protocol_selector_;
+  ProtocolSelector protocol_selector_{typical_rtt_};
 };
 
 }  // namespace cedarline::link

@@ -9,17 +9,7 @@
 namespace cedarline::link {
 namespace {
 
-/// Most losses are isolated, so the first retransmissions do not back off.
-constexpr int constant_interval_count = 3;
-constexpr int backoff_exponent_max = 6;
-constexpr Duration retransmit_interval_max = 2s;
 constexpr std::size_t prefetched_transmissions_max = 4;
-
-Duration get_retransmit_interval(const Link& link, int timeout_count) {
-  const int exponent =
-      std::clamp(timeout_count + 1 - constant_interval_count, 0, backoff_exponent_max);
-  return std::min(link.rtt.get_retransmit_timeout() * (1 << exponent), retransmit_interval_max);
-}
 
 void increment_saturating(std::uint8_t& counter) { counter += counter < UINT8_MAX ? 1 : 0; }
 
@@ -77,7 +67,8 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   transmission.timer =
       link == nullptr ? transmission.deadline
                       : std::min(transmission.deadline,
-                                 now + get_retransmit_interval(*link, transmission.timeout_count));
+                                 now + connections_.get_rtt_estimator(link).get_retransmit_interval(
+                                           transmission.timeout_count));
   timers_.emplace(transmission.timer, request_id);
   if (link == nullptr) {
     return;

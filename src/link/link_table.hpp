@@ -32,8 +32,10 @@ class LinkTable final : public Node, private Connections::Owner {
   bool has_link_to(const Address& address) const { return connections_.has_link_to(address); }
 
   /// Returns the estimator over all of this peer's paths, which stands in for that of a path with
-  /// no sample. Components that measure round trips outside links add their samples to it.
+  /// no sample. It is never below RttEstimator::initial_rtt.
   RttEstimator& get_typical_rtt() { return connections_.get_typical_rtt(); }
+  /// For a round trip that was measured outside a link.
+  void add_typical_rtt_sample(Duration rtt) { connections_.add_typical_rtt_sample(rtt); }
 
   ProtocolSelector& get_protocol_selector() { return connections_.get_protocol_selector(); }
   Protocol get_preferred_protocol() { return get_protocol_selector().get_preferred_protocol(); }

@@ -11,17 +11,15 @@ constexpr Duration udp_probe_interval = 60s;
 
 constexpr std::array both_protocols{Protocol::udp, Protocol::tcp};
 
-Duration get_fallback_delay(ServerKind server, bool is_udp_confirmed) {
-  if (server == ServerKind::replica) {
-    // At round trips of 20-200 ms, one of three replicas answers 95% of the devices in 140 ms.
-    return is_udp_confirmed ? 450ms : 140ms;
-  }
+/// Returns the silence after which both protocols are used, in retransmission timeouts.
+double get_fallback_timeout_count(ServerKind server, bool is_udp_confirmed) {
   if (!is_udp_confirmed) {
-    return 500ms;
+    // A device's first request must find the protocol, and the nearest replica answers early.
+    return server == ServerKind::replica ? 0.5 : 2;
   }
   // A silent supernode is most likely dead or overloaded, and a TCP connection would only add to
-  // its load. A call cannot wait that long for its relay.
-  return server == ServerKind::relay ? 800ms : 8s;
+  // its load. A call cannot wait that long for its relay or its permit.
+  return server == ServerKind::supernode ? 32 : 3;
 }
 
 }  // namespace
@@ -32,7 +30,8 @@ std::span<const Protocol> ProtocolSelector::select_protocols(TimePoint now, Serv
   const bool is_udp = protocol == Protocol::udp;
   const bool is_udp_confirmed =
       is_udp && (server == ServerKind::replica ? has_replica_udp_ : now < supernode_udp_expiry_);
-  if (unanswered_duration >= get_fallback_delay(server, is_udp_confirmed)) {
+  if (unanswered_duration >= get_fallback_timeout_count(server, is_udp_confirmed) *
+                                 typical_rtt_.get_retransmit_timeout()) {
     return both_protocols;
   }
   return std::span(both_protocols).subspan(is_udp ? 0 : 1, 1);

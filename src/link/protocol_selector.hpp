@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/address.hpp"
+#include "base/rtt_estimator.hpp"
 #include "base/time.hpp"
 
 namespace cedarline::link {
@@ -14,6 +15,9 @@ enum class ServerKind : std::uint8_t { replica, supernode, relay };
 /// delay is longer while UDP is known to work. Answers of replicas set the preferred protocol.
 class ProtocolSelector {
  public:
+  /// `typical_rtt` outlives the selector.
+  explicit ProtocolSelector(const RttEstimator& typical_rtt) : typical_rtt_(typical_rtt) {}
+
   /// Returns what to try first with a server that has not answered: udp or tcp.
   Protocol get_preferred_protocol() const { return preferred_protocol_; }
   void set_preferred_protocol(Protocol protocol) { preferred_protocol_ = protocol; }
@@ -31,6 +35,7 @@ class ProtocolSelector {
   void handle_udp_probe_timeout() { has_replica_udp_ = false; }
 
  private:
+  const RttEstimator& typical_rtt_;
   /// A firewall may treat replicas and supernodes differently, so UDP is confirmed for each apart.
   TimePoint supernode_udp_expiry_;
   TimePoint next_probe_time_ = TimePoint::min();

@@ -16,7 +16,8 @@ struct ProtocolSelectorTest : testing::Test {
     return {protocols.begin(), protocols.end()};
   }
 
-  ProtocolSelector selector;
+  RttEstimator typical_rtt;
+  ProtocolSelector selector{typical_rtt};
   TimePoint now{1h};
 };
 
@@ -27,6 +28,15 @@ TEST_F(ProtocolSelectorTest, SilentServerIsTriedOverBothProtocols) {
       EXPECT_THAT(select_protocols(server, 100ms), ElementsAre(preferred));
       EXPECT_THAT(select_protocols(server, 500ms), ElementsAre(udp, tcp));
     }
+  }
+}
+
+TEST_F(ProtocolSelectorTest, FallbackWaitsForTheMeasuredRoundTrip) {
+  typical_rtt.add_sample(1200ms);
+  EXPECT_FALSE(selector.handle_replica_answer(now, udp));
+  for (const ServerKind server : {replica, supernode, relay}) {
+    EXPECT_THAT(select_protocols(server, 1500ms), ElementsAre(udp));
+    EXPECT_THAT(select_protocols(server, 6s), ElementsAre(udp, tcp));
   }
 }
 

@@ -10,9 +10,12 @@ constexpr Duration pause_max = 30s;
 constexpr std::size_t supernodes_per_round = 2;
 /// With a third of the pool dead, about 1% of connected devices take themselves for cut off.
 constexpr std::uint32_t disconnected_round_count = 2;
-/// The cache may be empty or stale, so some rounds of a cut-off device also ask one replica for a
-/// stateless cookie. Its attempts send fewer datagrams in exchange.
-constexpr std::uint32_t rounds_per_directory_probe = 4;
+/// The cache may be empty or stale, so a device that nobody answers also asks one replica for a
+/// stateless cookie. The pause between these probes is this share of the outage so far, so their
+/// number grows with its logarithm: about 80 in ten minutes.
+constexpr double directory_probe_pause_share = 0.04;
+/// A device with a cache learns of its link from the supernodes, and probes replicas less often.
+constexpr int cached_directory_probe_factor = 4;
 
 }  // namespace
 
@@ -30,10 +33,14 @@ void ConnectivityProbe::handle_timeout(TimePoint now) {
       self->handle_answer(now, reaches_directory);
     }
   };
-  client_.probe_supernodes(now, supernodes_per_round, round_duration, callback);
-  if (is_disconnected() && round_count_ % rounds_per_directory_probe == 0) {
-    client_.probe_replica(now, client_.prefer_next_replica(),
-                          rounds_per_directory_probe * round_duration,
+  const bool has_cache = client_.probe_supernodes(now, supernodes_per_round, callback);
+  if (is_disconnected() && now >= directory_probe_time_) {
+    const Duration interval =
+        round_duration + from_seconds(directory_probe_pause_share * round_count_);
+    // Probes are sent at the start of a round, so this rounds the interval down to whole rounds.
+    directory_probe_time_ =
+        now + (has_cache ? cached_directory_probe_factor : 1) * interval - round_duration;
+    client_.probe_replica(now, client_.prefer_next_replica(), command_timeout,
                           [callback](TimePoint now, const DirectoryAnswer& answer) {
                             if (!answer.failure) {
                               callback(now, true);

@@ -33,6 +33,7 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   DirectoryClient& client_;
   std::function<void(TimePoint)> handle_reconnection_;
   TimePoint round_time_ = no_deadline;
+  TimePoint directory_probe_time_ = TimePoint::min();
   /// Both since probing started.
   std::uint32_t answer_count_ = 0;
   std::uint32_t round_count_ = 0;

@@ -20,7 +20,7 @@ constexpr Duration commit_delay = 20ms;
 constexpr Duration batch_delay_max = 60ms;
 /// A replica grants a sign-in without a slot after at most 100 ms in its socket and one batch.
 constexpr Duration sign_in_retransmit_timeout_min = 220ms;
-constexpr Duration replica_search_timeout = 1s;
+constexpr Duration replica_search_timeout = 2s;
 /// A flooded replica drops the probes that have no cookie. It verifies none, so any value serves.
 constexpr std::uint64_t udp_probe_cookie = UINT64_MAX;
 
@@ -75,9 +75,12 @@ void DirectoryClient::restart_request(TimePoint now, RequestId id,
   }
 }
 
-void DirectoryClient::probe_supernodes(TimePoint now, std::size_t count, Duration timeout,
+bool DirectoryClient::probe_supernodes(TimePoint now, std::size_t count,
                                        const ProbeCallback& callback) {
-  for (const Address& supernode : sample_supernodes_(count)) {
+  // A handshake and a request, each with one retransmission.
+  const Duration timeout = 4 * context_.links.get_typical_rtt().get_retransmit_timeout();
+  const std::vector<Address> supernodes = sample_supernodes_(count);
+  for (const Address& supernode : supernodes) {
     port_.send_request(now, port_.connect(now, supernode), link::Channel::tunnel_server, {},
                        timeout, [callback](TimePoint now, std::optional<ByteView> response) {
                          if (response) {
@@ -85,6 +88,7 @@ void DirectoryClient::probe_supernodes(TimePoint now, std::size_t count, Duratio
                          }
                        });
   }
+  return !supernodes.empty();
 }
 
 void DirectoryClient::probe_replica(TimePoint now, std::uint8_t replica_index, Duration timeout,
@@ -107,6 +111,7 @@ std::uint8_t DirectoryClient::prefer_next_replica() {
 void DirectoryClient::prefer_replica(const ReplicaChoice& choice) {
   if (choice.rtt_ms != 0 && choice.replica_index < replica_rtts_.size()) {
     preferred_replica_index_ = choice.replica_index;
+    context_.links.add_typical_rtt_sample(choice.rtt_ms * 1ms);
     replica_rtts_[choice.replica_index].add_sample(choice.rtt_ms * 1ms + commit_delay);
   }
   if (choice.fallback_rtt_ms != 0 && choice.fallback_index < replica_rtts_.size()) {
@@ -149,16 +154,16 @@ std::int64_t DirectoryClient::get_distance(std::uint8_t replica_index) const {
 // A busy replica's grant takes much longer than the probe or refusal whose round trip was measured,
 // and retransmitting meanwhile would multiply its load.
 Duration DirectoryClient::get_step_timeout(const Exchange& exchange) const {
-  if (exchange.request.is_rtt_current && exchange.step_index == 1 && exchange.refusal_count == 0) {
-    return std::min(replica_rtts_[exchange.replica_index].get_rtt() + batch_delay_max,
-                    directory_retransmit_timeout_max);
+  const bool is_first_step = exchange.step_index == 1;
+  Duration timeout = get_retransmit_timeout({exchange.replica_index});
+  if (exchange.request.is_rtt_current && is_first_step && exchange.refusal_count == 0) {
+    timeout = replica_rtts_[exchange.replica_index].get_rtt() + batch_delay_max;
+  } else if (exchange.request.token.tag != 0) {
+    timeout = get_retransmit_timeout_max();
+  } else if (exchange.request.attempt_kind && is_first_step) {
+    timeout = std::max(timeout, sign_in_retransmit_timeout_min);
   }
-  if (exchange.request.token.tag != 0) {
-    return directory_retransmit_timeout_max;
-  }
-  const bool starts_sign_in = exchange.request.attempt_kind && exchange.step_index == 1;
-  return std::max(get_retransmit_timeout({exchange.replica_index}),
-                  starts_sign_in ? sign_in_retransmit_timeout_min : Duration{});
+  return is_first_step ? std::min(timeout, directory_hedge_delay_max) : timeout;
 }
 
 void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
@@ -237,7 +242,12 @@ void DirectoryClient::transmit_request(TimePoint now, Exchange& exchange, const 
 
 Duration DirectoryClient::get_retransmit_timeout(const Path& path) const {
   return std::min(replica_rtts_[path.replica_index].get_retransmit_timeout(),
-                  directory_retransmit_timeout_max);
+                  get_retransmit_timeout_max());
+}
+
+// A replica's samples include waits for the log, so the network's round trip bounds its timeout.
+Duration DirectoryClient::get_retransmit_timeout_max() const {
+  return context_.links.get_typical_rtt().get_rtt() + commit_delay + batch_delay_max;
 }
 
 void DirectoryClient::finish_exchange(TimePoint now, RequestId id, DirectoryAnswer answer) {
@@ -341,6 +351,7 @@ void DirectoryClient::handle_cookie(TimePoint now, RequestId id, const Transmiss
     // The first probe over TCP includes the connection's handshake.
     if (path.protocol == Protocol::udp) {
       replica_rtts_[path.replica_index].add_sample(now - transmission.time + commit_delay);
+      context_.links.add_typical_rtt_sample(now - transmission.time);
     }
     finish_exchange(now, id, {.replica_index = path.replica_index});
     return;

@@ -69,9 +69,8 @@ class DirectoryClient final : private link::Handler {
   /// Starts the transmissions of an unanswered request again, on urgent_schedule.
   void restart_request(TimePoint now, RequestId id, std::optional<std::uint8_t> replica_index = {});
 
-  /// Calls `callback` for every answer within `timeout`.
-  void probe_supernodes(TimePoint now, std::size_t count, Duration timeout,
-                        const ProbeCallback& callback);
+  /// Calls `callback` for every answer. Returns false if no supernode is cached.
+  bool probe_supernodes(TimePoint now, std::size_t count, const ProbeCallback& callback);
   /// Sends one datagram, for which the replica keeps no state.
   void probe_replica(TimePoint now, std::uint8_t replica_index, Duration timeout,
                      Callback callback);
@@ -132,6 +131,7 @@ class DirectoryClient final : private link::Handler {
   void run_step(TimePoint now, Exchange& exchange);
   void transmit_request(TimePoint now, Exchange& exchange, const Path& path, std::uint64_t cookie);
   Duration get_retransmit_timeout(const Path& path) const;
+  Duration get_retransmit_timeout_max() const;
   void finish_exchange(TimePoint now, RequestId id, DirectoryAnswer answer);
   void update_timeout();
 

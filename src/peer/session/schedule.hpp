@@ -22,8 +22,9 @@ struct TransmissionStep {
 
 using TransmissionSchedule = std::span<const TransmissionStep>;
 
-/// Caps the effect of a round-trip sample that included a permit wait or an election.
-inline constexpr Duration directory_retransmit_timeout_max = 300ms;
+/// The longest wait before a request's second transmission. A call cannot afford a timeout of a
+/// long round trip, or of a sample that included a permit wait or an election.
+inline constexpr Duration directory_hedge_delay_max = 300ms;
 
 /// Reaches three replicas, and so a live one of five, within two retransmission timeouts. The late
 /// steps recover a reply that was lost after a permit wait.
@@ -44,9 +45,9 @@ inline constexpr auto replica_search_schedule = std::to_array<TransmissionStep>(
     {.allows_fallback = true, .uses_all_replicas = true},
 });
 
-/// For requests that no call waits for.
-inline constexpr auto background_schedule =
-    std::to_array<TransmissionStep>({{350ms}, {400ms, true}, {600ms}, {900ms}, {1200ms}, {}});
+/// For requests that no call waits for. TCP gets through where large datagrams do not.
+inline constexpr auto background_schedule = std::to_array<TransmissionStep>(
+    {{350ms}, {400ms, true}, {600ms, true}, {900ms}, {1200ms, true}, {}});
 
 /// For a sign-in after an unanswered attempt: what is sent to a paused replica waits in its queue.
 inline constexpr auto silence_schedule = std::to_array<TransmissionStep>({
