@@ -20,8 +20,6 @@ struct Policy {
   bool refuse_when_full = true;
   /// On: candidates are judged on persisted history. Off: on current uptime alone.
   bool history_election = true;
-  /// On: a new supernode's quota grows with its record. Off: it starts at full capacity.
-  bool quota_ramp = true;
   /// On: a supernode moves its clients and calls before it leaves. Off: it leaves at once.
   bool draining = true;
   /// On: clients test that their supernodes forward, and leave those that do not.
@@ -41,7 +39,6 @@ inline constexpr Policy naive_policy{.jittered_backoff = false,
                                      .standby_count = 0,
                                      .refuse_when_full = false,
                                      .history_election = false,
-                                     .quota_ramp = false,
                                      .draining = false,
                                      .forwarding_checks = false,
                                      .location_hints = false,

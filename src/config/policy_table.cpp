@@ -16,7 +16,6 @@ constexpr auto switches = std::to_array<std::pair<std::string_view, bool Policy:
     {"ticket_reattach", &Policy::ticket_reattach},
     {"refuse_when_full", &Policy::refuse_when_full},
     {"history_election", &Policy::history_election},
-    {"quota_ramp", &Policy::quota_ramp},
     {"draining", &Policy::draining},
     {"forwarding_checks", &Policy::forwarding_checks},
     {"location_hints", &Policy::location_hints},
@@ -41,6 +40,9 @@ Policy read_policy(const Table& table, const Policy& base) {
     table.read_bool(name, policy.*member);
   }
   table.read_integer("standby_count", policy.standby_count, 0, attachments_max - 1);
+  // Earlier releases wrote this switch to every replica.toml. It has no effect.
+  bool quota_ramp = false;
+  table.read_bool("quota_ramp", quota_ramp);
   return policy;
 }
 

@@ -41,6 +41,12 @@ class SupernodeHost {
   /// Returns up to `count` other supernodes that were lately alive, at random.
   virtual std::vector<Address> sample_supernodes(std::size_t count) = 0;
 
+  /// Returns another supernode at random, weighted by its free uplink.
+  virtual std::optional<Address> select_other_relay() {
+    const std::vector<Address> sample = sample_supernodes(1);
+    return sample.empty() ? std::nullopt : std::optional(sample.front());
+  }
+
   /// Returns the directory's latest estimate of the pool size; at least 1.
   virtual std::uint32_t get_supernode_count() const = 0;
 

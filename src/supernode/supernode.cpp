@@ -328,11 +328,9 @@ void Supernode::start_serving(TimePoint now) {
   const overlay::PoolSample& sample = reporter_.get_sample();
   service_ = std::make_unique<Service>(
       context_, attachment_port_, gossip_,
-      AttachmentHost::Parameters{
-          .public_address = sample.observed_address,
-          .reliability = is_operator_run() ? 1 : election_.get_reliability(now),
-          .start_time = now,
-          .supernode_count = sample.supernode_count});
+      AttachmentHost::Parameters{.public_address = sample.observed_address,
+                                 .start_time = now,
+                                 .supernode_count = sample.supernode_count});
   election_.start_term(now);
   gossip_.reset_unanswered_count();
   drain_deadline_ = no_deadline;

@@ -196,30 +196,10 @@ TEST_F(ServiceTest, AnswersToAFloodOfNewcomersFitTheUplink) {
   EXPECT_GT(supernode.get_primary_client_count(), 10U);
 }
 
-TEST_F(ServiceTest, UnprovenSupernodeAdmitsItsTargetAtOnceAndItsCapacityLater) {
-  config.supernode.capacity = 20;
-  Machine& supernode = *add_flaky_peers(1).front();
-  ASSERT_TRUE(network.run_until([&] { return supernode.get_role() == Role::supernode; }, 60s));
-  add_clients(19);
-  network.run_for(3s);
-  EXPECT_EQ(supernode.get_primary_client_count(), 16U);
-  network.run_for(4min);
-  EXPECT_EQ(supernode.get_primary_client_count(), 20U);
-}
-
 TEST(QuotaTest, TargetFollowsTheScarcerOfSlotsAndUplink) {
   EXPECT_EQ(compute_target_count({.capacity = 400, .uplink_kbps = 5000}), 200);
   EXPECT_EQ(compute_target_count({.capacity = 100, .uplink_kbps = 5000}), 80);
   EXPECT_EQ(compute_target_count({.capacity = 400, .uplink_kbps = 700}), 100);
-}
-
-TEST(QuotaTest, RampsFasterWithABetterRecord) {
-  EXPECT_GE(compute_primary_quota(400, 0.93, 0s), 200U);
-  EXPECT_EQ(compute_primary_quota(400, 0.93, 20s), 400U);
-  EXPECT_EQ(compute_primary_quota(400, 0.2, 0s), 40U);
-  EXPECT_LT(compute_primary_quota(400, 0.2, 60s), 200U);
-  EXPECT_EQ(compute_primary_quota(400, 0.2, 4min), 400U);
-  EXPECT_EQ(compute_primary_quota(1, 0.0, 0s), 1U);
 }
 
 }  // namespace

@@ -29,8 +29,6 @@ constexpr Rate rebalance_rate{.units_per_second = 2, .burst_units = 2};
 /// the free slots and the uplink go to those that have no primary at all.
 constexpr Duration rebalance_pause = 15s;
 constexpr double shortage_waiting_load = 0.1;
-/// An unproven supernode is better than none, so its quota grows faster while clients wait.
-constexpr int shortage_ramp_factor = 8;
 
 void add_referrals(Random& random, const PoolView& view, attachment::AttachResponse& response) {
   for (const PoolView::Entry& entry : view.select_referrals(random, attachment::referrals_max)) {
@@ -164,7 +162,7 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
     return std::nullopt;
   }
   if (previous == nullptr && !try_pace_admission(now, !request.is_callable())) {
-    rebalance_start_time_ = now + rebalance_pause;
+    pause_rebalancing(now);
     return std::nullopt;
   }
   ClientTable::Entry entry{
@@ -184,7 +182,7 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
 
 // Half of the burst is kept for clients that cannot be called until they are admitted.
 bool AttachmentHost::try_pace_admission(TimePoint now, bool is_detached) {
-  const double rate = std::max(context_.config.supernode.uplink_kbps / admission_kbits, 1.0);
+  const double rate = std::max(context_.get_uplink_kbps() / admission_kbits, 1.0);
   return !context_.config.policy.refuse_when_full ||
          admission_limiter_.try_consume(
              now, {.units_per_second = rate, .burst_units = (is_detached ? 2 : 1) * rate});
@@ -268,6 +266,10 @@ void AttachmentHost::request_keepalives(TimePoint now) {
   }
 }
 
+void AttachmentHost::pause_rebalancing(TimePoint now) {
+  rebalance_start_time_ = now + rebalance_pause;
+}
+
 std::optional<Address> AttachmentHost::select_rebalance_target(TimePoint now) {
   if (get_slot_load() <= mean_slot_load_ + rebalance_margin || now < rebalance_start_time_ ||
       !rebalance_limiter_.try_consume(now, rebalance_rate)) {
@@ -275,7 +277,7 @@ std::optional<Address> AttachmentHost::select_rebalance_target(TimePoint now) {
   }
   // The difference of two clients keeps very small supernodes from passing one back and forth.
   const double load_limit = std::min(
-      mean_slot_load_, get_slot_load() - 2 / compute_target_count(context_.config.supernode));
+      mean_slot_load_, get_slot_load() - 2 / compute_target_count(get_current_limits(context_)));
   const auto referrals = gossip_.get_view().select_referrals(context_.random, 2);
   if (referrals.empty() || !referrals.front().load->has_primary_slot ||
       referrals.front().load->slot_load > load_limit) {
@@ -295,11 +297,8 @@ void AttachmentHost::handle_tick(TimePoint now) {
                  [&](const auto& suspect) { return now - suspect.second >= suspect_interval; });
   queue_delay_meter_.handle_tick();
   waiting_meter_.update_average(elapsed);
-  const bool has_shortage =
-      waiting_meter_.get_load(context_.config.supernode) > shortage_waiting_load;
-  ramp_time_ += std::min(elapsed, tick_gap_max) * (has_shortage ? shortage_ramp_factor : 1);
-  if (has_shortage) {
-    rebalance_start_time_ = now + rebalance_pause;
+  if (waiting_meter_.get_load(get_current_limits(context_)) > shortage_waiting_load) {
+    pause_rebalancing(now);
   }
   update_quota();
   mean_slot_load_ = gossip_.compute_mean_load().slot_load;
@@ -324,7 +323,7 @@ bool AttachmentHost::has_standby_slot(bool is_callable) const {
   const std::size_t standby_count = clients_.get_client_count() - clients_.get_primary_count();
   return standby_count < (attachments_max - 1) * primary_quota_ ||
          (!is_callable && !is_draining_ &&
-          standby_count < overflow_standby_factor * compute_capacity(context_.config.supernode));
+          standby_count < overflow_standby_factor * compute_capacity(get_current_limits(context_)));
 }
 
 void AttachmentHost::start_draining() {
@@ -338,28 +337,24 @@ void AttachmentHost::update_quota() {
     primary_quota_ = 0;
   } else if (!config.policy.refuse_when_full) {
     primary_quota_ = UINT32_MAX;
-  } else if (config.policy.quota_ramp && parameters_.reliability < 1) {
-    // The pool is sized by the target, so a lower quota would itself cause a shortage.
-    primary_quota_ =
-        std::max(static_cast<std::uint32_t>(std::ceil(compute_target_count(config.supernode))),
-                 compute_primary_quota(compute_capacity(config.supernode), parameters_.reliability,
-                                       ramp_time_));
   } else {
-    primary_quota_ = compute_capacity(config.supernode);
+    primary_quota_ = compute_capacity(get_current_limits(context_));
   }
   publish_load();
 }
 
 void AttachmentHost::publish_load() {
-  const PoolLoad load{get_slot_load(), relay_utilization_,
-                      has_primary_slot() && waiting_meter_.get_load(context_.config.supernode) < 1};
+  const PoolLoad load{
+      get_slot_load(), relay_utilization_,
+      has_primary_slot() && waiting_meter_.get_load(get_current_limits(context_)) < 1,
+      context_.get_uplink_kbps(), compute_target_count(get_current_limits(context_))};
   gossip_.set_own_load(is_draining_ ? std::nullopt : std::optional(load),
-                       waiting_meter_.get_load(context_.config.supernode));
+                       waiting_meter_.get_load(get_current_limits(context_)));
 }
 
 std::uint32_t AttachmentHost::get_free_slot_count() const {
   const std::uint32_t slot_count =
-      std::min(primary_quota_, compute_capacity(context_.config.supernode));
+      std::min(primary_quota_, compute_capacity(get_current_limits(context_)));
   return slot_count - std::min(slot_count, clients_.get_primary_count());
 }
 
@@ -368,7 +363,7 @@ bool AttachmentHost::has_primary_slot() const {
 }
 
 double AttachmentHost::get_slot_load() const {
-  return clients_.get_primary_count() / compute_target_count(context_.config.supernode);
+  return clients_.get_primary_count() / compute_target_count(get_current_limits(context_));
 }
 
 const overlay::AttachedClient* AttachmentHost::find_client(UserId user) const {
@@ -382,6 +377,10 @@ void AttachmentHost::detach_superseded(TimePoint now, const link::SessionId& cur
 
 std::vector<Address> AttachmentHost::sample_supernodes(std::size_t count) {
   return gossip_.get_view().sample_addresses(context_.random, count);
+}
+
+std::optional<Address> AttachmentHost::select_other_relay() {
+  return gossip_.get_view().select_relay(context_.random);
 }
 
 std::uint32_t AttachmentHost::get_supernode_count() const {

@@ -26,8 +26,6 @@ class AttachmentHost final : public overlay::SupernodeHost {
 
   struct Parameters {
     Address public_address;
-    /// Sets the quota ramp; at 1 the whole capacity is available at once.
-    double reliability = 0;
     TimePoint start_time;
     std::uint32_t supernode_count = 1;
   };
@@ -50,6 +48,8 @@ class AttachmentHost final : public overlay::SupernodeHost {
   }
   /// Asks every client for a keepalive now.
   void request_keepalives(TimePoint now);
+  /// Moving clients costs uplink, so it waits while that is short.
+  void pause_rebalancing(TimePoint now);
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
   void set_supernode_count(std::uint32_t count) { parameters_.supernode_count = count; }
   std::uint32_t get_free_slot_count() const;
@@ -61,6 +61,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   const overlay::AttachedClient* find_client(UserId user) const override;
   void detach_superseded(TimePoint now, const link::SessionId& current) override;
   std::vector<Address> sample_supernodes(std::size_t count) override;
+  std::optional<Address> select_other_relay() override;
   std::uint32_t get_supernode_count() const override;
   bool should_defer_presence(TimePoint now) const override {
     return queue_delay_meter_.should_defer_presence(now);
@@ -96,7 +97,6 @@ class AttachmentHost final : public overlay::SupernodeHost {
   ClientTable clients_;
   std::uint32_t primary_quota_ = 0;
   TimePoint tick_time_;
-  Duration ramp_time_{};
   QueueDelayMeter queue_delay_meter_;
   WaitingMeter waiting_meter_;
   double relay_utilization_ = 0;

@@ -13,6 +13,8 @@ constexpr int exchange_entries_max = 24;
 constexpr Duration hop_age = 100ms;
 /// These bound what one false entry adds to a mean, and one false response to a promotion.
 constexpr double slot_load_max = 4;
+constexpr std::uint32_t uplink_kbps_max = 16'000;
+constexpr double target_count_max = 200;
 constexpr double waiting_load_max = 200;
 constexpr Duration candidate_interval_max = 30s;
 /// About 1 Mbit/s. Only the first supernodes of a cold start are asked this often.
@@ -30,11 +32,15 @@ void encode_load(const PoolLoad& load, pool::Load& message) {
   message.set_slot_permille(to_permille(load.slot_load));
   message.set_uplink_permille(to_permille(load.uplink_utilization));
   message.set_has_primary_slot(load.has_primary_slot);
+  message.set_uplink_kbps(std::min(load.uplink_kbps, uplink_kbps_max));
+  message.set_target_count(static_cast<std::uint32_t>(std::lround(load.target_count)));
 }
 
 PoolLoad decode_load(const pool::Load& message) {
   return {from_permille(message.slot_permille(), slot_load_max),
-          from_permille(message.uplink_permille(), 1), message.has_primary_slot()};
+          from_permille(message.uplink_permille(), 1), message.has_primary_slot(),
+          std::clamp(message.uplink_kbps(), 1U, uplink_kbps_max),
+          std::clamp<double>(message.target_count(), 1, target_count_max)};
 }
 
 }  // namespace

@@ -36,17 +36,44 @@ std::size_t PoolView::count_live_entries() const {
 }
 
 PoolLoad PoolView::compute_mean_load(const std::optional<PoolLoad>& own_load) const {
-  PoolLoad sum = own_load.value_or(PoolLoad{});
-  double count = own_load ? 1 : 0;
+  double count = 0;
+  double client_count = 0;
+  double target_count = 0;
+  double used_kbps = 0;
+  double uplink_kbps = 0;
+  const auto add_load = [&](const std::optional<PoolLoad>& load) {
+    if (load) {
+      ++count;
+      client_count += load->slot_load * load->target_count;
+      target_count += load->target_count;
+      used_kbps += load->uplink_utilization * load->uplink_kbps;
+      uplink_kbps += load->uplink_kbps;
+    }
+  };
+  add_load(own_load);
+  std::ranges::for_each(entries_, add_load, &Entry::load);
+  if (count == 0) {
+    return {};
+  }
+  return {.slot_load = client_count / target_count,
+          .uplink_utilization = used_kbps / uplink_kbps,
+          .uplink_kbps = static_cast<std::uint32_t>(uplink_kbps / count),
+          .target_count = target_count / count};
+}
+
+std::optional<Address> PoolView::select_relay(Random& random) const {
+  std::optional<Address> selected;
+  double weight_sum = 0;
   for (const Entry& entry : entries_) {
     if (entry.load) {
-      sum.slot_load += entry.load->slot_load;
-      sum.uplink_utilization += entry.load->uplink_utilization;
-      ++count;
+      // Standbys count as load, so a relay that looks full may still admit a call.
+      const double weight =
+          std::max(1 - entry.load->uplink_utilization, 0.1) * entry.load->uplink_kbps;
+      weight_sum += weight;
+      selected = random.draw_bernoulli(weight / weight_sum) ? entry.address : selected;
     }
   }
-  count = std::max(count, 1.0);
-  return {sum.slot_load / count, sum.uplink_utilization / count};
+  return selected;
 }
 
 std::vector<PoolView::Entry> PoolView::sample_entries(Random& random, std::size_t count) const {

@@ -14,6 +14,9 @@ struct PoolLoad {
   /// The reserved share of the relay's uplink budget.
   double uplink_utilization = 0;
   bool has_primary_slot = false;
+  /// The weights of uplink_utilization and slot_load in the pool's mean.
+  std::uint32_t uplink_kbps = 1;
+  double target_count = 1;
 };
 
 /// The supernodes of which this peer has the most recent news, as in Newscast: a sample of the pool
@@ -39,7 +42,7 @@ class PoolView {
   const std::vector<Entry>& get_entries() const { return entries_; }
   std::size_t count_live_entries() const;
 
-  /// Returns the mean over the live entries and `own_load`, or zeros if there is none.
+  /// Returns the weighted mean over the live entries and `own_load`, or zeros if there is none.
   PoolLoad compute_mean_load(const std::optional<PoolLoad>& own_load) const;
 
   /// Returns up to `count` live entries at random.
@@ -49,6 +52,8 @@ class PoolView {
   /// Returns the less loaded half of a sample of 2 * `count`, the least loaded first. Always naming
   /// the least loaded of all would send every client to the same supernode.
   std::vector<Entry> select_referrals(Random& random, std::size_t count) const;
+  /// Returns a live entry at random, weighted by its free uplink.
+  std::optional<Address> select_relay(Random& random) const;
 
  private:
   std::vector<Entry> entries_;

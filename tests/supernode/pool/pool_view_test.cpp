@@ -40,5 +40,21 @@ TEST(PoolViewTest, AveragesLiveEntriesAndRefersToFreeSlotsFirst) {
   EXPECT_EQ(view.select_referrals(random, 1).at(0).address, (Address{1, 2}));
 }
 
+TEST(PoolViewTest, WeightsTheMeanAndTheChoiceOfARelayByCapacity) {
+  PoolView view;
+  view.merge_entry({{1, 1}, now, PoolLoad{3.0, 1.0, false, 500, 50}});
+  view.merge_entry({{1, 2}, now, PoolLoad{0.5, 0.0, true, 9500, 200}});
+  const PoolLoad mean = view.compute_mean_load(std::nullopt);
+  EXPECT_DOUBLE_EQ(mean.slot_load, 1.0);
+  EXPECT_DOUBLE_EQ(mean.uplink_utilization, 0.05);
+  EXPECT_EQ(mean.uplink_kbps, 5000U);
+  SeededRandom random(1);
+  int full_relay_count = 0;
+  for (int trial = 0; trial < 1000; ++trial) {
+    full_relay_count += view.select_relay(random) == Address{1, 1} ? 1 : 0;
+  }
+  EXPECT_LT(full_relay_count, 20);
+}
+
 }  // namespace
 }  // namespace cedarline::supernode
