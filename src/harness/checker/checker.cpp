@@ -1,6 +1,7 @@
 #include "harness/checker/checker.hpp"
 
 #include "harness/checker/clock_agreement.hpp"
+#include "harness/checker/metrics/audio_quality.hpp"
 #include "harness/checker/metrics/call_setup.hpp"
 #include "harness/checker/metrics/network_traffic.hpp"
 #include "harness/checker/metrics/recovery_time.hpp"
@@ -36,9 +37,9 @@ struct Checker::Analyzers {
     std::apply(
         [&](auto&... analyzers) { (visitor(analyzers), ...); },
         std::tie(durability, sign_in_deadline, single_session, no_stale_ring, call_continuity,
-                 storm_recovery, presence_lag, call_occupancy, call_setup, time_to_callable,
-                 orphan_recovery, supernode_pool, directory_load, recovery_time, network_traffic,
-                 client_counts, clock_agreement, verdict_rules));
+                 storm_recovery, presence_lag, call_occupancy, call_setup, audio_quality,
+                 time_to_callable, orphan_recovery, supernode_pool, directory_load, recovery_time,
+                 network_traffic, client_counts, clock_agreement, verdict_rules));
   }
 
   void advance_time(Duration time) {
@@ -97,6 +98,7 @@ struct Checker::Analyzers {
   PresenceLag presence_lag{state};
   CallOccupancy call_occupancy{state};
   CallSetup call_setup{state, call_occupancy};
+  AudioQuality audio_quality{state};
   TimeToCallable time_to_callable{state, call_occupancy, CallPurpose::start_probe};
   TimeToCallable orphan_recovery{state, call_occupancy, CallPurpose::orphan_probe};
   SupernodePool supernode_pool{state};

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "harness/scenario/formatter.hpp"
+
 namespace cedarline::harness::checker {
 namespace {
 
@@ -21,8 +23,24 @@ bool is_within_storm_scope(const ScenarioEvent& event) {
   if (const auto* restart = std::get_if<RestartEvent>(&event.action)) {
     return restart->victims.fraction <= storm_fraction_max;
   }
-  const auto* fault = std::get_if<DirectoryFaultEvent>(&event.action);
-  return fault != nullptr && fault->target != DirectoryTarget::all;
+  if (const auto* fault = std::get_if<DirectoryFaultEvent>(&event.action)) {
+    return fault->target != DirectoryTarget::all;
+  }
+  return std::holds_alternative<CrossTrafficEvent>(event.action) ||
+         std::holds_alternative<CallSurgeEvent>(event.action);
+}
+
+/// A scenario that states no expectation gets the default bounds on the calls that it had.
+std::vector<Expectation> list_expectations(const Scenario& scenario, const Findings& findings) {
+  if (!scenario.expectations.empty()) {
+    return scenario.expectations;
+  }
+  std::vector<Expectation> defaults{{"call_failure_rate", "call_failure_rate", 0.01},
+                                    {"dropped_calls_max", "dropped_calls", 0}};
+  std::erase_if(defaults, [&](const Expectation& expectation) {
+    return findings.metrics.at(expectation.metric).sample_count == 0;
+  });
+  return defaults;
 }
 
 /// A peer misses a reply deadline if its timer runs later than the deadline's margin, and then by
@@ -97,22 +115,35 @@ void VerdictRules::handle_run_record(const record::DirectoryFaultChanged& change
       faulty_disks.insert(replica);
     }
   }
-  const std::size_t minority_max = (state_.get_scenario().directory.replicas - 1) / 2;
-  has_faulted_majority_ |= faulted_replicas.size() > minority_max;
-  has_faulty_disk_majority_ |= faulty_disks.size() > minority_max;
+  const std::size_t replica_count = state_.get_scenario().directory.replicas;
+  const auto update_reason = [&](std::string& reason, std::size_t count, std::string_view noun) {
+    if (reason.empty() && count > (replica_count - 1) / 2) {
+      reason = fmt::format("directory_fault {} at {} leaves {} of {} {} faulty",
+                           get_enum_name(change.fault), state_.format_time(state_.get_time()),
+                           count, replica_count, noun);
+    }
+  };
+  update_reason(faulted_majority_reason_, faulted_replicas.size(), "replicas");
+  update_reason(faulty_disk_majority_reason_, faulty_disks.size(), "disks");
 }
 
-bool VerdictRules::is_in_scope(std::string_view promise_id) const {
+std::string VerdictRules::find_not_judged_reason(std::string_view promise_id) const {
   // The client alone keeps the sign-in deadline, whatever happens to the directory.
   if (promise_id == "sign_in_deadline") {
-    return true;
+    return "";
   }
   if (promise_id == "durability" || promise_id == "single_session" ||
       promise_id == "no_stale_ring") {
-    return !has_faulty_disk_majority_;
+    return faulty_disk_majority_reason_;
   }
-  return !has_faulted_majority_ && !state_.has_lost_host() &&
-         std::ranges::all_of(state_.get_scenario().events, is_within_storm_scope);
+  const std::vector<ScenarioEvent>& events = state_.get_scenario().events;
+  if (const auto event = std::ranges::find_if_not(events, is_within_storm_scope);
+      event != events.end()) {
+    return fmt::format("event.{} is {} at {:g} s", event - events.begin(),
+                       describe_event(*event).label, to_seconds(event->at));
+  }
+  return state_.has_lost_host() ? "a host's history is missing or ends early"
+                                : faulted_majority_reason_;
 }
 
 void VerdictRules::add_invalid_reasons(std::vector<std::string>& reasons) const {
@@ -154,7 +185,8 @@ void VerdictRules::add_findings(Findings& findings) {
   add_invalid_reasons(findings.invalid_reasons);
   std::vector<const PromiseResult*> violated_promises;
   for (PromiseResult& promise : findings.promises) {
-    promise.is_judged = is_in_scope(promise.id);
+    promise.not_judged_reason = find_not_judged_reason(promise.id);
+    promise.is_judged = promise.not_judged_reason.empty();
     if (promise.is_judged && promise.violation_count > 0) {
       violated_promises.push_back(&promise);
     }
@@ -169,7 +201,7 @@ void VerdictRules::add_findings(Findings& findings) {
     }
   }
   bool has_failed = !violated_promises.empty();
-  for (const Expectation& expectation : state_.get_scenario().expectations) {
+  for (const Expectation& expectation : list_expectations(state_.get_scenario(), findings)) {
     const Metric& metric = findings.metrics.at(expectation.metric);
     bool is_met = expectation.is_lower_bound ? metric.value >= expectation.bound
                                              : metric.value <= expectation.bound;

@@ -25,7 +25,8 @@ class VerdictRules : public Analyzer {
   /// Counts one defect of the history or of a process, and keeps the first few messages.
   void add_defect(const std::string& message);
   void add_invalid_reasons(std::vector<std::string>& reasons) const;
-  bool is_in_scope(std::string_view promise_id) const;
+  /// Returns an empty string if the promise is judged.
+  std::string find_not_judged_reason(std::string_view promise_id) const;
 
   const ClientCounts& clients_;
   std::size_t host_count_;
@@ -38,8 +39,9 @@ class VerdictRules : public Analyzer {
   std::uint64_t reused_verification_count_ = 0;
   std::uint32_t lag_max_ms_ = 0;
   std::uint32_t whole_run_lag_max_ms_ = 0;
-  bool has_faulted_majority_ = false;
-  bool has_faulty_disk_majority_ = false;
+  /// Each describes the first fault that went beyond a minority, or is empty.
+  std::string faulted_majority_reason_;
+  std::string faulty_disk_majority_reason_;
 };
 
 }  // namespace cedarline::harness::checker

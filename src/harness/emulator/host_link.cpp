@@ -11,27 +11,40 @@ namespace {
 
 constexpr std::size_t udp_header_size = 28;
 constexpr std::size_t tcp_header_size = 54;
-/// Home routers buffer about this much before they drop.
-constexpr Duration uplink_queue_delay_max = 1s;
+/// How late a reordered datagram or a duplicate is: from half a voice frame to five.
+constexpr Duration reorder_delay_min = 10ms;
+constexpr Duration reorder_delay_max = 100ms;
+/// The transport's own queue and its TCP_NOTSENT_LOWAT. It discards datagrams beyond them.
+constexpr std::size_t tcp_send_queue_size_max = std::size_t{256} << 10;
+constexpr int tcp_backoff_exponent_max = 6;
 /// Linux's TCP_RTO_MIN. A lost segment arrives this much and one round trip later.
 constexpr Duration tcp_retransmit_margin = 200ms;
 constexpr std::size_t lossy_paths_max = 256;
 
+std::optional<Duration> draw_late_delivery(Random& random, double probability) {
+  if (probability > 0 && random.draw_bernoulli(probability)) {
+    return random.draw_duration(reorder_delay_min, reorder_delay_max);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 HostLink::HostLink(const LinkEnvironment& environment, Fabric& fabric, std::uint64_t host_index,
-                   std::uint32_t public_ip, NatClass nat_class, std::uint32_t uplink_kbps)
+                   std::uint32_t public_ip, NatClass nat_class, const AccessLink& access)
     : environment_(environment),
       fabric_(fabric),
       random_(hash_integers(environment.seed, host_index, public_ip)),
       public_ip_(public_ip),
       nat_class_(nat_class),
-      uplink_kbps_(uplink_kbps),
+      access_delay_(access.extra_delay),
       mapping_timeout_(environment.parameters.mapping_timeout +
                        SeededRandom(hash_integers(environment.seed, host_index))
-                           .draw_duration({}, environment.parameters.mapping_timeout_spread)) {}
+                           .draw_duration({}, environment.parameters.mapping_timeout_spread)),
+      uplink_(access) {}
 
-void HostLink::set_impairment(const Impairment& impairment) {
+void HostLink::set_impairment(TimePoint now, const Impairment& impairment) {
+  uplink_.set_cross_traffic(now, impairment.cross_traffic_share, random_);
   if (impairment == Impairment{}) {
     impairment_.reset();
   } else {
@@ -48,22 +61,31 @@ bool HostLink::is_partitioned(Impairment::Partition partition, const Address& re
          (partition == Impairment::Partition::from_directory && is_replica(remote));
 }
 
-HostLink::PathParameters HostLink::get_path_parameters(const Address& remote) const {
-  const auto [low_ip, high_ip] = std::minmax(public_ip_, remote.ip);
-  SeededRandom random(environment_.seed ^ mix_bits((std::uint64_t{high_ip} << 32) | low_ip));
-  const LinkParameters& parameters = environment_.parameters;
-  PathParameters path{random.draw_duration(parameters.rtt_min, parameters.rtt_max),
-                      parameters.jitter, parameters.loss};
-  if (parameters.jitter_spread > Duration{} || parameters.loss_spread > 0) {
-    path.jitter += random.draw_duration({}, parameters.jitter_spread);
-    path.loss += random.draw_fraction() * parameters.loss_spread;
-  }
-  return path;
+PathParameters HostLink::get_path_parameters(const Address& remote) const {
+  return draw_path_parameters(environment_.parameters, environment_.seed, public_ip_, remote.ip);
 }
 
 Duration HostLink::draw_path_delay(const Address& remote) {
   const PathParameters path = get_path_parameters(remote);
-  return path.rtt / 2 + random_.draw_duration({}, path.jitter);
+  const Duration jitter = random_.draw_duration({}, path.jitter);
+  return path.rtt / 2 + jitter + draw_reorder_delay();
+}
+
+Duration HostLink::draw_reorder_delay() {
+  return draw_late_delivery(random_, environment_.parameters.reorder).value_or(Duration{});
+}
+
+std::optional<Duration> HostLink::draw_duplicate_delay() {
+  return draw_late_delivery(random_, environment_.parameters.duplicate);
+}
+
+std::optional<Duration> HostLink::draw_inbound_duplicate(const Endpoint& source) {
+  return source.protocol == Protocol::udp && is_replica(source.address) ? draw_duplicate_delay()
+                                                                        : std::nullopt;
+}
+
+bool HostLink::draw_outbound_loss(const Address& remote) {
+  return draw_path_loss(remote, false) || random_.draw_bernoulli(impairment_->extra_loss);
 }
 
 bool HostLink::draw_path_loss(const Address& remote, bool is_inbound) {
@@ -93,20 +115,18 @@ bool HostLink::draw_path_loss(const Address& remote, bool is_inbound) {
 
 std::optional<Duration> HostLink::enqueue_on_uplink(TimePoint now, Protocol protocol,
                                                     ByteView datagram) {
-  if (uplink_idle_time_ - now > uplink_queue_delay_max) {
+  const std::size_t wire_size =
+      datagram.size() + (protocol == Protocol::udp ? udp_header_size : tcp_header_size);
+  const std::optional<Duration> delay = uplink_.enqueue_packet(now, wire_size, random_);
+  if (!delay) {
     ++sent_traffic_.uplink_drop_count;
     return std::nullopt;
   }
-  const std::size_t wire_size =
-      datagram.size() + (protocol == Protocol::udp ? udp_header_size : tcp_header_size);
   const auto header = wire::parse_header(datagram);
   const bool is_media =
       header && (header->family == wire::Family::media || header->family == wire::Family::relay);
   (is_media ? sent_traffic_.media_bytes : sent_traffic_.control_bytes) += wire_size;
-  const double free_kbps = std::max(static_cast<double>(uplink_kbps_) - background_kbps_, 1.0);
-  uplink_idle_time_ = std::max(uplink_idle_time_, now) +
-                      from_seconds(static_cast<double>(wire_size) * 8 / (free_kbps * 1000));
-  return uplink_idle_time_ - now;
+  return delay;
 }
 
 void HostLink::prefetch_flows(PrefetchBatch& batch) const {
@@ -128,8 +148,10 @@ void HostLink::erase_flows_expired_at(TimePoint time) {
     }
     const MappingId mapping = flow->mapping;
     if (flow->remote.protocol != Protocol::udp) {
-      tcp_arrivals_.get_mutable().erase(flow->remote);
-      tcp_arrivals_.reset_if_empty();
+      tcp_.get_mutable().streams.erase(flow->remote);
+      if (tcp_->streams.empty()) {
+        tcp_.reset();
+      }
     }
     flow = flows_.erase(flow);
     if (mapping != listening_mapping &&
@@ -162,7 +184,7 @@ HostLink::Flow& HostLink::open_flow(TimePoint now, const Endpoint& remote) {
       // A lost SYN or SYN-ACK costs the initial retransmission timeout of RFC 6298.
       const bool is_handshake_lost =
           draw_path_loss(remote.address, false) || draw_path_loss(remote.address, true);
-      tcp_arrivals_.get_mutable()[remote].outbound =
+      tcp_.get_mutable().streams[remote].outbound_arrival =
           now + get_rtt(remote.address) * 3 / 2 + (is_handshake_lost ? 1s : 0s);
     }
     flow = &flows_.emplace_back(new_flow);
@@ -177,25 +199,80 @@ void HostLink::send_datagram(TimePoint now, const Endpoint& destination, ByteVie
       (destination.protocol == Protocol::tcp_accepted && find_flow(destination) == nullptr)) {
     return;
   }
+  if (is_partitioned(impairment_->outbound_partition, destination.address)) {
+    enqueue_on_uplink(now, destination.protocol, datagram);
+  } else if (is_udp) {
+    send_udp(now, destination, datagram);
+  } else {
+    send_tcp(now, destination, datagram);
+  }
+}
+
+void HostLink::send_udp(TimePoint now, const Endpoint& destination, ByteView datagram) {
   const auto queue_delay = enqueue_on_uplink(now, destination.protocol, datagram);
-  if (!queue_delay || is_partitioned(impairment_->outbound_partition, destination.address)) {
+  if (!queue_delay) {
     return;
   }
-  Flow* flow =
-      is_udp && nat_class_ == NatClass::public_address ? nullptr : &open_flow(now, destination);
-  Duration delay = *queue_delay + draw_path_delay(destination.address) + impairment_->extra_delay;
-  const bool is_lost =
-      draw_path_loss(destination.address, false) || random_.draw_bernoulli(impairment_->extra_loss);
-  if (!is_udp) {
-    delay += is_lost ? get_rtt(destination.address) + tcp_retransmit_margin : Duration{};
-    TimePoint& arrival = tcp_arrivals_.get_mutable()[destination].outbound;
-    arrival = std::max(arrival, now + delay);
-    delay = arrival - now;
-  } else if (is_lost) {
+  const MappingId mapping = nat_class_ == NatClass::public_address
+                                ? listening_mapping
+                                : open_flow(now, destination).mapping;
+  const Duration delay = *queue_delay + draw_path_delay(destination.address) + get_extra_delay();
+  if (draw_outbound_loss(destination.address)) {
     return;
   }
-  fabric_.send_packet(flow == nullptr ? listening_mapping : flow->mapping, destination, delay,
-                      datagram);
+  fabric_.send_packet(mapping, destination, delay, datagram);
+  if (const auto duplicate_delay = draw_duplicate_delay()) {
+    fabric_.send_packet(mapping, destination, delay + *duplicate_delay, datagram);
+  }
+}
+
+void HostLink::send_tcp(TimePoint now, const Endpoint& destination, ByteView datagram) {
+  const MappingId mapping = open_flow(now, destination).mapping;
+  TcpStream& stream = tcp_.get_mutable().streams[destination];
+  stream.mapping = mapping;
+  if (stream.send_queue.empty() && try_send_segment(now, destination, stream, datagram)) {
+    return;
+  }
+  if (stream.send_queue_size < tcp_send_queue_size_max) {
+    stream.send_queue.push_back(to_bytes(datagram));
+    stream.send_queue_size += datagram.size();
+  }
+}
+
+bool HostLink::try_send_segment(TimePoint now, const Endpoint& destination, TcpStream& stream,
+                                ByteView datagram) {
+  const Duration retransmit_timeout = get_rtt(destination.address) + tcp_retransmit_margin;
+  const auto queue_delay = enqueue_on_uplink(now, destination.protocol, datagram);
+  if (!queue_delay) {
+    const int exponent = std::min(stream.consecutive_drop_count++, tcp_backoff_exponent_max);
+    stream.retransmit_time = now + retransmit_timeout * (1 << exponent);
+    tcp_.get_mutable().retransmit_time = std::min(tcp_->retransmit_time, stream.retransmit_time);
+    return false;
+  }
+  stream.consecutive_drop_count = 0;
+  stream.retransmit_time = no_deadline;
+  Duration delay = *queue_delay + draw_path_delay(destination.address) + get_extra_delay();
+  delay += draw_outbound_loss(destination.address) ? retransmit_timeout : Duration{};
+  stream.outbound_arrival = std::max(stream.outbound_arrival, now + delay);
+  fabric_.send_packet(stream.mapping, destination, stream.outbound_arrival - now, datagram);
+  return true;
+}
+
+void HostLink::handle_timeout(TimePoint now) {
+  if (poll_timeout() > now) {
+    return;
+  }
+  TcpState& tcp = tcp_.get_mutable();
+  tcp.retransmit_time = no_deadline;
+  for (auto& [destination, stream] : tcp.streams) {
+    const bool is_due = stream.retransmit_time <= now;
+    while (is_due && !stream.send_queue.empty() &&
+           try_send_segment(now, destination, stream, stream.send_queue.front())) {
+      stream.send_queue_size -= stream.send_queue.front().size();
+      stream.send_queue.pop_front();
+    }
+    tcp.retransmit_time = std::min(tcp.retransmit_time, stream.retransmit_time);
+  }
 }
 
 std::optional<Duration> HostLink::admit_packet(TimePoint now, MappingId mapping,
@@ -214,7 +291,7 @@ std::optional<Duration> HostLink::admit_packet(TimePoint now, MappingId mapping,
   } else if (nat_class_ != NatClass::public_address || source.protocol == Protocol::tcp) {
     return std::nullopt;
   }
-  Duration delay = impairment_->extra_delay;
+  Duration delay = get_extra_delay();
   bool is_lost = impairment_->extra_loss > 0 && random_.draw_bernoulli(impairment_->extra_loss);
   if (is_replica(source.address)) {
     delay += std::max(draw_path_delay(source.address) - environment_.fabric_delay, Duration{});
@@ -226,7 +303,7 @@ std::optional<Duration> HostLink::admit_packet(TimePoint now, MappingId mapping,
   }
   delay += is_lost ? get_rtt(source.address) + tcp_retransmit_margin : Duration{};
   open_flow(now, source);
-  TimePoint& arrival = tcp_arrivals_.get_mutable()[source].inbound;
+  TimePoint& arrival = tcp_.get_mutable().streams[source].inbound_arrival;
   arrival = std::max(arrival, now + delay);
   return arrival - now;
 }

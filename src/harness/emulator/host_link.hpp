@@ -1,6 +1,8 @@
-// The emulated access link of one host: NAT, uplink queue, delay, loss and partitions.
+// The emulated access link of one host: NAT, uplink queue, delay, loss, duplication, reordering and
+// partitions.
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <vector>
@@ -10,7 +12,7 @@
 #include "base/lazy.hpp"
 #include "base/prefetch.hpp"
 #include "base/random.hpp"
-#include "harness/emulator/link_parameters.hpp"
+#include "harness/emulator/uplink_queue.hpp"
 
 namespace cedarline::harness {
 
@@ -53,7 +55,7 @@ class HostLink {
  public:
   /// Round-trip times are a function of the two hosts' IP addresses.
   HostLink(const LinkEnvironment& environment, Fabric& fabric, std::uint64_t host_index,
-           std::uint32_t public_ip, NatClass nat_class, std::uint32_t uplink_kbps);
+           std::uint32_t public_ip, NatClass nat_class, const AccessLink& access);
 
   /// The host's Transport::send.
   void send_datagram(TimePoint now, const Endpoint& destination, ByteView datagram);
@@ -61,14 +63,23 @@ class HostLink {
   /// Takes a packet that the fabric delivered to `mapping`. Returns the further delay, usually 0,
   /// after which the peer receives it, or nothing if it is filtered or lost.
   std::optional<Duration> admit_packet(TimePoint now, MappingId mapping, const Endpoint& source);
+  /// Returns how long after an admitted packet the peer receives a copy of it, if it does.
+  std::optional<Duration> draw_inbound_duplicate(const Endpoint& source);
+
+  /// Retransmits the TCP segments that the uplink dropped.
+  void handle_timeout(TimePoint now);
+  TimePoint poll_timeout() const { return tcp_->retransmit_time; }
 
   /// Closes every mapping and dialled connection: a NAT rebinding, or a reboot of the host.
   void close_mappings();
 
-  void set_impairment(const Impairment& impairment);
+  void set_impairment(TimePoint now, const Impairment& impairment);
+  const Impairment& get_impairment() const { return *impairment_; }
 
-  /// Takes `kbps` out of the uplink, for relayed calls whose media is not sampled.
-  void set_background_load(std::uint32_t kbps) { background_kbps_ = kbps; }
+  /// Loads the uplink with `kbps`, for relayed calls whose media is not sampled.
+  void set_background_load(TimePoint now, std::uint32_t kbps) {
+    uplink_.set_background_load(now, kbps, random_);
+  }
 
   void prefetch_flows(PrefetchBatch& batch) const;
 
@@ -82,26 +93,42 @@ class HostLink {
     TimePoint expiry;
   };
 
-  /// TCP delivers in order: when a flow's latest packet in each direction arrives.
-  struct TcpArrivals {
-    TimePoint outbound;
-    TimePoint inbound;
+  struct TcpStream {
+    MappingId mapping{};
+    /// TCP delivers in order: when the latest packet in each direction arrives.
+    TimePoint outbound_arrival;
+    TimePoint inbound_arrival;
+    /// The segment that the uplink dropped, and those behind it.
+    std::list<Bytes> send_queue;
+    std::size_t send_queue_size = 0;
+    int consecutive_drop_count = 0;
+    TimePoint retransmit_time = no_deadline;
   };
 
-  /// Fixed for a pair of hosts.
-  struct PathParameters {
-    Duration rtt;
-    Duration jitter;
-    double loss;
+  struct TcpState {
+    std::map<Endpoint, TcpStream> streams;
+    /// No stream's is earlier.
+    TimePoint retransmit_time = no_deadline;
   };
 
   bool is_replica(const Address& address) const;
   bool is_partitioned(Impairment::Partition partition, const Address& remote) const;
   PathParameters get_path_parameters(const Address& remote) const;
-  Duration get_rtt(const Address& remote) const { return get_path_parameters(remote).rtt; }
+  Duration get_extra_delay() const { return access_delay_ + impairment_->extra_delay; }
+  /// Without the remote host's extra delay, which this host does not know.
+  Duration get_rtt(const Address& remote) const {
+    return get_path_parameters(remote).rtt + 2 * get_extra_delay();
+  }
+  bool draw_outbound_loss(const Address& remote);
   Duration draw_path_delay(const Address& remote);
   bool draw_path_loss(const Address& remote, bool is_inbound);
   std::optional<Duration> enqueue_on_uplink(TimePoint now, Protocol protocol, ByteView datagram);
+  Duration draw_reorder_delay();
+  std::optional<Duration> draw_duplicate_delay();
+  void send_udp(TimePoint now, const Endpoint& destination, ByteView datagram);
+  void send_tcp(TimePoint now, const Endpoint& destination, ByteView datagram);
+  bool try_send_segment(TimePoint now, const Endpoint& destination, TcpStream& stream,
+                        ByteView datagram);
   Flow* find_flow(const Endpoint& remote);
   Flow& open_flow(TimePoint now, const Endpoint& remote);
   void erase_flows_expired_at(TimePoint time);
@@ -111,16 +138,15 @@ class HostLink {
   SeededRandom random_;
   std::uint32_t public_ip_;
   NatClass nat_class_;
-  std::uint32_t uplink_kbps_;
+  Duration access_delay_;
   Duration mapping_timeout_;
-  std::uint32_t background_kbps_ = 0;
   std::uint32_t mapping_count_ = 0;
   /// The state of the Gilbert loss model: the paths whose last packet was lost.
   Lazy<std::vector<std::uint64_t>> lossy_paths_;
   Lazy<Impairment> impairment_;
-  TimePoint uplink_idle_time_;
+  UplinkQueue uplink_;
   std::vector<Flow> flows_;
-  Lazy<std::map<Endpoint, TcpArrivals>> tcp_arrivals_;
+  Lazy<TcpState> tcp_;
   TrafficCounters sent_traffic_;
 };
 

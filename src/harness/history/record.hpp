@@ -9,7 +9,7 @@
 //   The checker decides which calls count, so dialling a user who is offline is harmless. The
 //   callee answers a traffic call within answer_delay_max of the ring. Both ends send audio from
 //   `call_connected` for at least call_duration_min, and neither hangs up earlier; a call whose
-//   media is not sampled is then muted.
+//   media is not sampled is then muted, except for the frames that show its liveness.
 // - Probes. For a random sample of process starts, and of running clients whose primary supernode
 //   died, healthy signed-in devices dial the user at that moment and again (about every 500 ms,
 //   later every tenth of the elapsed time, or at least back to back) until a dial is answered `ok`
@@ -51,6 +51,8 @@ inline constexpr Duration answer_delay_max = 10s;
 inline constexpr Duration call_duration_min = 1500ms;
 /// A silence of at least this length gets its own AudioGap record.
 inline constexpr Duration audio_gap_threshold = 200ms;
+/// A frame that takes longer counts as lost.
+inline constexpr Duration audio_frame_delay_max = 1s;
 /// A scheduled action that runs later than this counts in ProcessSampled::late_action_count.
 inline constexpr Duration late_action_threshold = 250ms;
 
@@ -147,6 +149,19 @@ struct ImpairmentChanged {
   bool is_cut_off = false;  ///< Partitioned from all, in one direction or both.
   bool is_cut_off_from_directory = false;
   bool is_degraded = false;
+  /// For diagnosis only. Each is absent if it is 0.
+  std::optional<std::uint32_t> extra_delay_ms;
+  std::optional<std::uint32_t> cross_traffic_permille;
+  std::optional<std::uint32_t> busy_delay_ms;
+};
+
+/// The machine's access link, right after its first Started. For diagnosis only.
+struct LinkDescribed {
+  /// With the seed, it determines the round-trip time to every other address.
+  std::uint32_t ip = 0;
+  std::uint32_t uplink_kbps = 0;
+  std::uint32_t queue_delay_max_ms = 0;
+  std::uint32_t extra_delay_ms = 0;
 };
 
 /// The NAT gave the device a new public address.
@@ -245,6 +260,8 @@ struct Ringing {
 
 struct CallConnected {
   CallId call{};
+  /// This end records AudioImpaired.
+  bool is_audio_metered = false;
 };
 
 struct CallEnded {
@@ -271,10 +288,19 @@ struct AudioStarted {
 };
 
 /// A silence of at least audio_gap_threshold, since the previous frame or else `call_connected`,
-/// that ends at Record::time: with a frame, or because AudioSummary is due.
+/// that ends at Record::time: with a frame, or because AudioSummary is due. Of a muted call:
+/// a longer silence, less the interval of its frames.
 struct AudioGap {
   CallId call{};
   std::uint32_t duration_ms = 0;
+};
+
+/// Over 20% of the frames that the other end sent in one whole second of the run never arrived, or
+/// took over audio_frame_delay_max. Recorded when the last of them is due.
+struct AudioImpaired {
+  CallId call{};
+  /// From the start of that second to Record::time.
+  std::uint32_t age_ms = 0;
 };
 
 /// When this end of a sampled call stops listening: just before its CallEnded, or before
@@ -327,7 +353,7 @@ struct Record {
       record::RoleChanged, record::AudioStarted, record::AudioGap, record::AudioSummary,
       record::AttemptStarted, record::AttemptDatagramsSent, record::PrimaryChanged,
       record::MediaPathChanged, record::OverloadExit, record::VerificationsReused,
-      record::StartProbeOpened>;
+      record::StartProbeOpened, record::LinkDescribed, record::AudioImpaired>;
 
   /// The harness's true time (not a peer's drifting clock) since an origin that all processes and
   /// hosts of the run share. It may be negative. Histories keep whole microseconds.

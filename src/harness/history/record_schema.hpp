@@ -97,7 +97,17 @@ template <>
 inline constexpr auto schema<ImpairmentChanged> =
     Schema("impairment_changed", Field("is_cut_off", &ImpairmentChanged::is_cut_off),
            Field("is_cut_off_from_directory", &ImpairmentChanged::is_cut_off_from_directory),
-           Field("is_degraded", &ImpairmentChanged::is_degraded));
+           Field("is_degraded", &ImpairmentChanged::is_degraded),
+           Field("extra_delay_ms", &ImpairmentChanged::extra_delay_ms),
+           Field("cross_traffic_permille", &ImpairmentChanged::cross_traffic_permille),
+           Field("busy_delay_ms", &ImpairmentChanged::busy_delay_ms));
+
+template <>
+inline constexpr auto schema<LinkDescribed> =
+    Schema("link_described", Field("ip", &LinkDescribed::ip),
+           Field("uplink_kbps", &LinkDescribed::uplink_kbps),
+           Field("queue_delay_max_ms", &LinkDescribed::queue_delay_max_ms),
+           Field("extra_delay_ms", &LinkDescribed::extra_delay_ms));
 
 template <>
 inline constexpr auto schema<Rebound> = Schema("rebound");
@@ -163,7 +173,8 @@ inline constexpr auto schema<Ringing> = Schema("ringing", Field("call", &Ringing
 
 template <>
 inline constexpr auto schema<CallConnected> =
-    Schema("call_connected", Field("call", &CallConnected::call));
+    Schema("call_connected", Field("call", &CallConnected::call),
+           Field("is_audio_metered", &CallConnected::is_audio_metered));
 
 template <>
 inline constexpr auto schema<CallEnded> =
@@ -185,6 +196,10 @@ inline constexpr auto schema<AudioStarted> =
 template <>
 inline constexpr auto schema<AudioGap> = Schema("audio_gap", Field("call", &AudioGap::call),
                                                 Field("duration_ms", &AudioGap::duration_ms));
+
+template <>
+inline constexpr auto schema<AudioImpaired> = Schema(
+    "audio_impaired", Field("call", &AudioImpaired::call), Field("age_ms", &AudioImpaired::age_ms));
 
 template <>
 inline constexpr auto schema<AudioSummary> =

@@ -15,6 +15,7 @@ const PROMISE_DESCRIPTIONS = {
 const CAUSE_TITLES = {
   failed_calls: "Failed calls",
   dropped_calls: "Dropped calls",
+  impaired_audio: "Impaired seconds of audio",
   slowest_starts: "Slowest 1% of starts",
   slowest_orphans: "Slowest 1% of orphan recoveries",
   longest_audio_gaps: "Longest 1% of audio gaps",
@@ -91,9 +92,8 @@ function renderPromises(report) {
   const notes = Object.entries(report.promises).filter(([, { unordered }]) => unordered > 0)
     .map(([id, { unordered }]) =>
       `${id}: the hosts' clock error leaves ${formatNumber(unordered)} cases undecided.`);
-  if (Object.values(report.promises).some(({ judged }) => !judged)) {
-    notes.push("Not judged: the run has faults beyond those that the promise covers.");
-  }
+  const reasons = Object.values(report.promises).map((promise) => promise.not_judged_reason);
+  notes.push(...[...new Set(reasons)].filter(Boolean).map((reason) => `Not judged: ${reason}.`));
   return [createTable(["Promise", "Verdict", "Checked", "Violations"], rows),
           notes.map((note) => createElement("p", { class: "muted" }, note))];
 }

@@ -49,6 +49,7 @@ Json format_promises(const Findings& findings) {
                             {"violations", promise.violation_count},
                             {"unordered", promise.unordered_count},
                             {"judged", promise.is_judged},
+                            {"not_judged_reason", promise.not_judged_reason},
                             {"examples", format_examples(promise.examples, findings)}};
   }
   return promises;

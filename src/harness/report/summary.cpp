@@ -17,8 +17,8 @@ constexpr std::size_t cause_groups_max = 5;
 /// Shown even without an expectation.
 constexpr auto headline_metrics = std::to_array<std::string_view>(
     {"call_failure_rate", "ring_latency_p99", "time_to_callable_p95", "time_to_callable_p99",
-     "orphan_recovery_p99", "dropped_calls", "presence_lag_p99", "directory_amplification",
-     "supernode_load_mean", "supernode_count_min"});
+     "orphan_recovery_p99", "dropped_calls", "audio_impaired_rate", "presence_lag_p99",
+     "directory_amplification", "supernode_load_mean", "supernode_count_min"});
 
 std::string format_quantity(double value, MetricUnit unit) {
   if (std::isinf(value)) {
@@ -32,6 +32,30 @@ std::string format_quantity(double value, MetricUnit unit) {
   return unit == MetricUnit::seconds ? number + " s" : number;
 }
 
+std::string format_evidence(const Evidence& evidence, const Findings& findings) {
+  return fmt::format("         {:.3f} s, device {}, user {}: {}\n",
+                     to_seconds(evidence.time - findings.measurement_start), evidence.device,
+                     evidence.user, evidence.description);
+}
+
+/// `counter` counts the cases of `table`, and `counter`_forced those that no protocol could avoid.
+std::string format_causes(std::string_view title, const std::string& table,
+                          const std::string& counter, const Findings& findings) {
+  const std::vector<CauseGroup>& groups = findings.causes.at(table);
+  if (groups.empty()) {
+    return "";
+  }
+  std::string text =
+      fmt::format("Main causes of {} ({}, of which the links forced {})\n", title,
+                  findings.counters.at(counter), findings.counters.at(counter + "_forced"));
+  for (const CauseGroup& group : groups | std::views::take(cause_groups_max)) {
+    text += fmt::format("  {:>6} {}{}{}\n", group.count, group.outcome,
+                        group.conditions.empty() ? "" : ": ", group.conditions);
+    text += format_evidence(group.examples.front(), findings);
+  }
+  return text;
+}
+
 std::string format_promise(const PromiseResult& promise, const Findings& findings) {
   std::string_view status = promise.violation_count == 0 ? "ok" : "FAIL";
   if (!promise.is_judged) {
@@ -42,11 +66,9 @@ std::string format_promise(const PromiseResult& promise, const Findings& finding
   if (promise.unordered_count > 0) {
     text += fmt::format(", {} could not be ordered", promise.unordered_count);
   }
-  text += promise.is_judged ? "\n" : " (not judged under this run's faults)\n";
+  text += promise.is_judged ? "\n" : fmt::format(" (not judged: {})\n", promise.not_judged_reason);
   for (const Evidence& evidence : promise.examples | std::views::take(examples_max)) {
-    text += fmt::format("         {:.3f} s, device {}, user {}: {}\n",
-                        to_seconds(evidence.time - findings.measurement_start), evidence.device,
-                        evidence.user, evidence.description);
+    text += format_evidence(evidence, findings);
   }
   return text;
 }
@@ -84,12 +106,9 @@ std::string format_summary(const Scenario& scenario, const Findings& findings) {
   for (const MetricDefinition& definition : metric_catalog) {
     text += format_metric(definition, findings);
   }
-  const std::vector<CauseGroup>& failures = findings.causes.at("failed_calls");
-  text += failures.empty() ? "" : "Main causes of failed calls\n";
-  for (const CauseGroup& group : failures | std::views::take(cause_groups_max)) {
-    text += fmt::format("  {:>6} {}{}{}\n", group.count, group.outcome,
-                        group.conditions.empty() ? "" : ": ", group.conditions);
-  }
+  text += format_causes("failed calls", "failed_calls", "calls_failed", findings);
+  text += format_causes("impaired seconds of audio", "impaired_audio", "audio_seconds_impaired",
+                        findings);
   const std::uint64_t sampled_count = findings.counters.at("calls_with_sampled_media");
   const std::uint64_t connected_count = findings.counters.at("calls_connected");
   if (sampled_count < connected_count) {

@@ -59,7 +59,8 @@ void read_nat(const Table& table, Scenario& scenario) {
               scenario.link.mapping_timeout_spread, {1s, limits::duration_max});
 }
 
-void read_link(const Table& table, LinkParameters& link) {
+void read_link(const Table& table, Scenario& scenario) {
+  LinkParameters& link = scenario.link;
   if (const auto rtt = table.find_value("rtt")) {
     const DurationRange range = rtt->to_range<Duration>(0s, limits::link_delay_max);
     link.rtt_min = range.min;
@@ -68,6 +69,18 @@ void read_link(const Table& table, LinkParameters& link) {
   read_spread(table, "jitter", link.jitter, link.jitter_spread, {0s, limits::link_delay_max});
   read_spread(table, "loss", link.loss, link.loss_spread, {0, 1});
   table.read_number("loss_burst_mean", link.loss_burst_mean, 0, limits::loss_burst_mean_max);
+  table.read_number("duplicate", link.duplicate, 0, 1);
+  table.read_number("reorder", link.reorder, 0, 1);
+  table.read_number("slow_fraction", scenario.slow_link.fraction, 0, 1);
+  table.read_range("slow_extra_delay", scenario.slow_link.extra_delay, 0s, limits::link_delay_max);
+}
+
+void read_supernode(const Table& table, SupernodeSettings& supernode) {
+  table.read_range("capacity", supernode.capacity, 1, limits::supernode_capacity_max);
+  table.read_range("uplink_kbps", supernode.uplink_kbps, 1, limits::uplink_kbps_max);
+  table.read_number("slow_fraction", supernode.slow_fraction, 0, 1);
+  table.read_range("slow_uplink_kbps", supernode.slow_uplink_kbps, 1, limits::uplink_kbps_max);
+  table.read_range("queue_delay_max", supernode.queue_delay_max, 0s, limits::link_delay_max);
 }
 
 void read_traffic(const Table& table, TrafficSettings& traffic) {
@@ -96,14 +109,13 @@ void read_settings(const Table& root, Scenario& scenario) {
   root.read_duration("duration", scenario.duration, 1s, limits::duration_max);
   read_population(root.get_table("population"), scenario.population);
   read_nat(root.get_table("nat"), scenario);
-  read_link(root.get_table("link"), scenario.link);
-  const Table supernode = root.get_table("supernode");
-  supernode.read_range("capacity", scenario.supernode.capacity, 1, limits::supernode_capacity_max);
-  supernode.read_range("uplink_kbps", scenario.supernode.uplink_kbps, 1, limits::uplink_kbps_max);
+  read_link(root.get_table("link"), scenario);
+  read_supernode(root.get_table("supernode"), scenario.supernode);
   const Table directory = root.get_table("directory");
   directory.read_integer("threads", scenario.directory.threads, 1, limits::threads_max);
   directory.read_integer("sign_in_capacity", scenario.directory.sign_in_capacity, 0,
                          limits::sign_in_capacity_max);
+  directory.read_range("rtt", scenario.directory.rtt, 0s, limits::link_delay_max);
   read_traffic(root.get_table("traffic"), scenario.traffic);
   scenario.policy = config::read_policy(root.get_table("policy"), scenario.policy);
 }
@@ -113,6 +125,11 @@ void validate_settings(const Table& root, const Scenario& scenario) {
   if (scenario.name.size() > limits::name_size_max) {
     root.get_value("name").throw_error(fmt::format("has {} bytes, and the limit is {}",
                                                    scenario.name.size(), limits::name_size_max));
+  }
+  if (scenario.supernode.slow_fraction > 0 && scenario.supernode.slow_uplink_kbps.max == 0) {
+    root.get_table("supernode")
+        .get_value("slow_fraction")
+        .throw_error("needs supernode.slow_uplink_kbps");
   }
   const NatShares& nat = scenario.nat;
   const double share_sum = nat.public_address + nat.cone + nat.symmetric + nat.udp_blocked;

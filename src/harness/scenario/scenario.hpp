@@ -42,10 +42,20 @@ struct NatShares {
   double udp_blocked = 0;
 };
 
-/// Both are drawn once for each host.
+/// The hosts with a slow access link: `link.slow_fraction` and `link.slow_extra_delay`.
+struct SlowLinkSettings {
+  double fraction = 0;
+  DurationRange extra_delay;
+};
+
+/// All are drawn once for each host.
 struct SupernodeSettings {
   Range<std::int64_t> capacity;
   Range<std::int64_t> uplink_kbps;
+  /// The share of hosts whose uplink is `slow_uplink_kbps` instead.
+  double slow_fraction = 0;
+  Range<std::int64_t> slow_uplink_kbps;
+  DurationRange queue_delay_max{default_queue_delay_max, default_queue_delay_max};
 };
 
 struct DirectorySettings {
@@ -53,6 +63,8 @@ struct DirectorySettings {
   std::uint32_t threads = 0;
   /// Sign-ins per second for the whole tier; 0 means no cap.
   std::uint32_t sign_in_capacity = 0;
+  /// Between replicas, drawn once for each pair.
+  DurationRange rtt;
 };
 
 struct TrafficSettings {
@@ -70,7 +82,7 @@ struct Victims {
   /// A share of the online peers, or of those in `region` when it is set.
   double fraction = 0;
   /// The share of the then-serving supernodes that is hit, within `fraction`. When it is absent,
-  /// supernodes are drawn like other peers. Only `restart` and `suspend` set it.
+  /// supernodes are drawn like other peers. Only `restart`, `suspend` and `cross_traffic` set it.
   std::optional<double> supernode_fraction;
   /// From 0 to population.regions - 1.
   std::optional<std::uint32_t> region;
@@ -87,6 +99,18 @@ struct RestartEvent {
   bool graceful = false;
   /// `lose_state = true` is parsed as 1.
   double lose_state_fraction = 0;
+  /// The link comes up this long after each start.
+  DurationRange network_delay;
+  /// For `busy_period` after each start, the peer handles each input up to `busy_delay` late.
+  DurationRange busy_period;
+  DurationRange busy_delay;
+};
+
+struct CrossTrafficEvent {
+  Victims victims;
+  DurationRange duration;
+  /// Of the uplink, taken by the owner's other traffic.
+  Range<double> share;
 };
 
 struct SuspendEvent {
@@ -143,9 +167,9 @@ struct PolicyChangeEvent {
 };
 
 struct ScenarioEvent {
-  using Action =
-      std::variant<RestartEvent, SuspendEvent, PartitionEvent, DegradeEvent, RebindEvent,
-                   ClockJumpEvent, CallSurgeEvent, DirectoryFaultEvent, PolicyChangeEvent>;
+  using Action = std::variant<RestartEvent, SuspendEvent, PartitionEvent, DegradeEvent, RebindEvent,
+                              ClockJumpEvent, CallSurgeEvent, DirectoryFaultEvent,
+                              PolicyChangeEvent, CrossTrafficEvent>;
 
   /// From the start of the measured period.
   Duration at{};
@@ -155,7 +179,7 @@ struct ScenarioEvent {
 /// The values of `kind`, indexed by ScenarioEvent::Action::index().
 inline constexpr auto event_kind_names = std::to_array<std::string_view>(
     {"restart", "suspend", "partition", "degrade", "rebind", "clock_jump", "call_surge",
-     "directory_fault", "policy_change"});
+     "directory_fault", "policy_change", "cross_traffic"});
 static_assert(event_kind_names.size() == std::variant_size_v<ScenarioEvent::Action>);
 
 /// One key of `[expect]`.
@@ -175,6 +199,7 @@ struct Scenario {
   PopulationSettings population;
   NatShares nat;
   LinkParameters link;
+  SlowLinkSettings slow_link;
   SupernodeSettings supernode;
   DirectorySettings directory;
   TrafficSettings traffic;

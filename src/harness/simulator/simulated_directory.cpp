@@ -1,5 +1,6 @@
 #include "harness/simulator/simulated_directory.hpp"
 
+#include "harness/scenario/topology.hpp"
 #include "harness/workload/directory_faults.hpp"
 
 namespace cedarline::harness {
@@ -33,7 +34,8 @@ SimulatedDirectory::SimulatedDirectory(TimePoint now, World& world,
     : world_(world),
       policy_(world.workload.scenario.policy),
       log_(world.workload.scenario.directory.replicas, SeededRandom(world.workload.scenario.seed)(),
-           log_fault_probability) {
+           log_fault_probability,
+           std::bind_front(draw_replica_rtt, std::cref(world.workload.scenario))) {
   const Scenario& scenario = world.workload.scenario;
   for (std::uint32_t index = 0; index < scenario.directory.replicas; ++index) {
     replicas_.emplace_back(

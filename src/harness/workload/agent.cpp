@@ -184,8 +184,8 @@ void Agent::handle_role(Role role) {
   mark_active();
 }
 
-void Agent::handle_audio(CallId call_id, std::uint32_t /*sequence*/, ByteView /*frame*/) {
-  calls_.handle_audio(call_id);
+void Agent::handle_audio(CallId call_id, std::uint32_t /*sequence*/, ByteView frame) {
+  calls_.handle_audio(call_id, frame);
 }
 
 void Agent::handle_trace(const overlay::Trace& trace) {

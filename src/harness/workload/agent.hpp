@@ -30,6 +30,8 @@ class Agent final : public overlay::Observer {
   /// Takes the messages that concern a running peer, and ignores the others.
   void handle_message(const HostMessage& message);
   void handle_resume();
+  /// The host is no longer cut off. The peer is not told.
+  void handle_reconnection() { probe_target_.restart_dials(); }
   /// The peer is about to be destroyed.
   void handle_stop();
   void handle_timeout();

@@ -1,12 +1,15 @@
 #include "harness/workload/call_agent.hpp"
 
+#include "harness/workload/audio_meter.hpp"
 #include "harness/workload/schedule.hpp"
 
 namespace cedarline::harness {
 namespace {
 
-/// 40 kbit/s at 50 frames a second.
-constexpr std::size_t audio_frame_size = 100;
+/// A muted call shows its liveness with as many frames as Opus sends in silence (RFC 6716, 2.1.9).
+constexpr Duration muted_frame_interval = 400ms;
+/// Shorter silences of a muted call are mostly single lost frames.
+constexpr Duration muted_gap_threshold = 2s;
 constexpr DurationRange answer_delay{500ms, 2500ms};
 static_assert(answer_delay.max <= answer_delay_max);
 /// From the dial, for a call that rings and is never answered.
@@ -71,6 +74,8 @@ struct CallAgent::Call {
   TimePoint last_audio_time;
   std::uint32_t frame_count = 0;
   Duration short_gap_max{};
+  /// Of a connected, sampled call.
+  std::optional<AudioMeter> meter;
 
   bool is_connected() const { return connect_time != no_deadline; }
   bool is_sampled() const { return get_call_type(id) == CallType::sampled; }
@@ -94,9 +99,8 @@ bool CallAgent::has_open_sample() const {
     return false;
   }
   const TimePoint now = device_.get_time();
-  return !call_->is_connected() ||
-         (call_->frame_count == 0 && call_->next_frame_time != no_deadline) ||
-         (call_->is_sampled() && now - call_->last_audio_time >= call_duration_min);
+  return !call_->is_connected() || call_->frame_count == 0 ||
+         now - call_->last_audio_time >= call_duration_min;
 }
 
 double CallAgent::get_call_rate() const {
@@ -201,7 +205,11 @@ void CallAgent::handle_reply(CommandId id, const Reply& reply) {
     return;
   }
   const CallId call{to_underlying(id) & ~dial_command_flag};
-  const auto error = reply.error ? std::optional(reply.error->code) : std::nullopt;
+  auto error = reply.error ? std::optional(reply.error->code) : std::nullopt;
+  // Two users who dial each other share one call, which is judged under the other's dial.
+  if (!error && reply.call_id != call) {
+    error = ErrorCode::busy;
+  }
   device_.add_record(record::DialReplied{call, error});
   if (!is_current(call)) {
     return;
@@ -230,14 +238,20 @@ void CallAgent::handle_ringing(CallId call) {
 }
 
 void CallAgent::handle_connected(CallId call) {
-  device_.add_record(record::CallConnected{call});
+  device_.add_record(record::CallConnected{call, is_current(call) && call_->is_sampled()});
   if (!is_current(call)) {
     return;
   }
   const TimePoint now = device_.get_time();
+  if (call_->answer_time != no_deadline) {
+    call_->answer_time = now;
+  }
   call_->connect_time = now;
   call_->last_audio_time = now;
   call_->next_frame_time = now;
+  if (call_->is_sampled()) {
+    call_->meter.emplace(device_.get_run_time());
+  }
   if (call_->is_caller) {
     SeededRandom random = device_.make_random(Stream::call_timing, to_underlying(call));
     const Duration mean = device_.get_workload().scenario.traffic.call_duration_mean;
@@ -258,8 +272,11 @@ void CallAgent::close_call() {
   if (!call_) {
     return;
   }
-  if (call_->is_sampled() && call_->is_connected()) {
+  if (call_->is_connected()) {
     record_silence();
+  }
+  if (call_->meter) {
+    record_impaired_seconds();
     device_.add_record(record::AudioSummary{call_->id, call_->frame_count,
                                             count_milliseconds(call_->short_gap_max)});
   }
@@ -273,22 +290,42 @@ void CallAgent::close_call() {
 void CallAgent::record_silence() {
   const Duration silence = device_.get_time() - call_->last_audio_time;
   call_->last_audio_time = device_.get_time();
-  if (silence >= audio_gap_threshold) {
+  if (!call_->is_sampled()) {
+    if (silence >= muted_gap_threshold) {
+      device_.add_record(
+          record::AudioGap{call_->id, count_milliseconds(silence - muted_frame_interval)});
+    }
+  } else if (silence >= audio_gap_threshold) {
     device_.add_record(record::AudioGap{call_->id, count_milliseconds(silence)});
   } else {
     call_->short_gap_max = std::max(call_->short_gap_max, silence);
   }
 }
 
-void CallAgent::handle_audio(CallId call) {
+void CallAgent::record_impaired_seconds() {
+  std::optional<AudioMeter>& meter = call_->meter;
+  if (!meter) {
+    return;
+  }
+  const Duration now = device_.get_run_time();
+  while (const std::optional<Duration> start = meter->poll_impaired_second(now)) {
+    device_.add_record(record::AudioImpaired{call_->id, count_milliseconds(now - *start)});
+  }
+}
+
+void CallAgent::handle_audio(CallId call, ByteView frame) {
   if (!is_current(call)) {
     return;
   }
   if (call_->frame_count++ == 0) {
     device_.add_record(record::AudioStarted{call});
   }
-  if (call_->is_sampled() && call_->is_connected()) {
+  if (call_->is_connected()) {
     record_silence();
+  }
+  record_impaired_seconds();
+  if (std::optional<AudioMeter>& meter = call_->meter) {
+    meter->add_frame(device_.get_run_time(), frame);
   }
 }
 
@@ -324,12 +361,16 @@ void CallAgent::release_relay() {
 
 void CallAgent::send_frame() {
   const TimePoint now = device_.get_time();
-  call_->next_frame_time =
-      call_->is_sampled() || now - call_->connect_time < call_duration_min
-          ? std::max(call_->next_frame_time + audio_frame_interval, now - frame_backlog_max)
-          : no_deadline;
-  static constexpr ByteArray<audio_frame_size> frame{};
-  device_.send_audio(call_->id, frame);
+  const Duration interval = call_->is_sampled() || now - call_->connect_time < call_duration_min
+                                ? Duration(audio_frame_interval)
+                                : muted_frame_interval;
+  const auto skipped_count = static_cast<std::uint32_t>(
+      std::max(now - frame_backlog_max - call_->next_frame_time, Duration{}) / interval);
+  const TimePoint send_time = call_->next_frame_time + skipped_count * interval;
+  call_->next_frame_time = send_time + interval;
+  device_.send_audio(
+      call_->id,
+      encode_test_frame(send_time - device_.get_workload().measurement_start, skipped_count));
 }
 
 void CallAgent::handle_resume() {
@@ -343,6 +384,9 @@ bool CallAgent::is_deferring_arrival() const { return call_ && is_probe_call(cal
 
 void CallAgent::handle_timeout() {
   const TimePoint now = device_.get_time();
+  if (call_) {
+    record_impaired_seconds();
+  }
   if (call_ && call_->answer_time <= now) {
     call_->answer_time = no_deadline;
     send_call_command(CommandKind::answer);

@@ -30,7 +30,7 @@ class CallAgent {
   void handle_ringing(CallId call);
   void handle_connected(CallId call);
   void handle_ended(CallId call, CallEndReason reason);
-  void handle_audio(CallId call);
+  void handle_audio(CallId call, ByteView frame);
   void handle_path_change(const overlay::MediaPathChanged& path);
   /// Drops the arrivals of the time that the device was frozen.
   void handle_resume();
@@ -51,6 +51,7 @@ class CallAgent {
   void charge_relay();
   void send_frame();
   void record_silence();
+  void record_impaired_seconds();
   void close_call();
 
   Device& device_;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "harness/scenario/topology.hpp"
+
 namespace cedarline::harness {
 namespace {
 
@@ -20,27 +22,16 @@ const overlay::PeerConfig& get_shared_config(const Workload& workload, const Hos
   return profile.is_eligible ? workload.eligible_config : workload.ineligible_config;
 }
 
-std::uint32_t draw_host_setting(const Scenario& scenario, Stream stream, DeviceIndex host,
-                                const Range<std::int64_t>& range) {
-  SeededRandom random(hash_integers(scenario.seed, stream, host));
-  return static_cast<std::uint32_t>(draw_in_range(random, range));
-}
-
-std::uint32_t draw_uplink_kbps(const Scenario& scenario, DeviceIndex host) {
-  return draw_host_setting(scenario, Stream::uplink, host, scenario.supernode.uplink_kbps);
-}
-
 /// Returns null if the host can use `shared_config` for the whole run, which saves memory.
 std::unique_ptr<overlay::PeerConfig> make_host_config(const Scenario& scenario, DeviceIndex host,
                                                       const overlay::PeerConfig& shared_config) {
-  const auto& [capacity, uplink_kbps] = scenario.supernode;
-  if (!changes_policy(scenario) && capacity.min == capacity.max &&
-      uplink_kbps.min == uplink_kbps.max) {
+  const Range<std::int64_t>& capacity = scenario.supernode.capacity;
+  if (!changes_policy(scenario) && capacity.min == capacity.max) {
     return nullptr;
   }
   auto config = std::make_unique<overlay::PeerConfig>(shared_config);
-  config->supernode.capacity = draw_host_setting(scenario, Stream::capacity, host, capacity);
-  config->supernode.uplink_kbps = draw_uplink_kbps(scenario, host);
+  SeededRandom random(hash_integers(scenario.seed, Stream::capacity, host));
+  config->supernode.capacity = static_cast<std::uint32_t>(draw_in_range(random, capacity));
   return config;
 }
 
@@ -54,7 +45,7 @@ Device::Device(const Workload& workload, DeviceIndex index, HostPlatform& platfo
       profile_(workload.population.get_profile(index)),
       state_(state),
       link_(workload.link_environment, platform, hash_integers(index, state.boot_count),
-            platform.get_public_ip(), profile_.nat, draw_uplink_kbps(workload.scenario, index)) {
+            platform.get_public_ip(), profile_.nat, draw_access_link(workload.scenario, index)) {
   config_ = make_host_config(workload.scenario, index, get_shared_config(workload, profile_));
 }
 
@@ -79,7 +70,7 @@ bool Device::is_sampled(double fraction) const {
 void Device::add_record(const Record::Body& body) {
   const DeviceIndex device =
       state_.is_account_reader ? workload_.population.get_host_count() + index_ : index_;
-  platform_.get_record_sink().add_record({now_ - workload_.measurement_start, device, body});
+  platform_.get_record_sink().add_record({get_run_time(), device, body});
 }
 
 void Device::send_message(DeviceIndex receiver, const HostMessage::Body& body) {
@@ -108,9 +99,10 @@ void Device::request_shutdown() { peer_->request_shutdown(get_peer_time()); }
 
 void Device::destroy_peer() {
   delayed_inputs_.reset();
+  busy_queue_.reset();
   peer_.reset();
   link_.close_mappings();
-  link_.set_background_load(0);
+  link_.set_background_load(now_, 0);
 }
 
 void Device::prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const {
@@ -144,11 +136,18 @@ TimePoint Device::get_peer_deadline() const {
 }
 
 void Device::send_command(CommandId id, Command command) {
-  peer_->handle_command(get_peer_time(), id, std::move(command));
+  submit_input([this, id, command = std::move(command), submit_time = now_]() mutable {
+    peer_->handle_command(get_peer_time(), id, std::move(command), now_ - submit_time);
+  });
 }
 
 void Device::send_audio(CallId call, ByteView frame) {
-  peer_->send_audio(get_peer_time(), call, frame);
+  if (is_busy()) {
+    submit_input(
+        [this, call, bytes = to_bytes(frame)] { peer_->send_audio(get_peer_time(), call, bytes); });
+  } else {
+    peer_->send_audio(get_peer_time(), call, frame);
+  }
 }
 
 void Device::send(const Endpoint& destination, ByteView datagram) {
@@ -173,33 +172,87 @@ void Device::delay_input(Duration delay, std::function<void()> input) {
   delayed_inputs_->emplace(now_ + delay, std::move(input));
 }
 
+bool Device::is_busy() const {
+  return busy_queue_ != nullptr || link_.get_impairment().busy_delay > Duration{};
+}
+
+void Device::submit_input(std::function<void()> input) {
+  if (!is_busy()) {
+    input();
+    return;
+  }
+  if (!busy_queue_) {
+    busy_queue_ = std::make_unique<BusyQueue>();
+  }
+  const Duration delay = make_random(Stream::busy_delay, now_.time_since_epoch().count())
+                             .draw_duration({}, link_.get_impairment().busy_delay);
+  busy_queue_->inputs.emplace_back(now_ + delay, std::move(input));
+}
+
 void Device::handle_packet(MappingId mapping, const Endpoint& source, ByteView datagram) {
   const std::optional<Duration> delay = link_.admit_packet(now_, mapping, source);
-  if (delay == Duration{}) {
-    peer_->handle_datagram(get_peer_time(), source, datagram);
-  } else if (delay) {
-    delay_input(*delay, [this, source, bytes = to_bytes(datagram)] {
-      peer_->handle_datagram(get_peer_time(), source, bytes);
-    });
+  if (!delay) {
+    return;
+  }
+  deliver_datagram(*delay, source, datagram);
+  if (const auto duplicate_delay = link_.draw_inbound_duplicate(source)) {
+    deliver_datagram(*delay + *duplicate_delay, source, datagram);
   }
 }
 
-void Device::handle_timeout() {
-  while (delayed_inputs_ && delayed_inputs_->begin()->first <= now_) {
-    const auto entry = delayed_inputs_->extract(delayed_inputs_->begin());
-    if (delayed_inputs_->empty()) {
-      delayed_inputs_.reset();
-    }
-    entry.mapped()();
+void Device::deliver_datagram(Duration delay, const Endpoint& source, ByteView datagram) {
+  if (delay == Duration{} && !is_busy()) {
+    peer_->handle_datagram(get_peer_time(), source, datagram);
+    return;
   }
+  delay_input(delay, [this, source, bytes = to_bytes(datagram)] {
+    peer_->handle_datagram(get_peer_time(), source, bytes);
+  });
+}
+
+void Device::run_peer_timers() {
   if (const TimePoint peer_time = get_peer_time(); peer_->poll_timeout() <= peer_time) {
     peer_->handle_timeout(peer_time);
   }
 }
 
+void Device::run_busy_inputs() {
+  if (!is_timeout_queued() && peer_->poll_timeout() <= get_peer_time()) {
+    submit_input([this] {
+      busy_queue_->has_timeout = false;
+      run_peer_timers();
+    });
+    busy_queue_->has_timeout = true;
+  }
+  while (busy_queue_ && busy_queue_->inputs.front().first <= now_) {
+    busy_queue_->inputs.front().second();
+    busy_queue_->inputs.pop_front();
+    if (busy_queue_->inputs.empty()) {
+      busy_queue_.reset();
+    }
+  }
+}
+
+void Device::handle_timeout() {
+  link_.handle_timeout(now_);
+  while (delayed_inputs_ && delayed_inputs_->begin()->first <= now_) {
+    const auto entry = delayed_inputs_->extract(delayed_inputs_->begin());
+    if (delayed_inputs_->empty()) {
+      delayed_inputs_.reset();
+    }
+    submit_input(std::move(entry.mapped()));
+  }
+  if (is_busy()) {
+    run_busy_inputs();
+  } else {
+    run_peer_timers();
+  }
+}
+
 TimePoint Device::poll_timeout() const {
-  return std::min(get_peer_deadline(),
-                  delayed_inputs_ ? delayed_inputs_->begin()->first : no_deadline);
+  return std::min({is_timeout_queued() ? no_deadline : get_peer_deadline(), link_.poll_timeout(),
+                   delayed_inputs_ ? delayed_inputs_->begin()->first : no_deadline,
+                   busy_queue_ ? busy_queue_->inputs.front().first : no_deadline});
 }
 
 }  // namespace cedarline::harness

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -25,6 +26,8 @@ class Device final : private Transport, private overlay::PasswordHasher {
   const HostState& get_state() const { return state_; }
   HostLink& get_link() { return link_; }
   TimePoint get_time() const { return now_; }
+  /// Since the start of the measured period.
+  Duration get_run_time() const { return now_ - workload_.measurement_start; }
   void set_time(TimePoint now) { now_ = now; }
 
   /// The one account that this host may create.
@@ -60,10 +63,23 @@ class Device final : private Transport, private overlay::PasswordHasher {
   /// Delayed datagrams and password hashes.
   using DelayedInputs = std::multimap<TimePoint, std::function<void()>>;
 
+  /// The inputs that wait for a busy machine's CPU, each with the earliest time of its handling.
+  struct BusyQueue {
+    std::deque<std::pair<TimePoint, std::function<void()>>> inputs;
+    bool has_timeout = false;
+  };
+
   void send(const Endpoint& destination, ByteView datagram) override;
   void hash_password(std::string password, const crypto::Salt& salt,
                      const crypto::PasswordCost& cost, Callback callback) override;
   void delay_input(Duration delay, std::function<void()> input);
+  void deliver_datagram(Duration delay, const Endpoint& source, ByteView datagram);
+  bool is_busy() const;
+  bool is_timeout_queued() const { return busy_queue_ && busy_queue_->has_timeout; }
+  /// Runs `input` now or, on a busy machine, late and in order.
+  void submit_input(std::function<void()> input);
+  void run_busy_inputs();
+  void run_peer_timers();
   TimePoint get_peer_time() const;
   TimePoint get_peer_deadline() const;
 
@@ -80,6 +96,8 @@ class Device final : private Transport, private overlay::PasswordHasher {
   /// A private copy, only in a scenario that changes the policy.
   std::unique_ptr<overlay::PeerConfig> config_;
   std::unique_ptr<DelayedInputs> delayed_inputs_;
+  /// Null while it is empty.
+  std::unique_ptr<BusyQueue> busy_queue_;
   std::optional<peer::Peer> peer_;
 };
 

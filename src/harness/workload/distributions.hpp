@@ -78,7 +78,8 @@ enum class Stream : std::uint8_t {
   contact_choice,
   prober,
   capacity,
-  uplink,
+  boot,
+  busy_delay,
 };
 
 }  // namespace cedarline::harness

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "harness/scenario/topology.hpp"
 #include "harness/workload/sessions.hpp"
 
 namespace cedarline::harness {
@@ -30,11 +31,26 @@ const Policy& get_policy(const Workload& workload, const Action& action) {
   return std::get<PolicyChangeEvent>(workload.scenario.events[action.event_index].action).policy;
 }
 
+std::optional<std::uint32_t> omit_zero(std::int64_t value) {
+  return value == 0 ? std::nullopt : std::optional(static_cast<std::uint32_t>(value));
+}
+
+record::LinkDescribed describe_link(const Device& device) {
+  const AccessLink access = draw_access_link(device.get_workload().scenario, device.get_index());
+  return {.ip = device.get_platform().get_public_ip(),
+          .uplink_kbps = access.uplink_kbps,
+          .queue_delay_max_ms = static_cast<std::uint32_t>(access.queue_delay_max / 1ms),
+          .extra_delay_ms = static_cast<std::uint32_t>(access.extra_delay / 1ms)};
+}
+
 record::ImpairmentChanged describe_impairment(const Impairment& impairment) {
   return {.is_cut_off = impairment.outbound_partition == Impairment::Partition::from_all,
           .is_cut_off_from_directory =
               impairment.outbound_partition == Impairment::Partition::from_directory,
-          .is_degraded = impairment.extra_loss > 0 || impairment.extra_delay > Duration{}};
+          .is_degraded = impairment.extra_loss > 0 || impairment.extra_delay > Duration{},
+          .extra_delay_ms = omit_zero(impairment.extra_delay / 1ms),
+          .cross_traffic_permille = omit_zero(std::llround(1000 * impairment.cross_traffic_share)),
+          .busy_delay_ms = omit_zero(impairment.busy_delay / 1ms)};
 }
 
 }  // namespace
@@ -45,7 +61,7 @@ Host::Host(const Workload& workload, DeviceIndex index, HostPlatform& platform,
   const std::vector<Action> actions = build_schedule(workload, index);
   for (const Action& action : std::span(actions).first(state.action_index)) {
     if (action.kind == ActionKind::update_impairment) {
-      set_impairment(get_impairment(workload, index, action.time));
+      set_impairment(get_impairment(workload, index, action.time, state.victim_mask));
     } else if (action.kind == ActionKind::change_policy) {
       device_.set_policy(get_policy(workload, action));
     }
@@ -208,8 +224,8 @@ void Host::run_action(const Action& action) {
       freeze_peer(action.time + action.duration);
       break;
     case ActionKind::update_impairment:
-      device_.add_record(
-          set_impairment(get_impairment(workload, device_.get_index(), action.time)));
+      device_.add_record(set_impairment(
+          get_impairment(workload, device_.get_index(), action.time, state.victim_mask)));
       break;
     case ActionKind::rebind:
       if (is_running()) {
@@ -237,6 +253,9 @@ void Host::start_peer(StartCause cause) {
                       .nat = profile.nat,
                       .has_state = store.load_record(overlay::StateKey::session).has_value(),
                       .is_silent_dropper = profile.is_silent_dropper});
+  if (device_.get_state().boot_count == 1) {
+    device_.add_record(describe_link(device_));
+  }
   agent_.emplace(device_).start_peer(cause);
   if (phase_ != Phase::warm_up) {
     agent_->begin_phase(phase_);
@@ -285,9 +304,13 @@ void Host::resume_peer() {
 }
 
 record::ImpairmentChanged Host::set_impairment(const Impairment& impairment) {
-  device_.get_link().set_impairment(impairment);
+  const bool was_cut_off = describe_impairment(device_.get_link().get_impairment()).is_cut_off;
+  device_.get_link().set_impairment(device_.get_time(), impairment);
+  is_impaired_ = impairment != Impairment{};
   const record::ImpairmentChanged change = describe_impairment(impairment);
-  is_impaired_ = change.is_cut_off || change.is_cut_off_from_directory || change.is_degraded;
+  if (agent_ && was_cut_off && !change.is_cut_off) {
+    agent_->handle_reconnection();
+  }
   return change;
 }
 

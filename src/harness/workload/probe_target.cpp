@@ -29,7 +29,13 @@ void ProbeTarget::open_probe(CallPurpose purpose) {
   purpose_ = purpose;
   has_rung_ = false;
   open_time_ = now;
-  next_dial_ = now;
+  first_dial_time_ = next_dial_ = now;
+}
+
+void ProbeTarget::restart_dials() {
+  if (is_open()) {
+    first_dial_time_ = next_dial_ = device_.get_time();
+  }
 }
 
 std::uint32_t ProbeTarget::get_probe_number() const {
@@ -58,7 +64,7 @@ void ProbeTarget::handle_timeout() {
   if (next_dial_ > now) {
     return;
   }
-  next_dial_ = now + std::clamp((now - open_time_) / 2, dial_interval_min, dial_interval_max);
+  next_dial_ = now + std::clamp((now - first_dial_time_) / 2, dial_interval_min, dial_interval_max);
   forward_probe_request(
       device_,
       {.target = device_.get_index(), .probe_number = get_probe_number(), .purpose = purpose_});

@@ -12,6 +12,8 @@ class ProbeTarget {
 
   /// Does nothing outside the sample or the measured period, or while a probe is open.
   void open_probe(CallPurpose purpose);
+  /// An open probe dials at once, and again at the shortest interval.
+  void restart_dials();
   void close_probe() { next_dial_ = no_deadline; }
   bool is_open() const { return next_dial_ != no_deadline; }
 
@@ -25,6 +27,7 @@ class ProbeTarget {
 
   Device& device_;
   TimePoint open_time_;
+  TimePoint first_dial_time_;
   TimePoint next_dial_ = no_deadline;
   CallPurpose purpose_{};
   bool has_rung_ = false;

@@ -101,12 +101,20 @@ Duration draw_initial_uptime(const Workload& workload, Random& random) {
   return options.warm_up - from_seconds(progress * to_seconds(options.warm_up - uptime_min));
 }
 
+/// Overlapping delays add up. Each loss or share applies to what the others leave.
+void merge_impairment(Impairment& sum, const Impairment& part) {
+  sum.outbound_partition = std::max(sum.outbound_partition, part.outbound_partition);
+  sum.inbound_partition = std::max(sum.inbound_partition, part.inbound_partition);
+  sum.extra_loss += (1 - sum.extra_loss) * part.extra_loss;
+  sum.extra_delay += part.extra_delay;
+  sum.cross_traffic_share += (1 - sum.cross_traffic_share) * part.cross_traffic_share;
+  sum.busy_delay = std::max(sum.busy_delay, part.busy_delay);
+}
+
 class ScheduleBuilder {
  public:
   ScheduleBuilder(const Workload& workload, DeviceIndex host)
-      : workload_(workload), host_(host), profile_(workload.population.get_profile(host)) {}
-
-  std::vector<Action> build_actions() {
+      : workload_(workload), host_(host), profile_(workload.population.get_profile(host)) {
     add_sessions();
     if (profile_.is_flaky) {
       add_flaky_crashes();
@@ -115,11 +123,31 @@ class ScheduleBuilder {
       add_event(event);
       ++event_index_;
     }
+  }
+
+  std::vector<Action> build_actions() {
     std::ranges::stable_sort(actions_, {}, &Action::time);
     return std::move(actions_);
   }
 
+  Impairment combine_impairments(TimePoint time, std::uint64_t victim_mask) const {
+    Impairment sum;
+    for (const ImpairmentPeriod& period : impairments_) {
+      if (period.start <= time && time < period.end && (period.victim_bit & ~victim_mask) == 0) {
+        merge_impairment(sum, period.impairment);
+      }
+    }
+    return sum;
+  }
+
  private:
+  struct ImpairmentPeriod {
+    TimePoint start;
+    TimePoint end;
+    std::uint64_t victim_bit = 0;
+    Impairment impairment;
+  };
+
   SeededRandom make_random(Stream stream) const {
     return SeededRandom(hash_integers(workload_.scenario.seed, stream, host_));
   }
@@ -193,13 +221,27 @@ class ScheduleBuilder {
     time += random.draw_duration({}, event.window);
     const bool loses_state = random.draw_bernoulli(event.lose_state_fraction);
     const std::int64_t repeat_count = draw_in_range(random, event.repeat);
+    SeededRandom boot_random(
+        hash_integers(workload_.scenario.seed, Stream::boot, event_index_, host_));
     for (std::int64_t count = 0; count < repeat_count && time < workload_.measurement_end;
          ++count) {
       add_stop(time, StopCause::restart, event.graceful);
       time += draw_in_range(random, event.downtime);
+      const Duration uptime = draw_in_range(random, repeat_uptime);
+      const bool is_last = count + 1 == repeat_count || time + uptime >= workload_.measurement_end;
+      add_boot_impairments(time, is_last ? Duration::max() : uptime, event, boot_random);
       add_start(time, StartCause::restart, loses_state);
-      time += draw_in_range(random, repeat_uptime);
+      time += uptime;
     }
+  }
+
+  void add_boot_impairments(TimePoint time, Duration uptime, const RestartEvent& event,
+                            Random& random) {
+    add_impairment(time, std::min(draw_in_range(random, event.network_delay), uptime),
+                   {.outbound_partition = Impairment::Partition::from_all,
+                    .inbound_partition = Impairment::Partition::from_all});
+    const Duration busy_period = std::min(draw_in_range(random, event.busy_period), uptime);
+    add_impairment(time, busy_period, {.busy_delay = draw_in_range(random, event.busy_delay)});
   }
 
   void add_actions(TimePoint time, const SuspendEvent& event, Random& random) {
@@ -207,11 +249,23 @@ class ScheduleBuilder {
   }
 
   void add_actions(TimePoint time, const PartitionEvent& event, Random& random) {
-    add_impairment(time, draw_in_range(random, event.duration));
+    const auto scope = event.from == PartitionScope::all ? Impairment::Partition::from_all
+                                                         : Impairment::Partition::from_directory;
+    add_impairment(time, draw_in_range(random, event.duration),
+                   {.outbound_partition = scope,
+                    .inbound_partition = event.one_way ? Impairment::Partition::none : scope});
   }
 
   void add_actions(TimePoint time, const DegradeEvent& event, Random& random) {
-    add_impairment(time, draw_in_range(random, event.duration));
+    const Duration duration = draw_in_range(random, event.duration);
+    const Duration extra_delay = draw_in_range(random, event.extra_delay);
+    add_impairment(time, duration,
+                   {.extra_loss = draw_in_range(random, event.loss), .extra_delay = extra_delay});
+  }
+
+  void add_actions(TimePoint time, const CrossTrafficEvent& event, Random& random) {
+    const Duration duration = draw_in_range(random, event.duration);
+    add_impairment(time, duration, {.cross_traffic_share = draw_in_range(random, event.share)});
   }
 
   void add_actions(TimePoint time, const RebindEvent& /*event*/, Random& /*random*/) {
@@ -227,7 +281,11 @@ class ScheduleBuilder {
   static void add_actions(TimePoint, const CallSurgeEvent&, Random&) {}
   static void add_actions(TimePoint, const DirectoryFaultEvent&, Random&) {}
 
-  void add_impairment(TimePoint time, Duration duration) {
+  void add_impairment(TimePoint time, Duration duration, const Impairment& impairment) {
+    if (duration == Duration{}) {
+      return;
+    }
+    impairments_.push_back({time, time + duration, victim_bit_, impairment});
     add_action(time, ActionKind::update_impairment);
     add_action(time + duration, ActionKind::update_impairment);
   }
@@ -239,16 +297,8 @@ class ScheduleBuilder {
   std::uint32_t event_index_ = 0;
   std::uint64_t victim_bit_ = 0;
   std::vector<Action> actions_;
+  std::vector<ImpairmentPeriod> impairments_;
 };
-
-void add_partition(Impairment& impairment, const PartitionEvent& event) {
-  const auto scope = event.from == PartitionScope::all ? Impairment::Partition::from_all
-                                                       : Impairment::Partition::from_directory;
-  impairment.outbound_partition = std::max(impairment.outbound_partition, scope);
-  if (!event.one_way) {
-    impairment.inbound_partition = std::max(impairment.inbound_partition, scope);
-  }
-}
 
 }  // namespace
 
@@ -261,28 +311,9 @@ std::vector<Action> build_schedule(const Workload& workload, DeviceIndex host) {
   return ScheduleBuilder(workload, host).build_actions();
 }
 
-Impairment get_impairment(const Workload& workload, DeviceIndex host, TimePoint time) {
-  Impairment impairment;
-  for (std::uint32_t index = 0; index < workload.scenario.events.size(); ++index) {
-    const ScenarioEvent& event = workload.scenario.events[index];
-    const auto* partition = std::get_if<PartitionEvent>(&event.action);
-    const auto* degrade = std::get_if<DegradeEvent>(&event.action);
-    const Duration elapsed = time - (workload.measurement_start + event.at);
-    if ((partition == nullptr && degrade == nullptr) || elapsed < Duration{} ||
-        !is_victim(workload, index, host, false)) {
-      continue;
-    }
-    // The duration is the stream's first draw, as in ScheduleBuilder.
-    SeededRandom random = make_event_random(workload, index, host);
-    if (partition != nullptr && elapsed < draw_in_range(random, partition->duration)) {
-      add_partition(impairment, *partition);
-    } else if (degrade != nullptr && elapsed < draw_in_range(random, degrade->duration)) {
-      impairment.extra_delay += draw_in_range(random, degrade->extra_delay);
-      impairment.extra_loss =
-          1 - (1 - impairment.extra_loss) * (1 - draw_in_range(random, degrade->loss));
-    }
-  }
-  return impairment;
+Impairment get_impairment(const Workload& workload, DeviceIndex host, TimePoint time,
+                          std::uint64_t victim_mask) {
+  return ScheduleBuilder(workload, host).combine_impairments(time, victim_mask);
 }
 
 bool is_in_session(const Workload& workload, DeviceIndex host, TimePoint time) {

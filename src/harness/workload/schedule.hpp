@@ -16,7 +16,8 @@ enum class ActionKind : std::uint8_t {
   /// Decides from the host's role whether the event hits it.
   select_victim,
   suspend,
-  /// A `partition` or `degrade` event begins or ends.
+  /// A partition, a degradation, cross traffic, or the network delay or busy period of a start
+  /// begins or ends.
   update_impairment,
   rebind,
   change_policy,
@@ -39,8 +40,9 @@ struct Action {
 /// Returns the host's actions in order of time. A host begins stopped.
 std::vector<Action> build_schedule(const Workload& workload, DeviceIndex host);
 
-/// Combines the `partition` and `degrade` events that are in force on `host` at `time`.
-Impairment get_impairment(const Workload& workload, DeviceIndex host, TimePoint time);
+/// Combines the impairments that are in force on `host` at `time`. See HostState::victim_mask.
+Impairment get_impairment(const Workload& workload, DeviceIndex host, TimePoint time,
+                          std::uint64_t victim_mask = 0);
 
 /// Returns whether background churn has the first device `host` online at `time`.
 bool is_in_session(const Workload& workload, DeviceIndex host, TimePoint time);

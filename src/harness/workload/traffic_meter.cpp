@@ -24,7 +24,7 @@ void TrafficMeter::update_background_load() {
   std::erase_if(charge_expiries_,
                 [&](const auto& entry) { return entry.second <= device_.get_time(); });
   device_.get_link().set_background_load(
-      static_cast<std::uint32_t>(charge_expiries_.size() * relayed_call_kbps));
+      device_.get_time(), static_cast<std::uint32_t>(charge_expiries_.size() * relayed_call_kbps));
 }
 
 void TrafficMeter::handle_timeout(bool is_serving) {

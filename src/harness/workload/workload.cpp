@@ -37,12 +37,10 @@ Scenario defer_policy(Scenario scenario, Duration warm_up) {
 overlay::PeerConfig make_peer_config(const Scenario& scenario,
                                      const overlay::NetworkConfig& network,
                                      overlay::SupernodeMode mode) {
-  return {
-      .network = network,
-      .supernode = {.mode = mode,
-                    .capacity = static_cast<std::uint32_t>(scenario.supernode.capacity.min),
-                    .uplink_kbps = static_cast<std::uint32_t>(scenario.supernode.uplink_kbps.min)},
-      .policy = scenario.policy};
+  return {.network = network,
+          .supernode = {.mode = mode,
+                        .capacity = static_cast<std::uint32_t>(scenario.supernode.capacity.min)},
+          .policy = scenario.policy};
 }
 
 }  // namespace
@@ -52,9 +50,13 @@ WorkloadOptions get_default_options(const Scenario& scenario) {
   const double concurrent_call_count = online * scenario.traffic.calls_per_user_hour *
                                        to_seconds(scenario.traffic.call_duration_mean) /
                                        to_seconds(1h);
-  const double warm_up_seconds = std::round(std::max(
-      0.7 * std::sqrt(online), cold_start_kbits_per_contact * scenario.population.contacts_mean /
-                                   static_cast<double>(scenario.supernode.uplink_kbps.min)));
+  const SupernodeSettings& supernode = scenario.supernode;
+  const double uplink_kbps =
+      std::lerp(static_cast<double>(supernode.uplink_kbps.min),
+                static_cast<double>(supernode.slow_uplink_kbps.min), supernode.slow_fraction);
+  const double warm_up_seconds = std::round(
+      std::max(0.7 * std::sqrt(online),
+               cold_start_kbits_per_contact * scenario.population.contacts_mean / uplink_kbps));
   return {.warm_up =
               from_seconds(std::clamp(warm_up_seconds, warm_up_seconds_min, warm_up_seconds_max)) +
               compute_start_ramp_duration(scenario),

@@ -49,6 +49,8 @@ TEST_F(CallContinuity, ConnectionBeforeTheAnswerBeyondTheClockBoundsInvalidatesT
   add_record(-10s, 4, record::Started{.user = 4, .cause = StartCause::initial, .host = 1});
   add_record(-9s, 4, record::SignedIn{Epoch{1}});
   add_ring(10s, 3, {remote_call, 4, CallPurpose::traffic});
+  add_record(12s, 3, record::AudioStarted{remote_call});
+  add_record(12s, 4, record::AudioStarted{remote_call});
   add_record(11s, 3, record::CallConnected{remote_call});
   add_record(11100ms, 4, record::CallCommandSent{remote_call, CommandKind::answer});
   expect_pass();

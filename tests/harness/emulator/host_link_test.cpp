@@ -24,7 +24,7 @@ struct HostLinkTest : testing::Test, Fabric {
   void close_mapping(MappingId mapping) override { closed_mappings.push_back(mapping); }
 
   HostLink create_link(NatClass nat_class, std::uint32_t uplink_kbps = 1'000'000) {
-    return {environment, *this, 0, 1, nat_class, uplink_kbps};
+    return {environment, *this, 0, 1, nat_class, {.uplink_kbps = uplink_kbps}};
   }
 
   LinkEnvironment environment{.parameters = {.rtt_min = 100ms, .rtt_max = 100ms},
@@ -67,7 +67,7 @@ TEST_F(HostLinkTest, EachHostDrawsItsMappingTimeoutFromTheRange) {
   environment.parameters.mapping_timeout_spread = 40s;
   int open_count = 0;
   for (std::uint32_t index = 0; index < 1000; ++index) {
-    HostLink link(environment, *this, index, 1, NatClass::cone, 1000);
+    HostLink link(environment, *this, index, 1, NatClass::cone, {.uplink_kbps = 1000});
     link.send_datagram(start_time, first_server, datagram);
     open_count += link.admit_packet(start_time + 40s, packets.back().mapping, first_server) ? 1 : 0;
   }
@@ -114,8 +114,7 @@ TEST_F(HostLinkTest, TcpTurnsLossIntoDelayAndKeepsOrder) {
 }
 
 TEST_F(HostLinkTest, UplinkQueueDelaysAndThenDrops) {
-  HostLink link = create_link(NatClass::public_address, 150);
-  link.set_background_load(50);
+  HostLink link = create_link(NatClass::public_address, 100);
   for (int index = 0; index < 200; ++index) {
     link.send_datagram(start_time, first_server, datagram);
   }
@@ -151,7 +150,7 @@ TEST_F(HostLinkTest, AppliesTheReturnPathOfReplicasOnly) {
 
 TEST_F(HostLinkTest, OneWayPartitionFromTheDirectoryLeavesOtherPaths) {
   HostLink link = create_link(NatClass::public_address);
-  link.set_impairment({.outbound_partition = Impairment::Partition::from_directory});
+  link.set_impairment(start_time, {.outbound_partition = Impairment::Partition::from_directory});
   link.send_datagram(start_time, replica, datagram);
   EXPECT_TRUE(packets.empty());
   EXPECT_TRUE(link.admit_packet(start_time, listening_mapping, replica));

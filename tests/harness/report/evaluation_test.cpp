@@ -62,7 +62,7 @@ TEST_F(Reports, CheckingTheWrittenHistoryInPlaceGivesTheSameReport) {
   evaluate_stream("run");
   const auto expected = load_report_json(get_path("run"));
   for (int pass = 0; pass < 2; ++pass) {
-    EXPECT_EQ(evaluate_histories({get_path("run")}, {get_path("run")}, summary), 0);
+    EXPECT_EQ(evaluate_histories({get_path("run")}, {get_path("run")}, summary), 1);
     EXPECT_EQ(load_report_json(get_path("run")), expected);
   }
 }

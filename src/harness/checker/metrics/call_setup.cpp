@@ -43,6 +43,10 @@ void CallSetup::handle_record(const Device& device, const record::CallDialed& di
   call.callee = callee->current;
   call.are_both_signed_in = device.has_signed_in() && call.callee->has_signed_in();
   call.dialed_at = state_.get_time();
+  call.caller_link = get_link_snapshot(device);
+  call.callee_link = get_link_snapshot(*call.callee);
+  call.answer_delay_floor =
+      get_delay_floor(state_.get_scenario(), call.caller_link, call.callee_link);
   add_conditions(call);
 }
 
@@ -64,6 +68,10 @@ void CallSetup::handle_record(const Device& /*device*/, const record::CallComman
   Call& call = get_call(command.call);
   Duration& time = command.kind == CommandKind::answer ? call.answered_at : call.hung_up_at;
   time = std::min(time, state_.get_time());
+  if (command.kind == CommandKind::answer && call.caller != nullptr) {
+    call.answer_delay_floor = get_delay_floor(
+        state_.get_scenario(), get_link_snapshot(*call.caller), get_link_snapshot(*call.callee));
+  }
 }
 
 void CallSetup::handle_record(const Device& /*device*/, const record::CallEnded& ended) {
@@ -143,6 +151,14 @@ std::string CallSetup::find_failure(const Call& call, Duration interrupted_at) c
   return "";
 }
 
+// The answer must reach the caller before the caller's audio can leave.
+bool CallSetup::is_failure_forced(const Call& call) const {
+  const Duration floor = get_delay_floor(state_.get_scenario(), call.caller_link, call.callee_link);
+  return call.error == ErrorCode::busy
+             ? 2 * floor > ring_time_max
+             : floor > ring_time_max || 2 * call.answer_delay_floor > audio_time_max;
+}
+
 void CallSetup::judge_call(CallId id, const Call& call) {
   if (call.caller == nullptr) {
     return;
@@ -165,7 +181,11 @@ void CallSetup::judge_call(CallId id, const Call& call) {
   if (call.ringing_device != nullptr) {
     ring_latencies_.add_sample(std::max(to_seconds(call.rang_at - call.dialed_at), 0.0));
   }
+  const bool is_callee_idle = call.error != ErrorCode::busy || call.ringing_device != nullptr ||
+                              get_reach_time(call) == infinite_future;
+  idle_callee_tally_.call_count += is_callee_idle ? 1 : 0;
   if (const std::string outcome = find_failure(call, interrupted_at); !outcome.empty()) {
+    idle_callee_tally_.failure_count += is_callee_idle ? 1 : 0;
     add_failure(id, call, outcome);
   }
 }
@@ -173,7 +193,9 @@ void CallSetup::judge_call(CallId id, const Call& call) {
 void CallSetup::add_failure(CallId id, const Call& call, const std::string& outcome) {
   ++tallies_by_nat_.at(to_underlying(call.callee->start.nat)).failure_count;
   add_at_index(failures_per_second_[outcome], state_.get_second(call.dialed_at));
-  std::string conditions;
+  const bool is_forced = is_failure_forced(call);
+  forced_failure_count_ += is_forced ? 1 : 0;
+  std::string conditions = is_forced ? "forced by delay" : "";
   append_condition_names(conditions, "caller ", call.caller_conditions);
   append_condition_names(conditions, "callee ", call.callee_conditions);
   append_condition_names(conditions, "", call.directory_conditions);
@@ -190,7 +212,7 @@ void CallSetup::add_failure(CallId id, const Call& call, const std::string& outc
         text += fmt::format(", {} {:+.3f} s", step, to_seconds(time - call.dialed_at));
       }
     }
-    return text;
+    return text + describe_path(state_.get_scenario(), call.caller_link, call.callee_link);
   });
 }
 
@@ -242,6 +264,8 @@ void CallSetup::add_findings(Findings& findings) {
     findings.counters[prefix + "_failed"] = static_cast<std::uint64_t>(tally.failure_count);
   }
   findings.metrics["call_failure_rate"] = compute_ratio(total.failure_count, total.call_count);
+  findings.metrics["call_failure_rate_idle_callee"] =
+      compute_ratio(idle_callee_tally_.failure_count, idle_callee_tally_.call_count);
   findings.metrics["call_failure_rate_worst_nat"] = worst_nat;
   findings.metrics["call_failure_rate_worst_window"] = compute_worst_window();
   findings.metrics["call_setup_success"] = compute_ratio(
@@ -253,6 +277,8 @@ void CallSetup::add_findings(Findings& findings) {
   findings.counters["calls_excluded"] = dialed_count_ - total.call_count;
   findings.counters["calls_busy"] = busy_count_;
   findings.counters["calls_answered"] = answered_count_;
+  findings.counters["calls_failed"] = static_cast<std::uint64_t>(total.failure_count);
+  findings.counters["calls_failed_forced"] = forced_failure_count_;
   findings.causes["failed_calls"] = causes_.get_groups();
   findings.timeline.push_back({"calls", "counted", calls_per_second_});
   for (const auto& [outcome, counts] : failures_per_second_) {

@@ -3,10 +3,11 @@
 #include "harness/checker/metrics/call_occupancy.hpp"
 #include "harness/checker/model/call_window.hpp"
 #include "harness/checker/model/causes.hpp"
+#include "harness/checker/model/path_bounds.hpp"
 
 namespace cedarline::harness::checker {
 
-/// `call_failure_rate` with its worst window and NAT class, `call_setup_success` and
+/// `call_failure_rate` with its variants, `call_setup_success` and
 /// `ring_latency`, over the traffic calls dialled in the measured period.
 class CallSetup : public Analyzer {
  public:
@@ -43,6 +44,11 @@ class CallSetup : public Analyzer {
     Conditions caller_conditions = 0;
     Conditions callee_conditions = 0;
     Conditions directory_conditions = 0;
+    /// At the dial.
+    LinkSnapshot caller_link;
+    LinkSnapshot callee_link;
+    /// The least one-way delay between the ends at the answer.
+    Duration answer_delay_floor{};
   };
 
   struct Tally {
@@ -56,6 +62,8 @@ class CallSetup : public Analyzer {
   Duration get_reach_time(const Call& call) const;
   /// Returns the outcome of a failed call, or an empty string.
   std::string find_failure(const Call& call, Duration interrupted_at) const;
+  /// Returns whether the links' delay alone exceeds a limit that the failed `call` had to meet.
+  bool is_failure_forced(const Call& call) const;
   void judge_call(CallId id, const Call& call);
   void add_failure(CallId id, const Call& call, const std::string& outcome);
   Metric compute_worst_window() const;
@@ -65,6 +73,7 @@ class CallSetup : public Analyzer {
   CallWindow<Call> calls_{answer_delay_max + 10s};
   std::array<Tally, enum_names<NatClass>.size()> tallies_by_nat_{};
   Tally signed_in_tally_;
+  Tally idle_callee_tally_;
   Distribution ring_latencies_;
   std::vector<double> calls_per_second_;
   std::map<std::string, std::vector<double>> failures_per_second_;
@@ -72,6 +81,7 @@ class CallSetup : public Analyzer {
   std::uint64_t dialed_count_ = 0;
   std::uint64_t busy_count_ = 0;
   std::uint64_t answered_count_ = 0;
+  std::uint64_t forced_failure_count_ = 0;
 };
 
 }  // namespace cedarline::harness::checker

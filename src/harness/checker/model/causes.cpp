@@ -25,6 +25,9 @@ enum Condition : std::uint8_t {
   primary_drops_traffic,
   rebound,
   impaired,
+  busy,
+  cross_traffic,
+  primary_cross_traffic,
   first_directory_fault,
   directory_fault_began = first_directory_fault + enum_names<DirectoryFault>.size(),
   directory_fault_ended,
@@ -33,9 +36,9 @@ enum Condition : std::uint8_t {
 constexpr auto condition_names = std::to_array<std::string_view>(
     {"not signed in", "just started", "just resumed or reconnected", "orphaned", "unattached",
      "primary unreachable", "primary drops traffic", "rebound",
-     "degraded or cut off from directory", "directory kill", "directory pause",
-     "directory partition", "directory wipe_disk", "directory restore_old_disk", "fault just began",
-     "directory fault just ended"});
+     "degraded or cut off from directory", "busy CPU", "cross traffic", "primary has cross traffic",
+     "directory kill", "directory pause", "directory partition", "directory wipe_disk",
+     "directory restore_old_disk", "fault just began", "directory fault just ended"});
 static_assert(condition_names.size() == directory_fault_ended + 1);
 static_assert(condition_names.size() <= std::numeric_limits<Conditions>::digits);
 
@@ -43,14 +46,20 @@ constexpr Conditions make_condition(int bit, bool is_set) { return is_set ? 1U <
 
 }  // namespace
 
+Conditions get_link_conditions(const RunState& state, const Device& device) {
+  const Duration now = state.get_time();
+  return make_condition(rebound, now - device.rebound_at < recently_orphaned_period) |
+         make_condition(just_resumed, now - device.reachable_since < recent_period &&
+                                          device.reachable_since > device.started_at) |
+         make_condition(busy, device.impairment.busy_delay_ms.has_value()) |
+         make_condition(cross_traffic, device.impairment.cross_traffic_permille.has_value()) |
+         make_condition(impaired, device.impairment.is_degraded ||
+                                      device.impairment.is_cut_off_from_directory);
+}
+
 Conditions get_device_conditions(const RunState& state, const Device& device) {
   const Duration now = state.get_time();
-  const Conditions network =
-      make_condition(rebound, now - device.rebound_at < recently_orphaned_period) |
-      make_condition(just_resumed, now - device.reachable_since < recent_period &&
-                                       device.reachable_since > device.started_at) |
-      make_condition(impaired,
-                     device.impairment.is_degraded || device.impairment.is_cut_off_from_directory);
+  const Conditions network = get_link_conditions(state, device);
   if (!device.has_signed_in()) {
     return network | make_condition(not_signed_in, true);
   }
@@ -61,6 +70,9 @@ Conditions get_device_conditions(const RunState& state, const Device& device) {
          make_condition(orphaned, is_orphaned) |
          make_condition(unattached, primary == nullptr && !is_orphaned) |
          make_condition(primary_unreachable, primary != nullptr && !primary->status.is_reachable) |
+         make_condition(
+             primary_cross_traffic,
+             primary != nullptr && primary->impairment.cross_traffic_permille.has_value()) |
          make_condition(primary_drops_traffic,
                         primary != nullptr && primary->start.is_silent_dropper);
 }

@@ -13,8 +13,10 @@
 namespace cedarline::harness::checker {
 
 /// A set of circumstances, one bit each; sets combine with `|`.
-using Conditions = std::uint16_t;
+using Conditions = std::uint32_t;
 
+/// Those of get_device_conditions that concern the machine, not its session or supernode.
+Conditions get_link_conditions(const RunState& state, const Device& device);
 Conditions get_device_conditions(const RunState& state, const Device& device);
 Conditions get_directory_conditions(const RunState& state);
 

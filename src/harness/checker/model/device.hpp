@@ -81,6 +81,8 @@ struct Device {
   bool is_shutting_down = false;
   bool is_frozen = false;
   record::ImpairmentChanged impairment;
+  /// All zero in a history without the record.
+  record::LinkDescribed link;
   Role role = Role::client;
   /// The last one that it acknowledged; it survives a restart with state.
   Presence presence = Presence::online;

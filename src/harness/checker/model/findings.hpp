@@ -32,6 +32,8 @@ struct PromiseResult {
   std::uint64_t unordered_count = 0;
   /// False if the run's faults are outside the promise's scope: violations are only reported.
   bool is_judged = true;
+  /// The event or condition that put it out of scope.
+  std::string not_judged_reason;
   std::vector<Evidence> examples;
   /// The violations that are only a missed deadline, and by how much the worst one missed it.
   std::uint64_t missed_deadline_count = 0;

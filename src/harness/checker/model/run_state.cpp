@@ -152,6 +152,8 @@ void RunState::apply_body(Device& device, const record::ImpairmentChanged& impai
   device.impairment = impairment;
 }
 
+void RunState::apply_body(Device& device, const record::LinkDescribed& link) { device.link = link; }
+
 void RunState::apply_body(Device& device, const record::Rebound& /*rebound*/) {
   device.rebound_at = now_;
 }

@@ -100,6 +100,7 @@ class RunState {
   void apply_body(Device& device, const record::Stopped& stopped);
   void apply_body(Device& device, const record::FreezeChanged& freeze);
   void apply_body(Device& device, const record::ImpairmentChanged& impairment);
+  void apply_body(Device& device, const record::LinkDescribed& link);
   void apply_body(Device& device, const record::Rebound& rebound);
   void apply_body(Device& device, const record::CommandSent& command);
   void apply_body(Device& device, const record::CommandReplied& reply);
