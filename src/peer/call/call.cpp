@@ -112,6 +112,9 @@ void Call::start_ringing(TimePoint now) {
 }
 
 void Call::connect_call(TimePoint now) {
+  if (stage_ != Stage::ringing) {
+    return;
+  }
   stage_ = Stage::connected;
   connection->set_answered();
   context.peer.emit_event(now,

@@ -38,14 +38,18 @@ class Call {
   void send_audio(TimePoint now, ByteView frame);
   void update_call(Schedule& schedule);
 
+  /// Does nothing unless the call is ringing.
   void connect_call(TimePoint now);
   void end_call(TimePoint now, EndCause cause);
 
   CallId get_id() const { return id_; }
+  virtual bool has_id(CallId id) const { return id == id_; }
   UserId get_remote_user() const { return remote_session.user; }
   bool has_session() const { return local_epoch.has_value(); }
   Stage get_stage() const { return stage_; }
   virtual bool is_incoming() const = 0;
+  /// Returns whether the commands `answer` and `reject` apply.
+  virtual bool is_answerable() const { return false; }
   /// Returns when the permit of a ringing callee expires, and otherwise no_deadline.
   virtual TimePoint get_ring_expiry() const { return no_deadline; }
   /// Returns whether the call has ended and the other end is known to need no more messages.

@@ -95,12 +95,11 @@ Result<> CallManager::place_call(TimePoint now, CommandId id, const Command& com
 void CallManager::control_call(TimePoint now, CommandId id, const Command& command) {
   Call* active = context_.active_call;
   const std::string subject = "call_id " + std::to_string(to_underlying(command.call_id));
-  if (active == nullptr || active->get_id() != command.call_id) {
+  if (active == nullptr || !active->has_id(command.call_id)) {
     context_.peer.fail_command(id, {ErrorCode::unknown_call, subject + " is not in progress"});
     return;
   }
-  if (command.kind != CommandKind::hang_up &&
-      (!active->is_incoming() || active->get_stage() != Call::Stage::ringing)) {
+  if (command.kind != CommandKind::hang_up && !active->is_answerable()) {
     context_.peer.fail_command(
         id, {ErrorCode::invalid_argument, subject + " is not ringing on this device"});
     return;
@@ -177,7 +176,7 @@ void CallManager::handle_invite(TimePoint now, ByteView payload, const ReturnRou
   // This ends a call with an older session of the caller, who would otherwise find the line busy.
   peer.broadcast.handle_session_seen(now,
                                      {invite->ticket.claims.user, invite->ticket.claims.epoch});
-  if (context_.active_call != nullptr) {
+  if (context_.active_call != find_dial(context_, invite->ticket.claims.user)) {
     context_.send_reply(
         now, route,
         call::sign_invite_reply(

@@ -1,5 +1,7 @@
 #include "peer/call/incoming_call.hpp"
 
+#include "peer/call/outgoing_call.hpp"
+
 namespace cedarline::peer {
 namespace {
 
@@ -77,20 +79,34 @@ void IncomingCall::update_stage(Schedule& schedule) {
   }
 }
 
+// Of two users who dial each other, the one with the lower id remains the caller. The other's dial
+// counts as the answer.
 void IncomingCall::update_setup(Schedule& schedule) {
   const TimePoint now = schedule.now;
+  OutgoingCall* dial = find_dial(context, remote_session.user);
+  const bool may_ring = connection->is_confirmed() && now + permit_remainder_min < permit_expiry_;
   if (schedule.is_due(creation_time + command_timeout)) {
     end_call(now, call::EndState::CONNECTION_LOST);
-  } else if (context.active_call != nullptr) {
+  } else if (context.active_call != dial) {
     end_call(now, call::EndState::BUSY);
-  } else if (connection->is_confirmed() && now + permit_remainder_min < permit_expiry_) {
-    start_ringing(now);
-    context.update_time = now;  // Other incoming calls are now busy.
-    context.peer.emit_event(now, {.kind = EventKind::ringing,
-                                  .user = remote_name,
-                                  .epoch = *local_epoch,
-                                  .call_id = get_id()});
+  } else if (may_ring && dial == nullptr) {
+    announce_ring(now);
+  } else if (may_ring &&
+             remote_session.user < context.directory.get_session()->ticket.claims.user) {
+    merged_dial_id_ = dial->get_id();
+    dial->merge_into(now, get_id());
+    announce_ring(now);
+    connect_call(now);
   }
+}
+
+void IncomingCall::announce_ring(TimePoint now) {
+  start_ringing(now);
+  context.update_time = now;  // Other incoming calls are now busy.
+  context.peer.emit_event(now, {.kind = EventKind::ringing,
+                                .user = remote_name,
+                                .epoch = *local_epoch,
+                                .call_id = get_id()});
 }
 
 // The first request runs beside the handshake. A replayed invite gets no second one.

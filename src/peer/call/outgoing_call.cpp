@@ -129,8 +129,17 @@ void OutgoingCall::handle_remote_end(TimePoint now, EndCause cause) {
   context.update_time = now;
 }
 
+void OutgoingCall::merge_into(TimePoint now, CallId id) {
+  merged_id_ = id;
+  end_call(now, call::EndState::HUNG_UP);
+}
+
 void OutgoingCall::handle_setup_failure(EndCause cause) {
-  context.peer.fail_command(command_id_, describe_failure(cause));
+  if (merged_id_) {
+    context.peer.observer.handle_reply(command_id_, {.call_id = *merged_id_});
+  } else {
+    context.peer.fail_command(command_id_, describe_failure(cause));
+  }
 }
 
 Error OutgoingCall::describe_failure(EndCause cause) const {
@@ -161,6 +170,14 @@ Error OutgoingCall::describe_failure(EndCause cause) const {
           user + (reply_.empty() ? " did not reply before the deadline"
                                  : " replied, but did not ring before the deadline"),
           retry_after};
+}
+
+OutgoingCall* find_dial(const CallContext& context, UserId user) {
+  Call* active = context.active_call;
+  const bool is_dialling = active != nullptr && !active->is_incoming() &&
+                           active->get_stage() == Call::Stage::setup &&
+                           active->get_remote_user() == user;
+  return is_dialling ? static_cast<OutgoingCall*>(active) : nullptr;
 }
 
 }  // namespace cedarline::peer

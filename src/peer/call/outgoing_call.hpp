@@ -13,6 +13,8 @@ class OutgoingCall final : public Call {
   bool handle_datagram(TimePoint now, const Endpoint& source,
                        const call::MediaDatagram& datagram) override;
   bool is_incoming() const override { return false; }
+  /// Ends this dial, and answers its command with `id`, the callee's own call to this user.
+  void merge_into(TimePoint now, CallId id);
 
  private:
   void update_stage(Schedule& schedule) override;
@@ -34,6 +36,10 @@ class OutgoingCall final : public Call {
   std::uint32_t reply_serial_ = 0;
   TimePoint reply_time_ = never;
   std::optional<TimePoint> locate_start_time_;
+  std::optional<CallId> merged_id_;
 };
+
+/// Returns the active call if it is dialling `user` and has not rung, and otherwise null.
+OutgoingCall* find_dial(const CallContext& context, UserId user);
 
 }  // namespace cedarline::peer

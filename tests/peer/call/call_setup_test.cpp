@@ -132,6 +132,43 @@ TEST_F(CallSetupTest, BurstOfCallsToOneUserRingsOnceAndTheRestAreBusy) {
   EXPECT_EQ(busy_count, callers.size() - 1);
 }
 
+TEST_F(CallSetupTest, UsersWhoDialEachOtherShareOneCall) {
+  sign_in_both();
+  constexpr CallId other_id{43};
+  for (Duration offset = -100ms; offset <= 100ms; offset += 10ms) {
+    SCOPED_TRACE(to_milliseconds(offset).count());
+    const auto [first, second] =
+        offset < 0ms ? std::pair(&caller, &callee) : std::pair(&callee, &caller);
+    const CommandId first_dial =
+        first->send_command({.kind = CommandKind::call, .user = second->name, .call_id = call_id});
+    network.run_for(std::chrono::abs(offset));
+    const CommandId second_dial =
+        second->send_command({.kind = CommandKind::call, .user = first->name, .call_id = other_id});
+    ASSERT_EQ(wait_for_reply(*first, first_dial), std::nullopt);
+    ASSERT_EQ(wait_for_reply(*second, second_dial), std::nullopt);
+    const CallId shared_id = first->replies.at(first_dial).call_id;
+    EXPECT_EQ(second->replies.at(second_dial).call_id, shared_id);
+    for (CallClient* client : {first, second}) {
+      client->manager.send_audio(network.now, shared_id, as_byte_view(audio_text));
+    }
+    network.run_for(200ms);
+    EXPECT_EQ(run_command(*first, CommandKind::hang_up), std::nullopt);
+    EXPECT_EQ(wait_for_end(*second), CallEndReason::remote_hung_up);
+    network.run_for(5s);
+    for (CallClient* client : {first, second}) {
+      EXPECT_EQ(std::exchange(client->audio_frames, {}).size(), 1);
+      EXPECT_EQ(std::exchange(client->events, {}).back().kind, EventKind::call_ended);
+    }
+  }
+}
+
+TEST_F(CallSetupTest, UserWhoDialsSomeoneElseIsBusy) {
+  sign_in_both();
+  world.directory_locations[crypto::derive_user_id("eve")] = {Epoch{1}};
+  callee.send_command({.kind = CommandKind::call, .user = "eve"});
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::busy);
+}
+
 TEST_F(CallSetupTest, OnlyTheNewDeviceRingsWhenTheIndexNamesTheOldOne) {
   sign_in_both();
   CallClient new_device(world, {3, 1}, "bob");
