@@ -21,7 +21,8 @@ namespace api = etcdserverpb;
 static_assert(recovery::catch_up_log_size_max < log_size_max);
 
 constexpr const char* entry_key = "log/entry";
-constexpr const char* removal_claim_key = "log/removal";
+/// Version 0.1 stored only Configuration::removed_member_id under this key, as decimal text.
+constexpr const char* configuration_key = "log/removal";
 constexpr const char* key_range_begin = "log/";
 constexpr const char* key_range_end = "log0";
 
@@ -55,7 +56,7 @@ api::PutRequest make_put_request(ByteView entry) {
 
 void add_to_batch(EntryBatch& batch, api::KeyValue& record) {
   batch.last_revision = record.mod_revision();
-  if (record.key() == removal_claim_key) {
+  if (record.key() == configuration_key) {
     return;
   }
   if (!strip_checksum(*record.mutable_value())) {
@@ -253,26 +254,34 @@ void Client::write_snapshot(std::ostream& output, Duration timeout) {
   }
 }
 
-RemovalClaim Client::read_removal_claim() {
+ConfigurationRecord Client::read_configuration(Consistency consistency) {
   api::RangeRequest request;
-  request.set_key(removal_claim_key);
+  request.set_serializable(consistency == Consistency::serializable);
+  request.set_key(configuration_key);
   const auto response =
       call_member(state_->key_values, &api::KV::Stub::Range, request, request_timeout);
   if (response.kvs().empty()) {
     return {};
   }
-  return {std::stoull(response.kvs(0).value()), response.kvs(0).mod_revision()};
+  ConfigurationRecord record{.revision = response.kvs(0).mod_revision()};
+  std::string value = response.kvs(0).value();
+  if (!strip_checksum(value) || !record.configuration.emplace().ParseFromString(value)) {
+    record.configuration.reset();
+  }
+  return record;
 }
 
-void Client::claim_removal(const RemovalClaim& previous, std::uint64_t member_id) {
+void Client::write_configuration(std::uint64_t expected_revision,
+                                 const recovery::Configuration& configuration) {
   api::TxnRequest request;
   api::Compare& compare = *request.add_compare();
   compare.set_target(api::Compare::MOD);
-  compare.set_key(removal_claim_key);
-  compare.set_mod_revision(previous.revision);
+  compare.set_key(configuration_key);
+  compare.set_mod_revision(expected_revision);
   api::PutRequest& put = *request.add_success()->mutable_put();
-  put.set_key(removal_claim_key);
-  put.set_value(std::to_string(member_id));
+  put.set_key(configuration_key);
+  put.set_value(configuration.SerializeAsString());
+  append_checksum(*put.mutable_value());
   call_member(state_->key_values, &api::KV::Stub::Txn, request, request_timeout);
 }
 
@@ -289,6 +298,12 @@ std::vector<recovery::Member> Client::add_learner(const recovery::MemberAddress&
   return to_members(
       call_member(state_->cluster, &api::Cluster::Stub::MemberAdd, request, request_timeout)
           .members());
+}
+
+void Client::add_placeholder() {
+  api::MemberAddRequest request;
+  request.add_peer_urls(format_peer_url(recovery::placeholder_address));
+  call_member(state_->cluster, &api::Cluster::Stub::MemberAdd, request, request_timeout);
 }
 
 void Client::promote_learner(std::uint64_t member_id) {

@@ -25,10 +25,12 @@ class Client final : public MemberClient {
   void watch_entries(std::uint64_t after_revision, const std::stop_token& stop_token,
                      const std::function<void(EntryBatch)>& deliver_batch) override;
   void trim_log(std::uint64_t revision) override;
-  RemovalClaim read_removal_claim() override;
-  void claim_removal(const RemovalClaim& previous, std::uint64_t member_id) override;
+  ConfigurationRecord read_configuration(Consistency consistency) override;
+  void write_configuration(std::uint64_t expected_revision,
+                           const recovery::Configuration& configuration) override;
   std::vector<recovery::Member> list_members() override;
   std::vector<recovery::Member> add_learner(const recovery::MemberAddress& address) override;
+  void add_placeholder() override;
   void promote_learner(std::uint64_t member_id) override;
   void remove_member(std::uint64_t member_id) override;
   void transfer_leadership(std::uint64_t member_id) override;

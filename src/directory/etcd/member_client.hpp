@@ -25,16 +25,21 @@ struct Entry {
   std::optional<std::uint32_t> get_loss_time() const;
 };
 
-/// The entries up to `last_revision`. A revision that holds a removal claim has no entry.
+/// The entries up to `last_revision`. A revision that holds a configuration has no entry.
 struct EntryBatch {
   std::vector<Entry> entries;
   std::uint64_t last_revision = 0;
 };
 
-struct RemovalClaim {
-  std::uint64_t member_id = 0;
+struct ConfigurationRecord {
+  /// 0 if none was ever written.
   std::uint64_t revision = 0;
+  /// Absent if its checksum is wrong.
+  std::optional<recovery::Configuration> configuration;
 };
+
+/// A serializable read needs no quorum, and may be stale.
+enum class Consistency : std::uint8_t { linearizable, serializable };
 
 /// The revision of an etcd cluster before its first write.
 inline constexpr std::uint64_t empty_revision = 1;
@@ -62,13 +67,15 @@ class MemberClient {
                              const std::function<void(EntryBatch)>& deliver_batch) = 0;
   virtual void trim_log(std::uint64_t revision) = 0;
 
-  /// Linearizable, so a later list_members shows every change from before this call.
-  virtual RemovalClaim read_removal_claim() = 0;
-  /// Does nothing if the claim has changed since `previous` was read.
-  virtual void claim_removal(const RemovalClaim& previous, std::uint64_t member_id) = 0;
+  /// A later list_members is at least as current.
+  virtual ConfigurationRecord read_configuration(Consistency consistency) = 0;
+  /// Does nothing unless the record's revision is `expected_revision`.
+  virtual void write_configuration(std::uint64_t expected_revision,
+                                   const recovery::Configuration& configuration) = 0;
   virtual std::vector<recovery::Member> list_members() = 0;
   /// Returns the members, the learner among them.
   virtual std::vector<recovery::Member> add_learner(const recovery::MemberAddress& address) = 0;
+  virtual void add_placeholder() = 0;
   virtual void promote_learner(std::uint64_t member_id) = 0;
   virtual void remove_member(std::uint64_t member_id) = 0;
   /// The local member must be the leader.

@@ -51,7 +51,7 @@ std::vector<std::string> make_identity_flags(const recovery::MemberAddress& own_
 /// to save.
 class MemberProcess {
  public:
-  /// Starts a founder, from a restored seed, or a learner, from an empty `data_directory`.
+  /// Starts an initial voter, from a restored seed, or a learner, from an empty `data_directory`.
   static std::unique_ptr<MemberProcess> start_clustered(
       const Host& host, const std::filesystem::path& data_directory, const Address& peer_address,
       std::uint32_t slot, std::span<const recovery::MemberAddress> members);

@@ -4,39 +4,55 @@
 
 namespace cedarline::directory::recovery {
 
-std::optional<AdmissionStep> plan_removal_step(const Membership& membership,
-                                               std::uint32_t replica_count,
-                                               std::uint32_t replica_index,
-                                               std::uint64_t current_member_id) {
-  const std::vector<Member>& members = membership.members;
-  if (std::ranges::count(members, membership.claimed_removal_id, &Member::id) > 0) {
-    return RemoveMember{membership.claimed_removal_id};
+std::uint32_t Membership::count_voters() const {
+  return std::ranges::count(members, false, &Member::is_learner);
+}
+
+WriteConfiguration claim_removal(const Membership& membership, std::uint64_t member_id) {
+  WriteConfiguration step{membership.configuration};
+  step.configuration.set_removed_member_id(member_id);
+  return step;
+}
+
+std::optional<MembershipStep> plan_claimed_removal(const Membership& membership) {
+  const std::uint64_t member_id = membership.configuration.removed_member_id();
+  if (std::ranges::count(membership.members, member_id, &Member::id) == 0) {
+    return std::nullopt;
   }
-  const bool has_spare_voter =
-      std::ranges::count(members, false, &Member::is_learner) >= replica_count;
-  for (const Member& member : members) {
+  return RemoveMember{member_id};
+}
+
+std::optional<MembershipStep> plan_removal_step(const Membership& membership,
+                                                std::uint32_t replica_index,
+                                                std::uint64_t current_member_id) {
+  if (auto step = plan_claimed_removal(membership)) {
+    return step;
+  }
+  for (const Member& member : membership.members) {
     if (member.address.replica_index == replica_index && member.id != current_member_id &&
-        (member.is_learner || has_spare_voter)) {
-      return ClaimRemoval{member.id};
+        (member.is_learner || membership.has_spare_voter())) {
+      return claim_removal(membership, member.id);
     }
   }
   return std::nullopt;
 }
 
-AdmissionStep plan_admission_step(const Membership& membership, const ClusterView& view,
-                                  std::uint32_t replica_index, bool may_evict_learner) {
-  if (const auto step = plan_removal_step(membership, view.get_replica_count(), replica_index, 0)) {
-    return *step;
+std::optional<MembershipStep> plan_admission_step(const Membership& membership,
+                                                  const ClusterView& view,
+                                                  std::uint32_t replica_index,
+                                                  bool may_evict_learner) {
+  if (auto step = plan_removal_step(membership, replica_index, 0)) {
+    return step;
   }
   const std::vector<Member>& members = membership.members;
   if (const auto learner = std::ranges::find_if(members, &Member::is_learner);
       learner != members.end()) {
-    const auto& owner = view.statuses.at(learner->address.replica_index);
-    const bool is_running = owner && owner->member().member_id() == learner->id;
+    const ReplicaStatus* const owner = view.find_status(learner->address.replica_index);
+    const bool is_running = owner != nullptr && owner->member().member_id() == learner->id;
     if (may_evict_learner && !is_running) {
-      return ClaimRemoval{learner->id};
+      return claim_removal(membership, learner->id);
     }
-    return WaitForLearner{};
+    return std::nullopt;
   }
   for (std::uint32_t slot = 0; slot < member_slot_count; ++slot) {
     const MemberAddress address{replica_index, slot};
@@ -44,7 +60,7 @@ AdmissionStep plan_admission_step(const Membership& membership, const ClusterVie
       return AddLearner{address};
     }
   }
-  return WaitForLearner{};
+  return std::nullopt;
 }
 
 }  // namespace cedarline::directory::recovery

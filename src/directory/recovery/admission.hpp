@@ -19,15 +19,18 @@ struct MemberAddress {
   bool operator==(const MemberAddress&) const = default;
 };
 
+/// A voter that never runs. With it, the last three of five replicas commit only on all three.
+inline constexpr MemberAddress placeholder_address{.replica_index = 9};
+
 struct Member {
   std::uint64_t id = 0;
   MemberAddress address;
   bool is_learner = false;
 };
 
-/// Record the member as the one to remove, by compare-and-set in the log.
-struct ClaimRemoval {
-  std::uint64_t member_id = 0;
+/// Replace Membership::configuration, by compare-and-set in the log.
+struct WriteConfiguration {
+  Configuration configuration;
 };
 struct RemoveMember {
   std::uint64_t member_id = 0;
@@ -35,28 +38,44 @@ struct RemoveMember {
 struct AddLearner {
   MemberAddress address;
 };
-/// etcd allows one learner at a time.
-struct WaitForLearner {};
+struct AddPlaceholder {};
+struct PromoteLearner {
+  std::uint64_t member_id = 0;
+};
+struct TransferLeadership {
+  std::uint64_t member_id = 0;
+};
 
-using AdmissionStep = std::variant<ClaimRemoval, RemoveMember, AddLearner, WaitForLearner>;
+using MembershipStep = std::variant<WriteConfiguration, RemoveMember, AddLearner, AddPlaceholder,
+                                    PromoteLearner, TransferLeadership>;
 
 struct Membership {
   std::vector<Member> members;
-  /// The only member that may be removed. It was read before `members`.
-  std::uint64_t claimed_removal_id = 0;
+  /// It was read before `members`.
+  Configuration configuration;
+
+  std::uint32_t count_voters() const;
+  /// At least replica_count - 1 voters remain, so that a quorum spans a majority of all disks.
+  bool has_spare_voter() const { return count_voters() >= configuration.replica_count(); }
 };
 
-/// Returns the next step toward removing `replica_index`'s members other than `current_member_id`,
-/// if one is allowed now. At least all replicas but one stay voters, so that a quorum always spans
-/// a majority of all disks.
-std::optional<AdmissionStep> plan_removal_step(const Membership& membership,
-                                               std::uint32_t replica_count,
-                                               std::uint32_t replica_index,
-                                               std::uint64_t current_member_id);
+/// Names the member as the one to remove. That serializes concurrent removals.
+WriteConfiguration claim_removal(const Membership& membership, std::uint64_t member_id);
+/// Returns nothing unless the member that the configuration names is still to be removed.
+std::optional<MembershipStep> plan_claimed_removal(const Membership& membership);
 
-/// Returns the next step toward a new learner for `replica_index`, whose members have all stopped.
-/// With `may_evict_learner`, another replica's learner is removed unless `view` shows it running.
-AdmissionStep plan_admission_step(const Membership& membership, const ClusterView& view,
-                                  std::uint32_t replica_index, bool may_evict_learner);
+/// Returns the next step toward removing `replica_index`'s members other than `current_member_id`,
+/// if one is allowed now.
+std::optional<MembershipStep> plan_removal_step(const Membership& membership,
+                                                std::uint32_t replica_index,
+                                                std::uint64_t current_member_id);
+
+/// Returns the next step toward a new learner for `replica_index`, whose members have all stopped,
+/// or nothing while another replica has the only learner that etcd allows. With
+/// `may_evict_learner`, that learner is removed unless `view` shows it running.
+std::optional<MembershipStep> plan_admission_step(const Membership& membership,
+                                                  const ClusterView& view,
+                                                  std::uint32_t replica_index,
+                                                  bool may_evict_learner);
 
 }  // namespace cedarline::directory::recovery

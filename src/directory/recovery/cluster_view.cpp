@@ -4,6 +4,36 @@
 
 namespace cedarline::directory::recovery {
 
+std::vector<std::uint32_t> list_indexes(ReplicaSet replicas) {
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; index < replicas.size(); ++index) {
+    if (replicas[index]) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+// The two counts differ while replicas are added or removed.
+std::uint32_t ClusterView::get_majority_size() const {
+  const ReplicaStatus* const own = find_status(own_index);
+  const std::uint32_t stored_count =
+      own != nullptr ? own->member().generation().configuration().replica_count() : 0;
+  return std::max(get_replica_count(), stored_count) / 2 + 1;
+}
+
+const ReplicaStatus* ClusterView::find_status(std::uint32_t index) const {
+  return index < statuses.size() && statuses[index] ? &*statuses[index] : nullptr;
+}
+
+ReplicaSet ClusterView::get_reachable_replicas() const {
+  ReplicaSet reachable;
+  for (std::uint32_t index = 0; index < get_replica_count(); ++index) {
+    reachable[index] = statuses[index].has_value();
+  }
+  return reachable;
+}
+
 std::vector<std::uint32_t> list_active_voters(const ClusterView& view) {
   std::vector<std::uint32_t> voters;
   std::uint64_t newest_number = 0;
@@ -62,6 +92,14 @@ std::vector<std::uint32_t> list_checkpoint_sources(const ClusterView& view) {
 
 bool is_excluded(const Override& operator_override, std::uint32_t replica_index) {
   return std::ranges::count(operator_override.excluded_replicas(), replica_index) > 0;
+}
+
+ReplicaSet find_included_replicas(const ClusterView& view, const Override& operator_override) {
+  ReplicaSet included;
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    included[index] = !is_excluded(operator_override, index);
+  }
+  return included;
 }
 
 }  // namespace cedarline::directory::recovery

@@ -1,21 +1,38 @@
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <vector>
 
+#include "base/time.hpp"
 #include "directory/recovery/status.pb.h"
 
 namespace cedarline::directory::recovery {
+
+/// By replica index.
+using ReplicaSet = std::bitset<8>;
+
+/// Replicas 0 to `replica_count` - 1.
+inline ReplicaSet make_replica_range(std::uint32_t replica_count) {
+  return {(1U << replica_count) - 1};
+}
+
+std::vector<std::uint32_t> list_indexes(ReplicaSet replicas);
 
 /// The latest status of every replica, as one of them sees it.
 struct ClusterView {
   std::uint32_t own_index = 0;
   /// Absent for a replica that does not answer. The own status is always present.
   std::vector<std::optional<ReplicaStatus>> statuses;
+  /// The round trip to the most distant replica, without queueing delay.
+  Duration rtt_max{};
 
   const ReplicaStatus& get_own_status() const { return *statuses[own_index]; }
   std::uint32_t get_replica_count() const { return static_cast<std::uint32_t>(statuses.size()); }
-  std::uint32_t get_majority_size() const { return get_replica_count() / 2 + 1; }
+  std::uint32_t get_majority_size() const;
+  /// Returns null for a replica that does not answer or has no address.
+  const ReplicaStatus* find_status(std::uint32_t index) const;
+  ReplicaSet get_reachable_replicas() const;
 };
 
 /// Returns the voters that have a leader in the newest such generation, the leader first.
@@ -31,5 +48,6 @@ bool can_follow_log(const StoreStatus& store, const MemberStatus& member);
 std::vector<std::uint32_t> list_checkpoint_sources(const ClusterView& view);
 
 bool is_excluded(const Override& operator_override, std::uint32_t replica_index);
+ReplicaSet find_included_replicas(const ClusterView& view, const Override& operator_override);
 
 }  // namespace cedarline::directory::recovery

@@ -1,13 +1,13 @@
 #include "directory/recovery/formation.hpp"
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 #include <tuple>
 
 #include <fmt/format.h>
 
 #include "crypto/suite.hpp"
+#include "directory/recovery/admission.hpp"
 #include "wire/codec.hpp"
 
 namespace cedarline::directory::recovery {
@@ -61,8 +61,9 @@ std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t
   return std::nullopt;
 }
 
-std::uint64_t hash_offers(const Offers& offers) {
+std::uint64_t hash_plan(const Offers& offers, const Configuration& configuration) {
   wire::Writer writer;
+  writer.write_bytes(as_byte_view(configuration.SerializeAsString()));
   for (const Offer* offer : offers) {
     writer.write(offer->nonce());
   }
@@ -76,27 +77,65 @@ bool have_same_override(const Offer& left, const Offer& right) {
                             right.operator_override().excluded_replicas());
 }
 
+std::vector<std::uint32_t> list_voters(const FormationPlan& plan) {
+  if (plan.participants.size() < get_majority_size(plan.configuration)) {
+    return plan.participants;
+  }
+  // Replicas that an override excludes are stopped voters, so a write still needs a majority.
+  std::vector<std::uint32_t> voters = list_indexes(plan.configuration.initial_voters());
+  if (voters.size() + 1 < plan.configuration.replica_count()) {
+    voters.push_back(placeholder_address.replica_index);
+  }
+  return voters;
+}
+
 }  // namespace
+
+ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available) {
+  const ReplicaSet missing =
+      ReplicaSet(find_newest_configuration(view).participants()) & ~available;
+  // A minority of disks could all be rolled back to a time with fewer replicas.
+  if (missing.none() && 2 * available.count() <= view.get_replica_count()) {
+    return make_replica_range(view.get_replica_count()) & ~available;
+  }
+  return missing;
+}
+
+std::string describe_missing_replicas(ReplicaSet missing) {
+  return fmt::format("no quorum: waiting for replica {}",
+                     fmt::join(list_indexes(missing), " and replica "));
+}
 
 tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view) {
   const Offer& own_offer = view.get_own_status().member().offer();
-  FormationPlan plan;
+  const bool is_forced = own_offer.has_operator_override();
+  FormationPlan plan{.configuration = find_newest_configuration(view)};
+  ReplicaSet offering;
+  for (const std::uint32_t index : list_indexes(view.get_reachable_replicas())) {
+    const MemberStatus& member = view.statuses[index]->member();
+    offering[index] = member.has_offer() && have_same_override(own_offer, member.offer());
+  }
+  const ReplicaSet participants = is_forced
+                                      ? find_included_replicas(view, own_offer.operator_override())
+                                      : ReplicaSet(plan.configuration.participants());
+  if (const ReplicaSet missing =
+          is_forced ? participants & ~offering : find_missing_replicas(view, offering);
+      missing.any()) {
+    // A running member stops only once the unreachable replicas answer.
+    const ReplicaSet unreachable = missing & ~view.get_reachable_replicas();
+    return tl::unexpected(describe_missing_replicas(unreachable.any() ? unreachable : missing));
+  }
+  if (!participants[view.own_index]) {
+    return tl::unexpected<std::string>("no quorum: waiting for the others to form a generation");
+  }
+  plan.participants = list_indexes(participants);
   Offers offers;
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    if (is_excluded(own_offer.operator_override(), index)) {
-      continue;
-    }
-    const auto& status = view.statuses[index];
-    if (!status || !status->member().has_offer() ||
-        !have_same_override(own_offer, status->member().offer())) {
-      return tl::unexpected(fmt::format("no quorum: waiting for replica {}", index));
-    }
-    plan.participants.push_back(index);
-    offers.push_back(&status->member().offer());
+  for (const std::uint32_t index : plan.participants) {
+    offers.push_back(&view.statuses[index]->member().offer());
     plan.generation_number = std::max(plan.generation_number, offers.back()->generation().number());
   }
-  const bool is_forced = own_offer.has_operator_override();
-  if (const auto loss = find_visible_loss(offers, view.get_majority_size()); loss && !is_forced) {
+  if (const auto loss = find_visible_loss(offers, get_majority_size(plan.configuration));
+      loss && !is_forced) {
     return tl::unexpected(*loss + ": waiting for `cedarline recover` or `cedarline restore`");
   }
   const auto source = std::ranges::max_element(offers, {}, rank_offer);
@@ -104,8 +143,11 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
     return tl::unexpected<std::string>("no replica has data: waiting for `cedarline restore`");
   }
 
-  plan.id = hash_offers(offers);
   plan.generation_number += is_forced ? forced_generation_step : 1;
+  if (is_forced) {
+    plan.configuration = make_full_configuration(plan.generation_number, view.get_replica_count());
+  }
+  plan.id = hash_plan(offers, plan.configuration);
   plan.source_index = plan.participants[source - offers.begin()];
   plan.source_offer = **source;
   for (const Offer* offer : offers) {
@@ -113,12 +155,7 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
       plan.stores.push_back(offer->store());
     }
   }
-  plan.voters = plan.participants;
-  if (plan.participants.size() >= view.get_majority_size()) {
-    // Excluded replicas count as stopped voters, so a write still needs a majority of all disks.
-    plan.voters.resize(view.get_replica_count());
-    std::iota(plan.voters.begin(), plan.voters.end(), 0);
-  }
+  plan.voters = list_voters(plan);
   return plan;
 }
 
@@ -141,6 +178,7 @@ std::optional<Generation> derive_generation(const FormationPlan& plan,
   Generation generation;
   generation.set_number(plan.generation_number);
   generation.set_id(plan.id);
+  *generation.mutable_configuration() = plan.configuration;
   if (!source.has_log()) {
     generation.set_revision_base(source.store().revision());
     *generation.add_ancestors() = source.store();

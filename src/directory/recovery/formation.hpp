@@ -5,7 +5,7 @@
 
 #include <tl/expected.hpp>
 
-#include "directory/recovery/cluster_view.hpp"
+#include "directory/recovery/configuration.hpp"
 
 namespace cedarline::directory::recovery {
 
@@ -19,13 +19,19 @@ struct FormationPlan {
   /// A hash of the participants' offers. It becomes the generation's id.
   std::uint64_t id = 0;
   std::uint64_t generation_number = 0;
+  Configuration configuration;
   std::vector<std::uint32_t> participants;
+  /// May include the index of placeholder_address. Other participants join as learners.
   std::vector<std::uint32_t> voters;
   /// The replica whose log, or store if no replica has a log, the generation continues.
   std::uint32_t source_index = 0;
   Offer source_offer;
   std::vector<StorePosition> stores;
 };
+
+/// Returns the replicas that a formation without an override needs besides `available`.
+ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available);
+std::string describe_missing_replicas(ReplicaSet missing);
 
 /// Returns the plan that follows from the replicas' offers, or what is missing. Replicas that see
 /// the same offers compute the same plan.

@@ -2,19 +2,55 @@
 
 #include <algorithm>
 
+#include "directory/recovery/configuration.hpp"
+
 namespace cedarline::directory::recovery {
 namespace {
 
-/// Whether `member` votes in the generation, or is about to as one of its founders.
-bool may_vote(const MemberStatus& member, std::uint64_t generation_id) {
+/// Whether `member` votes in the generation, or is about to as one of its initial voters.
+bool may_vote(const MemberStatus& member, bool is_initial_voter, std::uint64_t generation_id) {
   switch (member.role()) {
     case ROLE_VOTER:
       return member.generation().id() == generation_id;
     case ROLE_LEARNER:
       return false;
     default:
-      return member.plan_id() == generation_id;
+      return is_initial_voter && member.plan_id() == generation_id;
   }
+}
+
+/// The replicas that a formation would need.
+struct Participants {
+  std::uint32_t count = 0;
+  std::uint32_t voter_count = 0;
+  bool are_all_present = true;
+  bool is_any_forming = false;
+  /// No voter among them reports a broken link to another.
+  bool are_all_connected = true;
+};
+
+Participants summarize_participants(const ClusterView& view, const Configuration& configuration,
+                                    const Override& operator_override) {
+  const ReplicaSet indexes = operator_override.excluded_replicas().empty()
+                                 ? ReplicaSet(configuration.participants())
+                                 : find_included_replicas(view, operator_override);
+  const std::uint64_t generation_id = view.get_own_status().member().generation().id();
+  Participants participants;
+  for (const std::uint32_t index : list_indexes(indexes)) {
+    ++participants.count;
+    const ReplicaStatus* const status = view.find_status(index);
+    if (status == nullptr) {
+      participants.are_all_present = false;
+      continue;
+    }
+    const MemberStatus& member = status->member();
+    const bool is_initial_voter = ReplicaSet(configuration.initial_voters())[index];
+    participants.voter_count += may_vote(member, is_initial_voter, generation_id) ? 1 : 0;
+    participants.is_any_forming |= member.role() == ROLE_FORMING;
+    participants.are_all_connected &=
+        member.role() != ROLE_VOTER || (indexes & ~ReplicaSet(member.reachable_replicas())).none();
+  }
+  return participants;
 }
 
 }  // namespace
@@ -22,45 +58,35 @@ bool may_vote(const MemberStatus& member, std::uint64_t generation_id) {
 std::optional<std::string_view> MemberWatchdog::find_stop_reason(
     TimePoint now, const ClusterView& view, const Override& operator_override) {
   const MemberStatus& own = view.get_own_status().member();
-  const std::vector<std::uint32_t> active_voters = list_active_voters(view);
-  if (!active_voters.empty()) {
-    const Generation& active = view.statuses[active_voters.front()]->member().generation();
-    if (active.id() != own.generation().id() && active.number() >= own.generation().number()) {
+  bool is_stalled = false;
+  if (const std::vector<std::uint32_t> voters = list_active_voters(view); !voters.empty()) {
+    const MemberStatus& active = view.statuses[voters.front()]->member();
+    if (active.generation().id() != own.generation().id() &&
+        active.generation().number() >= own.generation().number()) {
       return "a newer generation is running";
     }
-  }
-
-  bool are_all_present = true;
-  bool is_any_forming = false;
-  std::uint32_t voter_count = 0;
-  std::uint32_t participant_count = 0;
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    if (is_excluded(operator_override, index)) {
-      continue;
+    // A voter whose etcd answers has lost nothing, and the next election may need it.
+    const bool is_answering_voter = own.voter_count() > 0;
+    is_stalled = !own.has_leader() && !is_answering_voter &&
+                 (active.is_leader() || own.role() == ROLE_LEARNER);
+  } else {
+    const Configuration configuration = find_newest_configuration(view);
+    const Participants participants =
+        summarize_participants(view, configuration, operator_override);
+    const bool can_form = participants.are_all_present && !participants.is_any_forming;
+    // The initial voters of a forced generation are its quorum, even if they are a minority. A
+    // predecessor that is not yet removed enlarges the quorum.
+    const std::uint32_t majority_size = get_majority_size(configuration);
+    const std::uint32_t quorum_size = own.is_forced()
+                                          ? std::min(participants.count, majority_size)
+                                          : std::max(majority_size, own.voter_count() / 2 + 1);
+    if (can_form && participants.voter_count < quorum_size) {
+      return "too few voters remain for a quorum";
     }
-    ++participant_count;
-    if (const auto& status = view.statuses[index]) {
-      voter_count += may_vote(status->member(), own.generation().id()) ? 1 : 0;
-      is_any_forming |= status->member().role() == ROLE_FORMING;
-    } else {
-      are_all_present = false;
-    }
+    is_stalled = can_form && participants.are_all_connected;
   }
-  // A learner never campaigns, so it names its last leader even when no voter is left.
-  const bool has_live_leader = own.has_leader() && !active_voters.empty();
-  if (has_live_leader || is_any_forming || (!are_all_present && active_voters.empty())) {
-    stall_deadline_ = no_deadline;
-    return std::nullopt;
-  }
-  // The founders of a forced generation are its quorum, even if they are a minority. A
-  // predecessor that is not yet removed enlarges the quorum.
-  const std::uint32_t quorum_size =
-      own.is_forced_founder() ? std::min(participant_count, view.get_majority_size())
-                              : std::max(view.get_majority_size(), own.voter_count() / 2 + 1);
-  if (active_voters.empty() && voter_count < quorum_size) {
-    return "too few voters remain for a quorum";
-  }
-  stall_deadline_ = std::min(stall_deadline_, now + member_stall_timeout);
+  stall_deadline_ =
+      is_stalled ? std::min(stall_deadline_, now + member_stall_timeout) : no_deadline;
   if (now >= stall_deadline_) {
     return "no leader within member_stall_timeout";
   }

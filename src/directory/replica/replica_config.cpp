@@ -20,6 +20,7 @@ constexpr std::int64_t thread_count_max = 256;
 constexpr std::int64_t batch_interval_ms_max = 50;
 constexpr std::int64_t mib_max = 1 << 20;
 constexpr std::int64_t log_retention_mib_max = 2048;
+constexpr std::int64_t scrub_interval_seconds_max = 604'800;
 constexpr std::int64_t sign_in_capacity_max = 1'000'000'000;
 
 constexpr const char* config_template = R"(# One directory replica. Paths are relative to this file.
@@ -51,6 +52,10 @@ contact_table_mib = {contact_table_mib}
 transfer_mib_per_second = {transfer_rate}
 # How much log is kept so that an absent replica can return without a checkpoint.
 log_retention_mib = {log_retention}
+# The pause between background checks of the store and the log.
+scrub_interval_seconds = {scrub_interval}
+# How fast the store is checked.
+scrub_mib_per_second = {scrub_rate}
 
 [listen]
 clients = "{clients}"
@@ -107,6 +112,9 @@ ReplicaConfig load_replica_config(const fs::path& path) {
   root.read_integer("contact_table_mib", config.contact_table_mib, 0, mib_max);
   root.read_integer("transfer_mib_per_second", config.transfer_mib_per_second, 1, mib_max);
   root.read_integer("log_retention_mib", config.log_retention_mib, 0, log_retention_mib_max);
+  root.read_integer("scrub_interval_seconds", config.scrub_interval_seconds, 1,
+                    scrub_interval_seconds_max);
+  root.read_integer("scrub_mib_per_second", config.scrub_mib_per_second, 1, mib_max);
   const config::Table listen = root.get_table("listen");
   config.client_listen_address = listen.get_value("clients").to_address();
   config.peer_listen_address = read_peer_address(listen.get_value("peers"));
@@ -137,6 +145,8 @@ void write_replica_config(const fs::path& path, const ReplicaConfig& config) {
                   arg("batch_interval_ms", config.batch_interval_ms),
                   arg("transfer_rate", config.transfer_mib_per_second),
                   arg("log_retention", config.log_retention_mib),
+                  arg("scrub_interval", config.scrub_interval_seconds),
+                  arg("scrub_rate", config.scrub_mib_per_second),
                   arg("clients", to_string(config.client_listen_address)),
                   arg("peers", to_string(config.peer_listen_address)),
                   arg("health", to_string(config.health_listen_address)),

@@ -34,6 +34,10 @@ struct ReplicaConfig {
   std::uint32_t transfer_mib_per_second = 200;
   /// How much log is kept so that an absent replica can return without a state transfer.
   std::uint32_t log_retention_mib = 128;
+  /// The pause between background checks of the store and the log.
+  std::uint32_t scrub_interval_seconds = 600;
+  /// How fast the store is checked.
+  std::uint32_t scrub_mib_per_second = 16;
   std::uint32_t cache_mib = 512;
   /// Holds about 7M accounts with 50 contacts each.
   std::uint32_t contact_table_mib = 2048;

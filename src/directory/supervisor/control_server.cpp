@@ -6,8 +6,8 @@
 #include "base/result.hpp"
 #include "crypto/secure_random.hpp"
 #include "directory/supervisor/event_log.hpp"
-#include "directory/supervisor/founder.hpp"
-#include "directory/supervisor/sponsor.hpp"
+#include "directory/supervisor/membership_changes.hpp"
+#include "directory/supervisor/seed_installation.hpp"
 #include "runtime/clock.hpp"
 
 namespace cedarline::directory {

@@ -10,7 +10,7 @@ struct MemberStart {
   recovery::Generation generation;
   std::vector<recovery::MemberAddress> members;
   std::uint32_t slot = 0;
-  /// Absent for a founder, which votes from its start.
+  /// Absent for an initial voter of a generation.
   std::optional<std::uint64_t> learner_id;
   bool is_forced = false;
 };
@@ -33,6 +33,8 @@ class MemberIo {
 
   virtual bool is_disk_full() = 0;
   virtual std::optional<recovery::Generation> read_log_generation() = 0;
+  /// Durable and atomic. The member may be running.
+  virtual void write_log_generation(const recovery::Generation& generation) = 0;
   /// Returns nothing if there is no write-ahead log. Throws etcd::DamagedLogError.
   virtual std::optional<etcd::RaftPosition> read_log_position() = 0;
   /// Atomically replaces the log with that of a learner before its start.
@@ -53,11 +55,10 @@ class MemberIo {
   // Calls to another replica's control service.
   virtual rpc::Manifest request_seed(std::uint32_t source_index,
                                      const rpc::SeedRequest& request) = 0;
-  virtual rpc::AdmitResponse request_admission(std::uint32_t sponsor_index,
+  virtual rpc::AdmitResponse request_admission(std::uint32_t voter_index,
                                                const rpc::AdmitRequest& request,
                                                Duration timeout) = 0;
-  virtual void request_promotion(std::uint32_t sponsor_index,
-                                 const rpc::PromoteRequest& request) = 0;
+  virtual void request_promotion(std::uint32_t voter_index, const rpc::PromoteRequest& request) = 0;
 };
 
 }  // namespace cedarline::directory

@@ -3,11 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "directory/recovery/configuration.hpp"
 #include "directory/recovery/leader_transfer.hpp"
 #include "directory/recovery/member_watchdog.hpp"
+#include "directory/recovery/reconfiguration.hpp"
 #include "directory/recovery/trimming.hpp"
 #include "directory/supervisor/event_log.hpp"
-#include "directory/supervisor/sponsor.hpp"
+#include "directory/supervisor/membership_changes.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -65,7 +67,7 @@ void MemberSupervisor::run_member(const std::stop_token& stop_token) {
   state_.member_status.modify([&](recovery::MemberStatus& status) {
     status.set_role(start->learner_id ? recovery::ROLE_LEARNER : recovery::ROLE_VOTER);
     status.set_member_id(start->learner_id.value_or(0));
-    status.set_is_forced_founder(start->is_forced);
+    status.set_is_forced(start->is_forced);
     status.set_activity(start->learner_id ? "catching up as a learner" : "electing a leader");
     *status.mutable_generation() = start->generation;
   });
@@ -86,13 +88,14 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->client = process.get_client();
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
+  recovery::AbsenceDetector absence_detector;
   recovery::LeaderTransferPolicy transfer_policy;
   TimePoint next_maintenance_time{};
   TimePoint status_expiry_time{};
   bool is_newly_promoted = start.learner_id.has_value();
   while (!stop_token.stop_requested()) {
     const TimePoint request_time = state_.read_clock();
-    const std::optional<etcd::Status> status = member->client->query_status(status_timeout);
+    const std::optional<etcd::Status> status = query_member(*member);
     // etcd takes its id from a peer's member list, where another member may have its address.
     if (status && start.learner_id && status->member_id != *start.learner_id) {
       return "etcd has another member id than the admitted learner";
@@ -102,12 +105,14 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
       publish_status(status.value_or(etcd::Status()), member);
       status_expiry_time = now + status_lifetime;
     }
+    const recovery::ClusterView view = state_.get_view();
     state_.member_status.modify([&](recovery::MemberStatus& own) {
       own.set_stall_share(transfer_policy.record_status_request(request_time, now));
+      own.set_reachable_replicas(view.get_reachable_replicas().to_ulong());
     });
     const bool is_active = status && status->leader_id != 0 && !status->is_learner;
+    const recovery::ReplicaSet absent_replicas = absence_detector.detect_absent_replicas(now, view);
 
-    const recovery::ClusterView view = state_.get_view();
     state_.set_polling_urgent(recovery::list_active_voters(view).empty());
     if (const auto reason = watchdog.find_stop_reason(
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {
@@ -126,9 +131,11 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
         next_maintenance_time = now + maintenance_interval;
         maintain_log(*member, view);
         if (is_newly_promoted || has_predecessor(*member->client, view.own_index)) {
-          remove_predecessors(*member->client, view);
+          remove_predecessors(*member, view);
           is_newly_promoted = false;
         }
+      } else if (is_active && status->leader_id == status->member_id) {
+        advance_reconfiguration(*member, view, absent_replicas);
       }
     } catch (const rpc::RpcError& error) {
       log_failure(status && status->is_learner ? "promotion_failed" : "maintenance_failed",
@@ -140,6 +147,27 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     }
   }
   return "the replica is shutting down";
+}
+
+std::optional<etcd::Status> MemberSupervisor::query_member(const VotingMember& member) try {
+  const std::optional<etcd::Status> status = member.client->query_status(status_timeout);
+  if (!status) {
+    return std::nullopt;
+  }
+  const recovery::Configuration configuration = read_applied_configuration(member);
+  recovery::Generation generation = state_.member_status.load().generation();
+  if (recovery::is_older(generation.configuration(), configuration)) {
+    *generation.mutable_configuration() = configuration;
+    io_.write_log_generation(generation);
+    state_.member_status.modify([&](auto& own) { *own.mutable_generation() = generation; });
+    log_event("configuration_stored",
+              {{"replica_count", configuration.replica_count()},
+               {"participants", recovery::list_indexes(configuration.participants())},
+               {"initial_voters", recovery::list_indexes(configuration.initial_voters())}});
+  }
+  return status;
+} catch (const rpc::RpcError&) {
+  return std::nullopt;
 }
 
 void MemberSupervisor::publish_status(const etcd::Status& etcd_status,
@@ -157,7 +185,7 @@ void MemberSupervisor::publish_status(const etcd::Status& etcd_status,
     status.set_voter_count(voter_count);
     status.set_has_leader(has_leader);
     status.set_is_leader(has_leader && etcd_status.leader_id == etcd_status.member_id);
-    status.set_is_forced_founder(status.is_forced_founder() && !has_leader);
+    status.set_is_forced(status.is_forced() && !has_leader);
     if (is_voter) {
       status.set_role(recovery::ROLE_VOTER);
       status.set_member_id(etcd_status.member_id);

@@ -18,6 +18,8 @@ class MemberSupervisor {
   /// Returns why the member has to stop.
   std::string watch_member(RunningMember& process, const MemberStart& start,
                            const std::stop_token& stop_token);
+  /// Also stores the member's configuration, so a replica never serves with an outdated one.
+  std::optional<etcd::Status> query_member(const VotingMember& member);
   void publish_status(const etcd::Status& etcd_status, const std::shared_ptr<VotingMember>& member);
   void request_promotion(const recovery::ClusterView& view);
   void maintain_log(const VotingMember& member, const recovery::ClusterView& view);

@@ -10,6 +10,7 @@ ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
       data_directory(options.data_directory),
       host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory),
            options.thread_count) {
+  target_replica_count = options.peer_addresses.size();
   for (std::uint32_t index = 0; index < options.peer_addresses.size(); ++index) {
     if (index != options.replica_index) {
       peers_[index] =

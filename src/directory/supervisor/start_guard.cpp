@@ -1,7 +1,7 @@
 #include "directory/supervisor/start_guard.hpp"
 
 #include "directory/supervisor/event_log.hpp"
-#include "directory/supervisor/founder.hpp"
+#include "directory/supervisor/seed_installation.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -106,16 +106,28 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
     return std::nullopt;
   }
   const recovery::FormationPlan& plan = *accepted_plan_;
-  state_.member_status.modify([](recovery::MemberStatus& status) {
-    status.clear_offer();
-    status.set_role(recovery::ROLE_FORMING);
-    status.set_activity("forming a new generation");
-  });
+  const std::uint32_t own_index = state_.get_view().own_index;
+  const bool is_voter = std::ranges::count(plan.voters, own_index) > 0;
+  // Any other participant keeps its log and its offer, and later joins as a learner.
+  if (is_voter) {
+    state_.member_status.modify([](recovery::MemberStatus& status) {
+      status.clear_offer();
+      status.set_role(recovery::ROLE_FORMING);
+      status.set_activity("forming a new generation");
+    });
+  } else if (plan.source_index != own_index ||
+             state_.seed_manifest.load().generation().id() == plan.id) {
+    return std::nullopt;
+  }
   log_event("formation_started", {{"generation", plan.generation_number},
                                   {"source_replica", plan.source_index},
                                   {"term", plan.source_offer.log().term()},
                                   {"index", plan.source_offer.log().index()}});
   try {
+    if (!is_voter) {
+      provide_seed(state_, io_, plan, stop_token);
+      return std::nullopt;
+    }
     return install_generation(state_, io_, plan, stop_token);
   } catch (const etcd::DamagedLogError&) {
     ++damage_report_count_;
@@ -127,13 +139,18 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
 }
 
 std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView& view,
-                                                     std::uint32_t sponsor_index) {
+                                                     std::uint32_t voter_index) {
+  const recovery::ReplicaStatus& voter = *view.statuses[voter_index];
+  if (view.own_index >= std::max(voter.target_replica_count(),
+                                 voter.member().generation().configuration().replica_count())) {
+    set_activity("not a member: the directory has fewer replicas");
+    return std::nullopt;
+  }
   if (io_.is_disk_full()) {
     set_activity(disk_full_activity);
     return std::nullopt;
   }
-  if (!recovery::can_follow_log(view.get_own_status().store(),
-                                view.statuses[sponsor_index]->member())) {
+  if (!recovery::can_follow_log(view.get_own_status().store(), voter.member())) {
     set_activity("waiting for a checkpoint");
     return std::nullopt;
   }
@@ -149,7 +166,7 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
   rpc::AdmitResponse response;
   try {
     response = io_.request_admission(
-        sponsor_index, request,
+        voter_index, request,
         std::min((admission_failure_count_ + 1) * admission_timeout_min, admission_timeout_max));
   } catch (const rpc::RpcError& error) {
     if (error.get_code() != grpc::ABORTED) {

@@ -6,7 +6,7 @@
 namespace cedarline::directory {
 
 /// The only way to a running member. A disk may have been rolled back, so no voter ever starts
-/// again: each start is that of a new learner, or of a founder of a new generation.
+/// again: each start is that of a new learner, or of an initial voter of a new generation.
 class StartGuard {
  public:
   StartGuard(SupervisorState& state, MemberIo& io) : state_(state), io_(io) {}
@@ -19,7 +19,7 @@ class StartGuard {
   void refresh_offer(recovery::Offer& offer);
   std::optional<MemberStart> try_formation(const std::stop_token& stop_token);
   std::optional<MemberStart> try_admission(const recovery::ClusterView& view,
-                                           std::uint32_t sponsor_index);
+                                           std::uint32_t voter_index);
   void set_activity(const std::string& activity);
 
   SupervisorState& state_;

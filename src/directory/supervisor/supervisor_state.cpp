@@ -15,6 +15,7 @@ recovery::ReplicaStatus SupervisorState::get_own_status() const {
   recovery::ReplicaStatus status;
   *status.mutable_member() = member_status.load();
   *status.mutable_store() = store_status.load();
+  status.set_target_replica_count(target_replica_count);
   return status;
 }
 

@@ -50,6 +50,8 @@ class SupervisorState {
 
   /// Set by the operator's command, and cleared when there is a leader.
   Guarded<std::optional<recovery::Override>> operator_override;
+  /// The number of peer addresses, or less while the operator removes replicas.
+  std::atomic<std::uint32_t> target_replica_count = 0;
 
  private:
   /// Returns the view without the own status.

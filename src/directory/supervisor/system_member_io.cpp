@@ -57,6 +57,10 @@ class SystemMemberIo final : public MemberIo {
     return read_generation(log_path_);
   }
 
+  void write_log_generation(const recovery::Generation& generation) override {
+    write_generation(log_path_, generation);
+  }
+
   std::optional<etcd::RaftPosition> read_log_position() override {
     return etcd::read_last_position(log_path_);
   }
@@ -119,15 +123,14 @@ class SystemMemberIo final : public MemberIo {
     return get_client(source_index)->call_method(&ControlClient::Stub::ExportSeed, request);
   }
 
-  rpc::AdmitResponse request_admission(std::uint32_t sponsor_index,
-                                       const rpc::AdmitRequest& request,
+  rpc::AdmitResponse request_admission(std::uint32_t voter_index, const rpc::AdmitRequest& request,
                                        Duration timeout) override {
-    return get_client(sponsor_index)
+    return get_client(voter_index)
         ->call_method(&ControlClient::Stub::AdmitLearner, request, timeout);
   }
 
-  void request_promotion(std::uint32_t sponsor_index, const rpc::PromoteRequest& request) override {
-    get_client(sponsor_index)->call_method(&ControlClient::Stub::PromoteLearner, request);
+  void request_promotion(std::uint32_t voter_index, const rpc::PromoteRequest& request) override {
+    get_client(voter_index)->call_method(&ControlClient::Stub::PromoteLearner, request);
   }
 
  private:

@@ -52,7 +52,7 @@ TEST_F(MemberWatchdogTest, StopsALearnerThatStillNamesItsDeadLeader) {
   EXPECT_TRUE(should_stop_after(0s));
 }
 
-TEST_F(MemberWatchdogTest, WaitsForSlowFounders) {
+TEST_F(MemberWatchdogTest, WaitsForSlowInitialVoters) {
   for (const std::uint32_t index : {1, 2}) {
     get_member(view, index).set_role(ROLE_FORMING);
     get_member(view, index).set_plan_id(generation_id);
@@ -63,6 +63,26 @@ TEST_F(MemberWatchdogTest, WaitsForSlowFounders) {
 TEST_F(MemberWatchdogTest, StopsAfterAnUnexplainedStall) {
   EXPECT_FALSE(should_stop_after(member_stall_timeout - 1s));
   EXPECT_TRUE(should_stop_after(1s));
+}
+
+TEST_F(MemberWatchdogTest, KeepsItsVoteWhileItsLinkToTheLeaderIsCut) {
+  get_member(view, 1).set_has_leader(true);
+  view.statuses[2].reset();
+  EXPECT_FALSE(should_stop_after(24h));
+}
+
+TEST_F(MemberWatchdogTest, KeepsItsVoteWhileABrokenLinkWouldBlockAFormation) {
+  get_member(view, 1).set_reachable_replicas(0b011);
+  EXPECT_FALSE(should_stop_after(24h));
+}
+
+TEST_F(MemberWatchdogTest, StopsBesideALeaderOnlyIfItsEtcdDoesNotAnswer) {
+  get_member(view, 1).set_has_leader(true);
+  get_member(view, 1).set_is_leader(true);
+  get_member(view, 0).set_voter_count(3);
+  EXPECT_FALSE(should_stop_after(24h));
+  get_member(view, 0).clear_voter_count();
+  EXPECT_TRUE(should_stop_after(member_stall_timeout));
 }
 
 TEST_F(MemberWatchdogTest, StopsForANewerGenerationEvenWithALeader) {

@@ -15,6 +15,7 @@ inline ClusterView make_healthy_view(std::uint32_t replica_count) {
   status.mutable_member()->set_has_leader(true);
   status.mutable_member()->mutable_generation()->set_id(generation_id);
   status.mutable_member()->mutable_generation()->set_number(generation_number);
+  status.mutable_member()->set_reachable_replicas(make_replica_range(replica_count).to_ulong());
   status.mutable_store()->set_is_verified(true);
   status.mutable_store()->mutable_position()->set_generation_id(generation_id);
   status.mutable_store()->mutable_position()->set_revision(store_revision);

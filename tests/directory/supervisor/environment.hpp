@@ -46,6 +46,8 @@ struct Disk {
 
 struct Machine {
   Disk disk;
+  /// The number of peer addresses in replica.toml.
+  std::uint32_t address_count = 0;
   bool is_disk_full = false;
   Duration disk_latency_max = 50ms;
   /// Null while the replica's process is not running.

@@ -19,10 +19,10 @@ bool FakeDatabase::apply_entry(const RaftEntry& entry) {
     case put:
       values.push_back(entry.value);
       break;
-    case claim:
-      if (removal_claim.revision == entry.revision) {
+    case configure:
+      if (configuration_record.revision == entry.revision) {
         values.push_back(0);
-        removal_claim = {entry.member_id, get_revision()};
+        configuration_record = {get_revision(), *entry.configuration};
       }
       break;
     case compact:
@@ -32,11 +32,12 @@ bool FakeDatabase::apply_entry(const RaftEntry& entry) {
       trimmed_revision = entry.revision - 1;
       break;
     case add:
-      if (std::ranges::any_of(members, &Member::is_learner) ||
+    case add_voter:
+      if ((entry.type == add && std::ranges::any_of(members, &Member::is_learner)) ||
           std::ranges::count(members, entry.address, &Member::address) > 0) {
         return false;
       }
-      members.push_back({entry.member_id, entry.address, true});
+      members.push_back({entry.member_id, entry.address, entry.type == add});
       break;
     case promote:
       return member != members.end() && std::exchange(member->is_learner, false);

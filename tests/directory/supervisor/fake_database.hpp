@@ -8,16 +8,27 @@
 namespace cedarline::directory::simulation {
 
 struct RaftEntry {
-  enum class Type : std::uint8_t { empty, publish, put, claim, compact, add, promote, remove };
+  enum class Type : std::uint8_t {
+    empty,
+    publish,
+    put,
+    configure,
+    compact,
+    add,
+    add_voter,
+    promote,
+    remove
+  };
 
   bool changes_membership() const { return type >= Type::add; }
 
   Type type = Type::empty;
   std::uint64_t member_id = 0;
-  /// The revision that a claim expects, or that a compaction keeps.
+  /// The revision that a configuration expects, or that a compaction keeps.
   std::uint64_t revision = 0;
   std::uint64_t value = 0;
   recovery::MemberAddress address;
+  std::shared_ptr<const recovery::Configuration> configuration;
   std::uint64_t request_id = 0;
   std::uint64_t term = 0;
 };
@@ -34,7 +45,7 @@ struct FakeDatabase {
   /// By revision. 0 stands for a revision without an entry.
   std::vector<std::uint64_t> values = std::vector<std::uint64_t>(etcd::empty_revision + 1);
   std::uint64_t trimmed_revision = 0;
-  etcd::RemovalClaim removal_claim;
+  etcd::ConfigurationRecord configuration_record;
   std::vector<recovery::Member> members;
   std::set<std::uint64_t> published_ids;
   std::set<std::uint64_t> removed_ids;

@@ -15,6 +15,8 @@ class FakeMember {
   /// The member's task. Returns when the member exits or is killed.
   void run_until_exit(const MemberStart& start);
   void kill_process() { has_exited_ = true; }
+  /// Any voter may win the next election.
+  void resign_leadership() { follow_leader(get_files().term, 0); }
 
   bool has_exited() const { return has_exited_; }
   /// Whether it answers clients.

@@ -65,19 +65,25 @@ class FakeMemberClient final : public etcd::MemberClient {
     commit_entry({.type = Type::compact, .revision = revision});
   }
 
-  etcd::RemovalClaim read_removal_claim() override { return commit_entry({}).removal_claim; }
+  etcd::ConfigurationRecord read_configuration(etcd::Consistency consistency) override {
+    return (consistency == etcd::Consistency::linearizable ? commit_entry({}) : read_database())
+        .configuration_record;
+  }
 
-  void claim_removal(const etcd::RemovalClaim& previous, std::uint64_t member_id) override {
-    commit_entry({.type = Type::claim, .member_id = member_id, .revision = previous.revision});
+  void write_configuration(std::uint64_t expected_revision,
+                           const recovery::Configuration& configuration) override {
+    commit_entry({.type = Type::configure,
+                  .revision = expected_revision,
+                  .configuration = std::make_shared<recovery::Configuration>(configuration)});
   }
 
   std::vector<recovery::Member> list_members() override { return read_database().members; }
 
   std::vector<recovery::Member> add_learner(const recovery::MemberAddress& address) override {
-    const std::uint64_t member_id =
-        hash_integers(address.replica_index, scheduler_.get_time().time_since_epoch().count());
-    return commit_entry({.type = Type::add, .member_id = member_id, .address = address}).members;
+    return add_member(Type::add, address);
   }
+
+  void add_placeholder() override { add_member(Type::add_voter, recovery::placeholder_address); }
 
   void promote_learner(std::uint64_t member_id) override {
     commit_entry({.type = Type::promote, .member_id = member_id});
@@ -87,10 +93,15 @@ class FakeMemberClient final : public etcd::MemberClient {
     commit_entry({.type = Type::remove, .member_id = member_id});
   }
 
-  // No simulated store reports a lag.
-  void transfer_leadership(std::uint64_t /*member_id*/) override {}
+  void transfer_leadership(std::uint64_t /*member_id*/) override { member_->resign_leadership(); }
 
  private:
+  std::vector<recovery::Member> add_member(Type type, const recovery::MemberAddress& address) {
+    const std::uint64_t member_id =
+        hash_integers(address.replica_index, scheduler_.get_time().time_since_epoch().count());
+    return commit_entry({.type = type, .member_id = member_id, .address = address}).members;
+  }
+
   void wait_for_member(const Scheduler::Predicate& predicate, TimePoint request_time) {
     if (!scheduler_.wait_until([&] { return member_->is_ready() && predicate(); },
                                request_time + request_timeout - scheduler_.get_time())) {

@@ -1,7 +1,7 @@
 #include "directory/supervisor/fake_io.hpp"
 #include "directory/supervisor/fake_member_client.hpp"
-#include "directory/supervisor/founder.hpp"
-#include "directory/supervisor/sponsor.hpp"
+#include "directory/supervisor/membership_changes.hpp"
+#include "directory/supervisor/seed_installation.hpp"
 
 namespace cedarline::directory::simulation {
 namespace {
@@ -43,6 +43,11 @@ class FakeMemberIo final : public MemberIo {
 
   std::optional<recovery::Generation> read_log_generation() override {
     return machine_.disk.generation;
+  }
+
+  void write_log_generation(const recovery::Generation& generation) override {
+    environment_.wait_for_disk(index_);
+    machine_.disk.generation = generation;
   }
 
   std::optional<etcd::RaftPosition> read_log_position() override {
@@ -106,19 +111,18 @@ class FakeMemberIo final : public MemberIo {
     });
   }
 
-  rpc::AdmitResponse request_admission(std::uint32_t sponsor_index,
-                                       const rpc::AdmitRequest& request,
+  rpc::AdmitResponse request_admission(std::uint32_t voter_index, const rpc::AdmitRequest& request,
                                        Duration timeout) override {
     return query_replica(
-        environment_, index_, sponsor_index,
+        environment_, index_, voter_index,
         [=](auto& state, const auto& is_cancelled) {
           return admit_learner(state, request, is_cancelled);
         },
         timeout);
   }
 
-  void request_promotion(std::uint32_t sponsor_index, const rpc::PromoteRequest& request) override {
-    query_replica(environment_, index_, sponsor_index, [=](auto& state, const auto&) {
+  void request_promotion(std::uint32_t voter_index, const rpc::PromoteRequest& request) override {
+    query_replica(environment_, index_, voter_index, [=](auto& state, const auto&) {
       promote_learner(state, request);
       return rpc::Empty();
     });

@@ -1,10 +1,11 @@
 #include "directory/supervisor/fault_injector.hpp"
 
+#include "directory/recovery/reconfiguration.hpp"
 #include "directory/supervisor/event_log.hpp"
 
 namespace cedarline::directory::simulation {
 
-FaultInjector::FaultInjector(SimulatedTier& tier) : tier_(tier) {
+FaultInjector::FaultInjector(SimulatedTier& tier, bool has_absences) : tier_(tier) {
   for (const Machine& machine : tier.machines) {
     disk_copies_.push_back({machine.disk});
   }
@@ -19,6 +20,11 @@ FaultInjector::FaultInjector(SimulatedTier& tier) : tier_(tier) {
   faults_.insert(faults_.end(), 2, {"restart", [this](auto index) { restart_replica(index); }});
   faults_.insert(faults_.end(), 1 + tier.random.draw_below(6),
                  {"clear", [this](auto) { tier_.clear_faults(); }});
+  if (has_absences) {
+    faults_.insert(faults_.end(), 1 + faults_.size() / 6,
+                   {"absence", [this](auto index) { run_without_minority(index); }});
+    faults_.push_back({"start", [this](auto index) { tier_.start_replica(index); }});
+  }
 }
 
 std::vector<FaultInjector::Fault> FaultInjector::list_process_faults() {
@@ -106,6 +112,16 @@ void FaultInjector::restart_replica(std::uint32_t index) {
   tier_.start_replica(index);
 }
 
+void FaultInjector::run_without_minority(std::uint32_t first_index) {
+  tier_.clear_faults();
+  tier_.run_until_serving(5s);
+  for (std::size_t count = 0; count < tier_.machines.size() / 2; ++count) {
+    const std::uint32_t index = count == 0 ? first_index : draw_index();
+    tier_.random.draw_bernoulli(0.5) ? tier_.kill_replica(index) : tier_.isolate_replica(index);
+  }
+  tier_.run_for(recovery::absence_timeout + tier_.random.draw_duration(1s, 3s));
+}
+
 // Most faults directly follow a protocol step, because a random instant seldom lies between two.
 void FaultInjector::run_until_next_fault() {
   if (tier_.random.draw_bernoulli(0.3)) {
@@ -131,7 +147,7 @@ std::uint64_t FaultInjector::hash_protocol_state() const {
     }
     if (machine.member) {
       const FakeDatabase& database = machine.member->get_database();
-      hash = hash_integers(hash, database.removal_claim.revision, database.members.size(),
+      hash = hash_integers(hash, database.configuration_record.revision, database.members.size(),
                            std::ranges::any_of(database.members, &recovery::Member::is_learner));
     }
   }

@@ -8,7 +8,8 @@ namespace cedarline::directory::simulation {
 /// until its replica serves again.
 class FaultInjector {
  public:
-  explicit FaultInjector(SimulatedTier& tier);
+  /// With `has_absences`, a minority is often stopped or cut off until about its removal.
+  FaultInjector(SimulatedTier& tier, bool has_absences);
 
   /// Runs the tier, and injects or ends `fault_count` faults.
   void inject_faults(int fault_count);
@@ -24,6 +25,7 @@ class FaultInjector {
   Fault make_disk_fault(const char* name, std::function<void(Disk&, const Disk& copy)> damage);
   std::uint32_t draw_index();
   void restart_replica(std::uint32_t index);
+  void run_without_minority(std::uint32_t first_index);
   void run_until_next_fault();
   std::uint64_t hash_protocol_state() const;
 

@@ -1,8 +1,8 @@
 // Each test forces one interleaving that a random run reaches only for some seeds.
 #include <gtest/gtest.h>
 
+#include "directory/supervisor/membership_changes.hpp"
 #include "directory/supervisor/simulated_tier.hpp"
-#include "directory/supervisor/sponsor.hpp"
 
 namespace cedarline::directory::simulation {
 namespace {
@@ -126,7 +126,7 @@ TEST_F(ThreeReplicaTest, StatusTimeoutIsNotReportedAsALostLeaderAtFirst) {
   run_until([&] { return !tier.is_serving(0); });
 }
 
-TEST_F(FiveReplicaTest, SponsorIsIsolatedBetweenPromotionAndRemovalOfThePredecessor) {
+TEST_F(FiveReplicaTest, LeaderIsIsolatedBetweenPromotionAndRemovalOfThePredecessor) {
   const std::uint32_t leader = start_successor_in_second_slot();
   const auto has_promotion = [&](std::uint32_t index) {
     return std::ranges::count(tier.machines[index % 5].disk.member->entries,

@@ -25,9 +25,10 @@ std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
 }
 
 /// Returns the property that was violated, if any.
-std::optional<std::string> run_faults(SimulatedTier& tier, std::vector<Duration>& recovery_times) {
+std::optional<std::string> run_faults(SimulatedTier& tier, bool has_absences,
+                                      std::vector<Duration>& recovery_times) {
   tier.network_latency_max = tier.random.draw_bernoulli(0.5) ? 2ms : 40ms;
-  FaultInjector injector(tier);
+  FaultInjector injector(tier, has_absences);
   tier.clear_faults();
   for (int round = 0; round < round_count; ++round) {
     injector.inject_faults(1 + static_cast<int>(tier.random.draw_below(faults_per_round_max)));
@@ -45,16 +46,14 @@ std::optional<std::string> run_faults(SimulatedTier& tier, std::vector<Duration>
   return tier.violation;
 }
 
-class RandomFaultsTest : public testing::TestWithParam<std::uint32_t> {};
-
-TEST_P(RandomFaultsTest, LosesNoEntryAndServesAfterTheFaultsEnd) {
+void run_seeds(std::uint32_t replica_count, bool has_absences) {
   const std::uint64_t first_seed = read_setting("CEDARLINE_RECOVERY_FIRST_SEED", 0);
-  const std::uint64_t seed_count =
-      read_setting("CEDARLINE_RECOVERY_SEED_COUNT", default_seed_count);
+  const std::uint64_t seed_count = read_setting(
+      "CEDARLINE_RECOVERY_SEED_COUNT", has_absences ? default_seed_count / 4 : default_seed_count);
   std::vector<Duration> recovery_times;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    SimulatedTier tier(GetParam(), seed);
-    if (const auto violation = run_faults(tier, recovery_times)) {
+    SimulatedTier tier(replica_count, seed);
+    if (const auto violation = run_faults(tier, has_absences, recovery_times)) {
       ADD_FAILURE() << "seed " << seed << ": " << *violation << tier.describe_replicas();
     }
   }
@@ -64,11 +63,17 @@ TEST_P(RandomFaultsTest, LosesNoEntryAndServesAfterTheFaultsEnd) {
              to_seconds(recovery_times.back()));
 }
 
+class RandomFaultsTest : public testing::TestWithParam<std::uint32_t> {};
+
+TEST_P(RandomFaultsTest, LosesNoEntryAndServesAfterTheFaultsEnd) { run_seeds(GetParam(), false); }
+
+TEST_P(RandomFaultsTest, LosesNoEntryWhileAbsentReplicasAreRemoved) { run_seeds(GetParam(), true); }
+
 TEST_P(RandomFaultsTest, IsDeterministic) {
   const auto record_history = [] {
     SimulatedTier tier(GetParam(), 0);
     std::vector<Duration> recovery_times;
-    run_faults(tier, recovery_times);
+    run_faults(tier, false, recovery_times);
     return std::pair(tier.applied_hashes, recovery_times);
   };
   EXPECT_EQ(record_history(), record_history());

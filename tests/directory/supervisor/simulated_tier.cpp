@@ -43,6 +43,7 @@ class SimulatedTier::Process final : public SupervisorState {
         samples_(environment.machines.size()),
         member_io_(create_fake_member_io(environment, index)),
         store_io_(create_fake_store_io(environment, index)) {
+    target_replica_count = environment.machines[index].address_count;
     environment.scheduler.start_task(index, [this] {
       MemberSupervisor supervisor(*this, *member_io_, log_retention_size);
       repeat_task("member_failed", std::bind_front(&MemberSupervisor::run_member, &supervisor), {});
@@ -77,8 +78,8 @@ class SimulatedTier::Process final : public SupervisorState {
 
   recovery::ClusterView get_peer_view() const override {
     recovery::ClusterView view{.own_index = index_};
-    view.statuses.resize(samples_.size());
-    for (std::size_t index = 0; index < samples_.size(); ++index) {
+    view.statuses.resize(environment_.machines[index_].address_count);
+    for (std::size_t index = 0; index < view.statuses.size(); ++index) {
       if (read_clock() - samples_[index].request_time <= PeerMonitor::sample_lifetime) {
         view.statuses[index] = samples_[index].status;
       }
@@ -109,11 +110,16 @@ class SimulatedTier::Process final : public SupervisorState {
   std::unique_ptr<StoreIo> store_io_;
 };
 
-SimulatedTier::SimulatedTier(std::uint32_t replica_count, std::uint64_t seed)
-    : Environment(replica_count, seed), processes_(replica_count) {
-  for (Machine& machine : machines) {
-    machine.disk.generation.emplace().set_is_origin(true);
-    machine.disk.store.emplace();
+SimulatedTier::SimulatedTier(std::uint32_t replica_count, std::uint64_t seed,
+                             std::uint32_t machine_count)
+    : Environment(std::max(replica_count, machine_count), seed), processes_(machines.size()) {
+  for (std::uint32_t index = 0; index < machines.size(); ++index) {
+    Machine& machine = machines[index];
+    machine.address_count = index < replica_count ? replica_count : machines.size();
+    if (index < replica_count) {
+      machine.disk.generation.emplace().set_is_origin(true);
+      machine.disk.store.emplace();
+    }
   }
   const bool is_traced = std::getenv("CEDARLINE_RECOVERY_TRACE") != nullptr;
   get_event_logger().set_formatter(std::make_unique<TraceFormatter>(scheduler));

@@ -4,11 +4,12 @@
 
 namespace cedarline::directory::simulation {
 
-/// Replicas that run the real MemberSupervisor, StoreSupervisor, LogFollower and sponsor. They are
+/// Replicas that run the real MemberSupervisor, StoreSupervisor and LogFollower. They are
 /// initialized and stopped at first. With CEDARLINE_RECOVERY_TRACE set, their events are printed.
 class SimulatedTier : public Environment {
  public:
-  SimulatedTier(std::uint32_t replica_count, std::uint64_t seed);
+  /// Up to `machine_count`, further machines have empty disks, and wait to be added.
+  SimulatedTier(std::uint32_t replica_count, std::uint64_t seed, std::uint32_t machine_count = 0);
   ~SimulatedTier();
 
   /// Does nothing if the replica is running.

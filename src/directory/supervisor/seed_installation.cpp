@@ -1,4 +1,4 @@
-#include "directory/supervisor/founder.hpp"
+#include "directory/supervisor/seed_installation.hpp"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -54,6 +54,12 @@ MemberStart install_generation(SupervisorState& state, MemberIo& io,
   }
   io.install_seed(start);
   return start;
+}
+
+void provide_seed(SupervisorState& state, MemberIo& io, const recovery::FormationPlan& plan,
+                  const std::stop_token& stop_token) {
+  const absl::Cleanup discard_seed = [&] { io.discard_seed(); };
+  export_seed(state, io, plan, stop_token);
 }
 
 rpc::Manifest find_seed_manifest(const SupervisorState& state, const rpc::SeedRequest& request) {

@@ -18,6 +18,10 @@ MemberStart install_generation(SupervisorState& state, MemberIo& io,
                                const recovery::FormationPlan& plan,
                                const std::stop_token& stop_token);
 
+/// As install_generation, for a source that is no voter: it keeps its log.
+void provide_seed(SupervisorState& state, MemberIo& io, const recovery::FormationPlan& plan,
+                  const std::stop_token& stop_token);
+
 /// Returns an empty manifest unless this replica has built the requested seed.
 rpc::Manifest find_seed_manifest(const SupervisorState& state, const rpc::SeedRequest& request);
 

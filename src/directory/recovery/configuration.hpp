@@ -1,0 +1,21 @@
+// Which replicas a formation needs. See docs/recovery.md.
+#pragma once
+
+#include "directory/recovery/cluster_view.hpp"
+
+namespace cedarline::directory::recovery {
+
+/// The configuration of replicas 0 to `replica_count` - 1.
+Configuration make_full_configuration(std::uint64_t generation_number, std::uint32_t replica_count);
+
+/// Returns the newest configuration on the disks in `view`.
+Configuration find_newest_configuration(const ClusterView& view);
+
+bool is_older(const Configuration& configuration, const Configuration& other);
+
+/// The number of disks that a commit needs.
+inline std::uint32_t get_majority_size(const Configuration& configuration) {
+  return configuration.replica_count() / 2 + 1;
+}
+
+}  // namespace cedarline::directory::recovery

@@ -1,0 +1,194 @@
+#include "directory/recovery/reconfiguration.hpp"
+
+#include <algorithm>
+
+#include "directory/recovery/configuration.hpp"
+
+namespace cedarline::directory::recovery {
+namespace {
+
+/// Sets of replicas, by the state of their members. The placeholder is in none.
+struct MemberSummary {
+  ReplicaSet with_member;
+  ReplicaSet with_voter;
+  ReplicaSet with_running_voter;
+  /// Running voters whose disk holds the current configuration. They have applied every
+  /// membership change before it.
+  ReplicaSet with_configuration;
+  /// Voters without it, unless they are known to be stopped.
+  ReplicaSet outdated;
+  bool has_placeholder = false;
+};
+
+MemberSummary summarize_members(const Membership& membership, const ClusterView& view) {
+  MemberSummary summary;
+  for (const Member& member : membership.members) {
+    if (member.address == placeholder_address) {
+      summary.has_placeholder = true;
+      continue;
+    }
+    const std::uint32_t index = member.address.replica_index;
+    summary.with_member.set(index);
+    if (member.is_learner) {
+      continue;
+    }
+    summary.with_voter.set(index);
+    const ReplicaStatus* const status = view.find_status(index);
+    if (status != nullptr && status->member().member_id() == member.id) {
+      summary.with_running_voter.set(index);
+      summary.with_configuration[index] =
+          !is_older(status->member().generation().configuration(), membership.configuration);
+    }
+    summary.outdated[index] = status == nullptr || status->member().role() == ROLE_VOTER ||
+                              summary.with_running_voter[index];
+  }
+  summary.outdated &= ~summary.with_configuration;
+  return summary;
+}
+
+bool is_subset(ReplicaSet set, ReplicaSet superset) { return (set & ~superset).none(); }
+
+std::optional<MembershipStep> plan_member_removal(const Membership& membership,
+                                                  const MemberSummary& summary,
+                                                  ReplicaSet leaving) {
+  const std::uint32_t majority_size = get_majority_size(membership.configuration);
+  // Removing a running voter while a stopped one remains could end the quorum.
+  const ReplicaSet stopped = leaving & summary.with_member & ~summary.with_running_voter;
+  for (const Member& member : membership.members) {
+    const std::uint32_t index = member.address.replica_index;
+    if (member.address == placeholder_address || !(stopped.any() ? stopped : leaving)[index]) {
+      continue;
+    }
+    if (member.is_learner || membership.has_spare_voter()) {
+      return claim_removal(membership, member.id);
+    }
+    if (!summary.has_placeholder && summary.with_running_voter.count() >= majority_size) {
+      return AddPlaceholder{};
+    }
+  }
+  if (summary.has_placeholder && membership.has_spare_voter()) {
+    return claim_removal(
+        membership,
+        std::ranges::find(membership.members, placeholder_address, &Member::address)->id);
+  }
+  return std::nullopt;
+}
+
+/// Whether the `replica_count` first replicas all ask for that count, and could serve alone.
+bool is_ready_for_replica_count(const ClusterView& view, const Configuration& configuration,
+                                const MemberSummary& summary, std::uint32_t replica_count) {
+  if (replica_count == 0 ||
+      !is_subset(make_replica_range(replica_count),
+                 summary.with_configuration & ReplicaSet(configuration.initial_voters()))) {
+    return false;
+  }
+  return std::all_of(view.statuses.begin(), view.statuses.begin() + replica_count,
+                     [&](const auto& status) {
+                       return status->target_replica_count() == replica_count &&
+                              status->store().is_caught_up() && status->store().is_verified();
+                     });
+}
+
+Configuration choose_next_configuration(const Membership& membership, const ClusterView& view,
+                                        const MemberSummary& summary, ReplicaSet leaving) {
+  const Configuration& current = membership.configuration;
+  Configuration next = current;
+  const ReplicaSet initial_voters =
+      (ReplicaSet(current.initial_voters()) & ~leaving) | summary.with_voter;
+  if (initial_voters.count() >= get_majority_size(current)) {
+    next.set_initial_voters(initial_voters.to_ulong());
+  }
+  // A configuration without a claim follows every removal in the log.
+  next.clear_removed_member_id();
+  // One that was inherited may have successors on disks that were rolled back since.
+  next.set_generation_number(view.get_own_status().member().generation().number());
+  if (next.SerializeAsString() != current.SerializeAsString()) {
+    return next;
+  }
+
+  if (const std::uint32_t target_count = view.get_own_status().target_replica_count();
+      target_count != current.replica_count() &&
+      is_ready_for_replica_count(view, current, summary, target_count)) {
+    next.set_replica_count(target_count);
+  } else if (summary.outdated.none() &&
+             summary.with_configuration.count() >= get_majority_size(current) &&
+             membership.count_voters() + 1 >= current.replica_count()) {
+    next.set_participants(current.participants() &
+                          (ReplicaSet(current.initial_voters()) | summary.with_member).to_ulong());
+  }
+  return next;
+}
+
+}  // namespace
+
+ReplicaSet find_present_replicas(const ClusterView& view) {
+  ReplicaSet present = view.get_reachable_replicas();
+  for (const std::uint32_t index : list_active_voters(view)) {
+    present |= view.statuses[index]->member().reachable_replicas();
+  }
+  return present;
+}
+
+ReplicaSet AbsenceDetector::detect_absent_replicas(TimePoint now, const ClusterView& view) {
+  const ReplicaSet present = find_present_replicas(view);
+  // A replica that is cut off itself learns nothing about the others.
+  const bool has_leader = view.get_own_status().member().has_leader();
+  ReplicaSet absent;
+  for (std::size_t index = 0; index < deadlines_.size(); ++index) {
+    std::optional<TimePoint>& deadline = deadlines_[index];
+    if (present[index] || !has_leader) {
+      deadline.reset();
+    } else {
+      deadline = deadline.value_or(now + absence_timeout);
+      absent[index] = now >= *deadline;
+    }
+  }
+  return absent;
+}
+
+std::optional<MembershipStep> plan_reconfiguration_step(const Membership& membership,
+                                                        const ClusterView& view,
+                                                        ReplicaSet absent_replicas) {
+  if (auto step = plan_claimed_removal(membership)) {
+    return step;
+  }
+  const MemberSummary summary = summarize_members(membership, view);
+  const ReplicaSet leaving =
+      absent_replicas | ~make_replica_range(std::max(membership.configuration.replica_count(),
+                                                     view.get_own_status().target_replica_count()));
+  if (leaving[view.own_index]) {
+    for (const std::uint32_t index : list_active_voters(view)) {
+      if (!leaving[index]) {
+        return TransferLeadership{view.statuses[index]->member().member_id()};
+      }
+    }
+    return std::nullopt;
+  }
+  if (auto step = plan_member_removal(membership, summary, leaving)) {
+    return step;
+  }
+  const Configuration next = choose_next_configuration(membership, view, summary, leaving);
+  if (next.SerializeAsString() == membership.configuration.SerializeAsString()) {
+    return std::nullopt;
+  }
+  return WriteConfiguration{next};
+}
+
+std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
+                                                  const ClusterView& view, const Member& learner) {
+  // Even for a participant: the write fails a concurrent one that saw no member of this replica.
+  if (membership.configuration.promoted_member_id() != learner.id) {
+    Configuration next = membership.configuration;
+    next.set_promoted_member_id(learner.id);
+    next.set_participants(
+        ReplicaSet(next.participants()).set(learner.address.replica_index).to_ulong());
+    return WriteConfiguration{next};
+  }
+  if (2 * summarize_members(membership, view).with_configuration.count() <=
+      membership.count_voters()) {
+    return std::nullopt;
+  }
+  return PromoteLearner{learner.id};
+}
+
+}  // namespace cedarline::directory::recovery

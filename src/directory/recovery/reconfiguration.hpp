@@ -1,0 +1,36 @@
+// The rules for changing the configuration. models/recovery.pml checks them.
+#pragma once
+
+#include <array>
+
+#include "base/time.hpp"
+#include "directory/recovery/admission.hpp"
+
+namespace cedarline::directory::recovery {
+
+inline constexpr Duration absence_timeout = 10s;
+
+/// Returns the replicas that answer the own replica or any voter that has a leader. A replica
+/// with one broken link keeps its vote, which the others need if the leader fails.
+ReplicaSet find_present_replicas(const ClusterView& view);
+
+class AbsenceDetector {
+ public:
+  /// Called periodically. Returns the replicas that have not been present for absence_timeout.
+  ReplicaSet detect_absent_replicas(TimePoint now, const ClusterView& view);
+
+ private:
+  std::array<std::optional<TimePoint>, ReplicaSet().size()> deadlines_;
+};
+
+/// Returns the leader's next step toward a configuration of the target_replica_count first
+/// replicas without `absent_replicas`, if one is safe now.
+std::optional<MembershipStep> plan_reconfiguration_step(const Membership& membership,
+                                                        const ClusterView& view,
+                                                        ReplicaSet absent_replicas);
+
+/// Returns the next step toward a vote for `learner`, if one is safe now.
+std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
+                                                  const ClusterView& view, const Member& learner);
+
+}  // namespace cedarline::directory::recovery

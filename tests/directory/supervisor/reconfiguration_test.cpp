@@ -1,0 +1,202 @@
+// Replicas that stay absent, return, and are added or removed.
+#include "directory/recovery/reconfiguration.hpp"
+
+#include <gtest/gtest.h>
+
+#include "directory/supervisor/simulated_tier.hpp"
+
+namespace cedarline::directory::simulation {
+namespace {
+
+using Indexes = std::vector<std::uint32_t>;
+
+constexpr Duration service_timeout = 15s;
+constexpr Duration removal_duration = recovery::absence_timeout + 4s;
+
+template <std::uint32_t ReplicaCount, std::uint32_t MachineCount = ReplicaCount>
+class ReconfigurationTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    start_replicas(recovery::list_indexes(recovery::make_replica_range(ReplicaCount)));
+    expect_service();
+  }
+
+  void TearDown() override { EXPECT_EQ(tier.violation, std::nullopt); }
+
+  void start_replicas(const Indexes& indexes) {
+    std::ranges::for_each(indexes, [&](auto index) { tier.start_replica(index); });
+  }
+
+  void kill_replicas(const Indexes& indexes) {
+    std::ranges::for_each(indexes, [&](auto index) { tier.kill_replica(index); });
+  }
+
+  void restart_replicas(const Indexes& indexes) {
+    kill_replicas(indexes);
+    start_replicas(indexes);
+  }
+
+  void kill_until_removed(const Indexes& indexes) {
+    kill_replicas(indexes);
+    tier.run_for(removal_duration);
+  }
+
+  void expect_service() {
+    EXPECT_TRUE(tier.run_until_serving(service_timeout)) << tier.describe_replicas();
+  }
+
+  void expect_wait(std::uint32_t index, const std::string& missing) {
+    tier.run_for(2 * service_timeout);
+    EXPECT_EQ(tier.get_member_status(index).activity(), "no quorum: waiting for " + missing);
+  }
+
+  void set_target(std::uint32_t replica_count) {
+    for (Machine& machine : tier.machines) {
+      machine.address_count = std::max(machine.address_count, replica_count);
+      if (machine.supervisor != nullptr) {
+        machine.supervisor->target_replica_count = replica_count;
+      }
+    }
+  }
+
+  void resize_tier(std::uint32_t replica_count) {
+    set_target(replica_count);
+    const auto is_resized = [&] {
+      const auto configuration = tier.get_member_status(0).generation().configuration();
+      return configuration.replica_count() == replica_count &&
+             configuration.participants() == recovery::make_replica_range(replica_count);
+    };
+    EXPECT_TRUE(tier.scheduler.run_until(is_resized, service_timeout)) << tier.describe_replicas();
+    for (std::uint32_t index = 0; index < replica_count; ++index) {
+      tier.machines[index].address_count = replica_count;
+    }
+  }
+
+  Disk& get_disk(std::uint32_t index) { return tier.machines[index].disk; }
+
+  SimulatedTier tier{ReplicaCount, 1, MachineCount};
+};
+
+using AbsenceOfThreeTest = ReconfigurationTest<3>;
+using AbsenceOfFiveTest = ReconfigurationTest<5>;
+using ResizeTest = ReconfigurationTest<3, 5>;
+
+TEST_F(AbsenceOfThreeTest, FollowerWithACutLinkVotesWhenTheLeaderDies) {
+  std::uint32_t leader = 0;
+  while (!tier.get_member_status(leader).is_leader()) {
+    ++leader;
+  }
+  tier.disconnect_pair(leader, (leader + 1) % 3);
+  tier.run_for(70s);
+  tier.kill_replica(leader);
+  expect_service();
+  EXPECT_EQ(tier.get_member_status((leader + 1) % 3).generation().number(), 1);
+}
+
+TEST_F(AbsenceOfThreeTest, RemainingReplicasRestartRepeatedly) {
+  kill_until_removed({2});
+  for (const Indexes& indexes : {Indexes{0}, Indexes{1}, Indexes{0, 1}, Indexes{2}}) {
+    restart_replicas(indexes);
+    expect_service();
+  }
+}
+
+TEST_F(AbsenceOfThreeTest, RemainingReplicaIsRolledBackToBeforeTheRemovalOrWiped) {
+  const Disk copy = get_disk(0);
+  kill_until_removed({2});
+  for (const Disk& disk : {copy, Disk()}) {
+    tier.kill_replica(0);
+    get_disk(0) = disk;
+    restart_replicas({0, 1});
+    expect_service();
+  }
+}
+
+TEST_F(AbsenceOfThreeTest, RollbackToBeforeAReturnWaitsForTheReturnedReplica) {
+  kill_until_removed({2});
+  const Disk copy = get_disk(0);
+  // Its etcd is not slow, so only the rule for promotions makes it store the configuration in time.
+  tier.machines[1].disk_latency_max = 4s;
+  tier.start_replica(2);
+  ASSERT_TRUE(tier.scheduler.run_until([&] { return tier.is_serving(2); }, service_timeout));
+  tier.kill_replica(1);
+  expect_service();
+  kill_replicas({0, 2});
+  get_disk(0) = copy;
+  start_replicas({0, 1});
+  expect_wait(0, "replica 2");
+  tier.clear_faults();
+  expect_service();
+}
+
+TEST_F(AbsenceOfThreeTest, ReplicasThatStopTogetherWaitForEachOther) {
+  kill_replicas({0, 1, 2});
+  start_replicas({0, 1});
+  expect_wait(0, "replica 2");
+}
+
+TEST_F(AbsenceOfThreeTest, PartitionedReplicaReturnsAsALearner) {
+  tier.isolate_replica(2);
+  tier.run_for(removal_duration);
+  EXPECT_EQ(get_disk(0).generation->configuration().participants(), 0b011);
+  tier.clear_faults();
+  expect_service();
+}
+
+TEST_F(AbsenceOfFiveTest, OneIsGoneAndTwoRestart) {
+  kill_until_removed({4});
+  restart_replicas({0, 1});
+  expect_service();
+}
+
+TEST_F(AbsenceOfFiveTest, LastThreeCommitOnlyOnAllThree) {
+  kill_until_removed({3, 4});
+  // First in the generation that removed the two, then in one that was formed without them.
+  for (const std::uint32_t index : {2, 1}) {
+    tier.kill_replica(index);
+    EXPECT_FALSE(tier.run_until_serving(2 * removal_duration));
+    tier.start_replica(index);
+    expect_service();
+  }
+  tier.clear_faults();
+  EXPECT_TRUE(tier.scheduler.run_until([&] { return tier.is_fully_redundant(); }, service_timeout));
+}
+
+TEST_F(ResizeTest, EverySizeIsReachedWithinOneGeneration) {
+  tier.clear_faults();
+  for (const std::uint32_t replica_count : {5, 3, 1, 5, 1, 3}) {
+    resize_tier(replica_count);
+  }
+  kill_replicas({3, 4});
+  expect_service();
+  EXPECT_EQ(tier.get_member_status(0).generation().number(), 1);
+  restart_replicas({0, 1, 2});
+  expect_service();
+}
+
+TEST_F(ResizeTest, DeadReplicasAreRemoved) {
+  tier.clear_faults();
+  resize_tier(5);
+  kill_replicas({3, 4});
+  resize_tier(3);
+  tier.kill_replica(0);
+  expect_service();
+}
+
+TEST_F(ResizeTest, TwoOfFiveThatAreRolledBackToBeingTwoOfThreeDoNotForm) {
+  kill_until_removed({2});
+  const std::array copies{get_disk(0), get_disk(1)};
+  tier.clear_faults();
+  resize_tier(5);
+  expect_service();
+  kill_replicas({0, 1, 2, 3, 4});
+  get_disk(0) = copies[0];
+  get_disk(1) = copies[1];
+  start_replicas({0, 1});
+  expect_wait(0, "replica 2 and replica 3 and replica 4");
+  tier.clear_faults();
+  expect_service();
+}
+
+}  // namespace
+}  // namespace cedarline::directory::simulation

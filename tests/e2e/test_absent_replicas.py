@@ -1,0 +1,60 @@
+"""A majority serves with no operator once the absent replicas have been removed."""
+
+import time
+
+import pytest
+
+from cluster import (PEER_PORT, RECOVERY_TIMEOUT, UNUSED_PORT, Cluster, Replica, kill_replicas,
+                     start_replicas)
+from driver import wait_until
+
+SERVICE_DEADLINE = 15.0
+MEMBER_STALL_TIMEOUT = 60.0
+
+
+def kill_until_removed(cluster: Cluster, remaining_count: int) -> list[Replica]:
+    """Return the first `remaining_count` replicas, once they have removed the others."""
+    remaining = cluster.replicas[:remaining_count]
+    kill_replicas(cluster.replicas[remaining_count:])
+    for replica in remaining:
+        wait_until(lambda: any(event["participants"] == list(range(remaining_count))
+                               for event in replica.list_events("configuration_stored")),
+                   RECOVERY_TIMEOUT)
+    return remaining
+
+
+def wait_for_service(replicas: list[Replica]) -> None:
+    wait_until(lambda: all(replica.get_health().get("is_serving") for replica in replicas),
+               SERVICE_DEADLINE)
+
+
+@pytest.mark.parametrize("cluster, remaining_count", [(3, 2), (5, 4), (5, 3)], indirect=["cluster"])
+def test_remaining_replicas_restart_with_old_disks(cluster: Cluster, remaining_count: int) -> None:
+    restarted = cluster.replicas[:len(cluster.replicas) // 2]
+    for replica in restarted:
+        replica.copy_disk()
+    remaining = kill_until_removed(cluster, remaining_count)
+    for rolled_back in ([], restarted):
+        cluster.write_contacts(remaining[-1])
+        kill_replicas(restarted)
+        for replica in rolled_back:
+            replica.roll_back_disk()
+        for replica in restarted:
+            replica.start_process()
+        wait_for_service(remaining)
+    start_replicas(cluster.replicas[remaining_count:])
+    kill_replicas(restarted)
+    cluster.check_durability()
+
+
+def test_follower_with_a_cut_link_keeps_its_vote(cluster: Cluster) -> None:
+    leader, follower, other = cluster.list_leader_first()
+    for replica, target in ((leader, follower), (follower, leader)):
+        replica.set_config_value("peer_addresses", [
+            f"{peer.host}:{UNUSED_PORT if peer is target else PEER_PORT}"
+            for peer in cluster.replicas])
+    cluster.write_contacts(other)
+    time.sleep(MEMBER_STALL_TIMEOUT + 5)
+    leader.stop_process()
+    cluster.check_durability()
+    assert follower.count_events("member_started") == 1
