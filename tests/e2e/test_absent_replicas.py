@@ -34,10 +34,10 @@ def test_remaining_replicas_restart_with_old_disks(cluster: Cluster, remaining_c
     for replica in restarted:
         replica.copy_disk()
     remaining = kill_until_removed(cluster, remaining_count)
-    for rolled_back in ([], restarted):
+    for rollback_count in (0, len(restarted)):
         cluster.write_contacts(remaining[-1])
         kill_replicas(restarted)
-        for replica in rolled_back:
+        for replica in restarted[:rollback_count]:
             replica.roll_back_disk()
         for replica in restarted:
             replica.start_process()
