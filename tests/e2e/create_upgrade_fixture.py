@@ -1,0 +1,76 @@
+"""Writes the archive that test_upgrade.py opens. Run it with the program of the older release:
+
+    CEDARLINE=OLD/cedarline python3 tests/e2e/create_upgrade_fixture.py fixtures/VERSION.tar.zst
+
+The archive's keys protect nothing but its own test accounts.
+"""
+
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+import unicodedata
+from pathlib import Path
+
+from cluster import Cluster, kill_replicas, start_replicas
+from driver import Peer, make_password, run_successfully
+
+IMPORTED_USERS = [f"user{index}" for index in range(40)]
+BACKED_UP_CONTACTS = {"bob", *IMPORTED_USERS[:10]}
+FINAL_CONTACTS = {"bob", *IMPORTED_USERS[:20]}
+DECOMPOSED_PASSWORD = unicodedata.normalize("NFD", "crème brûlée")
+SCENARIO = ("duration = '20s'\npopulation = {accounts = 200, online = 60, eligible_fraction = 0.1, "
+            "contacts_mean = 3}\ntraffic.calls_per_user_hour = 20\n")
+
+
+def write_directory_and_peers(root: Path) -> None:
+    with Cluster(root) as cluster:
+        cluster.import_accounts(len(IMPORTED_USERS))
+        start_replicas(cluster.replicas)
+        ann, bob = (Peer(root / "network.toml", root / user) for user in ("ann", "bob"))
+        for user, peer in {"ann": ann, "bob": bob}.items():
+            cluster.callback(peer.stop_process)
+            peer.run_command("create_account", user=user, password=make_password(user))
+            peer.sign_in(user)
+        ann.run_command("create_account", user="zoe", password=DECOMPOSED_PASSWORD)
+        ann.run_command("update_profile", display_name="Ann Äpfel")
+        ann.run_command("block_user", user="zoe")
+        bob.run_command("add_contact", user="ann")
+        bob.run_command("set_presence", presence="invisible")
+        bob.run_command("change_password", old_password=make_password("bob"), new_password="second")
+        for contact in sorted(BACKED_UP_CONTACTS):
+            ann.run_command("add_contact", user=contact)
+        run_successfully("backup", "--config", cluster.replicas[0].config_file,
+                         "--out", root / "backup")
+        # Each replica keeps its store from here, so that only the logs hold the later writes.
+        for replica in cluster.replicas:
+            replica.copy_disk()
+        for contact in sorted(FINAL_CONTACTS - BACKED_UP_CONTACTS):
+            ann.run_command("add_contact", user=contact)
+        kill_replicas(cluster.replicas)
+    for replica in cluster.replicas:
+        shutil.rmtree(replica.data_directory / "store")
+        (replica.directory / "data-copy/store").rename(replica.data_directory / "store")
+
+
+def write_history(root: Path) -> None:
+    (root / "scenario.toml").write_text(SCENARIO)
+    run_successfully("simulate", root / "scenario.toml", "--out", root / "history", "--threads", 1)
+    report = json.loads((root / "history/report.json").read_text())
+    (root / "expected-report.json").write_text(
+        json.dumps({key: report[key] for key in ("metrics", "samples", "promises")}))
+
+
+def main() -> None:
+    with tempfile.TemporaryDirectory() as root:
+        write_directory_and_peers(Path(root))
+        write_history(Path(root))
+        excluded = ["data-copy", "run", "replica.log", "report.*", "*.tmp", "LOG", "LOG.old.*"]
+        subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=zstd -19",
+                        *(f"--exclude={pattern}" for pattern in excluded), "--numeric-owner",
+                        "--file", sys.argv[1], "--directory", root, "."], check=True)
+
+
+if __name__ == "__main__":
+    main()

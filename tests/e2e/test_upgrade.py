@@ -1,0 +1,88 @@
+"""Files that release 0.1 wrote open whole. create_upgrade_fixture.py made them."""
+
+import json
+import re
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, start_replicas
+from create_upgrade_fixture import (BACKED_UP_CONTACTS, DECOMPOSED_PASSWORD, FINAL_CONTACTS,
+                                    IMPORTED_USERS)
+from driver import Peer, load_report, run_successfully
+
+FIXTURE = Path(__file__).parent / "fixtures/0.1.tar.zst"
+
+
+@pytest.fixture
+def old_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    """The fixture's stopped replicas, moved to the loopback addresses of this test process."""
+    with Cluster(tmp_path) as cluster:
+        shutil.rmtree(tmp_path)
+        tmp_path.mkdir()
+        subprocess.run(["tar", "-xf", FIXTURE, "-C", tmp_path], check=True)
+        for path in [tmp_path / "network.toml", *tmp_path.glob("replica-*/*.toml")]:
+            path.write_text(re.sub(r"127\.1\.\d+", cluster.subnet, path.read_text()))
+        yield cluster
+
+
+def start_device(cluster: Cluster, device: str) -> Peer:
+    peer = Peer(cluster.directory / "network.toml", cluster.directory / device)
+    cluster.callback(peer.stop_process)
+    return peer
+
+
+def check_account_of_ann(peer: Peer, expected_contacts: set[str]) -> None:
+    lists = peer.run_command("list_contacts")
+    assert {contact["user"] for contact in lists["contacts"]} == expected_contacts
+    assert lists["blocked_users"] == ["zoe"]
+    assert peer.run_command("get_profile")["display_name"] == "Ann Äpfel"
+
+
+def check_accounts(cluster: Cluster, expected_contacts: set[str]) -> None:
+    for replica in cluster.replicas:
+        peer = cluster.start_peer(replica)
+        peer.sign_in("ann")
+        check_account_of_ann(peer, expected_contacts)
+        peer.run_command("sign_in", user="bob", password="second")
+        peer.run_command("sign_in", user="zoe", password=DECOMPOSED_PASSWORD)
+    for user in IMPORTED_USERS:
+        peer.sign_in(user)
+
+
+def test_directory_opens_with_the_writes_that_only_its_log_holds(old_cluster: Cluster) -> None:
+    start_replicas(old_cluster.replicas)
+    check_accounts(old_cluster, FINAL_CONTACTS)
+
+
+def test_backup_is_restored(old_cluster: Cluster) -> None:
+    for replica in old_cluster.replicas:
+        replica.wipe_disk()
+        run_successfully("restore", "--config", replica.config_file,
+                         "--from", old_cluster.directory / "backup")
+    start_replicas(old_cluster.replicas)
+    check_accounts(old_cluster, BACKED_UP_CONTACTS)
+
+
+def test_devices_resume_without_a_password(old_cluster: Cluster) -> None:
+    start_replicas(old_cluster.replicas)
+    for expected_epoch in (2, 3):
+        ann, bob = (start_device(old_cluster, user) for user in ("ann", "bob"))
+        for peer in (ann, bob):
+            peer.wait_for_event("signed_in", epoch=expected_epoch)
+        check_account_of_ann(ann, FINAL_CONTACTS)
+        assert bob.get_status()["presence"] == "invisible"
+        for peer in (ann, bob):
+            peer.stop_process()
+
+
+def test_history_is_checked_with_the_same_result(old_cluster: Cluster) -> None:
+    run_successfully("check", old_cluster.directory / "history")
+    report = load_report(old_cluster.directory / "history")
+    expected = json.loads((old_cluster.directory / "expected-report.json").read_text())
+    for metric in ("call_failure_rate", "ring_latency_p50"):
+        assert report["samples"][metric] == expected["samples"][metric] > 0
+        assert report["metrics"][metric] == expected["metrics"][metric]
