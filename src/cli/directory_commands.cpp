@@ -10,7 +10,7 @@
 #include "directory/replica/account_file.hpp"
 #include "directory/replica/bulk_import.hpp"
 #include "directory/replica/cluster_files.hpp"
-#include "directory/replica/key_file.hpp"
+#include "directory/replica/network_signing.hpp"
 #include "directory/replica/operator_tasks.hpp"
 #include "directory/replica/replica.hpp"
 
@@ -28,6 +28,10 @@ std::shared_ptr<std::string> add_path_option(CLI::App& command, const char* name
 
 std::shared_ptr<std::string> add_config_option(CLI::App& command) {
   return add_path_option(command, "--config", "A replica's replica.toml");
+}
+
+void print_signing_key_notice(const fs::path& path) {
+  fmt::print("Keep {} safe, and off the replicas' hosts.\n", path.string());
 }
 
 void add_directory_command(CLI::App& app) {
@@ -68,6 +72,7 @@ void add_init_command(CLI::App& app) {
     for (const fs::path& config_file : files.config_files) {
       fmt::print("  cedarline directory --config {}\n", config_file.string());
     }
+    print_signing_key_notice(fs::path(*root) / directory::signing_key_file_name);
   });
 }
 
@@ -79,11 +84,14 @@ void add_import_command(CLI::App& app) {
       ->type_name("PATH")
       ->allow_extra_args(false)
       ->required();
+  const auto drops_unknown_users = std::make_shared<bool>();
+  command.add_flag("--drop-unknown-users", *drops_unknown_users,
+                   "Leave out the contacts and blocked users that have no account in the file");
   command.callback([=] {
     const std::vector<fs::path> config_files(configs->begin(), configs->end());
     const fs::path network_file = directory::load_replica_config(config_files[0]).network_file;
-    const directory::AccountFile file(*input,
-                                      config::load_network_file(network_file).password_cost);
+    const directory::AccountFile file(*input, config::load_network_file(network_file),
+                                      *drops_unknown_users, std::cerr);
     directory::import_accounts(config_files, file.get_account_count(),
                                [&](std::uint64_t index) { return file.read_account(index); });
     fmt::print("Imported {} accounts.\n", file.get_account_count());
@@ -120,17 +128,52 @@ void add_recover_command(CLI::App& app) {
       [=] { directory::force_recovery(*config, *excluded, *is_confirmed, std::cout); });
 }
 
+std::shared_ptr<directory::SigningOptions> configure_signing_command(CLI::App& command) {
+  auto options = std::make_shared<directory::SigningOptions>();
+  const auto config = add_config_option(command);
+  const auto key_file = std::make_shared<std::string>();
+  command
+      .add_option("--signing-key", *key_file,
+                  "By default, signing-key.toml beside the replica's directory")
+      ->type_name("PATH");
+  command.callback([=] {
+    options->config_file = *config;
+    options->signing_key_file = *key_file;
+    const directory::SigningResult result = directory::sign_network(*options);
+    fmt::print("Signed configuration {}. Copy to every replica, and send each SIGHUP:\n",
+               result.serial);
+    for (const fs::path& path : result.changed_files) {
+      fmt::print("  {}\n", path.string());
+    }
+    if (!result.new_signing_key_file.empty()) {
+      print_signing_key_notice(result.new_signing_key_file);
+    }
+  });
+  return options;
+}
+
 void add_rotate_keys_command(CLI::App& app) {
   using enum directory::RotationStep;
   const std::map<std::string, directory::RotationStep> steps{
       {"begin", begin}, {"activate", activate}, {"finish", finish}};
-  CLI::App& command = *app.add_subcommand("rotate-keys", "Replace the keys that clients pin");
-  const auto config = add_config_option(command);
-  const auto step = std::make_shared<std::string>();
-  command.add_option("step", *step, "begin, then activate, then finish")
+  CLI::App& command = *app.add_subcommand("rotate-keys", "Replace the directory's keys");
+  const auto options = configure_signing_command(command);
+  command
+      .add_option_function<std::string>(
+          "step", [=](const std::string& step) { options->rotation_step = steps.at(step); },
+          "begin, then activate, then finish")
       ->check(CLI::IsMember(steps))
       ->required();
-  command.callback([=] { directory::rotate_keys(*config, steps.at(*step)); });
+}
+
+void add_sign_network_command(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "sign-network", "Sign a replica's network.toml, so that clients adopt it");
+  const auto options = configure_signing_command(command);
+  command.add_option("--replica", options->replicas, "The client address of every replica")
+      ->type_name("HOST:PORT");
+  command.add_flag("--replace-signing-key", options->replaces_signing_key,
+                   "Sign with a new key, which the present one endorses");
 }
 
 }  // namespace
@@ -143,6 +186,7 @@ void add_directory_commands(CLI::App& app) {
   add_restore_command(app);
   add_recover_command(app);
   add_rotate_keys_command(app);
+  add_sign_network_command(app);
 }
 
 }  // namespace cedarline::cli

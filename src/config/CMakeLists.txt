@@ -1,1 +1,2 @@
-cedarline_add_library(cedarline_config cedarline_runtime absl::time tomlplusplus::tomlplusplus)
+cedarline_add_library(cedarline_config cedarline_network_protocol cedarline_runtime absl::time
+                      tomlplusplus::tomlplusplus)

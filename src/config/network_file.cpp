@@ -1,41 +1,78 @@
 #include "config/network_file.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include <fmt/format.h>
 
 #include "config/values.hpp"
+#include "protocol/network/signed_network.hpp"
 #include "runtime/files.hpp"
+#include "wire/codec.hpp"
 
 namespace cedarline::config {
 namespace {
 
 constexpr int format_version = 1;
-/// The current key, the next and the previous.
-constexpr std::size_t ticket_keys_max = 3;
-
-std::vector<Address> read_replicas(const Value& array) {
-  std::vector<Address> replicas;
-  for (const Value& element : array.to_array(1, replicas_max)) {
-    const Address address = element.to_address();
-    if (address.ip == 0 || address.port == 0) {
-      element.throw_error(fmt::format("clients cannot send to {}", to_string(address)));
-    }
-    if (std::ranges::count(replicas, address) != 0) {
-      element.throw_error(fmt::format("duplicate address {}", to_string(address)));
-    }
-    replicas.push_back(address);
-  }
-  return replicas;
-}
 
 template <typename Element, typename Formatter>
 std::string format_string_array(const std::vector<Element>& elements, Formatter formatter) {
   std::string text = "[\n";
   for (const Element& element : elements) {
-    text += fmt::format("  \"{}\",\n", formatter(element));
+    text += fmt::format("  {},\n", quote_string(formatter(element)));
   }
   return text + "]";
+}
+
+std::vector<std::string> format_replicas(const overlay::NetworkConfig& network) {
+  std::vector<std::string> replicas;
+  for (const Address& address : network.replicas) {
+    const std::string_view host = network.get_replica_host(replicas.size());
+    replicas.push_back(host.empty() ? to_string(address)
+                                    : fmt::format("{}:{}", host, address.port));
+  }
+  return replicas;
+}
+
+// The file's other keys are trusted as they stand, so only the serial is taken from here.
+void read_signed_form(const Value& value, overlay::NetworkConfig& network) {
+  const std::string text = value.to_text();
+  Bytes bytes(text.size() / 2);
+  const auto verified = !bytes.empty() && parse_hex(text, bytes)
+                            ? network::verify_config(crypto::get_sodium_suite(), network, bytes)
+                            : std::nullopt;
+  if (!verified) {
+    value.throw_error("expected a configuration that signing_key has signed");
+  }
+  network.serial = verified->serial;
+  network.signed_form = std::move(bytes);
+}
+
+overlay::NetworkConfig read_without_replicas(const Table& table) {
+  if (const auto version = table.find_value("version");
+      version && version->to_integer(1, INT32_MAX) != format_version) {
+    version->throw_error(fmt::format("this program reads only format version {}", format_version));
+  }
+  overlay::NetworkConfig network;
+  network.directory_key = table.get_value("directory_key").to_key();
+  for (const Value& key : table.get_value("ticket_keys").to_array(1, overlay::ticket_keys_max)) {
+    network.ticket_keys.push_back(key.to_key());
+  }
+  // A file of release 0.1 has none of the next three keys.
+  const auto salt = table.find_value("password_salt");
+  network.password_salt = salt ? std::bit_cast<std::uint64_t>(salt->to_key<8>())
+                               : wire::Reader(network.directory_key).read<std::uint64_t>();
+  const auto signing_key = table.find_value("signing_key");
+  network.signing_key = signing_key ? signing_key->to_key() : network.ticket_keys.front();
+  if (const auto signed_form = table.find_value("signed")) {
+    read_signed_form(*signed_form, network);
+  }
+  const Table cost = table.get_table("password_cost");
+  cost.read_integer("pass_count", network.password_cost.pass_count, password_cost_min.pass_count,
+                    password_cost_max.pass_count);
+  cost.read_integer("memory_kib", network.password_cost.memory_kib, password_cost_min.memory_kib,
+                    password_cost_max.memory_kib);
+  return network;
 }
 
 }  // namespace
@@ -47,26 +84,47 @@ overlay::NetworkConfig load_network_file(const std::filesystem::path& path) {
   return network;
 }
 
+Result<> add_replica(overlay::NetworkConfig& network, std::string_view text) {
+  const Result<Address> address = resolve_address(text);
+  if (!address) {
+    return tl::unexpected(address.error());
+  }
+  if (address->ip == 0 || address->port == 0) {
+    return make_error(ErrorCode::invalid_argument, "clients cannot send to " + to_string(*address));
+  }
+  if (std::ranges::count(network.replicas, *address) != 0) {
+    return make_error(ErrorCode::invalid_argument, "duplicate address " + to_string(*address));
+  }
+  const std::string host = trim_text(text.substr(0, text.rfind(':')));
+  network.replica_hosts.resize(network.replicas.size());
+  network.replica_hosts.push_back(parse_address(host + ":1") ? "" : host);
+  network.replicas.push_back(*address);
+  return {};
+}
+
+overlay::NetworkConfig load_network_keys(const std::filesystem::path& path) {
+  const Document document = Document::load_file(path);
+  return read_without_replicas(document.get_root());
+}
+
 overlay::NetworkConfig read_network_config(const Table& table) {
-  if (const auto version = table.find_value("version");
-      version && version->to_integer(1, INT32_MAX) != format_version) {
-    version->throw_error(fmt::format("this program reads only format version {}", format_version));
+  overlay::NetworkConfig network = read_without_replicas(table);
+  for (const Value& replica : table.get_value("replicas").to_array(1, overlay::replicas_max)) {
+    if (const Result<> added = add_replica(network, replica.to_text()); !added) {
+      replica.throw_error(added.error().message);
+    }
   }
-  overlay::NetworkConfig network;
-  network.replicas = read_replicas(table.get_value("replicas"));
-  network.directory_key = table.get_value("directory_key").to_key();
-  for (const Value& key : table.get_value("ticket_keys").to_array(1, ticket_keys_max)) {
-    network.ticket_keys.push_back(key.to_key());
-  }
-  const Table cost = table.get_table("password_cost");
-  cost.read_integer("pass_count", network.password_cost.pass_count, password_cost_min.pass_count,
-                    password_cost_max.pass_count);
-  cost.read_integer("memory_kib", network.password_cost.memory_kib, password_cost_min.memory_kib,
-                    password_cost_max.memory_kib);
   return network;
 }
 
 std::string format_network_config(const overlay::NetworkConfig& network) {
+  const std::string signed_form =
+      network.signed_form.empty()
+          ? ""
+          : fmt::format(
+                "\n# Signed configuration {}, which replicas and supernodes pass on.\n"
+                "signed = \"{}\"\n",
+                network.serial, format_hex(network.signed_form));
   return fmt::format(R"(# The public description of a Cedarline network. It holds no secret.
 version = {}
 
@@ -79,17 +137,23 @@ directory_key = "{}"
 # The Ed25519 public keys that sign tickets, the current one first.
 ticket_keys = {}
 
+# Makes password verifiers differ from those of other networks.
+password_salt = "{}"
+
+# The operator's Ed25519 public key. Clients accept newer configurations that it signs.
+signing_key = "{}"
+{}
 # Argon2id parameters. Every password is hashed with them, so they cannot change.
 [password_cost]
 pass_count = {}
 memory_kib = {}
 )",
-                     format_version,
-                     format_string_array(network.replicas,
-                                         [](const Address& address) { return to_string(address); }),
+                     format_version, format_string_array(format_replicas(network), std::identity()),
                      format_hex(network.directory_key),
                      format_string_array(network.ticket_keys, format_hex),
-                     network.password_cost.pass_count, network.password_cost.memory_kib);
+                     format_hex(std::bit_cast<ByteArray<8>>(network.password_salt)),
+                     format_hex(network.signing_key), signed_form, network.password_cost.pass_count,
+                     network.password_cost.memory_kib);
 }
 
 void write_network_file(const std::filesystem::path& path, const overlay::NetworkConfig& network) {

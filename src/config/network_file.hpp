@@ -6,7 +6,7 @@
 
 namespace cedarline::config {
 
-inline constexpr std::size_t replicas_max = 9;
+using overlay::replicas_max;
 /// The minima are libsodium's. Above the maxima a hash could not meet the sign-in deadline.
 inline constexpr crypto::PasswordCost password_cost_min{.pass_count = 1, .memory_kib = 8};
 inline constexpr crypto::PasswordCost password_cost_max{.pass_count = 16, .memory_kib = 1 << 20};
@@ -14,8 +14,14 @@ inline constexpr crypto::PasswordCost password_cost_max{.pass_count = 16, .memor
 /// Throws InputError.
 overlay::NetworkConfig load_network_file(const std::filesystem::path& path);
 
+/// The same without the replicas, so it needs no resolver.
+overlay::NetworkConfig load_network_keys(const std::filesystem::path& path);
+
 /// Reads the keys of network.toml from `table`.
 overlay::NetworkConfig read_network_config(const Table& table);
+
+/// Appends a replica that is given as "host:port", and resolves a host name now.
+Result<> add_replica(overlay::NetworkConfig& network, std::string_view text);
 
 std::string format_network_config(const overlay::NetworkConfig& network);
 

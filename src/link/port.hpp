@@ -26,7 +26,7 @@ enum class LinkId : std::uint32_t {};
 /// The component that receives a message. The values are sent on the wire: append only.
 enum class Channel : std::uint8_t {
   tunnel_client,
-  tunnel_server,  ///< The only channel open to an initiator without a ticket.
+  tunnel_server,
   attachment_client,
   attachment_server,
   presence_client,
@@ -38,8 +38,13 @@ enum class Channel : std::uint8_t {
   pool_gossip,
   presence_index,
   takeover,
+  network_update,
 };
-inline constexpr std::size_t channel_count = to_underlying(Channel::takeover) + 1;
+inline constexpr std::size_t channel_count = to_underlying(Channel::network_update) + 1;
+
+constexpr bool is_open_without_ticket(Channel channel) {
+  return channel == Channel::tunnel_server || channel == Channel::network_update;
+}
 
 constexpr TrafficClass get_traffic_class(Channel channel) {
   using enum Channel;

@@ -25,6 +25,8 @@ enum class Change : std::uint8_t {
   attachments_changed,  ///< The set of attachments, or its primary, has changed.
   shutdown_requested,   ///< The process exits once every component is ready to.
   attachments_silent,   ///< All attachments are silent, or a lost primary finds no replacement.
+  network_changed,      ///< PeerConfig::network has been replaced by a newer configuration.
+  ticket_renewed,       ///< The session has a new ticket, with the same claims.
 };
 
 /// Receives the notifications that components broadcast through Context::broadcast.
@@ -39,6 +41,10 @@ class Listener {
 
   /// `user` is the other end of this peer's ringing or connected call, if it has one.
   virtual void handle_call_party_changed(TimePoint /*now*/, std::optional<UserId> /*user*/) {}
+
+  /// `supernode`, or else the directory, claims to hold the network configuration with `serial`.
+  virtual void handle_network_serial(TimePoint /*now*/, std::uint32_t /*serial*/,
+                                     std::optional<Address> /*supernode*/) {}
 };
 
 /// The timer contract is that of Node, except that handle_timeout is called only when it is due.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/address.hpp"
@@ -9,14 +10,33 @@
 
 namespace cedarline::overlay {
 
-/// The public description of a network: the contents of network.toml.
+inline constexpr std::size_t replicas_max = 9;
+/// The current key, the next and the previous.
+inline constexpr std::size_t ticket_keys_max = 3;
+
+/// The public description of a network: the contents of network.toml. A peer's copy is replaced
+/// between inputs when a newer signed one arrives, so read it at each use.
 struct NetworkConfig {
   std::vector<Address> replicas;
+  /// The host name of each replica, or "" for one that was given by address. It may be shorter.
+  std::vector<std::string> replica_hosts;
   /// The directory's pinned X25519 key.
   crypto::PublicKey directory_key{};
   /// The Ed25519 keys that sign tickets: the current one first, and two during a rotation.
   std::vector<crypto::PublicKey> ticket_keys;
   crypto::PasswordCost password_cost;
+  /// Salts new password verifiers. See directory::prepare_password.
+  std::uint64_t password_salt = 0;
+  /// The operator's Ed25519 key, which signs newer configurations. All zeros: there are none.
+  crypto::PublicKey signing_key{};
+  /// Counts the signed configurations; 0 before the first.
+  std::uint32_t serial = 0;
+  /// The network::SignedNetwork with that serial, which replicas and supernodes pass on.
+  Bytes signed_form;
+
+  std::string_view get_replica_host(std::size_t index) const {
+    return index < replica_hosts.size() ? replica_hosts[index] : std::string_view();
+  }
 };
 
 using cedarline::SupernodeConfig;

@@ -98,8 +98,8 @@ TEST(Values, QuotedStringsRoundTrip) {
 }
 
 TEST(NetworkFile, RoundTripsAndRejectsBadValues) {
-  const std::string text =
-      format_network_config({{{0x7f000001, 1}, {0x7f000001, 2}}, {0xab}, {{1}, {2}}, {3, 1024}});
+  const std::string text = format_network_config(
+      {{{0x7f000001, 1}, {0x7f000001, 2}}, {}, {0xab}, {{1}, {2}}, {3, 1024}});
   const auto read_edited = [&](const std::string& original, const std::string& replacement) {
     return read_network_config(
         Document::parse_text(absl::StrReplaceAll(text, {{original, replacement}}), "n").get_root());

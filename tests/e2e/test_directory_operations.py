@@ -161,7 +161,8 @@ def test_keys_are_rotated(cluster: Cluster) -> None:
         cluster.write_contacts(first)
         shutil.copy(first.directory / "network.toml", network_file)
     cluster.check_durability()
-    assert [key in network_file.read_text() for key in old_keys] == [False, False]
+    # The directory key and the ticket key are replaced, and the signing key is not.
+    assert [key in network_file.read_text() for key in old_keys] == [False, False, True]
 
 
 def test_import_into_one_replica_reaches_the_others(tmp_path: Path) -> None:

@@ -19,7 +19,8 @@ class DirectoryFuzzer : private DirectoryWorld {
       const auto request = directory::parse_request(packet.datagram);
       if (request && packet.source == device_.host.address) {
         requests_.push_back(
-            {{request->type, request->key_id, authority_.derive_request_key(*request).value()},
+            {{request->type, request->key_id,
+              authority_.derive_request_key(cluster.keys.generations[0], *request).value()},
              request->header});
         return is_device_connected_;
       }

@@ -53,8 +53,8 @@ class DirectoryCluster final : private Node {
         random(seed),
         keys(directory::derive_directory_keys(suite, crypto::Key{1})) {
     network.add_host({}).node = this;
-    config.network = {.directory_key = keys.exchange_keys.front().public_key,
-                      .ticket_keys = {keys.ticket_keys.public_key},
+    config.network = {.directory_key = keys.generations[0].exchange_keys.public_key,
+                      .ticket_keys = {keys.generations[0].ticket_keys.public_key},
                       .password_cost = {.pass_count = 1, .memory_kib = 8}};
     for (std::uint32_t index = 0; index < replica_count; ++index) {
       config.network.replicas.push_back({0x0a000001 + index, 7000});
@@ -88,8 +88,8 @@ class DirectoryCluster final : private Node {
   }
 
   void import_account(directory::ImportedAccount account, std::string_view password) {
-    account.password_verifier = directory::derive_password_verifier(suite, account.name, password,
-                                                                    config.network.password_cost);
+    account.password_verifier = directory::derive_password_verifier(
+        suite, account.name, password, config.network.password_cost, account.password_salt);
     const auto [key, value] = directory::encode_imported_account(account);
     for (Replica& replica : replicas) {
       replica.store.put_value(key, value);

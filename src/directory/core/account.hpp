@@ -71,6 +71,8 @@ struct Account {
   std::string name;
   std::string display_name;
   PasswordVerifier password_verifier{};
+  /// The network salt with which the verifier was derived.
+  std::uint64_t password_salt = 0;
   /// Identifies the request that created the account, so that its retransmissions succeed too.
   std::uint64_t creation_id = 0;
   std::uint32_t list_version = initial_list_version;

@@ -33,6 +33,7 @@ KeyValuePair encode_imported_account(const ImportedAccount& account) {
   const Account stored{.name = std::move(*name),
                        .display_name = account.display_name,
                        .password_verifier = account.password_verifier,
+                       .password_salt = account.password_salt,
                        .contacts = normalize_list(account.contacts, user),
                        .blocked = normalize_list(account.blocked, user)};
   check_limit(stored, "display_name", stored.display_name.size(), display_name_size_max);

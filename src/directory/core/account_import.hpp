@@ -13,6 +13,7 @@ namespace cedarline::directory {
 struct ImportedAccount {
   std::string name;
   PasswordVerifier password_verifier{};
+  std::uint64_t password_salt = 0;
   std::string display_name;
   /// From crypto::derive_user_id, in any order. An id without an account is never listed.
   std::vector<UserId> contacts;

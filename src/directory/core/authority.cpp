@@ -17,11 +17,10 @@ std::uint64_t compute_tag(const crypto::ShortKey& key, TagPurpose purpose,
 }
 
 template <typename Secret, typename... Values>
-Secret derive_secret(const crypto::Suite& suite, const DirectoryKeys& keys, std::string_view label,
+Secret derive_secret(const crypto::Suite& suite, const crypto::Key& key, std::string_view label,
                      const Values&... values) {
   wire::Writer context;
-  const crypto::Key secret =
-      suite.derive_key(keys.root_secret, label, context.write(values...).get_view());
+  const crypto::Key secret = suite.derive_key(key, label, context.write(values...).get_view());
   return wire::Reader(secret).read<Secret>();
 }
 
@@ -29,76 +28,88 @@ Secret derive_secret(const crypto::Suite& suite, const DirectoryKeys& keys, std:
 
 Authority::Authority(const crypto::Suite& suite, DirectoryKeys keys)
     : suite_(suite),
-      keys_(std::move(keys)),
-      tag_key_(derive_secret<crypto::ShortKey>(suite_, keys_, "tag key")) {}
+      root_secret_(keys.root_secret),
+      identifier_key_(derive_secret<crypto::ShortKey>(suite_, root_secret_, "tag key")) {
+  set_keys(std::move(keys));
+}
 
-std::optional<crypto::Key> Authority::derive_request_key(const RequestEnvelope& request) const {
+void Authority::set_keys(DirectoryKeys keys) {
+  CEDARLINE_CHECK(keys.root_secret == root_secret_);
+  const auto admission_key =
+      derive_secret<crypto::ShortKey>(suite_, keys.generations.at(0).secret, "tag key");
+  state_ = &states_.emplace_front(State{std::move(keys), admission_key});
+}
+
+std::optional<crypto::Key> Authority::derive_request_key(const KeyGeneration& generation,
+                                                         const RequestEnvelope& request) const {
   if (const auto* credential = std::get_if<CredentialId>(&request.key_id)) {
-    return request.type == DatagramType::resume_request ? derive_device_secret(*credential)
-                                                        : derive_session_secret(*credential);
+    return request.type == DatagramType::resume_request
+               ? derive_device_secret(generation, *credential)
+               : derive_session_secret(generation, *credential);
   }
-  const auto& exchange = std::get<ExchangeId>(request.key_id);
-  for (const crypto::ExchangeKeyPair& keys : keys_.exchange_keys) {
-    if (get_key_prefix(keys.public_key) != exchange.directory_key_prefix) {
-      continue;
-    }
-    if (const auto secret = suite_.compute_shared_secret(keys, exchange.ephemeral_key)) {
-      return derive_password_request_key(suite_, *secret, exchange.ephemeral_key, keys.public_key);
-    }
+  const crypto::PublicKey& ephemeral_key = std::get<ExchangeId>(request.key_id).ephemeral_key;
+  const auto secret = suite_.compute_shared_secret(generation.exchange_keys, ephemeral_key);
+  if (!secret) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return derive_password_request_key(suite_, *secret, ephemeral_key,
+                                     generation.exchange_keys.public_key);
 }
 
-crypto::Key Authority::derive_device_secret(const CredentialId& device) const {
-  return derive_secret<crypto::Key>(suite_, keys_, "device secret", device);
+crypto::Key Authority::derive_device_secret(const KeyGeneration& generation,
+                                            const CredentialId& device) const {
+  return derive_secret<crypto::Key>(suite_, generation.secret, "device secret", device);
 }
 
-crypto::Key Authority::derive_session_secret(const CredentialId& session) const {
-  return derive_secret<crypto::Key>(suite_, keys_, "session secret", session);
+crypto::Key Authority::derive_legacy_device_secret(const CredentialId& device) const {
+  return derive_device_secret({.secret = root_secret_}, device);
+}
+
+crypto::Key Authority::derive_session_secret(const KeyGeneration& generation,
+                                             const CredentialId& session) const {
+  return derive_secret<crypto::Key>(suite_, generation.secret, "session secret", session);
 }
 
 crypto::ShortKey Authority::derive_presence_key(UserId user, std::uint32_t version) const {
-  return derive_secret<crypto::ShortKey>(suite_, keys_, "presence key", user, version);
+  return derive_secret<crypto::ShortKey>(suite_, root_secret_, "presence key", user, version);
 }
 
-ChallengeTag Authority::derive_challenge_tag(const CredentialId& device, std::uint32_t generation,
+ChallengeTag Authority::derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,
+                                             std::uint32_t generation,
                                              const PasswordVerifier& verifier,
                                              bool has_blocked_users) const {
-  return derive_secret<ChallengeTag>(suite_, keys_, "challenge", device, generation, verifier,
+  return derive_secret<ChallengeTag>(suite_, keys.secret, "challenge", device, generation, verifier,
                                      static_cast<std::uint8_t>(has_blocked_users));
 }
 
+// Without the directory key, so that a request stays a duplicate when it is encrypted to a new one.
 std::uint64_t Authority::derive_device_id(const ExchangeId& exchange) const {
-  return compute_tag(tag_key_, TagPurpose::device_id, exchange);
+  return compute_tag(identifier_key_, TagPurpose::device_id, exchange.ephemeral_key);
 }
 
 std::uint64_t Authority::derive_owner_id(std::uint64_t device_id,
                                          std::uint64_t resume_token) const {
-  return compute_tag(tag_key_, TagPurpose::owner_id, device_id, resume_token);
+  return compute_tag(identifier_key_, TagPurpose::owner_id, device_id, resume_token);
 }
 
 std::uint64_t Authority::derive_session_id(std::uint64_t owner_id, std::uint64_t resume_counter,
                                            const SessionPublicKeys& keys) const {
-  return compute_tag(tag_key_, TagPurpose::session_id, owner_id, resume_counter, keys);
+  return compute_tag(identifier_key_, TagPurpose::session_id, owner_id, resume_counter, keys);
 }
 
 std::uint64_t Authority::compute_token_tag(std::uint64_t client_id, std::uint64_t slot) const {
-  return compute_tag(tag_key_, TagPurpose::token, client_id, slot);
+  return compute_tag(state_.load()->admission_key, TagPurpose::token, client_id, slot);
 }
 
 std::uint64_t Authority::compute_cookie(Duration log_time, const Endpoint& source) const {
-  return compute_tag(tag_key_, TagPurpose::cookie, log_time / cookie_period, source.to_integer());
+  return compute_tag(state_.load()->admission_key, TagPurpose::cookie, log_time / cookie_period,
+                     source.to_integer());
 }
 
 bool Authority::is_cookie_valid(Duration log_time, const Endpoint& source,
                                 std::uint64_t cookie) const {
   return cookie != 0 && (cookie == compute_cookie(log_time, source) ||
                          cookie == compute_cookie(log_time - cookie_period, source));
-}
-
-std::vector<crypto::Ticket> Authority::issue_tickets(
-    Random& random, std::span<const crypto::TicketClaims> claims) const {
-  return crypto::issue_tickets(suite_, keys_.ticket_keys, random, claims);
 }
 
 }  // namespace cedarline::directory

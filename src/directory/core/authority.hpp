@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <forward_list>
 #include <optional>
 
 #include "directory/core/keys.hpp"
@@ -16,14 +18,24 @@ class Authority {
  public:
   Authority(const crypto::Suite& suite, DirectoryKeys keys);
 
-  /// Takes one X25519 operation for a password request, and one hash for the others.
-  std::optional<crypto::Key> derive_request_key(const RequestEnvelope& request) const;
+  /// One thread may call it while others use this object. References to earlier keys stay valid.
+  void set_keys(DirectoryKeys keys);
+  const DirectoryKeys& get_keys() const { return state_.load()->keys; }
 
-  crypto::Key derive_device_secret(const CredentialId& device) const;
-  crypto::Key derive_session_secret(const CredentialId& session) const;
+  /// Takes one X25519 operation for a password request, and one hash for the others.
+  std::optional<crypto::Key> derive_request_key(const KeyGeneration& generation,
+                                                const RequestEnvelope& request) const;
+
+  crypto::Key derive_device_secret(const KeyGeneration& generation,
+                                   const CredentialId& device) const;
+  /// The secret that release 0.1 issued. Only a renewal accepts it, once.
+  crypto::Key derive_legacy_device_secret(const CredentialId& device) const;
+  crypto::Key derive_session_secret(const KeyGeneration& generation,
+                                    const CredentialId& session) const;
   crypto::ShortKey derive_presence_key(UserId user, std::uint32_t version) const;
-  ChallengeTag derive_challenge_tag(const CredentialId& device, std::uint32_t generation,
-                                    const PasswordVerifier& verifier, bool has_blocked_users) const;
+  ChallengeTag derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,
+                                    std::uint32_t generation, const PasswordVerifier& verifier,
+                                    bool has_blocked_users) const;
 
   /// The identifiers are never 0, and a client cannot choose them.
   std::uint64_t derive_device_id(const ExchangeId& exchange) const;
@@ -35,13 +47,18 @@ class Authority {
   std::uint64_t compute_cookie(Duration log_time, const Endpoint& source) const;
   bool is_cookie_valid(Duration log_time, const Endpoint& source, std::uint64_t cookie) const;
 
-  std::vector<crypto::Ticket> issue_tickets(Random& random,
-                                            std::span<const crypto::TicketClaims> claims) const;
-
  private:
+  struct State {
+    DirectoryKeys keys;
+    /// For cookies and admission tokens.
+    crypto::ShortKey admission_key{};
+  };
+
   const crypto::Suite& suite_;
-  DirectoryKeys keys_;
-  crypto::ShortKey tag_key_;
+  const crypto::Key root_secret_;
+  const crypto::ShortKey identifier_key_;
+  std::forward_list<State> states_;
+  std::atomic<const State*> state_;
 };
 
 }  // namespace cedarline::directory

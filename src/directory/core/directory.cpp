@@ -42,6 +42,10 @@ void Directory::set_sign_in_capacity(double sign_ins_per_second) {
   components_->core.admission.set_tier_capacity(sign_ins_per_second);
 }
 
+void Directory::set_keys(DirectoryKeys keys) {
+  components_->core.authority.set_keys(std::move(keys));
+}
+
 DirectoryStatistics Directory::get_statistics() const {
   return components_->front_end.get_statistics() + components_->core.proposer.get_statistics();
 }

@@ -46,6 +46,8 @@ class Directory final : public Node {
 
   /// Replaces DirectoryConfig::sign_in_capacity.
   void set_sign_in_capacity(double sign_ins_per_second);
+  /// Requires the same root secret.
+  void set_keys(DirectoryKeys keys);
 
   DirectoryStatistics get_statistics() const;
   ReplicaStatus get_status(TimePoint now) const;

@@ -51,7 +51,7 @@ struct DirectoryCore {
   const crypto::Suite& suite;
   const std::uint32_t replica_index;
   ReplicatedState state;
-  const Authority authority;
+  Authority authority;
   Admission admission;
   Proposer proposer;
   GuessLimiter guess_limiter;

@@ -1,5 +1,7 @@
 #include "directory/core/front_end.hpp"
 
+#include "directory/protocol/network_request.hpp"
+
 namespace cedarline::directory {
 namespace {
 
@@ -80,7 +82,7 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
   const auto tunnelled = parse_tunnelled_datagram(datagram, TunnelDirection::to_replica);
   const auto envelope = parse_request(tunnelled ? tunnelled->datagram : datagram);
   if (!envelope) {
-    ++statistics_.drops.malformed;
+    handle_unparsed_datagram(source, datagram);
     return;
   }
   if (policy_.booked_retries && socket_queue_delay_ > queue_delay_max) {
@@ -119,16 +121,32 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
   }
 }
 
+void FrontEnd::handle_unparsed_datagram(const Endpoint& source, ByteView datagram) {
+  wire::Writer answer;
+  if (const auto request = parse_network_datagram(DatagramType::network_request, datagram)) {
+    answer = encode_network_datagram(DatagramType::network_reply,
+                                     {request->nonce, core_.authority.get_keys().signed_network});
+  } else {
+    ++statistics_.drops.malformed;
+    if (!write_version_notice(answer, datagram)) {
+      return;
+    }
+  }
+  if (answer.size() <= datagram.size()) {
+    transport_.send(source, answer.get_view());
+  }
+}
+
 // Admission precedes authentication, which takes public-key work.
 void FrontEnd::handle_password_request(TimePoint now, Input& input) {
-  const std::uint64_t device_id =
-      core_.authority.derive_device_id(std::get<ExchangeId>(input.envelope.key_id));
+  const auto& exchange = std::get<ExchangeId>(input.envelope.key_id);
+  const std::uint64_t device_id = core_.authority.derive_device_id(exchange);
   if (!try_admit(now, input, device_id)) {
     return;
   }
   const auto plaintext = authenticate_request(input);
-  if (plaintext &&
-      !sign_in_service_.handle_password_request(now, input.requester, device_id, *plaintext)) {
+  if (plaintext && !sign_in_service_.handle_password_request(now, input.requester, exchange,
+                                                             device_id, *plaintext)) {
     ++statistics_.drops.malformed;
   }
 }
@@ -177,20 +195,37 @@ void FrontEnd::handle_session_request(TimePoint now, Input& input) {
   }
 }
 
-std::optional<ByteView> FrontEnd::authenticate_request(Input& input) {
-  const auto* exchange = std::get_if<ExchangeId>(&input.envelope.key_id);
+std::optional<crypto::Key> FrontEnd::find_request_key(const KeyGeneration& generation,
+                                                      const RequestEnvelope& request) const {
+  const auto* exchange = std::get_if<ExchangeId>(&request.key_id);
+  if (exchange != nullptr && exchange->directory_key_prefix != generation.id) {
+    return std::nullopt;
+  }
   const auto cached_key = exchange != nullptr ? exchange_cache_.find_key(*exchange) : std::nullopt;
-  std::optional<ByteView> plaintext;
-  if (const auto key =
-          cached_key ? cached_key : core_.authority.derive_request_key(input.envelope)) {
-    input.requester.key = *key;
-    plaintext = decrypt_request(core_.suite, *key, input.envelope, plaintext_buffer_);
+  return cached_key ? cached_key : core_.authority.derive_request_key(generation, request);
+}
+
+std::optional<ByteView> FrontEnd::authenticate_request(Input& input) {
+  const DirectoryKeys& keys = core_.authority.get_keys();
+  for (const KeyGeneration& generation : keys.generations) {
+    const auto key = find_request_key(generation, input.envelope);
+    if (const auto plaintext =
+            key ? decrypt_request(core_.suite, *key, input.envelope, plaintext_buffer_)
+                : std::nullopt) {
+      input.requester.key = *key;
+      input.requester.generation = &generation;
+      if (const auto* exchange = std::get_if<ExchangeId>(&input.envelope.key_id)) {
+        exchange_cache_.put_key(*exchange, *key);
+      }
+      return plaintext;
+    }
   }
-  if (plaintext && exchange != nullptr) {
-    exchange_cache_.put_key(*exchange, input.requester.key);
+  ++statistics_.drops.unauthenticated;
+  // Before the first signed configuration, no key has been retired.
+  if (keys.network_serial != 0) {
+    sender_.send_unknown_key(input.requester, keys.network_serial);
   }
-  statistics_.drops.unauthenticated += plaintext ? 0 : 1;
-  return plaintext;
+  return std::nullopt;
 }
 
 bool FrontEnd::try_admit(TimePoint now, const Input& input, std::uint64_t client_id) {

@@ -55,12 +55,16 @@ class FrontEnd final : public Node {
   ServiceContext create_service_context(std::uint32_t index, Random& random);
   void dispatch_datagram(TimePoint now, const Endpoint& source, ByteView datagram,
                          bool is_admitted);
+  /// Answers a request for the signed configuration, or one of another wire version.
+  void handle_unparsed_datagram(const Endpoint& source, ByteView datagram);
   void handle_password_request(TimePoint now, Input& input);
   void handle_resume_request(TimePoint now, Input& input);
   void handle_session_request(TimePoint now, Input& input);
 
   /// Sets the requester's key. The plaintext is valid until the next call.
   std::optional<ByteView> authenticate_request(Input& input);
+  std::optional<crypto::Key> find_request_key(const KeyGeneration& generation,
+                                              const RequestEnvelope& request) const;
   /// Answers or queues the request unless it is admitted.
   bool try_admit(TimePoint now, const Input& input, std::uint64_t client_id);
   bool has_valid_cookie(TimePoint now, const Input& input) const;

@@ -1,20 +1,20 @@
 #include "directory/core/keys.hpp"
 
+#include "directory/protocol/envelope.hpp"
+
 namespace cedarline::directory {
 
-DirectoryKeys derive_directory_keys(const crypto::Suite& suite, const crypto::Key& seed) {
-  DirectoryKeys keys{.root_secret = suite.derive_key(seed, "directory root secret", {})};
-  rotate_directory_keys(suite, seed, keys);
-  return keys;
+KeyGeneration derive_key_generation(const crypto::Suite& suite, const crypto::Key& seed) {
+  const crypto::ExchangeKeyPair exchange_keys =
+      suite.derive_exchange_keys(suite.derive_key(seed, "directory exchange key", {}));
+  return {get_key_prefix(exchange_keys.public_key),
+          suite.derive_key(seed, "directory credential secret", {}), exchange_keys,
+          suite.derive_signing_keys(suite.derive_key(seed, "directory ticket key", {}))};
 }
 
-void rotate_directory_keys(const crypto::Suite& suite, const crypto::Key& new_seed,
-                           DirectoryKeys& keys) {
-  keys.exchange_keys.insert(
-      keys.exchange_keys.begin(),
-      suite.derive_exchange_keys(suite.derive_key(new_seed, "directory exchange key", {})));
-  keys.ticket_keys =
-      suite.derive_signing_keys(suite.derive_key(new_seed, "directory ticket key", {}));
+DirectoryKeys derive_directory_keys(const crypto::Suite& suite, const crypto::Key& seed) {
+  return {.root_secret = suite.derive_key(seed, "directory root secret", {}),
+          .generations = {derive_key_generation(suite, seed)}};
 }
 
 }  // namespace cedarline::directory

@@ -6,22 +6,30 @@
 
 namespace cedarline::directory {
 
-/// The secret keys that all replicas share.
-struct DirectoryKeys {
-  /// Device secrets, session secrets and presence keys derive from it. Replacing it makes every
-  /// device ask for its password again; accounts do not depend on it.
-  crypto::Key root_secret{};
-  /// A client may pin any of these as NetworkConfig::directory_key. The newest is first.
-  std::vector<crypto::ExchangeKeyPair> exchange_keys;
-  /// Its public key must be among NetworkConfig::ticket_keys.
+/// The keys that a rotation replaces. A request is answered with secrets and a ticket of the
+/// generation that authenticated it, so no secret of a new generation travels under an old one.
+struct KeyGeneration {
+  /// get_key_prefix of the exchange key.
+  std::uint32_t id = 0;
+  /// Device secrets, session secrets, challenges, cookies and admission tokens derive from it.
+  crypto::Key secret{};
+  /// The public keys are NetworkConfig::directory_key and one of NetworkConfig::ticket_keys.
+  crypto::ExchangeKeyPair exchange_keys;
   crypto::SigningKeyPair ticket_keys;
 };
 
-DirectoryKeys derive_directory_keys(const crypto::Suite& suite, const crypto::Key& seed);
+/// The secret keys that all replicas share, and the configuration that publishes them.
+struct DirectoryKeys {
+  /// Stored identifiers and presence keys derive from it, so no rotation replaces it.
+  crypto::Key root_secret{};
+  /// Those that are accepted: the current one, and during a rotation the next or the previous.
+  std::vector<KeyGeneration> generations;
+  /// NetworkConfig::serial and NetworkConfig::signed_form.
+  std::uint32_t network_serial = 0;
+  Bytes signed_network;
+};
 
-/// Adds an exchange key and replaces the ticket key, both derived from `new_seed`. Accounts,
-/// devices and sessions stay valid.
-void rotate_directory_keys(const crypto::Suite& suite, const crypto::Key& new_seed,
-                           DirectoryKeys& keys);
+KeyGeneration derive_key_generation(const crypto::Suite& suite, const crypto::Key& seed);
+DirectoryKeys derive_directory_keys(const crypto::Suite& suite, const crypto::Key& seed);
 
 }  // namespace cedarline::directory

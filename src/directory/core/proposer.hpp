@@ -21,6 +21,8 @@ struct PendingSignIn {
   AddressSample supernodes;
 };
 
+struct PendingRenewal;
+
 /// create_account or get_challenge.
 struct PendingAccountRequest {
   Requester requester;
@@ -29,6 +31,8 @@ struct PendingAccountRequest {
   bool is_creation = false;
   proto::ChallengeRequest challenge_request;
   TimePoint arrival_time;
+  /// If set, the request is a renewal, and only `requester` is used besides.
+  std::shared_ptr<const PendingRenewal> renewal;
 };
 
 struct PendingSessionRequest {

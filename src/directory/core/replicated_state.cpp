@@ -34,6 +34,15 @@ bool is_condition_met(const SessionRow& row, const SignInCommand& command) {
              : row.generation == command.condition;
 }
 
+bool try_replace_verifier(Account& account, const proto::VerifierChange& change) {
+  if (!crypto::are_secrets_equal(as_byte_view(change.old_verifier()), account.password_verifier)) {
+    return false;
+  }
+  account.password_verifier = read_field<PasswordVerifier>(change.new_verifier());
+  account.password_salt = change.password_salt();
+  return true;
+}
+
 void collect_sign_in_users(wire::Reader commands, std::vector<UserId>& users) {
   while (commands.is_valid() && commands.get_remaining_size() > 0) {
     if (const auto type = commands.read<CommandType>(); type == CommandType::protobuf) {
@@ -197,6 +206,14 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
     apply_account_creation(user, command.create_account());
     return;
   }
+  if (command.has_migrate_verifier()) {
+    apply_verifier_migration(user, command.migrate_verifier());
+    return;
+  }
+  if (command.has_bind_device_key()) {
+    apply_owner_change(user, command.bind_device_key());
+    return;
+  }
   const SessionRow* stored = sessions_.find_row(user);
   if (stored == nullptr || stored->session_id != command.session_id()) {
     return;
@@ -233,7 +250,24 @@ void ReplicatedState::apply_account_creation(UserId user, const proto::AccountCr
     accounts_.put_account(user,
                           {.name = creation.user_name(),
                            .password_verifier = read_field<PasswordVerifier>(creation.verifier()),
+                           .password_salt = creation.password_salt(),
                            .creation_id = creation.creation_id()});
+  }
+}
+
+void ReplicatedState::apply_verifier_migration(UserId user, const proto::VerifierChange& change) {
+  if (auto account = accounts_.find_account(user);
+      account && try_replace_verifier(*account, change)) {
+    accounts_.put_account(user, *account);
+  }
+}
+
+void ReplicatedState::apply_owner_change(UserId user, const proto::OwnerChange& change) {
+  const SessionRow* stored = sessions_.find_row(user);
+  if (stored != nullptr && change.new_owner_ids().contains(stored->owner_id)) {
+    SessionRow row = *stored;
+    row.owner_id = change.new_owner_ids().at(row.owner_id);
+    sessions_.put_row(row);
   }
 }
 
@@ -249,10 +283,8 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   if (command.has_update_profile()) {
     account.display_name = command.update_profile();
   }
-  if (const proto::VerifierChange& change = command.change_verifier();
-      crypto::are_secrets_equal(as_byte_view(change.old_verifier()), account.password_verifier)) {
-    account.password_verifier = read_field<PasswordVerifier>(change.new_verifier());
-    row.owner_id = change.owner_id();
+  if (try_replace_verifier(account, command.change_verifier())) {
+    row.owner_id = command.change_verifier().owner_id();
     // Voids the challenges that were issued for the old password.
     ++row.generation;
   }

@@ -53,6 +53,12 @@ void ReplySender::send_refusal(const Requester& requester, Duration retry_after,
   send_answer(requester, datagram);
 }
 
+void ReplySender::send_unknown_key(const Requester& requester, std::uint32_t network_serial) {
+  wire::Writer datagram = start_answer(requester);
+  write_unknown_key(datagram, requester.nonce, network_serial);
+  send_answer(requester, datagram);
+}
+
 void ReplySender::send_reply(const Requester& requester, ByteView plaintext) {
   wire::Writer datagram = start_answer(requester);
   write_reply(datagram, suite_, requester.key, requester.nonce, nonces_(), plaintext);

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/node.hpp"
+#include "directory/core/keys.hpp"
 #include "directory/core/statistics.hpp"
 #include "directory/protocol/messages.pb.h"
 #include "directory/protocol/plaintext.hpp"
@@ -18,6 +19,8 @@ struct Requester {
   std::uint16_t answer_size_max = 0;
   std::uint64_t nonce = 0;
   crypto::Key key{};
+  /// Of `key`.
+  const KeyGeneration* generation = nullptr;
 };
 
 class ReplySender {
@@ -30,9 +33,10 @@ class ReplySender {
   void send_grant(const Requester& requester, const SignInGrant& grant);
   void send_failure(const Requester& requester, const Failure& failure);
 
-  /// These two are not encrypted, and do not use Requester::key.
+  /// These three are not encrypted, and do not use Requester::key.
   void send_cookie(const Requester& requester, std::uint64_t cookie);
   void send_refusal(const Requester& requester, Duration retry_after, const AdmissionToken& token);
+  void send_unknown_key(const Requester& requester, std::uint32_t network_serial);
 
  private:
   void send_reply(const Requester& requester, ByteView plaintext);

@@ -108,6 +108,7 @@ proto::VerifierChange SessionService::build_verifier_change(
   proto::VerifierChange verifier_change;
   verifier_change.set_old_verifier(derive_verifier(change.old_proof()));
   verifier_change.set_new_verifier(derive_verifier(change.new_proof()));
+  verifier_change.set_password_salt(change.new_salt());
   verifier_change.set_owner_id(
       context_.authority.derive_owner_id(change.device_id(), change.resume_token()));
   return verifier_change;
@@ -160,9 +161,12 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       return load_lists().get_page(request.get_page());
     case Request::kGetAccess:
       return load_lists().get_access(UserId{request.get_access()});
-    case Request::kGetProfile:
-      response.set_display_name(accounts.get_account(row.user).display_name);
+    case Request::kGetProfile: {
+      const Account account = accounts.get_account(row.user);
+      response.set_display_name(account.display_name);
+      response.set_password_salt(account.password_salt);
       return response;
+    }
     case Request::kGetSupernodes: {
       AddressSample added = decode_hint(row.hint);
       for (const std::uint64_t attachment : request.get_supernodes().attachments()) {
@@ -229,6 +233,7 @@ proto::Response SessionService::sample_pool(AddressSample supernodes) const {
   proto::Response response;
   add_addresses(*response.mutable_pool()->mutable_supernodes(), supernodes);
   response.mutable_pool()->set_supernode_count(pool.get_supernode_count());
+  response.mutable_pool()->set_network_serial(context_.authority.get_keys().network_serial);
   return response;
 }
 

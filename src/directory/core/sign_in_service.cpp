@@ -1,6 +1,7 @@
 #include "directory/core/sign_in_service.hpp"
 
 #include "crypto/user_name.hpp"
+#include "directory/core/key_renewal.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -9,6 +10,22 @@ namespace {
 constexpr Duration log_clock_skew_max = 2 * heartbeat_interval;
 /// About 35 years, which cannot overflow a Duration.
 constexpr std::uint64_t command_age_ms_max = std::uint64_t{1} << 40;
+
+std::optional<proto::Command> build_migration(const crypto::Suite& suite, UserId user,
+                                              const PasswordVerifier& verifier,
+                                              const proto::PasswordSignIn& request) {
+  const auto new_proof = wire::parse_fixed_field<PasswordProof>(request.new_proof());
+  if (!new_proof) {
+    return std::nullopt;
+  }
+  proto::Command command;
+  command.set_user(to_underlying(user));
+  proto::VerifierChange& change = *command.mutable_migrate_verifier();
+  *change.mutable_old_verifier() = as_string_view(verifier);
+  *change.mutable_new_verifier() = as_string_view(derive_password_verifier(suite, *new_proof));
+  change.set_password_salt(request.new_salt());
+  return command;
+}
 
 }  // namespace
 
@@ -27,19 +44,26 @@ SignInCommand SignInService::prepare_resume(const CredentialId& device,
 void SignInService::propose_sign_in(TimePoint now, const Requester& requester,
                                     SignInCommand command, const SessionPublicKeys& keys,
                                     std::optional<std::uint64_t> new_device_id,
-                                    std::span<const Address> proposed_supernodes) {
+                                    std::span<const Address> proposed_supernodes,
+                                    const std::optional<proto::Command>& migration) {
   AddressSample supernodes = context_.sample_supernodes(proposed_supernodes);
   command.hint = encode_hint(supernodes);
-  context_.propose_command(now, command,
-                           PendingSignIn{.requester = requester,
-                                         .session = {command.user, command.session_id},
-                                         .keys = keys,
-                                         .new_device_id = new_device_id,
-                                         .supernodes = std::move(supernodes)});
+  wire::Writer commands;
+  if (migration) {
+    write_command(commands, *migration);
+  }
+  write_command(commands, command);
+  context_.proposer.add_request(now, commands.get_view(), context_.front_end_index,
+                                PendingSignIn{.requester = requester,
+                                              .session = {command.user, command.session_id},
+                                              .keys = keys,
+                                              .new_device_id = new_device_id,
+                                              .supernodes = std::move(supernodes)});
 }
 
 bool SignInService::handle_password_request(TimePoint now, const Requester& requester,
-                                            std::uint64_t device_id, ByteView plaintext) {
+                                            const ExchangeId& exchange, std::uint64_t device_id,
+                                            ByteView plaintext) {
   const auto request = wire::parse_message<proto::PasswordRequest>(plaintext);
   if (!request || crypto::normalize_user_name(request->user_name()) != request->user_name()) {
     return false;
@@ -47,6 +71,10 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   const UserId user = crypto::derive_user_id(request->user_name());
   if (request->has_sign_in()) {
     return handle_password_sign_in(now, requester, {user, device_id}, request->sign_in());
+  }
+  if (request->has_renew()) {
+    return propose_renewal(now, context_, requester, user, exchange.ephemeral_key,
+                           request->renew());
   }
   PendingAccountRequest pending{requester,
                                 device_id,
@@ -68,6 +96,7 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   command.mutable_create_account()->set_user_name(request->user_name());
   command.mutable_create_account()->set_verifier(verifier.data(), verifier.size());
   command.mutable_create_account()->set_creation_id(device_id);
+  command.mutable_create_account()->set_password_salt(request->password_salt());
   ++context_.statistics.write_count;
   context_.propose_command(now, command, std::move(pending));
   return true;
@@ -91,9 +120,9 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
   const std::uint32_t generation = request.challenge().generation();
   const PasswordVerifier verifier = derive_password_verifier(context_.suite, *proof);
   const auto matches_tag = [&](bool flag) {
-    return crypto::are_secrets_equal(
-        context_.authority.derive_challenge_tag(device, generation, verifier, flag),
-        as_byte_view(request.challenge().tag()));
+    return crypto::are_secrets_equal(context_.authority.derive_challenge_tag(
+                                         *requester.generation, device, generation, verifier, flag),
+                                     as_byte_view(request.challenge().tag()));
   };
   // Anyone can fetch a challenge, so only its tag holds the flag.
   const bool has_blocked_users = !matches_tag(false);
@@ -102,7 +131,8 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
     context_.sender.send_failure(requester, {ErrorCode::wrong_password});
     return true;
   }
-  const std::uint64_t owner_id = context_.authority.derive_owner_id(device.id, 0);
+  const std::uint64_t owner_id =
+      context_.authority.derive_owner_id(device.id, request.resume_token());
   propose_sign_in(now, requester,
                   {.type = CommandType::password_sign_in,
                    .user = device.user,
@@ -111,7 +141,8 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
                    .condition = generation,
                    .command_time = Duration(request.challenge().command_time_ns()),
                    .has_blocked_users = has_blocked_users},
-                  *keys, device.id, decode_hint(as_byte_view(request.challenge().supernodes())));
+                  *keys, device.id, decode_hint(as_byte_view(request.challenge().supernodes())),
+                  build_migration(context_.suite, device.user, verifier, request));
   return true;
 }
 
@@ -139,6 +170,10 @@ std::optional<Duration> SignInService::resolve_command_time(
 }
 
 void SignInService::answer_account_request(TimePoint now, const PendingAccountRequest& pending) {
+  if (pending.renewal) {
+    answer_renewal(context_, pending.requester, *pending.renewal);
+    return;
+  }
   const auto lock = context_.state.lock_for_reading();
   const auto account = context_.state.get_accounts().find_account(pending.user_name);
   if (pending.is_creation) {
@@ -162,10 +197,12 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
   const SessionRow* row = context_.state.get_sessions().find_row(device.user);
   const std::uint32_t generation = row != nullptr ? row->generation : 0;
   const ChallengeTag tag = context_.authority.derive_challenge_tag(
-      device, generation, account->password_verifier, !account->blocked.empty());
+      *pending.requester.generation, device, generation, account->password_verifier,
+      !account->blocked.empty());
   const AdmissionToken token = context_.admission.issue_continuation_token(now, device.id);
   proto::Response response;
   response.mutable_challenge()->set_generation(generation);
+  response.mutable_challenge()->set_password_salt(account->password_salt);
   response.mutable_challenge()->set_tag(tag.data(), tag.size());
   response.mutable_challenge()->set_admission_token(&token, sizeof(token));
   response.mutable_challenge()->set_command_time_ns(command_time->count());
@@ -198,7 +235,19 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
 }
 
 void SignInService::answer_sign_ins(TimePoint now, std::vector<PendingSignIn> sign_ins) {
-  const std::vector<GrantedSignIn> granted = select_granted(now, sign_ins);
+  std::vector<GrantedSignIn> granted = select_granted(now, sign_ins);
+  for (auto first = granted.begin(); first != granted.end();) {
+    const auto last = std::partition(
+        first, granted.end(),
+        [generation = first->first->requester.generation](const GrantedSignIn& other) {
+          return other.first->requester.generation == generation;
+        });
+    send_grants({std::exchange(first, last), last});
+  }
+}
+
+void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
+  const KeyGeneration& generation = *granted.front().first->requester.generation;
   std::vector<crypto::TicketClaims> claims;
   claims.reserve(granted.size());
   for (const auto& [sign_in, row] : granted) {
@@ -206,18 +255,20 @@ void SignInService::answer_sign_ins(TimePoint now, std::vector<PendingSignIn> si
         {row.user, Epoch{row.epoch}, sign_in->keys.exchange_key, sign_in->keys.signing_key});
   }
   const std::uint32_t supernode_count = context_.count_supernodes();
-  const auto tickets = context_.authority.issue_tickets(context_.secure_random, claims);
+  const auto tickets =
+      crypto::issue_tickets(context_.suite, generation.ticket_keys, context_.secure_random, claims);
   for (std::size_t index = 0; index < granted.size(); ++index) {
     const auto& [sign_in, row] = granted[index];
-    SignInGrant grant{
-        .ticket = tickets[index],
-        .session = {row.session_id, context_.authority.derive_session_secret(sign_in->session)},
-        .list_version = row.list_version,
-        .supernode_count = supernode_count,
-        .supernodes = decode_hint(row.hint)};
+    SignInGrant grant{.ticket = tickets[index],
+                      .session = {row.session_id, context_.authority.derive_session_secret(
+                                                      generation, sign_in->session)},
+                      .list_version = row.list_version,
+                      .supernode_count = supernode_count,
+                      .supernodes = decode_hint(row.hint),
+                      .key_id = generation.id};
     extend_sample(grant.supernodes, sign_in->supernodes);
     if (const auto id = sign_in->new_device_id) {
-      grant.device = {*id, context_.authority.derive_device_secret({row.user, *id})};
+      grant.device = {*id, context_.authority.derive_device_secret(generation, {row.user, *id})};
     }
     ++(grant.device ? context_.statistics.password_sign_in_count
                     : context_.statistics.resume_count);

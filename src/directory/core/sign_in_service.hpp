@@ -18,10 +18,12 @@ class SignInService {
   SignInCommand prepare_resume(const CredentialId& device, const ResumeRequest& request) const;
   void propose_sign_in(TimePoint now, const Requester& requester, SignInCommand command,
                        const SessionPublicKeys& keys, std::optional<std::uint64_t> new_device_id,
-                       std::span<const Address> proposed_supernodes);
+                       std::span<const Address> proposed_supernodes,
+                       const std::optional<proto::Command>& migration = {});
 
   /// Returns false if the request is malformed.
-  bool handle_password_request(TimePoint now, const Requester& requester, std::uint64_t device_id,
+  bool handle_password_request(TimePoint now, const Requester& requester,
+                               const ExchangeId& exchange, std::uint64_t device_id,
                                ByteView plaintext);
 
   void answer_account_request(TimePoint now, const PendingAccountRequest& pending);
@@ -37,6 +39,8 @@ class SignInService {
 
   /// Answers the superseded sign-ins and defers those that must wait for a permit.
   std::vector<GrantedSignIn> select_granted(TimePoint now, std::vector<PendingSignIn>& sign_ins);
+  /// All of `granted` have one key generation.
+  void send_grants(std::span<const GrantedSignIn> granted);
   bool handle_password_sign_in(TimePoint now, const Requester& requester,
                                const CredentialId& device, const proto::PasswordSignIn& request);
   /// Returns when the user gave the command, in log time, or nothing if a newer login supersedes

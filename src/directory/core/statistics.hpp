@@ -17,6 +17,7 @@ struct DirectoryStatistics {
   DropCounters drops;
   std::uint64_t resume_count = 0;
   std::uint64_t password_sign_in_count = 0;
+  std::uint64_t renewal_count = 0;
   std::uint64_t wrong_password_count = 0;
   std::uint64_t superseded_count = 0;
   std::uint64_t rate_limited_count = 0;

@@ -15,7 +15,12 @@ enum class DatagramType : std::uint8_t {
   refusal,           ///< The replica is overloaded.
   status_request,
   status_reply,
-  redirect,  ///< The replica is not serving, and names one that is.
+  redirect,         ///< The replica is not serving, and names one that is.
+  unknown_key,      ///< No accepted key decrypts the request. It has the configuration's serial.
+  network_request,  ///< Asks for the signed configuration.
+  network_reply,
+  /// Has no header, and is never sent as a type: see write_version_notice.
+  version_notice,
 };
 
 }  // namespace cedarline::directory

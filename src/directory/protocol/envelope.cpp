@@ -110,7 +110,35 @@ void write_redirect(wire::Writer& writer, std::uint64_t request_nonce, std::uint
   writer.write(request_nonce, replica_index);
 }
 
+void write_unknown_key(wire::Writer& writer, std::uint64_t request_nonce,
+                       std::uint32_t network_serial) {
+  wire::write_header(writer, wire::Family::directory, DatagramType::unknown_key);
+  writer.write(request_nonce, network_serial);
+}
+
+bool write_version_notice(wire::Writer& writer, ByteView datagram) {
+  wire::Reader reader(datagram);
+  const auto version = reader.read<std::uint8_t>();
+  const auto header = reader.read<wire::Header>();
+  const auto nonce = reader.read<std::uint64_t>();
+  if (!reader.is_valid() || version == 0 || version == wire_version ||
+      header.family != wire::Family::directory) {
+    return false;
+  }
+  writer.write(std::uint8_t{0}, wire_version, nonce);
+  return true;
+}
+
+bool is_version_notice(ByteView datagram) {
+  return datagram.size() == 2 + sizeof(std::uint64_t) && datagram[0] == 0;
+}
+
 std::optional<AnswerEnvelope> parse_answer(ByteView datagram) {
+  if (is_version_notice(datagram)) {
+    return AnswerEnvelope{.type = DatagramType::version_notice,
+                          .request_nonce = wire::Reader(datagram.subspan(2)).read<std::uint64_t>(),
+                          .replica_wire_version = datagram[1]};
+  }
   const auto type = parse_type(datagram);
   if (!type) {
     return std::nullopt;
@@ -132,6 +160,9 @@ std::optional<AnswerEnvelope> parse_answer(ByteView datagram) {
       break;
     case DatagramType::redirect:
       answer.replica_index = reader.read<std::uint8_t>();
+      break;
+    case DatagramType::unknown_key:
+      answer.network_serial = reader.read<std::uint32_t>();
       break;
     default:
       return std::nullopt;

@@ -60,7 +60,7 @@ struct RequestEnvelope {
   ByteView ciphertext;
 };
 
-/// A reply, cookie, refusal or redirect. `type` selects the fields that are set.
+/// The answer to a request. `type` selects the fields that are set.
 struct AnswerEnvelope {
   DatagramType type{};
   std::uint64_t request_nonce = 0;
@@ -68,6 +68,8 @@ struct AnswerEnvelope {
   Duration retry_after{};
   AdmissionToken token;
   std::uint8_t replica_index = 0;
+  std::uint8_t replica_wire_version = 0;
+  std::uint32_t network_serial = 0;
   std::uint64_t nonce = 0;
   ByteView associated_data;
   ByteView ciphertext;
@@ -96,6 +98,15 @@ void write_cookie(wire::Writer& writer, std::uint64_t request_nonce, std::uint64
 void write_refusal(wire::Writer& writer, std::uint64_t request_nonce, Duration retry_after,
                    const AdmissionToken& token);
 void write_redirect(wire::Writer& writer, std::uint64_t request_nonce, std::uint8_t replica_index);
+void write_unknown_key(wire::Writer& writer, std::uint64_t request_nonce,
+                       std::uint32_t network_serial);
+
+/// The answer to a request of another wire version: a zero byte, this version and the request's
+/// nonce. Its layout, and the first 11 bytes of a request, are the same in all later versions.
+/// Returns false, and writes nothing, unless `datagram` is such a request.
+bool write_version_notice(wire::Writer& writer, ByteView datagram);
+bool is_version_notice(ByteView datagram);
+
 std::optional<AnswerEnvelope> parse_answer(ByteView datagram);
 std::optional<ByteView> decrypt_reply(const crypto::Suite& suite, const crypto::Key& key,
                                       const AnswerEnvelope& reply, PlaintextBuffer& buffer);

@@ -9,6 +9,14 @@ enum class ReplyStatus : std::uint8_t { success, failure, failure_with_unknown_o
 
 }  // namespace
 
+std::uint64_t derive_resume_token(const crypto::Suite& suite, UserId user,
+                                  const crypto::PublicKey& device_key, std::uint64_t nonce) {
+  wire::Writer context;
+  const crypto::Key digest =
+      suite.derive_key(device_key, "resume token", context.write(user, nonce).get_view());
+  return (wire::Reader(digest).read<std::uint64_t>() << 2) | 2;
+}
+
 void write_reply_status(wire::Writer& writer, const std::optional<Failure>& failure) {
   if (!failure) {
     writer.write(ReplyStatus::success);
@@ -34,7 +42,7 @@ std::optional<Failure> read_reply_status(wire::Reader& reader) {
 
 void write_grant(wire::Writer& writer, const SignInGrant& grant) {
   crypto::write_ticket(writer, grant.ticket);
-  writer.write(grant.session, grant.list_version, grant.supernode_count,
+  writer.write(grant.session, grant.list_version, grant.supernode_count, grant.key_id,
                static_cast<std::uint8_t>(grant.supernodes.size()));
   for (const Address& supernode : grant.supernodes) {
     writer.write(supernode);
@@ -53,7 +61,8 @@ std::optional<SignInGrant> parse_grant(ByteView body) {
   SignInGrant grant{.ticket = *ticket,
                     .session = reader.read<Credential>(),
                     .list_version = reader.read<std::uint32_t>(),
-                    .supernode_count = reader.read<std::uint32_t>()};
+                    .supernode_count = reader.read<std::uint32_t>(),
+                    .key_id = reader.read<std::uint32_t>()};
   grant.supernodes.resize(reader.read<std::uint8_t>());
   for (Address& supernode : grant.supernodes) {
     supernode = reader.read_address();

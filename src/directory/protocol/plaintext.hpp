@@ -26,7 +26,7 @@ constexpr std::size_t get_page_size(bool is_block_list) {
 /// Bounds the plaintext of a failure, permit or location.
 inline constexpr std::size_t short_reply_size_max = 64;
 inline constexpr std::size_t challenge_reply_size_max =
-    short_reply_size_max + 2 + attachments_max * wire::address_size;
+    short_reply_size_max + 12 + attachments_max * wire::address_size;
 
 struct SessionPublicKeys {
   crypto::PublicKey exchange_key{};
@@ -34,7 +34,7 @@ struct SessionPublicKeys {
 };
 
 struct ResumeRequest {
-  /// 0 until this device changes the password.
+  /// From derive_resume_token.
   std::uint64_t resume_token = 0;
   /// Rises with each process start; below 2^32.
   std::uint64_t counter = 0;
@@ -42,6 +42,12 @@ struct ResumeRequest {
   /// Address::to_integer of a supernode to which the device is already opening a link, or 0.
   std::uint64_t proposed_supernode = 0;
 };
+
+/// The directory's record of who may resume covers the token, and thereby the device's public key.
+/// `nonce` is 0 until the device changes the password. The result is even and not 0, unlike a token
+/// of release 0.1, which was the nonce itself.
+std::uint64_t derive_resume_token(const crypto::Suite& suite, UserId user,
+                                  const crypto::PublicKey& device_key, std::uint64_t nonce);
 
 struct Credential {
   std::uint64_t id = 0;
@@ -56,10 +62,12 @@ struct SignInGrant {
   std::uint32_t list_version = 0;
   std::uint32_t supernode_count = 0;
   AddressSample supernodes;
+  /// get_key_prefix of the directory key whose generation has issued the secrets and the ticket.
+  std::uint32_t key_id = 0;
 };
 
 inline constexpr std::size_t grant_reply_size_max =
-    2 + crypto::ticket_size_max + 2 * sizeof(Credential) + 2 * sizeof(std::uint32_t) +
+    2 + crypto::ticket_size_max + 2 * sizeof(Credential) + 3 * sizeof(std::uint32_t) +
     sample_size_max * wire::address_size;
 
 struct Failure {

@@ -12,7 +12,7 @@ using Request = proto::SessionRequest;
 /// An encoded proto::Access without a name.
 constexpr std::size_t access_size_max = 34;
 /// Holds a display name, or two samples of addresses.
-constexpr std::size_t medium_reply_size_max = 160;
+constexpr std::size_t medium_reply_size_max = 168;
 
 }  // namespace
 

@@ -2,119 +2,42 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+#include <deque>
 #include <fstream>
+#include <future>
 
 #include <fmt/format.h>
-#include <nlohmann/json.hpp>
 
-#include "base/constants.hpp"
-#include "config/values.hpp"
 #include "crypto/user_name.hpp"
 
 namespace cedarline::directory {
 namespace {
 
-using nlohmann::json;
-
-const std::string& get_string(const std::string& key, const json& value) {
-  if (!value.is_string()) {
-    throw InputError(fmt::format("{}: expected a string, found {}", key, value.type_name()));
-  }
-  return value.get_ref<const std::string&>();
-}
-
-std::string parse_user_name(const std::string& key, const json& value) {
-  auto name = crypto::normalize_user_name(get_string(key, value));
-  if (!name) {
-    throw InputError(key + ": " + name.error().message);
-  }
-  return std::move(*name);
-}
-
-std::vector<UserId> parse_user_list(const std::string& key, const json& value,
-                                    std::size_t size_max) {
-  if (!value.is_array() || value.size() > size_max) {
-    throw InputError(fmt::format("{}: expected an array of at most {} user names", key, size_max));
-  }
-  std::vector<UserId> users;
-  users.reserve(value.size());
-  for (const json& element : value) {
-    users.push_back(crypto::derive_user_id(parse_user_name(key, element)));
-  }
-  return users;
-}
-
-PasswordVerifier parse_verifier(const std::string& text) {
-  PasswordVerifier verifier{};
-  if (!config::parse_hex(text, verifier)) {
-    throw InputError("password_verifier: expected 64 hexadecimal digits");
-  }
-  return verifier;
-}
-
-const std::string& get_bounded_string(const std::string& key, const json& value,
-                                      std::size_t size_min, std::size_t size_max) {
-  const std::string& text = get_string(key, value);
-  if (text.size() < size_min || text.size() > size_max) {
-    throw InputError(fmt::format("{}: expected {} to {} bytes", key, size_min, size_max));
-  }
-  return text;
-}
-
-json parse_object(std::string_view line) try {
-  json object = json::parse(line);
-  if (!object.is_object()) {
-    throw InputError(
-        fmt::format("expected a JSON object on each line, found {}", object.type_name()));
-  }
-  // Database exports write null for an absent value.
-  std::erase_if(object.get_ref<json::object_t&>(),
-                [](const auto& member) { return member.second.is_null(); });
-  return object;
-} catch (const json::parse_error& error) {
-  // The parser's own message quotes the input, which may be a password.
-  throw InputError(fmt::format(
-      "expected a JSON object on each line, found invalid JSON or UTF-8 at byte {}", error.byte));
-} catch (const json::out_of_range&) {
-  throw InputError("a JSON number is out of range");
-}
+constexpr std::size_t lines_per_task = 4096;
 
 }  // namespace
 
-ImportedAccount parse_account_line(std::string_view line,
-                                   const crypto::PasswordCost& password_cost) {
-  const json object = parse_object(line);
-  ImportedAccount account;
-  std::string password;
-  for (const auto& [key, value] : object.items()) {
-    if (key == "user") {
-      account.name = parse_user_name(key, value);
-    } else if (key == "password") {
-      password = get_bounded_string(key, value, 1, password_size_max);
-    } else if (key == "password_verifier") {
-      account.password_verifier = parse_verifier(get_string(key, value));
-    } else if (key == "display_name") {
-      account.display_name = get_bounded_string(key, value, 0, display_name_size_max);
-    } else if (key == "contacts") {
-      account.contacts = parse_user_list(key, value, contacts_max);
-    } else if (key == "blocked") {
-      account.blocked = parse_user_list(key, value, blocked_users_max);
-    } else {
-      throw InputError(fmt::format("unknown key {:?}", key));
-    }
+AccountFile::AccountFile(std::filesystem::path path, overlay::NetworkConfig network,
+                         bool drops_unknown_users, std::ostream& problems)
+    : path_(std::move(path)), network_(std::move(network)) {
+  index_lines();
+  const std::size_t bad_line_count = collect_users(problems);
+  const std::size_t unknown_user_count =
+      check_lines(std::bind_front(&AccountFile::describe_unknown_users, this), problems);
+  if (bad_line_count > 0) {
+    throw InputError(
+        fmt::format("{}: nothing was imported; bad lines: {}", path_.string(), bad_line_count));
   }
-  if (account.name.empty() || object.contains("password") == object.contains("password_verifier")) {
-    throw InputError("expected user, and either password or password_verifier");
+  if (unknown_user_count > 0 && !drops_unknown_users) {
+    throw InputError(
+        fmt::format("{}: nothing was imported; list entries without an account: {}. "
+                    "--drop-unknown-users imports the rest",
+                    path_.string(), unknown_user_count));
   }
-  if (!password.empty()) {
-    account.password_verifier =
-        derive_password_verifier(crypto::get_sodium_suite(), account.name, password, password_cost);
-  }
-  return account;
 }
 
-AccountFile::AccountFile(std::filesystem::path path, const crypto::PasswordCost& password_cost)
-    : path_(std::move(path)), password_cost_(password_cost) {
+void AccountFile::index_lines() {
   if (!std::filesystem::is_regular_file(path_)) {
     throw InputError(path_.string() + ": not a regular file");
   }
@@ -124,34 +47,133 @@ AccountFile::AccountFile(std::filesystem::path path, const crypto::PasswordCost&
     runtime::throw_system_error(path_.string());
   }
   std::string buffer(account_line_size_max + 1, '\0');
-  Line line{.number = 1};
-  for (; input.getline(buffer.data(), std::ssize(buffer)); ++line.number) {
-    line.size = input.gcount() - (input.eof() ? 0 : 1);
+  for (Line line{.number = 1}; !input.eof(); ++line.number) {
+    input.getline(buffer.data(), std::ssize(buffer));
+    if (input.bad()) {
+      throw InputError(fmt::format("{}:{}: the line is unreadable", path_.string(), line.number));
+    }
+    std::int64_t consumed_size = input.gcount();
+    line.size = consumed_size - (input.eof() ? 0 : 1);
+    if (input.fail() && !input.eof()) {
+      input.clear();
+      consumed_size += input.ignore(std::numeric_limits<std::streamsize>::max(), '\n').gcount();
+      line.size = account_line_size_max + 1;
+    }
     if (buffer.find_first_not_of(" \t\r") < line.size) {
       lines_.push_back(line);
     }
-    line.offset += input.gcount();
-  }
-  if (!input.eof()) {
-    throw InputError(fmt::format("{}:{}: the line is unreadable or longer than {} bytes",
-                                 path_.string(), line.number, account_line_size_max));
+    line.offset += consumed_size;
   }
   if (lines_.empty()) {
     throw InputError(path_.string() + ": the file has no account");
   }
 }
 
-ImportedAccount AccountFile::read_account(std::uint64_t index) const {
+AccountLine AccountFile::read_line(std::size_t index) const {
   const Line& line = lines_[index];
+  if (line.size > account_line_size_max) {
+    throw InputError(fmt::format("the line is longer than {} bytes", account_line_size_max));
+  }
   std::string text(line.size, '\0');
   if (pread(file_.get(), text.data(), text.size(), line.offset) != std::ssize(text)) {
     runtime::throw_system_error(path_.string());
   }
-  try {
-    return parse_account_line(text, password_cost_);
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("{}:{}: {}", path_.string(), line.number, error.what()));
+  return parse_account_line(text);
+}
+
+std::size_t AccountFile::check_lines(const LineCheck& check_line, std::ostream& problems) const {
+  const auto check_range = [&](std::size_t first_index) {
+    std::vector<std::string> messages;
+    const std::size_t end_index = std::min(first_index + lines_per_task, lines_.size());
+    for (std::size_t index = first_index; index < end_index; ++index) {
+      for (const std::string& problem : check_line(index)) {
+        messages.push_back(
+            fmt::format("{}:{}: {}\n", path_.string(), lines_[index].number, problem));
+      }
+    }
+    return messages;
+  };
+  const std::size_t thread_count = std::max(1U, std::thread::hardware_concurrency());
+  std::deque<std::future<std::vector<std::string>>> tasks;
+  std::size_t problem_count = 0;
+  for (std::size_t index = 0; index < lines_.size() || !tasks.empty(); tasks.pop_front()) {
+    for (; index < lines_.size() && tasks.size() < thread_count; index += lines_per_task) {
+      tasks.push_back(std::async(std::launch::async, check_range, index));
+    }
+    for (const std::string& message : tasks.front().get()) {
+      problems << message;
+      ++problem_count;
+    }
   }
+  return problem_count;
+}
+
+std::size_t AccountFile::collect_users(std::ostream& problems) {
+  // The user of a bad line stays 0.
+  std::vector<std::pair<UserId, std::size_t>> users(lines_.size());
+  std::size_t problem_count = check_lines(
+      [&](std::size_t index) -> std::vector<std::string> {
+        try {
+          users[index] = {crypto::derive_user_id(read_line(index).account.name), index};
+          return {};
+        } catch (const InputError& error) {
+          return {error.what()};
+        }
+      },
+      problems);
+  std::ranges::sort(users);
+  users_.reserve(users.size());
+  std::size_t first_index = 0;
+  for (const auto& [user, index] : users) {
+    if (users_.empty() || users_.back() != user) {
+      users_.push_back(user);
+      first_index = index;
+    } else if (user != UserId{}) {
+      problems << fmt::format("{}:{}: line {} has the same user id (\"{}\")\n", path_.string(),
+                              lines_[index].number, lines_[first_index].number,
+                              read_line(first_index).account.name);
+      ++problem_count;
+    }
+  }
+  return problem_count;
+}
+
+std::vector<std::string> AccountFile::describe_unknown_users(std::size_t index) const try {
+  const AccountLine line = read_line(index);
+  std::vector<std::string> problems;
+  for (const auto& [key, names] :
+       {std::pair("contacts", &line.contacts), std::pair("blocked", &line.blocked)}) {
+    for (const std::string& name : *names) {
+      if (!std::ranges::binary_search(users_, crypto::derive_user_id(name))) {
+        problems.push_back(fmt::format("{}: no valid line has the user \"{}\"", key, name));
+      }
+    }
+  }
+  return problems;
+} catch (const InputError&) {
+  return {};  // collect_users has reported it.
+}
+
+// A stored id without an account would make whoever registers that name a contact.
+std::vector<UserId> AccountFile::select_known_users(const std::vector<std::string>& names) const {
+  std::vector<UserId> users(names.size());
+  std::ranges::transform(names, users.begin(), crypto::derive_user_id);
+  std::erase_if(users, [&](UserId user) { return !std::ranges::binary_search(users_, user); });
+  return users;
+}
+
+ImportedAccount AccountFile::read_account(std::uint64_t index) const {
+  AccountLine line = read_line(index);
+  ImportedAccount account = std::move(line.account);
+  account.contacts = select_known_users(line.contacts);
+  account.blocked = select_known_users(line.blocked);
+  if (!line.password.empty()) {
+    account.password_salt = network_.password_salt;
+    account.password_verifier =
+        derive_password_verifier(crypto::get_sodium_suite(), account.name, line.password,
+                                 network_.password_cost, account.password_salt);
+  }
+  return account;
 }
 
 }  // namespace cedarline::directory

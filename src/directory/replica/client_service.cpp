@@ -25,11 +25,12 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
         service_(service),
         store_(store),
         initial_config_(service.config.load()),
+        keys_(service.keys.load()),
         core_(runtime::read_boot_clock(),
               {.policy = initial_config_.policy,
                .replica_index = initial_config_.index,
                .replica_count = static_cast<std::uint32_t>(initial_config_.peer_addresses.size()),
-               .keys = service.keys,
+               .keys = *keys_,
                .batch_interval = std::chrono::milliseconds(initial_config_.batch_interval_ms),
                .front_end_count = initial_config_.thread_count,
                .contact_table_size_max = std::size_t{initial_config_.contact_table_mib} << 20},
@@ -101,6 +102,9 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     update_lag(now);
     const ReplicaConfig latest_config = service_.config.load();
     core_.admission.set_tier_capacity(latest_config.sign_in_capacity);
+    if (const auto keys = service_.keys.load(); std::exchange(keys_, keys) != keys) {
+      core_.authority.set_keys(*keys);
+    }
     DirectoryStatistics statistics = core_.proposer.get_statistics();
     statistics.apply_duration_us = apply_duration_us_;
     for (FrontEndLoop& front_end : front_ends_) {
@@ -191,6 +195,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   ServiceState& service_;
   RocksStore& store_;
   const ReplicaConfig initial_config_;
+  std::shared_ptr<const DirectoryKeys> keys_;
   /// Follows the store's status, and is read for each datagram.
   std::atomic<bool> is_up_to_date_ = false;
   std::atomic<std::uint64_t> apply_duration_us_ = 0;

@@ -4,8 +4,10 @@
 
 #include "base/result.hpp"
 #include "config/network_file.hpp"
+#include "crypto/secure_random.hpp"
 #include "directory/replica/certificates.hpp"
 #include "directory/replica/key_file.hpp"
+#include "directory/replica/network_signing.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/store/store_builder.hpp"
 #include "runtime/files.hpp"
@@ -93,9 +95,13 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
   check_addresses(options.replica_addresses);
   ClusterFiles files = get_paths(root, options.replica_addresses.size());
   check_absent(files);
-  const KeyFile key_file = generate_key_file();
-  overlay::NetworkConfig network{.replicas = options.replica_addresses,
-                                 .password_cost = options.password_cost};
+  const KeyFile key_file{generate_key(), generate_key()};
+  fs::create_directories(root);
+  overlay::NetworkConfig network{
+      .replicas = options.replica_addresses,
+      .password_cost = options.password_cost,
+      .password_salt = options.password_salt.value_or(crypto::SecureRandom()()),
+      .signing_key = create_signing_key_file(root / signing_key_file_name)};
   set_public_keys(key_file, network);
 
   std::vector<ReplicaConfig> configs;

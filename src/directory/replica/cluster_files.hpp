@@ -1,6 +1,6 @@
 // Creates a new directory tier:
 //
-//   ROOT/network.toml
+//   ROOT/{network.toml, signing-key.toml}
 //   ROOT/replica-I/{replica.toml, network.toml, keys/, data/}
 //
 // Each replica-I is self-contained and can be moved to its host. It runs as
@@ -22,6 +22,8 @@ struct ClusterOptions {
   /// 1, 3 or 5 client addresses. Each takes replica_port_count consecutive ports.
   std::vector<Address> replica_addresses;
   crypto::PasswordCost password_cost;
+  /// By default, a random one.
+  std::optional<std::uint64_t> password_salt;
   Policy policy;
   std::uint32_t thread_count = 1;
   std::uint32_t sign_in_capacity = 0;

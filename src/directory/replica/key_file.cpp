@@ -5,7 +5,6 @@
 #include "config/network_file.hpp"
 #include "config/values.hpp"
 #include "crypto/secure_random.hpp"
-#include "directory/replica/replica_config.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
@@ -13,26 +12,40 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* key_file_name = "directory.toml";
 constexpr std::int64_t key_format_version = 1;
 
-crypto::Key generate_key() { return crypto::SecureRandom().draw_bytes<sizeof(crypto::Key)>(); }
+std::vector<KeyGeneration> derive_generations(const KeyFile& key_file) {
+  std::vector<KeyGeneration> generations;
+  for (const auto& seed :
+       {std::optional(key_file.seed), key_file.next_seed, key_file.previous_seed}) {
+    if (seed) {
+      generations.push_back(derive_key_generation(crypto::get_sodium_suite(), *seed));
+    }
+  }
+  return generations;
+}
 
 }  // namespace
 
-KeyFile generate_key_file() { return {generate_key(), generate_key()}; }
+crypto::Key generate_key() { return crypto::SecureRandom().draw_bytes<sizeof(crypto::Key)>(); }
 
-KeyFile load_key_file(const fs::path& key_directory) {
-  const fs::path path = key_directory / key_file_name;
-  const auto document = config::Document::load_file(path);
+config::Document load_secret_document(const fs::path& path) {
+  auto document = config::Document::load_file(path);
   if ((fs::status(path).permissions() & fs::perms::others_all) != fs::perms::none) {
     throw InputError(path.string() + ": other users have access; expected mode 0600");
   }
+  return document;
+}
+
+KeyFile load_key_file(const fs::path& key_directory) {
+  const config::Document document = load_secret_document(key_directory / key_file_name);
   const config::Table root = document.get_root();
   root.get_value("version").to_integer(key_format_version, key_format_version);
   KeyFile key_file{root.get_value("root_secret").to_key(), root.get_value("seed").to_key()};
-  if (const auto value = root.find_value("next_seed")) {
-    key_file.next_seed = value->to_key();
+  if (const auto next_seed = root.find_value("next_seed")) {
+    key_file.next_seed = next_seed->to_key();
+  } else if (const auto previous_seed = root.find_value("previous_seed")) {
+    key_file.previous_seed = previous_seed->to_key();
   }
   document.reject_unknown_keys();
   return key_file;
@@ -45,52 +58,34 @@ void write_key_file(const fs::path& key_directory, const KeyFile& key_file) {
       config::format_hex(key_file.seed));
   if (key_file.next_seed) {
     text += fmt::format("next_seed = \"{}\"\n", config::format_hex(*key_file.next_seed));
+  } else if (key_file.previous_seed) {
+    text += fmt::format("previous_seed = \"{}\"\n", config::format_hex(*key_file.previous_seed));
   }
   runtime::create_private_directory(key_directory);
   runtime::write_file_atomically(key_directory / key_file_name, text);
 }
 
-DirectoryKeys derive_keys(const KeyFile& key_file) {
-  const crypto::Suite& suite = crypto::get_sodium_suite();
-  DirectoryKeys keys{.root_secret = key_file.root_secret};
-  rotate_directory_keys(suite, key_file.seed, keys);
-  if (key_file.next_seed) {
-    const crypto::SigningKeyPair ticket_keys = keys.ticket_keys;
-    rotate_directory_keys(suite, *key_file.next_seed, keys);
-    keys.ticket_keys = ticket_keys;
+void set_public_keys(const KeyFile& key_file, overlay::NetworkConfig& network) {
+  const std::vector<KeyGeneration> generations = derive_generations(key_file);
+  network.directory_key = generations.front().exchange_keys.public_key;
+  network.ticket_keys.clear();
+  for (const KeyGeneration& generation : generations) {
+    network.ticket_keys.push_back(generation.ticket_keys.public_key);
+  }
+}
+
+DirectoryKeys load_directory_keys(const fs::path& key_directory, const fs::path& network_file) {
+  const KeyFile key_file = load_key_file(key_directory);
+  const overlay::NetworkConfig network = config::load_network_keys(network_file);
+  DirectoryKeys keys{key_file.root_secret, derive_generations(key_file), network.serial,
+                     network.signed_form};
+  if (network.serial != 0 && std::ranges::none_of(keys.generations, [&](const auto& generation) {
+        return generation.exchange_keys.public_key == network.directory_key;
+      })) {
+    throw InputError(fmt::format("{}: directory_key is not in {}; copy both files from one replica",
+                                 network_file.string(), (key_directory / key_file_name).string()));
   }
   return keys;
-}
-
-void set_public_keys(const KeyFile& key_file, overlay::NetworkConfig& network) {
-  const DirectoryKeys keys = derive_keys(key_file);
-  network.directory_key = keys.exchange_keys.front().public_key;
-  network.ticket_keys = {keys.ticket_keys.public_key};
-  if (key_file.next_seed) {
-    network.ticket_keys.push_back(
-        derive_keys({.seed = *key_file.next_seed}).ticket_keys.public_key);
-  }
-}
-
-void rotate_keys(const fs::path& config_file, RotationStep step) {
-  const ReplicaConfig config = load_replica_config(config_file);
-  overlay::NetworkConfig network = config::load_network_file(config.network_file);
-  KeyFile key_file = load_key_file(config.key_directory);
-  if (step == RotationStep::activate) {
-    if (!key_file.next_seed) {
-      throw InputError("no rotation has begun");
-    }
-    write_key_file(config.key_directory, {key_file.root_secret, *key_file.next_seed});
-    return;
-  }
-  if (step == RotationStep::begin) {
-    key_file.next_seed = key_file.next_seed.value_or(generate_key());
-    write_key_file(config.key_directory, key_file);
-  } else if (key_file.next_seed) {
-    throw InputError("the rotation has not been activated");
-  }
-  set_public_keys(key_file, network);
-  config::write_network_file(config.network_file, network);
 }
 
 }  // namespace cedarline::directory

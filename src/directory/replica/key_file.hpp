@@ -3,31 +3,37 @@
 
 #include <filesystem>
 
+#include "config/toml_reader.hpp"
 #include "directory/core/keys.hpp"
 #include "overlay/config.hpp"
 
 namespace cedarline::directory {
 
+inline constexpr const char* key_file_name = "directory.toml";
+
 struct KeyFile {
   crypto::Key root_secret{};
-  /// The exchange key and the ticket key derive from it.
+  /// Of the current KeyGeneration.
   crypto::Key seed{};
-  /// During a rotation: its exchange key is accepted already, but its ticket key does not sign yet.
+  /// At most one is set: from `begin` to `activate` of a rotation, and from there to `finish`.
   std::optional<crypto::Key> next_seed;
+  std::optional<crypto::Key> previous_seed;
 };
 
-KeyFile generate_key_file();
+crypto::Key generate_key();
+
+/// Throws InputError if other users can access the file.
+config::Document load_secret_document(const std::filesystem::path& path);
+
 KeyFile load_key_file(const std::filesystem::path& key_directory);
 void write_key_file(const std::filesystem::path& key_directory, const KeyFile& key_file);
-
-DirectoryKeys derive_keys(const KeyFile& key_file);
 
 /// Sets the keys that clients pin.
 void set_public_keys(const KeyFile& key_file, overlay::NetworkConfig& network);
 
-enum class RotationStep : std::uint8_t { begin, activate, finish };
-
-/// Rewrites the key file and the network file of one replica. See docs/replica.md.
-void rotate_keys(const std::filesystem::path& config_file, RotationStep step);
+/// Loads the key file, and the signed configuration of the network file. Throws InputError if that
+/// names a directory key which the key file lacks.
+DirectoryKeys load_directory_keys(const std::filesystem::path& key_directory,
+                                  const std::filesystem::path& network_file);
 
 }  // namespace cedarline::directory

@@ -53,6 +53,7 @@ void add_request_metrics(MetricList& list, const DirectoryStatistics& counts) {
   list.add_counter("permits", "Ring permits.", counts.permit_count);
   list.add_counter("permit_waits", "Sign-ins that waited for a permit.", counts.permit_wait_count);
   list.add_counter("location_hints", "Location hints.", counts.location_hint_count);
+  list.add_counter("renewals", "Devices that got keys of a new generation.", counts.renewal_count);
   list.add_counter("writes", "Account and contact changes.", counts.write_count);
   list.add_counter("cookies", "Address cookies demanded.", counts.cookie_count);
   list.add_counter("overload_refusals", "Refusals with a retry slot.",

@@ -46,7 +46,6 @@ class Replica {
  public:
   Replica(runtime::EventLoop& loop, const ReplicaConfig& config)
       : loop_(loop),
-        service_{load_keys(config)},
         lock_(config.runtime_directory),
         state_(make_supervisor_options(config)),
         control_server_(state_),
@@ -57,6 +56,7 @@ class Replica {
         store_io_(state_, service_),
         store_supervisor_(state_, store_io_),
         maintenance_timer_(loop, [this](TimePoint now) { run_maintenance(now); }) {
+    service_.keys.store(load_keys(config));
     service_.config.store(config);
     state_.data_directory.clean_up();
     log_event("replica_started", {{"replica", config.index}});
@@ -75,6 +75,11 @@ class Replica {
     if (config.peer_addresses.size() != state_.options.peer_addresses.size()) {
       throw InputError("the number of peer_addresses cannot change");
     }
+    const auto keys = load_keys(config);
+    if (keys->root_secret != service_.keys.load()->root_secret) {
+      throw InputError("the root_secret of the key file cannot change");
+    }
+    service_.keys.store(keys);
     for (std::uint32_t index = 0; index < config.peer_addresses.size(); ++index) {
       if (index != state_.options.replica_index) {
         state_.get_peer(index).set_address(config.peer_addresses[index]);
@@ -85,14 +90,15 @@ class Replica {
       current.policy = config.policy;
       current.sign_in_capacity = config.sign_in_capacity;
     });
-    log_event("config_reloaded");
+    log_event("config_reloaded", {{"network_serial", keys->network_serial}});
   } catch (const std::exception& error) {
     log_failure("config_rejected", error.what());
   }
 
  private:
-  static DirectoryKeys load_keys(const ReplicaConfig& config) {
-    return derive_keys(load_key_file(config.key_directory));
+  static std::shared_ptr<const DirectoryKeys> load_keys(const ReplicaConfig& config) {
+    return std::make_shared<DirectoryKeys>(
+        load_directory_keys(config.key_directory, config.network_file));
   }
 
   /// Runs `task` again whenever it ends. Only an InputError ends the replica.

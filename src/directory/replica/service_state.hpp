@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "directory/core/keys.hpp"
 #include "directory/core/statistics.hpp"
 #include "directory/protocol/status.hpp"
@@ -15,7 +17,8 @@ struct ServiceReport {
 
 /// What the client service shares with the rest of the replica.
 struct ServiceState {
-  const DirectoryKeys keys;
+  /// A reload replaces the pointer.
+  Guarded<std::shared_ptr<const DirectoryKeys>> keys;
   Guarded<ReplicaConfig> config;
   Guarded<ServiceReport> report;
 };

@@ -66,6 +66,12 @@ void set_busy(const Operation& operation, bool is_busy) {
   }
 }
 
+/// Every device has the key of a default DeviceRecord.
+std::uint64_t derive_resume_token(const crypto::Suite& suite, UserId user) {
+  static const crypto::PublicKey device_key = suite.derive_exchange_keys({}).public_key;
+  return directory::derive_resume_token(suite, user, device_key, 0);
+}
+
 }  // namespace
 
 UserOperations::UserOperations(const LoadOptions& options, RequestTable& requests,
@@ -161,7 +167,8 @@ void UserOperations::send_session_request(const Operation& operation, proto::Ses
 
 void UserOperations::send_resume(const Operation& operation) {
   LoadUser& user = *operation.user;
-  const directory::ResumeRequest request{.counter = ++user.resume_counter,
+  const directory::ResumeRequest request{.resume_token = derive_resume_token(suite_, user.id),
+                                         .counter = ++user.resume_counter,
                                          .keys = draw_session_keys()};
   send_sign_in(operation,
                {.key = {directory::DatagramType::resume_request,
@@ -196,9 +203,11 @@ void UserOperations::send_password(const Operation& operation, const directory::
   LoadUser& user = *operation.user;
   proto::PasswordRequest request;
   request.set_user_name(format_user_name(user.index));
-  const directory::PasswordProof proof = suite_.hash_password(
-      format_password(user.index), directory::derive_password_salt(suite_, request.user_name()),
-      cheap_password_cost);
+  const directory::PasswordInput input = directory::prepare_password(
+      suite_, request.user_name(), format_password(user.index), challenge.password_salt());
+  const directory::PasswordProof proof =
+      suite_.hash_password(input.password, input.salt, cheap_password_cost);
+  request.mutable_sign_in()->set_resume_token(derive_resume_token(suite_, user.id));
   const directory::SessionPublicKeys keys = draw_session_keys();
   request.mutable_sign_in()->set_proof(proof.data(), proof.size());
   request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));

@@ -26,8 +26,8 @@ constexpr double metered_hosts_max = 240;
 
 overlay::NetworkConfig create_network_config(const Scenario& scenario,
                                              const directory::DirectoryKeys& keys) {
-  overlay::NetworkConfig network{.directory_key = keys.exchange_keys.front().public_key,
-                                 .ticket_keys = {keys.ticket_keys.public_key},
+  overlay::NetworkConfig network{.directory_key = keys.generations[0].exchange_keys.public_key,
+                                 .ticket_keys = {keys.generations[0].ticket_keys.public_key},
                                  .password_cost = cheap_password_cost};
   for (std::uint32_t index = 0; index < scenario.directory.replicas; ++index) {
     network.replicas.push_back(get_replica_address(index));

@@ -117,7 +117,7 @@ class Run {
 
 void create_cluster(const fs::path& root, const Deployment& deployment,
                     std::uint32_t replica_count) {
-  directory::ClusterOptions options{.password_cost = cheap_password_cost};
+  directory::ClusterOptions options{.password_cost = cheap_password_cost, .password_salt = 0};
   for (std::uint32_t replica = 0; replica < replica_count; ++replica) {
     options.replica_addresses.push_back(deployment.get_replica_address(replica));
   }

@@ -31,16 +31,25 @@ class AccountCommands {
     CommandId id{};
     TimePoint deadline;
     std::string user_name;
+    /// The network's, when the command was given.
+    std::uint64_t salt = 0;
   };
 
   /// Fails the command, and does not call `callback`, if the hash is not ready by the deadline.
-  void derive_proof(const PendingCommand& command, const std::string& password,
+  void derive_proof(const PendingCommand& command, const std::string& password, std::uint64_t salt,
                     ProofCallback callback);
   void send_account_creation(TimePoint now, const PendingCommand& command,
                              const crypto::Key& proof);
+  /// Assumes that the account's verifier has `old_salt`.
+  void attempt_password_change(const PendingCommand& command, const std::string& old_password,
+                               std::uint64_t old_salt, const crypto::Key& new_proof);
+  /// After `wrong_password`: tries again if the account has not migrated to the network's salt.
+  void retry_with_account_salt(TimePoint now, const PendingCommand& command,
+                               const std::string& old_password, const crypto::Key& new_proof);
   Result<> send_password_change(TimePoint now, const PendingCommand& command,
-                                const crypto::Key& old_proof, const crypto::Key& new_proof);
-  void confirm_resume_token(std::uint64_t resume_token);
+                                const crypto::Key& old_proof, const crypto::Key& new_proof,
+                                DirectoryResponseCallback callback);
+  void confirm_token_nonce(std::uint64_t nonce);
   void send_reply(CommandId id, const Result<directory::proto::Response>& result) const;
 
   overlay::Context& context_;

@@ -14,9 +14,16 @@ struct DeviceRecord {
   std::string user_name;
   directory::Credential device;
   std::uint64_t resume_counter = 0;
-  std::uint64_t resume_token = 0;
-  /// The token of a password change whose outcome is not known; otherwise 0.
-  std::uint64_t next_resume_token = 0;
+  /// Of directory::derive_resume_token.
+  std::uint64_t token_nonce = 0;
+  /// The nonce of a password change whose outcome is not known; otherwise 0.
+  std::uint64_t next_token_nonce = 0;
+  /// Of the device key, which authenticates renewals.
+  crypto::Key key_seed{};
+  /// SignInGrant::key_id of `device`; 0 for a secret of release 0.1.
+  std::uint32_t key_id = 0;
+
+  std::uint64_t derive_resume_token(const crypto::Suite& suite, std::uint64_t nonce) const;
 };
 
 /// Keeps the DeviceRecord, the ReplicaChoice and the preferred protocol under StateKey::session.
@@ -29,6 +36,11 @@ class DeviceStore {
 
   /// Returns false, and changes nothing, if the record could not be made durable.
   [[nodiscard]] bool store_record(const DeviceRecord& record);
+  /// Does not wait for the disk.
+  void queue_record(const DeviceRecord& record) {
+    record_ = record;
+    queue_record();
+  }
 
   /// A credential that remains on disk after a storage failure is refused at the next resume.
   void erase_record();

@@ -90,6 +90,7 @@ void Session::sign_out(TimePoint now, std::optional<CommandId> id) {
 void Session::end_session(TimePoint now, Change change) {
   context_.links.set_ticket(nullptr);
   active_.reset();
+  plan_renewal(now);
   queue_.discard_requests(now);
   context_.broadcast.handle_change(now, change);
 }
@@ -120,11 +121,13 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
     sign_out(now, std::nullopt);
   }
   active_ = std::make_unique<ActiveSession>(
-      ActiveSession{.info = {.user_name = get_user_name(),
-                             .ticket = grant.ticket,
-                             .supernodes = {grant.supernodes.begin(), grant.supernodes.end()},
-                             .list_version = grant.list_version},
-                    .credential = grant.session});
+      ActiveSession{{grant.session, grant.key_id, device_store_.get_record().token_nonce},
+                    {.user_name = get_user_name(),
+                     .ticket = grant.ticket,
+                     .supernodes = {grant.supernodes.begin(), grant.supernodes.end()},
+                     .list_version = grant.list_version},
+                    grant.supernode_count});
+  plan_renewal(now);
   context_.links.set_ticket(&active_->info.ticket);
   context_.emit_event(
       now,
@@ -165,6 +168,54 @@ void Session::handle_change(TimePoint now, Change change) {
   if (change == Change::started && !get_user_name().empty()) {
     sign_in_.start_resume(now);
   }
+  if (change == Change::started || change == Change::network_changed) {
+    plan_renewal(now);
+  }
+}
+
+void Session::plan_renewal(TimePoint now) {
+  const overlay::NetworkConfig& network = context_.config.network;
+  const std::uint32_t key_id = directory::get_key_prefix(network.directory_key);
+  renewal_.reset();
+  if (get_user_name().empty() ||
+      (device_store_.get_record().key_id == key_id && (!active_ || active_->key_id == key_id))) {
+    return;
+  }
+  renewal_ = std::make_unique<KeyRenewal>(
+      context_, client_, device_store_,
+      active_ ? std::optional<SessionCredentials>(*active_) : std::nullopt,
+      std::bind_front(&Session::handle_renewal, this));
+  const bool can_wait =
+      active_ && crypto::verify_ticket(context_.suite, network.ticket_keys, active_->info.ticket);
+  renewal_->schedule_attempt(
+      can_wait ? now + KeyRenewal::draw_delay(context_.random, active_->supernode_count) : now);
+}
+
+// The directory has answered the resume, so a renewal that found it silent need not back off.
+void Session::handle_network_serial(TimePoint now, std::uint32_t /*serial*/,
+                                    std::optional<Address> /*supernode*/) {
+  if (renewal_ && !active_) {
+    renewal_->schedule_attempt(now);
+  }
+}
+
+void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) {
+  renewal_.reset();
+  if (sign_in_.is_resuming() && outcome.failure) {
+    sign_in_.fail_resume(now, *outcome.failure);
+  } else if (sign_in_.is_resuming()) {
+    sign_in_.repeat_resume(now);
+  } else if (outcome.session) {
+    static_cast<SessionCredentials&>(*active_) = *outcome.session;
+    active_->info.ticket = *outcome.ticket;
+    context_.broadcast.handle_change(now, Change::ticket_renewed);
+  } else if (outcome.failure && active_) {
+    handle_superseded(now);
+  } else if (outcome.failure) {
+    device_store_.erase_record();
+  } else {
+    restart_session(now);
+  }
 }
 
 void Session::handle_session_seen(TimePoint now, const link::SessionId& session) {
@@ -182,13 +233,16 @@ void Session::handle_datagram(TimePoint now, const Endpoint& /*source*/, ByteVie
 void Session::handle_timeout(TimePoint now) {
   client_.handle_timeout(now);
   sign_in_.handle_timeout(now);
+  if (renewal_) {
+    renewal_->handle_timeout(now);
+  }
   queue_.handle_timeout(now);
   timers_.handle_timeout(now);
 }
 
 TimePoint Session::poll_timeout() const {
   return std::min({client_.poll_timeout(), sign_in_.poll_timeout(), queue_.poll_timeout(),
-                   timers_.poll_timeout()});
+                   timers_.poll_timeout(), renewal_ ? renewal_->poll_timeout() : no_deadline});
 }
 
 }  // namespace cedarline::peer

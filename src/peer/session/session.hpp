@@ -5,6 +5,7 @@
 #include <string>
 
 #include "peer/session/account_commands.hpp"
+#include "peer/session/key_renewal.hpp"
 #include "peer/session/sign_in.hpp"
 
 namespace cedarline::peer {
@@ -31,6 +32,8 @@ class Session final : public overlay::Component,
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_session_seen(TimePoint now, const link::SessionId& session) override;
+  void handle_network_serial(TimePoint now, std::uint32_t serial,
+                             std::optional<Address> supernode) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
 
@@ -54,9 +57,10 @@ class Session final : public overlay::Component,
                    overlay::Callback<overlay::ListChangeResult> callback) override;
 
  private:
-  struct ActiveSession {
+  struct ActiveSession : SessionCredentials {
     overlay::SessionInfo info;
-    directory::Credential credential;
+    /// At the grant.
+    std::uint32_t supernode_count = 0;
     std::uint32_t write_sequence = 0;
     std::uint32_t hint_sequence = 0;
   };
@@ -68,6 +72,9 @@ class Session final : public overlay::Component,
   void end_session(TimePoint now, overlay::Change change);
   void choose_replica(TimePoint now);
   void handle_superseded(TimePoint now);
+  /// Replaces `renewal_`, after a change of the session or of the network configuration.
+  void plan_renewal(TimePoint now);
+  void handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome);
   void handle_grant(TimePoint now, const directory::SignInGrant& grant) override;
   void handle_final_refusal(TimePoint now, bool was_resume) override;
 
@@ -87,6 +94,8 @@ class Session final : public overlay::Component,
   std::unique_ptr<AccountCommands> account_commands_;
   /// Few inputs read it, so it is outside the cache lines that Peer::prefetch_state loads.
   std::unique_ptr<ActiveSession> active_;
+  /// Null while the secrets are of the current key generation.
+  std::unique_ptr<KeyRenewal> renewal_;
 };
 
 }  // namespace cedarline::peer

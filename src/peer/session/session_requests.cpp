@@ -142,6 +142,10 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t s
   }
   auto response = wire::parse_message<proto::Response>(answer.body);
   if (response && is_session_active) {
+    if (const auto serial = response->pool().network_serial();
+        serial > context_.config.network.serial) {
+      context_.broadcast.handle_network_serial(now, serial, std::nullopt);
+    }
     return std::move(*response);
   }
   if (is_write) {

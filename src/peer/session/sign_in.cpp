@@ -5,6 +5,7 @@
 #include "link/link_table.hpp"
 #include "peer/attachment/supernode_cache.hpp"
 #include "peer/session/errors.hpp"
+#include "peer/session/request_key.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::peer {
@@ -53,29 +54,24 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
   // this one, where it would otherwise supersede it.
   const bool is_repetition =
       progress_ && !progress_->is_resume() && progress_->user_name == command.user;
-  const directory::RequestKey key =
-      is_repetition ? progress_->key : client_.create_password_request_key();
+  const crypto::Key key_seed =
+      is_repetition ? progress_->key_seed : context_.random.draw_bytes<sizeof(crypto::Key)>();
   const directory::AdmissionToken token =
       is_repetition ? progress_->token : directory::AdmissionToken{};
   cancel_sign_in(now);
   progress_ =
       std::make_shared<Progress>(Progress{.user_name = command.user,
-                                          .key = key,
+                                          .key = derive_request_key(context_, key_seed),
+                                          .key_seed = key_seed,
                                           .command = id,
                                           .token = token,
                                           .command_time = now - context_.command_queue_delay});
-  context_.password_hasher.hash_password(
-      command.password, directory::derive_password_salt(context_.suite, command.user),
-      context_.config.network.password_cost,
-      [this, progress = std::weak_ptr(progress_)](TimePoint now, const crypto::Key& hash) {
-        if (progress.expired()) {
-          return;
-        }
-        progress_->proof = hash;
-        if (progress_->is_attempt_open && progress_->request == 0) {
-          send_password_step(now);
-        }
-      });
+  progress_->proofs = std::make_shared<PasswordProofs>(context_, command, [this](TimePoint now) {
+    if (progress_->is_attempt_open && progress_->request == 0) {
+      send_password_step(now);
+    }
+  });
+  progress_->proofs->request_proof(context_.config.network.password_salt);
   start_attempt(now);
   if (context_.config.policy.jittered_backoff) {
     client_.find_nearest_replica(now, [this, progress = std::weak_ptr(progress_)](
@@ -94,6 +90,27 @@ void SignIn::handle_nearest_replica(TimePoint now, std::uint8_t replica_index) {
       progress_->request != 0) {
     client_.restart_request(now, progress_->request, replica_index);
   }
+}
+
+DeviceRecord SignIn::create_device_record() const {
+  return {.user_name = progress_->user_name,
+          .key_seed = context_.suite.derive_key(progress_->key_seed, "device key", {})};
+}
+
+void SignIn::repeat_resume(TimePoint now) {
+  progress_->key.key = device_store_.get_record().device.secret;
+  const bool was_unanswered = std::exchange(progress_->unanswered_attempt_count, 0) > 0;
+  if (progress_->request != 0) {
+    client_.cancel_request(progress_->request);
+    send_resume(now);
+  } else if (was_unanswered) {
+    progress_->timer = now;
+  }
+}
+
+void SignIn::fail_resume(TimePoint now, const directory::Failure& failure) {
+  client_.cancel_request(std::exchange(progress_->request, 0));
+  fail_attempt(now, failure);
 }
 
 void SignIn::cancel_sign_in(TimePoint now) {
@@ -176,7 +193,7 @@ void SignIn::send_resume(TimePoint now) {
   }
   wire::Writer plaintext;
   plaintext.write(directory::ResumeRequest{
-      record.resume_token,
+      record.derive_resume_token(context_.suite, record.token_nonce),
       record.resume_counter,
       {context_.keys.exchange.public_key, context_.keys.signing.public_key},
       progress_->proposed_supernode.to_integer()});
@@ -197,10 +214,12 @@ void SignIn::send_password_step(TimePoint now) {
     };
     send_request(now, {.encode_plaintext = std::move(encode_plaintext),
                        .reply_size_max = directory::challenge_reply_size_max});
-  } else if (progress_->proof) {
+  } else if (progress_->proofs->try_add_proofs(progress_->challenge->password_salt(),
+                                               *request.mutable_sign_in())) {
     const directory::SessionPublicKeys keys{context_.keys.exchange.public_key,
                                             context_.keys.signing.public_key};
-    request.mutable_sign_in()->set_proof(progress_->proof->data(), progress_->proof->size());
+    request.mutable_sign_in()->set_resume_token(
+        create_device_record().derive_resume_token(context_.suite, 0));
     request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));
     *request.mutable_sign_in()->mutable_challenge() = *progress_->challenge;
     const auto nearest_index = std::exchange(progress_->nearest_replica_index, std::nullopt);
@@ -245,7 +264,7 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
     const bool expects_grant = progress_->is_resume() || progress_->challenge;
     error = expects_grant ? accept_grant(now, answer.body) : accept_challenge(now, answer.body);
   } else if (answer.failure->code == ErrorCode::superseded && progress_->is_resume() &&
-             device_store_.get_record().next_resume_token != 0) {
+             device_store_.get_record().next_token_nonce != 0) {
     error = resume_with_next_token(now);
   } else if (answer.failure->code == ErrorCode::superseded && progress_->challenge) {
     renew_challenge(now);
@@ -280,8 +299,13 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, ByteView body) {
   if (!grant) {
     return ErrorCode::unavailable;
   }
-  if (grant->device && !device_store_.store_record({progress_->user_name, *grant->device})) {
-    return ErrorCode::storage_failure;
+  if (grant->device) {
+    DeviceRecord record = create_device_record();
+    record.device = *grant->device;
+    record.key_id = grant->key_id;
+    if (!device_store_.store_record(record)) {
+      return ErrorCode::storage_failure;
+    }
   }
   const std::optional<CommandId> command = progress_->command;
   progress_.reset();
@@ -296,7 +320,7 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, ByteView body) {
 // superseded.
 std::optional<ErrorCode> SignIn::resume_with_next_token(TimePoint now) {
   DeviceRecord record = device_store_.get_record();
-  record.resume_token = std::exchange(record.next_resume_token, 0);
+  record.token_nonce = std::exchange(record.next_token_nonce, 0);
   if (!device_store_.store_record(record)) {
     return ErrorCode::storage_failure;
   }

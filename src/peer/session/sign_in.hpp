@@ -5,10 +5,10 @@
 #include <string>
 
 #include "directory/protocol/messages.pb.h"
-#include "directory/protocol/password.hpp"
 #include "peer/session/connectivity_probe.hpp"
 #include "peer/session/device_store.hpp"
 #include "peer/session/directory_client.hpp"
+#include "peer/session/password_proofs.hpp"
 
 namespace cedarline::peer {
 
@@ -35,6 +35,11 @@ class SignIn {
   void cancel_sign_in(TimePoint now);
 
   bool is_in_progress() const { return progress_ != nullptr; }
+  bool is_resuming() const { return progress_ && progress_->is_resume(); }
+
+  /// Both require is_resuming. The first is for a renewed device secret.
+  void repeat_resume(TimePoint now);
+  void fail_resume(TimePoint now, const directory::Failure& failure);
 
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const;
@@ -43,6 +48,8 @@ class SignIn {
   struct Progress {
     std::string user_name;
     directory::RequestKey key;
+    /// Of the ephemeral key of a password sign-in.
+    crypto::Key key_seed{};
     /// Answered when the first attempt ends.
     std::optional<CommandId> command;
     directory::AdmissionToken token;
@@ -62,7 +69,7 @@ class SignIn {
     std::optional<std::uint8_t> nearest_replica_index;
     Address proposed_supernode;
     bool is_counter_stored = false;
-    std::optional<directory::PasswordProof> proof;
+    std::shared_ptr<PasswordProofs> proofs;
     std::optional<directory::proto::Challenge> challenge;
 
     bool is_resume() const { return key.type == directory::DatagramType::resume_request; }
@@ -76,6 +83,8 @@ class SignIn {
   void start_connectivity_probe(TimePoint now);
   void handle_reconnection(TimePoint now);
   void handle_nearest_replica(TimePoint now, std::uint8_t replica_index);
+  /// Returns the record that the grant of a password sign-in completes.
+  DeviceRecord create_device_record() const;
   void send_resume(TimePoint now);
   /// Sends the next request of a password sign-in, unless it waits for the proof.
   void send_password_step(TimePoint now);
@@ -97,7 +106,7 @@ class SignIn {
   DirectoryClient& client_;
   DeviceStore& device_store_;
   Owner& owner_;
-  /// Shared only so that the password hasher's callback can detect a cancellation.
+  /// Shared only so that a callback can detect a cancellation.
   std::shared_ptr<Progress> progress_;
 };
 

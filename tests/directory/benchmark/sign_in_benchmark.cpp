@@ -42,14 +42,16 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
   void add_resume(std::size_t index) {
     const CredentialId device = get_device(index);
     wire::Writer plaintext;
-    add_request({DatagramType::resume_request, device, authority_.derive_device_secret(device)},
+    add_request({DatagramType::resume_request, device,
+                 authority_.derive_device_secret(keys_.generations[0], device)},
                 plaintext.write(ResumeRequest{.counter = ++resume_counter_}).get_view());
   }
 
   void add_password_sign_in(std::size_t index) {
     const std::uint32_t generation = generations_[index]++;
-    const ChallengeTag tag = authority_.derive_challenge_tag(
-        get_device(index), generation, derive_password_verifier(suite_, PasswordProof{}), false);
+    const ChallengeTag tag =
+        authority_.derive_challenge_tag(keys_.generations[0], get_device(index), generation,
+                                        derive_password_verifier(suite_, PasswordProof{}), false);
     proto::PasswordRequest request;
     request.set_user_name(get_user_name(index));
     request.mutable_sign_in()->mutable_proof()->resize(sizeof(PasswordProof));
@@ -103,10 +105,10 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
   SeededRandom random_{1};
   DirectoryKeys keys_ = derive_directory_keys(suite_, {});
   Authority authority_{suite_, keys_};
-  ExchangeId exchange_{suite_.derive_exchange_keys({1}).public_key,
-                       get_key_prefix(keys_.exchange_keys[0].public_key)};
-  RequestKey password_key_{DatagramType::password_request, exchange_,
-                           authority_.derive_request_key({.key_id = exchange_}).value()};
+  ExchangeId exchange_{suite_.derive_exchange_keys({1}).public_key, keys_.generations[0].id};
+  RequestKey password_key_{
+      DatagramType::password_request, exchange_,
+      authority_.derive_request_key(keys_.generations[0], {.key_id = exchange_}).value()};
   std::vector<std::uint32_t> generations_ = std::vector<std::uint32_t>(user_count);
   std::size_t user_index_ = 0;
   std::uint64_t resume_counter_ = 0;

@@ -48,8 +48,10 @@ TEST_F(DatagramTest, NoAnswerIsLargerThanItsRequestEvenWithoutPadding) {
 }
 
 TEST_F(DatagramTest, EveryCorruptedRequestIsDroppedAndCounted) {
-  network.filter = [](const Packet&) {
-    ADD_FAILURE() << "a corrupted request was answered";
+  bool is_version_corrupted = false;
+  network.filter = [&](const Packet& packet) {
+    EXPECT_TRUE(is_version_corrupted && directory::is_version_notice(packet.datagram))
+        << "a corrupted request was answered";
     return false;
   };
   std::size_t corrupted_count = 0;
@@ -62,6 +64,7 @@ TEST_F(DatagramTest, EveryCorruptedRequestIsDroppedAndCounted) {
     for (std::size_t index = 0; index < size; ++index, ++corrupted_count) {
       Bytes datagram = request.datagram;
       datagram[index] ^= 0x40;
+      is_version_corrupted = index == 0;
       replica.handle_datagram(network.now, {request.source}, datagram);
     }
   }

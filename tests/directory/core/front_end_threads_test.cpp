@@ -31,9 +31,11 @@ class FrontEndThreadsTest : public testing::Test, private ReplicatedLog {
 
     tl::expected<Epoch, ErrorCode> sign_in(const PasswordProof& proof) {
       const ExchangeId exchange{random_.draw_bytes<sizeof(crypto::PublicKey)>(),
-                                get_key_prefix(test_.keys_.exchange_keys[0].public_key)};
-      key_ = {DatagramType::password_request, exchange,
-              test_.core_.authority.derive_request_key({.key_id = exchange}).value()};
+                                test_.keys_.generations[0].id};
+      key_ = {
+          DatagramType::password_request, exchange,
+          test_.core_.authority.derive_request_key(test_.keys_.generations[0], {.key_id = exchange})
+              .value()};
       proto::PasswordRequest request;
       request.set_user_name(user_name);
       request.mutable_get_challenge();

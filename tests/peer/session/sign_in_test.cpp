@@ -193,19 +193,6 @@ TEST_F(SignInTest, TruncatedSessionRecordIsAnInputError) {
   EXPECT_THROW(device.restart_process(), InputError);
 }
 
-TEST_F(SignInTest, KeyRotationKeepsAccountsDevicesAndOldPinnedKey) {
-  SessionDevice& device = add_signed_in_device("ann");
-  directory::rotate_directory_keys(cluster.suite, crypto::Key{2}, cluster.keys);
-  cluster.restart_replicas();
-  device.restart_process();
-  ASSERT_TRUE(device.wait_until_signed_in(reply_deadline));
-  EXPECT_TRUE(crypto::verify_ticket(cluster.suite, {&cluster.keys.ticket_keys.public_key, 1},
-                                    device.get_session().get_session()->ticket));
-  EXPECT_FALSE(add_device().run_command(make_sign_in("bob")).error);
-  cluster.config.network.directory_key = cluster.keys.exchange_keys.front().public_key;
-  EXPECT_FALSE(add_device().run_command(make_sign_in("eve")).error);
-}
-
 TEST_F(SignInTest, SessionNewerThanRestoredBackupResumesAtHigherEpoch) {
   SessionDevice& device = add_signed_in_device("ann");
   const auto backup = cluster.replicas[0].store.values;

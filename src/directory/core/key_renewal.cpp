@@ -1,0 +1,97 @@
+#include "directory/core/key_renewal.hpp"
+
+namespace cedarline::directory {
+
+struct PendingRenewal {
+  CredentialId device;
+  /// The device may resume if one of them is the row's.
+  std::vector<std::uint64_t> owner_ids;
+  std::uint64_t session_token = 0;
+  std::optional<SessionPublicKeys> session_keys;
+};
+
+namespace {
+
+constexpr int token_nonces_max = 2;
+
+constexpr bool is_legacy_token(std::uint64_t token) { return token == 0 || token % 2 != 0; }
+
+SessionRow read_row(const ReplicatedState& state, UserId user) {
+  const auto lock = state.lock_for_reading();
+  const SessionRow* row = state.get_sessions().find_row(user);
+  return row != nullptr ? *row : SessionRow{};
+}
+
+bool is_current_session(const Authority& authority, const PendingRenewal& renewal,
+                        const SessionRow& row) {
+  return renewal.session_keys &&
+         row.session_id == authority.derive_session_id(
+                               authority.derive_owner_id(renewal.device.id, renewal.session_token),
+                               row.resume_counter, *renewal.session_keys);
+}
+
+}  // namespace
+
+bool propose_renewal(TimePoint now, const ServiceContext& context, const Requester& requester,
+                     UserId user, const crypto::PublicKey& device_key,
+                     const proto::Renewal& request) {
+  if (request.token_nonces_size() > token_nonces_max) {
+    return false;
+  }
+  const Authority& authority = context.authority;
+  const CredentialId device{user, request.device_id()};
+  PendingRenewal renewal{
+      .device = device,
+      .session_token = request.session_token(),
+      .session_keys = wire::parse_fixed_field<SessionPublicKeys>(request.public_keys())};
+  const bool has_legacy_secret = crypto::are_secrets_equal(
+      as_byte_view(request.legacy_secret()), authority.derive_legacy_device_secret(device));
+  proto::Command command;
+  command.set_user(to_underlying(user));
+  for (const std::uint64_t nonce : request.token_nonces()) {
+    renewal.owner_ids.push_back(authority.derive_owner_id(
+        device.id, derive_resume_token(context.suite, user, device_key, nonce)));
+    // Any key file gives the legacy secret, so it must not replace a device key that is bound.
+    if (has_legacy_secret && is_legacy_token(nonce)) {
+      command.mutable_bind_device_key()->mutable_new_owner_ids()->insert(
+          {authority.derive_owner_id(device.id, nonce), renewal.owner_ids.back()});
+    }
+  }
+  PendingAccountRequest pending{.requester = requester,
+                                .renewal = std::make_shared<PendingRenewal>(std::move(renewal))};
+  if (command.has_bind_device_key()) {
+    context.propose_command(now, command, std::move(pending));
+  } else {
+    context.propose_read(now, std::move(pending));
+  }
+  return true;
+}
+
+void answer_renewal(const ServiceContext& context, const Requester& requester,
+                    const PendingRenewal& renewal) {
+  const SessionRow row = read_row(context.state, renewal.device.user);
+  if (std::ranges::count(renewal.owner_ids, row.owner_id) == 0) {
+    context.sender.send_failure(requester, {ErrorCode::superseded});
+    return;
+  }
+  const KeyGeneration& generation = *requester.generation;
+  proto::Response response;
+  proto::RenewedKeys& keys = *response.mutable_renewed_keys();
+  *keys.mutable_device_secret() =
+      as_string_view(context.authority.derive_device_secret(generation, renewal.device));
+  if (is_current_session(context.authority, renewal, row)) {
+    *keys.mutable_session_secret() = as_string_view(
+        context.authority.derive_session_secret(generation, {row.user, row.session_id}));
+    const crypto::TicketClaims claims{row.user, Epoch{row.epoch},
+                                      renewal.session_keys->exchange_key,
+                                      renewal.session_keys->signing_key};
+    wire::Writer ticket;
+    crypto::write_ticket(ticket, crypto::issue_tickets(context.suite, generation.ticket_keys,
+                                                       context.secure_random, {&claims, 1})[0]);
+    *keys.mutable_ticket() = as_string_view(ticket.get_view());
+  }
+  ++context.statistics.renewal_count;
+  context.sender.send_response(requester, response);
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,166 @@
+#include "directory/replica/network_signing.hpp"
+
+#include <fmt/format.h>
+
+#include "config/network_file.hpp"
+#include "config/values.hpp"
+#include "directory/replica/key_file.hpp"
+#include "directory/replica/replica_config.hpp"
+#include "protocol/network/signed_network.hpp"
+#include "runtime/files.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::int64_t signing_key_format_version = 1;
+
+struct SigningKeyFile {
+  crypto::Key seed{};
+  /// Of the newest configuration that was signed. It exposes an outdated copy of the network file.
+  std::uint32_t serial = 0;
+  /// Kept until the network file names the key of `seed`.
+  std::optional<crypto::Key> previous_seed;
+};
+
+crypto::SigningKeyPair derive_signing_keys(const crypto::Key& seed) {
+  return crypto::get_sodium_suite().derive_signing_keys(seed);
+}
+
+SigningKeyFile load_signing_key_file(const fs::path& path) {
+  const config::Document document = load_secret_document(path);
+  const config::Table root = document.get_root();
+  root.get_value("version").to_integer(signing_key_format_version, signing_key_format_version);
+  SigningKeyFile file{root.get_value("seed").to_key()};
+  root.read_integer("serial", file.serial, 0, INT32_MAX);
+  if (const auto value = root.find_value("previous_seed")) {
+    file.previous_seed = value->to_key();
+  }
+  document.reject_unknown_keys();
+  return file;
+}
+
+void write_signing_key_file(const fs::path& path, const SigningKeyFile& file) {
+  std::string text = fmt::format(
+      "# Secret. It signs network configurations: keep it off the replicas' hosts.\n"
+      "version = {}\nseed = \"{}\"\nserial = {}\n",
+      signing_key_format_version, config::format_hex(file.seed), file.serial);
+  if (file.previous_seed) {
+    text += fmt::format("previous_seed = \"{}\"\n", config::format_hex(*file.previous_seed));
+  }
+  runtime::write_file_atomically(path, text);
+}
+
+/// Returns the keys that clients trust now. In a network of release 0.1 that is the ticket key.
+crypto::SigningKeyPair find_trusted_keys(const overlay::NetworkConfig& network,
+                                         const KeyFile& key_file, const SigningKeyFile& file,
+                                         const fs::path& path) {
+  for (const crypto::SigningKeyPair& keys :
+       {derive_signing_keys(file.seed), derive_signing_keys(file.previous_seed.value_or(file.seed)),
+        derive_key_generation(crypto::get_sodium_suite(), key_file.seed).ticket_keys}) {
+    if (keys.public_key == network.signing_key) {
+      return keys;
+    }
+  }
+  throw InputError(
+      fmt::format("{} {}; give the file that `init` created with --signing-key", path.string(),
+                  fs::exists(path) ? "is not this network's signing key" : "does not exist"));
+}
+
+// Each step may be repeated.
+void advance_rotation(RotationStep step, KeyFile& key_file) {
+  switch (step) {
+    case RotationStep::begin:
+      if (key_file.previous_seed) {
+        throw InputError("the previous rotation has not been finished");
+      }
+      key_file.next_seed = key_file.next_seed.value_or(generate_key());
+      break;
+    case RotationStep::activate:
+      if (const auto next_seed = std::exchange(key_file.next_seed, std::nullopt)) {
+        key_file.previous_seed = std::exchange(key_file.seed, *next_seed);
+      } else if (!key_file.previous_seed) {
+        throw InputError("no rotation has begun");
+      }
+      break;
+    case RotationStep::finish:
+      if (key_file.next_seed) {
+        throw InputError("the rotation has not been activated");
+      }
+      key_file.previous_seed.reset();
+  }
+}
+
+void add_replicas(const std::vector<std::string>& replicas, overlay::NetworkConfig& network) {
+  if (replicas.size() > overlay::replicas_max) {
+    throw InputError(fmt::format("--replica: expected at most {} replicas, found {}",
+                                 overlay::replicas_max, replicas.size()));
+  }
+  for (const std::string& replica : replicas) {
+    if (const Result<> added = config::add_replica(network, replica); !added) {
+      throw InputError("--replica: " + added.error().message);
+    }
+  }
+}
+
+fs::path get_signing_key_path(const SigningOptions& options) {
+  return options.signing_key_file.empty()
+             ? fs::absolute(options.config_file).lexically_normal().parent_path().parent_path() /
+                   signing_key_file_name
+             : options.signing_key_file;
+}
+
+}  // namespace
+
+crypto::PublicKey create_signing_key_file(const fs::path& path) {
+  const SigningKeyFile file{generate_key()};
+  write_signing_key_file(path, file);
+  return derive_signing_keys(file.seed).public_key;
+}
+
+SigningResult sign_network(const SigningOptions& options) {
+  const ReplicaConfig config = load_replica_config(options.config_file);
+  // The names of replicas that are being replaced may no longer resolve.
+  overlay::NetworkConfig network = options.replicas.empty()
+                                       ? config::load_network_file(config.network_file)
+                                       : config::load_network_keys(config.network_file);
+  add_replicas(options.replicas, network);
+  KeyFile key_file = load_key_file(config.key_directory);
+  const fs::path path = get_signing_key_path(options);
+  SigningKeyFile file =
+      fs::exists(path) ? load_signing_key_file(path) : SigningKeyFile{generate_key()};
+  const crypto::SigningKeyPair trusted_keys = find_trusted_keys(network, key_file, file, path);
+  if (network.serial < file.serial) {
+    throw InputError(
+        fmt::format("{} has serial {}, but serial {} has been signed; use the replica that has the "
+                    "newest files",
+                    config.network_file.string(), network.serial, file.serial));
+  }
+  if (options.rotation_step) {
+    advance_rotation(*options.rotation_step, key_file);
+    set_public_keys(key_file, network);
+  }
+  if (options.replaces_signing_key) {
+    file = {generate_key(), file.serial, trusted_keys.seed};
+  }
+  ++network.serial;
+  network::sign_config(crypto::get_sodium_suite(), trusted_keys, derive_signing_keys(file.seed),
+                       network);
+
+  // Each secret is durable before the network file names it.
+  SigningResult result{network.serial, {config.network_file}};
+  write_signing_key_file(path, file);
+  if (options.rotation_step) {
+    write_key_file(config.key_directory, key_file);
+    result.changed_files.push_back(config.key_directory / key_file_name);
+  }
+  config::write_network_file(config.network_file, network);
+  write_signing_key_file(path, {file.seed, network.serial});
+  if (network.signing_key != trusted_keys.public_key) {
+    result.new_signing_key_file = path;
+  }
+  return result;
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,45 @@
+#include "peer/session/password_proofs.hpp"
+
+namespace cedarline::peer {
+
+void derive_password_proof(const overlay::Context& context, const std::string& user_name,
+                           const std::string& password, std::uint64_t network_salt,
+                           overlay::PasswordHasher::Callback callback) {
+  directory::PasswordInput input =
+      directory::prepare_password(context.suite, user_name, password, network_salt);
+  context.password_hasher.hash_password(std::move(input.password), input.salt,
+                                        context.config.network.password_cost, std::move(callback));
+}
+
+std::optional<directory::PasswordProof> PasswordProofs::request_proof(std::uint64_t network_salt) {
+  const auto [entry, is_new] = proofs_.try_emplace(network_salt);
+  if (is_new) {
+    derive_password_proof(
+        context_, user_name_, password_, network_salt,
+        [weak_self = weak_from_this(), network_salt](TimePoint now, const crypto::Key& proof) {
+          if (const auto self = weak_self.lock()) {
+            self->proofs_[network_salt] = proof;
+            self->handle_proof_(now);
+          }
+        });
+  }
+  return entry->second;
+}
+
+bool PasswordProofs::try_add_proofs(std::uint64_t account_salt,
+                                    directory::proto::PasswordSignIn& request) {
+  const std::uint64_t network_salt = context_.config.network.password_salt;
+  const auto proof = request_proof(account_salt);
+  const auto new_proof = request_proof(network_salt);
+  if (!proof || !new_proof) {
+    return false;
+  }
+  request.set_proof(proof->data(), proof->size());
+  if (network_salt != account_salt) {
+    request.set_new_proof(new_proof->data(), new_proof->size());
+    request.set_new_salt(network_salt);
+  }
+  return true;
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "directory/protocol/messages.pb.h"
+#include "directory/protocol/password.hpp"
+#include "overlay/component.hpp"
+
+namespace cedarline::peer {
+
+void derive_password_proof(const overlay::Context& context, const std::string& user_name,
+                           const std::string& password, std::uint64_t network_salt,
+                           overlay::PasswordHasher::Callback callback);
+
+/// The proofs of one password sign-in. Destroying it discards the hashes in progress.
+class PasswordProofs : public std::enable_shared_from_this<PasswordProofs> {
+ public:
+  /// `handle_proof` is called after each hash.
+  PasswordProofs(const overlay::Context& context, const Command& command,
+                 std::function<void(TimePoint now)> handle_proof)
+      : context_(context),
+        user_name_(command.user),
+        password_(command.password),
+        handle_proof_(std::move(handle_proof)) {}
+
+  /// Returns the proof if it is ready. The first call for a salt starts the hash.
+  std::optional<directory::PasswordProof> request_proof(std::uint64_t network_salt);
+
+  /// Adds the proof with `account_salt`, and the one that migrates the account if the network's
+  /// salt is another. Returns false until they are ready.
+  bool try_add_proofs(std::uint64_t account_salt, directory::proto::PasswordSignIn& request);
+
+ private:
+  const overlay::Context& context_;
+  std::string user_name_;
+  std::string password_;
+  std::function<void(TimePoint now)> handle_proof_;
+  std::map<std::uint64_t, std::optional<directory::PasswordProof>> proofs_;
+};
+
+}  // namespace cedarline::peer

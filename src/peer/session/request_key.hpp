@@ -1,0 +1,22 @@
+#pragma once
+
+#include "directory/protocol/envelope.hpp"
+#include "overlay/component.hpp"
+
+namespace cedarline::peer {
+
+/// Returns the key of password requests from the X25519 key of `seed` to the present directory key.
+inline directory::RequestKey derive_request_key(const overlay::Context& context,
+                                                const crypto::Key& seed) {
+  const crypto::PublicKey& directory_key = context.config.network.directory_key;
+  const crypto::ExchangeKeyPair keys = context.suite.derive_exchange_keys(seed);
+  // With an invalid pinned key, nobody can decrypt the request and it times out.
+  const crypto::Key secret =
+      context.suite.compute_shared_secret(keys, directory_key).value_or(keys.secret_key);
+  return {directory::DatagramType::password_request,
+          directory::ExchangeId{keys.public_key, directory::get_key_prefix(directory_key)},
+          directory::derive_password_request_key(context.suite, secret, keys.public_key,
+                                                 directory_key)};
+}
+
+}  // namespace cedarline::peer

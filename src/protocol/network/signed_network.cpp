@@ -1,0 +1,135 @@
+#include "protocol/network/signed_network.hpp"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "base/result.hpp"
+#include "protocol/network/network.pb.h"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::network {
+namespace {
+
+constexpr const char* description_label = "cedarline network description";
+constexpr const char* endorsement_label = "cedarline network signer";
+
+std::string sign_field(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                       const std::string& message) {
+  return std::string(as_string_view(suite.sign_message(keys, as_byte_view(message))));
+}
+
+bool verify_field(const crypto::Suite& suite, const crypto::PublicKey& key,
+                  const std::string& message, const std::string& signature_field) {
+  const auto signature = wire::parse_fixed_field<crypto::Signature>(signature_field);
+  return signature && suite.verify_signature(key, as_byte_view(message), *signature);
+}
+
+/// Includes the signers, so that nobody can remove an endorsement that an older client needs.
+std::string encode_signed_fields(SignedNetwork message) {
+  message.clear_signature();
+  return description_label + message.SerializeAsString();
+}
+
+Description build_description(const overlay::NetworkConfig& config) {
+  Description description;
+  description.set_serial(config.serial);
+  for (std::size_t index = 0; index < config.replicas.size(); ++index) {
+    Replica& replica = *description.add_replicas();
+    replica.set_address(config.replicas[index].to_integer());
+    replica.set_host(std::string(config.get_replica_host(index)));
+  }
+  description.set_directory_key(config.directory_key.data(), config.directory_key.size());
+  for (const crypto::PublicKey& key : config.ticket_keys) {
+    description.add_ticket_keys(key.data(), key.size());
+  }
+  description.set_password_salt(config.password_salt);
+  return description;
+}
+
+/// Follows the endorsements from `key` as far as they verify.
+crypto::PublicKey find_newest_signer(const crypto::Suite& suite, const SignedNetwork& message,
+                                     crypto::PublicKey key) {
+  for (int index = 1; index < message.signers_size(); ++index) {
+    const Signer& signer = message.signers(index);
+    if (message.signers(index - 1).key() == as_string_view(key) &&
+        verify_field(suite, key, endorsement_label + signer.key(), signer.endorsement())) {
+      key = wire::parse_fixed_field<crypto::PublicKey>(signer.key()).value_or(key);
+    }
+  }
+  return key;
+}
+
+Address select_address(const overlay::NetworkConfig& trusted, const Replica& replica) {
+  Address address = wire::to_address(replica.address());
+  for (std::size_t index = 0; index < trusted.replicas.size(); ++index) {
+    if (!replica.host().empty() && trusted.get_replica_host(index) == replica.host()) {
+      address.ip = trusted.replicas[index].ip;
+    }
+  }
+  return address;
+}
+
+crypto::PublicKey read_key(const std::string& field) {
+  return wire::Reader(as_byte_view(field)).read<crypto::PublicKey>();
+}
+
+}  // namespace
+
+void sign_config(const crypto::Suite& suite, const crypto::SigningKeyPair& previous_keys,
+                 const crypto::SigningKeyPair& keys, overlay::NetworkConfig& config) {
+  auto message = wire::parse_message<SignedNetwork>(config.signed_form).value_or(SignedNetwork());
+  if (message.signers().empty()) {
+    message.add_signers()->set_key(config.signing_key.data(), config.signing_key.size());
+  }
+  if (keys.public_key != config.signing_key) {
+    CEDARLINE_CHECK(previous_keys.public_key == config.signing_key);
+    Signer& signer = *message.add_signers();
+    signer.set_key(keys.public_key.data(), keys.public_key.size());
+    signer.set_endorsement(sign_field(suite, previous_keys, endorsement_label + signer.key()));
+  }
+  if (message.signers_size() > signers_max) {
+    message.mutable_signers()->DeleteSubrange(0, message.signers_size() - signers_max);
+    message.mutable_signers(0)->clear_endorsement();
+  }
+  message.set_description(build_description(config).SerializeAsString());
+  message.set_signature(sign_field(suite, keys, encode_signed_fields(message)));
+  if (message.ByteSizeLong() > signed_form_size_max) {
+    throw InputError(fmt::format(
+        "the signed configuration has {} bytes; the limit is {}: shorten the host names",
+        message.ByteSizeLong(), signed_form_size_max));
+  }
+  config.signing_key = keys.public_key;
+  config.signed_form = wire::serialize_message(message);
+}
+
+std::optional<overlay::NetworkConfig> verify_config(const crypto::Suite& suite,
+                                                    const overlay::NetworkConfig& trusted,
+                                                    ByteView signed_form) {
+  const auto message = wire::parse_message<SignedNetwork>(signed_form);
+  if (!message || signed_form.size() > signed_form_size_max) {
+    return std::nullopt;
+  }
+  const crypto::PublicKey key = find_newest_signer(suite, *message, trusted.signing_key);
+  const auto description = wire::parse_message<Description>(as_byte_view(message->description()));
+  if (!verify_field(suite, key, encode_signed_fields(*message), message->signature()) ||
+      !description || description->replicas().empty() ||
+      std::cmp_greater(description->replicas_size(), overlay::replicas_max)) {
+    return std::nullopt;
+  }
+  overlay::NetworkConfig config{.directory_key = read_key(description->directory_key()),
+                                .password_cost = trusted.password_cost,
+                                .password_salt = description->password_salt(),
+                                .signing_key = key,
+                                .serial = description->serial(),
+                                .signed_form = to_bytes(signed_form)};
+  for (const Replica& replica : description->replicas()) {
+    config.replicas.push_back(select_address(trusted, replica));
+    config.replica_hosts.push_back(replica.host());
+  }
+  std::ranges::transform(description->ticket_keys(), std::back_inserter(config.ticket_keys),
+                         read_key);
+  return config;
+}
+
+}  // namespace cedarline::network
