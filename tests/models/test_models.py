@@ -9,6 +9,9 @@ MODEL_DIRECTORY = Path(__file__).resolve().parents[2] / "models"
 # The model, a part of the assertion that must fail, and the variants.
 WEAKENED_RULES = [
     ("recovery", "((acknowledged", ["UNGUARDED", "MAJORITY_OFFERS", "UNFENCED", "EARLY_DISCARD"]),
+    ("reconfiguration", "((current", ["ANY_CONFIGURATION", "EARLY_PROMOTION", "UNCONFIRMED_REMOVAL",
+                                      "ALL_PARTICIPANTS_VOTE", "INHERITED_REMOVAL",
+                                      "SHRINKING_QUORUM"]),
     ("permits", "acknowledged_epoch", ["NO_PERMIT_WAIT", "LOCAL_PERMITS", "NO_RESTART_WAIT",
                                        "STALE_READ", "EXPIRY_FROM_REPLY"]),
     ("permits", "owner==", ["NO_OWNERSHIP_CHECK"]),

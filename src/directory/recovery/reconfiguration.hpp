@@ -1,4 +1,4 @@
-// The rules for changing the configuration. models/recovery.pml checks them.
+// The rules for changing the configuration. models/reconfiguration.pml checks them.
 #pragma once
 
 #include <array>
