@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 
 from batch.definition import BatchError, Group, load_batch_file
-from batch.plots import TIMELINE_PANELS, check_plot_keys, write_plots
+from batch.plots import TIMELINE_PANELS, check_plot_keys, write_plots, write_sweep_plots
 from batch.runner import Results, execute_runs, load_report, load_results
 from batch.tables import format_table
 
@@ -78,8 +78,9 @@ def run_batch(arguments: argparse.Namespace) -> int:
 
     tables = []
     all_results: Results = {}
-    for group in groups:
-        results = load_results(group.list_runs(arguments.out))
+    group_results = [(group, load_results(group.list_runs(arguments.out))) for group in groups]
+    write_sweep_plots(group_results, arguments.images or arguments.out)
+    for group, results in group_results:
         write_plots(group, results, arguments.images or arguments.out)
         tables.append(f"## {group.name}\n\n{format_table(results, group.columns)}")
         all_results |= results

@@ -19,6 +19,7 @@ class ScenarioArguments {
   harness::Scenario load_scenario() const;
   harness::WorkloadOptions get_workload_options(const harness::Scenario& scenario) const;
   const std::filesystem::path& get_output_directory() const { return output_directory_; }
+  const std::vector<std::string>& get_overrides() const { return overrides_; }
 
  private:
   std::filesystem::path scenario_file_;

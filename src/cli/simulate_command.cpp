@@ -129,10 +129,14 @@ int run_simulate_command(const SimulateArguments& arguments) {
   if (arguments.schedule_count == 0) {
     return simulate_scenario(scenario, arguments);
   }
-  const harness::FaultSearchOptions options{
+  harness::FaultSearchOptions options{
       arguments.schedule_count,
       arguments.thread_count.value_or(std::max(std::thread::hardware_concurrency(), 1U)),
-      arguments.scenario.get_output_directory(), arguments.draw, arguments.keeps_reports};
+      arguments.scenario.get_output_directory(),
+      arguments.draw,
+      arguments.keeps_reports,
+      std::bind_front(&ScenarioArguments::get_workload_options, &arguments.scenario)};
+  options.draw.overrides = arguments.scenario.get_overrides();
   return harness::search_fault_schedules(scenario, options, std::cout) == 0 ? 0 : 1;
 }
 
@@ -161,8 +165,9 @@ void add_simulate_command(CLI::App& app) {
                 "Also draw the population, NAT mix, link, supernodes, directory and traffic")
       ->needs(random_faults);
   command
-      .add_flag("--storms-only", arguments->draw.is_storm_only,
-                "Draw only restarts of at most 30% and minority faults, and judge every promise")
+      .add_flag(
+          "--storms-only", arguments->draw.is_storm_only,
+          "Draw only the events under which every promise is judged, and list the worst storms")
       ->needs(random_faults);
   command
       .add_flag("--keep-reports", arguments->keeps_reports,

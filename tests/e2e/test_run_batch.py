@@ -74,6 +74,17 @@ def test_curves_and_columns_take_resources(tmp_path: Path) -> None:
     assert (tmp_path / "sizes-curves.png").exists()
 
 
+def test_groups_share_a_sweep_plot(tmp_path: Path) -> None:
+    result = run_tool(tmp_path, "--batch", tmp_path / "batch.toml", batch="""
+        scenario = "small.toml"
+        sweep_plot = "links"
+        group = [{name = "uplink", sweep = {"supernode.uplink_kbps" = [4000, 5000]}},
+                 {name = "rtt", sweep = {"link.rtt" = ["50ms"]}}]
+        """)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert [path.name for path in tmp_path.glob("*.png")] == ["links-sweep.png"]
+
+
 def test_accented_name_in_an_ascii_locale(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("LC_ALL", "C")
     monkeypatch.setenv("PYTHONUTF8", "0")

@@ -25,6 +25,10 @@ event.4.fraction=0.8 event.6.multiplier=9.0 event.6.duration=20s
 event.8.fault=kill event.8.target=all event.8.duration=4s
 event.13.region=1 event.13.repeat=1 event.13.lose_state=false
 supernode.capacity=[30,60] supernode.uplink_kbps=[1000,5000] event.0.window=[3s,5s]
+link.duplicate=0.2 link.reorder=0.2 link.slow_fraction=0.5 link.slow_extra_delay=90ms
+supernode.slow_fraction=0.9 supernode.slow_uplink_kbps=900 supernode.queue_delay_max=5ms
+directory.rtt=80ms event.0.network_delay=3s event.0.busy_period=9s event.0.busy_delay=150ms
+event.15.fraction=0.9 event.15.supernode_fraction=1.0 event.15.duration=9s event.15.share=0.5
 """.split()
 
 

@@ -48,6 +48,8 @@ class Group:
     heat_maps: list[str] = dataclasses.field(default_factory=list)
     # Panels, each a list of columns to draw against the number of online clients.
     curves: list[list[str]] = dataclasses.field(default_factory=list)
+    # A figure that groups may share. Each draws its first column over its sweep of one key.
+    sweep_plot: str = ""
 
     def list_variants(self) -> dict[str, list[str]]:
         variants = dict(self.variants)

@@ -1,4 +1,4 @@
-"""Timelines of variants side by side, heat maps of sweeps, and curves over the population."""
+"""Timelines of variants side by side, plots of sweeps, and curves over the population."""
 
 import math
 from collections.abc import Callable
@@ -52,6 +52,8 @@ def check_plot_keys(group: Group) -> None:
                              + ", ".join(TIMELINE_PANELS))
     if group.heat_maps and (len(group.sweep) != 2 or group.variants):
         raise BatchError(f"{group.name}: heat_maps needs a sweep of two keys and no variants")
+    if group.sweep_plot and (len(group.sweep) != 1 or group.variants):
+        raise BatchError(f"{group.name}: sweep_plot needs a sweep of one key and no variants")
     if not all(isinstance(columns, list) for columns in group.curves):
         raise BatchError(f"{group.name}: curves must be a list of lists: {group.curves!r}")
 
@@ -121,11 +123,39 @@ def draw_curves(group: Group, results: Results) -> Figure:
     return figure
 
 
+def draw_sweeps(panels: list[tuple[Group, Results]]) -> Figure:
+    """Draw each seed's value, and a line through their means."""
+    figure = Figure(figsize=(5 * len(panels), 3.2), layout="constrained")
+    for axes, (group, results) in zip(figure.subplots(1, len(panels), squeeze=False)[0], panels):
+        column = group.columns[0]
+        is_share = get_unit(sum(results.values(), []), column) == "share"
+        means = []
+        for index, reports in enumerate(results.values()):
+            values = [value * (100 if is_share else 1) for value in list_values(reports, column)]
+            axes.plot([index] * len(values), values, "o", color="C0", clip_on=False)
+            means.append(sum(values) / (len(values) or math.nan))
+        axes.plot(means, color="C0")
+        axes.set_xticks(range(len(results)), list(results))
+        axes.set(xlabel=next(iter(group.sweep)), ylabel=column + (" (%)" if is_share else ""),
+                 ylim=(0, max(axes.get_ylim()[1], 1)))
+        axes.grid(alpha=0.3)
+    return figure
+
+
+def save_figure(figure: Figure, image_directory: Path, name: str) -> None:
+    image_directory.mkdir(parents=True, exist_ok=True)
+    figure.savefig(image_directory / f"{make_file_name(name)}.png", dpi=DOTS_PER_INCH)
+
+
+def write_sweep_plots(panels: list[tuple[Group, Results]], image_directory: Path) -> None:
+    for name in {group.sweep_plot for group, _ in panels} - {""}:
+        figure = draw_sweeps([panel for panel in panels if panel[0].sweep_plot == name])
+        save_figure(figure, image_directory, f"{name}-sweep")
+
+
 def write_plots(group: Group, results: Results, image_directory: Path) -> None:
     for suffix, panels, draw_figure in (("timeline", group.timelines, draw_timelines),
                                         ("heat-map", group.heat_maps, draw_heat_maps),
                                         ("curves", group.curves, draw_curves)):
         if panels:
-            image_directory.mkdir(parents=True, exist_ok=True)
-            path = image_directory / f"{make_file_name(group.name)}-{suffix}.png"
-            draw_figure(group, results).savefig(path, dpi=DOTS_PER_INCH)
+            save_figure(draw_figure(group, results), image_directory, f"{group.name}-{suffix}")

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <map>
 #include <mutex>
+#include <ranges>
 #include <sstream>
 #include <thread>
 
@@ -21,10 +22,13 @@ constexpr std::array<std::string_view, 4> safety_promises{"durability", "sign_in
                                                           "single_session", "no_stale_ring"};
 constexpr double log_fault_probability = 0.002;
 constexpr std::uint64_t progress_line_count = 20;
+constexpr std::size_t worst_storm_count = 5;
 
 /// Returns the schedule's line of schedules.jsonl. It has the key `failure` if the schedule failed.
-nlohmann::json simulate_schedule(const Scenario& base, std::uint64_t seed, DrawOptions draw,
+nlohmann::json simulate_schedule(const Scenario& base, std::uint64_t seed,
+                                 const FaultSearchOptions& search,
                                  const std::filesystem::path& output_directory) {
+  const DrawOptions& draw = search.draw;
   nlohmann::json result{{"seed", seed}};
   try {
     const Scenario scenario = draw_fault_scenario(base, seed, draw);
@@ -33,15 +37,19 @@ nlohmann::json simulate_schedule(const Scenario& base, std::uint64_t seed, DrawO
     Evaluation evaluation({.runner = "simulate", .scenario = scenario.resolved_toml},
                           {output_directory});
     SimulationOptions options =
-        get_default_simulation_options(scenario, get_default_options(scenario));
+        get_default_simulation_options(scenario, search.get_workload_options(scenario));
     options.thread_count = 1;
-    // Even seeds have a well-behaved log, so their scenario.toml alone reproduces them.
-    options.log_fault_probability = seed % 2 == 0 ? 0 : log_fault_probability;
+    // Storms and even seeds have a well-behaved log, so their scenario.toml alone reproduces them.
+    options.log_fault_probability = draw.is_storm_only || seed % 2 == 0 ? 0 : log_fault_probability;
     run_simulation(scenario, options, evaluation);
     std::ostringstream summary;
     result["exit_status"] = evaluation.write_reports(summary);
     const auto report = nlohmann::json::parse(std::ifstream(output_directory / "report.json"));
     result["metrics"] = report.at("metrics");
+    result["calls"] = report.at("samples").at("call_failure_rate");
+    for (const char* counter : {"calls_failed", "calls_failed_forced"}) {
+      result[counter] = report.at("counters").at(counter);
+    }
     if (draw.is_storm_only && !report.at("invalid_reasons").empty()) {
       result["failure"] = report.at("invalid_reasons").front();
     }
@@ -60,6 +68,50 @@ nlohmann::json simulate_schedule(const Scenario& base, std::uint64_t seed, DrawO
   return result;
 }
 
+std::string format_storm(const nlohmann::json& result) {
+  std::string text = fmt::format("seed {}:", result.at("seed").dump());
+  if (result.contains("metrics")) {
+    text += fmt::format(" {} of {} calls failed ({} forced)", result.at("calls_failed").dump(),
+                        result.at("calls").dump(), result.at("calls_failed_forced").dump());
+    for (const char* name : {"dropped_calls", "audio_impaired_rate", "time_to_callable_p99",
+                             "presence_lag_max", "overload_exits"}) {
+      const nlohmann::json& value = result.at("metrics").at(name);
+      text += value.is_null() ? fmt::format(", {} null", name)
+                              : fmt::format(", {} {:.3g}", name, value.get<double>());
+    }
+  }
+  return result.contains("failure") ? text + "; " + result.value("failure", "") : text;
+}
+
+/// A broken promise ranks first, then the share of calls that failed without being forced to.
+void print_worst_storms(std::vector<nlohmann::json> results,
+                        const std::filesystem::path& output_directory, std::ostream& output) {
+  std::ranges::sort(results, std::greater(), [](const nlohmann::json& result) {
+    const double failure_count =
+        result.value("calls_failed", 0.0) - result.value("calls_failed_forced", 0.0);
+    return std::tuple(result.contains("failure"),
+                      failure_count / std::max(result.value("calls", 0.0), 1.0),
+                      result.at("seed").get<std::uint64_t>());
+  });
+  output << "Worst storms\n";
+  for (const nlohmann::json& result : results | std::views::take(worst_storm_count)) {
+    output << fmt::format("  {}\n    {}/seed-{}/scenario.toml\n", format_storm(result),
+                          output_directory.string(), result.at("seed").dump());
+  }
+}
+
+void remove_outputs(const FaultSearchOptions& options, const std::filesystem::path& run_directory) {
+  std::filesystem::remove(run_directory / "history.jsonl.zst");
+  if (options.keeps_reports) {
+    return;
+  }
+  std::filesystem::remove(run_directory / "report.json");
+  std::filesystem::remove(run_directory / "report.html");
+  if (!options.draw.is_storm_only) {
+    std::filesystem::remove_all(run_directory);
+  }
+}
+
 }  // namespace
 
 std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOptions& options,
@@ -71,13 +123,17 @@ std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOpti
   std::uint64_t finished_count = 0;
   std::uint64_t failed_count = 0;
   std::map<std::string, std::uint64_t> checked_counts;
+  std::vector<nlohmann::json> storms;
   const auto run_worker = [&] {
     for (std::uint64_t index = next_index++; index < options.schedule_count; index = next_index++) {
       const std::uint64_t seed = base.seed + index;
       const auto run_directory = options.output_directory / fmt::format("seed-{}", seed);
-      nlohmann::json result = simulate_schedule(base, seed, options.draw, run_directory);
+      nlohmann::json result = simulate_schedule(base, seed, options, run_directory);
       const std::scoped_lock lock(result_mutex);
       results << result << '\n';
+      if (options.draw.is_storm_only) {
+        output << format_storm(storms.emplace_back(result)) << '\n';
+      }
       for (const auto& [promise, count] : result["checked"].items()) {
         checked_counts[promise] += count.get<std::uint64_t>();
       }
@@ -87,10 +143,10 @@ std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOpti
             "FAILED seed {0}: {1}. See {2}; repeat with --seed {0} --random-faults 1\n", seed,
             result["failure"].get<std::string>(), run_directory.string());
       } else if (options.schedule_count > 1) {
-        std::filesystem::remove_all(options.keeps_reports ? run_directory / "history.jsonl.zst"
-                                                          : run_directory);
+        remove_outputs(options, run_directory);
       }
-      if (++finished_count % (options.schedule_count / progress_line_count + 1) == 0) {
+      if (++finished_count % (options.schedule_count / progress_line_count + 1) == 0 &&
+          !options.draw.is_storm_only) {
         output << fmt::format("{} of {} schedules\n", finished_count, options.schedule_count);
       }
       output.flush();
@@ -101,6 +157,9 @@ std::uint64_t search_fault_schedules(const Scenario& base, const FaultSearchOpti
     while (workers.size() < options.thread_count) {
       workers.emplace_back(run_worker);
     }
+  }
+  if (options.draw.is_storm_only) {
+    print_worst_storms(std::move(storms), options.output_directory, output);
   }
   for (const auto& [promise, count] : checked_counts) {
     output << fmt::format("{}: {} checks\n", promise, count);

@@ -24,7 +24,7 @@ class ScheduleGenerator {
     using Self = ScheduleGenerator;
     for (const auto add_event :
          {&Self::add_restart, &Self::add_suspend, &Self::add_partition, &Self::add_degrade,
-          &Self::add_rebind, &Self::add_clock_jump, &Self::add_call_surge,
+          &Self::add_rebind, &Self::add_clock_jump, &Self::add_call_surge, &Self::add_cross_traffic,
           &Self::add_directory_fault, &Self::add_directory_fault}) {
       do {
         (this->*add_event)();
@@ -37,6 +37,12 @@ class ScheduleGenerator {
     add_storm();
     while (random_.draw_bernoulli(0.5)) {
       add_minority_fault();
+    }
+    if (random_.draw_bernoulli(0.5)) {
+      add_cross_traffic();
+    }
+    if (random_.draw_bernoulli(0.3)) {
+      add_call_surge();
     }
     return std::move(events_);
   }
@@ -77,6 +83,26 @@ class ScheduleGenerator {
     }
   }
 
+  /// Twice the longest `busy_delay` is within the margin of the reply deadline.
+  void draw_slow_boot(toml::table& event) {
+    if (random_.draw_bernoulli(0.5)) {
+      event.insert("network_delay", toml::array{"0s", draw_length_text(1s, 20s)});
+    }
+    if (random_.draw_bernoulli(0.5)) {
+      event.insert("busy_period", toml::array{"1s", draw_length_text(5s, 30s)});
+      event.insert("busy_delay", draw_length_text(20ms, 240ms));
+    }
+  }
+
+  void add_cross_traffic() {
+    toml::table& event = add_peer_event("cross_traffic", 0.3);
+    if (random_.draw_bernoulli(0.5)) {
+      event.insert("supernode_fraction", draw_log_uniform(0.1, 0.5));
+    }
+    event.insert("duration", toml::array{"2s", draw_length_text(10s, 90s)});
+    event.insert("share", toml::array{draw_log_uniform(0.2, 0.6), draw_log_uniform(0.6, 0.95)});
+  }
+
   void add_restart() {
     toml::table& event = add_peer_event("restart", 1);
     draw_supernode_fraction(event);
@@ -87,6 +113,7 @@ class ScheduleGenerator {
     event.insert("repeat", random_.draw_bernoulli(0.2) ? 3 : 1);
     event.insert("graceful", random_.draw_bernoulli(0.2));
     event.insert("lose_state_fraction", draw_log_uniform(0.01, 1));
+    draw_slow_boot(event);
   }
 
   void add_storm() {
@@ -101,6 +128,7 @@ class ScheduleGenerator {
     event.insert("repeat", random_.draw_bernoulli(0.25) ? 3 : 1);
     event.insert("graceful", random_.draw_bernoulli(0.25));
     event.insert("lose_state_fraction", std::min(draw_log_uniform(0.01, 3), 1.0));
+    draw_slow_boot(event);
   }
 
   void add_minority_fault() {
@@ -188,28 +216,36 @@ class ScheduleGenerator {
   std::vector<DurationRange> disk_faults_;
 };
 
-Scenario parse_table(const toml::table& table, std::uint64_t seed) {
+Scenario parse_table(const toml::table& table, std::uint64_t seed,
+                     const std::vector<std::string>& overrides) {
   std::ostringstream text;
   text << table;
-  return parse_scenario(text.str(), fmt::format("random fault schedule {}", seed));
+  return parse_scenario(text.str(), fmt::format("random fault schedule {}", seed), overrides);
 }
 
 }  // namespace
 
-Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed, DrawOptions options) {
+Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed, const DrawOptions& options) {
   toml::table table = toml::parse(base.resolved_toml);
   table.erase("expect");
   table.insert_or_assign("seed", static_cast<std::int64_t>(seed));
+  table.erase("event");
+  SeededRandom random(mix_bits(seed));
   if (options.draws_settings) {
-    SeededRandom random(mix_bits(seed));
-    table.erase("event");
     draw_settings(random, table);
   }
-  const Scenario settings = parse_table(table, seed);
+  toml::table& link = *table["link"].as_table();
+  link.insert("duplicate", draw_log_uniform(random, 0.002, 0.2));
+  link.insert("reorder", draw_log_uniform(random, 0.002, 0.2));
+  std::vector<std::string> overrides = options.overrides;
+  std::erase_if(overrides, [](const std::string& assignment) {
+    return assignment.starts_with("seed") || assignment.starts_with("event");
+  });
+  const Scenario settings = parse_table(table, seed, overrides);
   ScheduleGenerator generator(settings, seed);
   table.insert_or_assign(
       "event", options.is_storm_only ? generator.draw_storm_events() : generator.draw_events());
-  return parse_table(table, seed);
+  return parse_table(table, seed, overrides);
 }
 
 }  // namespace cedarline::harness

@@ -9,10 +9,14 @@ struct DrawOptions {
   bool draws_settings = false;
   /// Draws only the events under which all seven promises are judged.
   bool is_storm_only = false;
+  /// Arguments of `--set`, which replace drawn settings too.
+  std::vector<std::string> overrides;
 };
 
 /// Returns `base` with the given seed, no expectations, and in place of its events a schedule drawn
 /// from the seed that has every kind of fault. At most a minority of disks is faulty at a time.
-Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed, DrawOptions options = {});
+/// `link.duplicate` and `link.reorder` are drawn unless `base` sets them.
+Scenario draw_fault_scenario(const Scenario& base, std::uint64_t seed,
+                             const DrawOptions& options = {});
 
 }  // namespace cedarline::harness

@@ -12,6 +12,7 @@ namespace {
 constexpr double supply_factor = 5;
 constexpr double relayed_call_kbps = 135;
 constexpr double client_kbps = 3;
+constexpr double uplink_kbps_floor = 500;
 
 class SettingsGenerator {
  public:
@@ -24,8 +25,7 @@ class SettingsGenerator {
     scenario.insert_or_assign("link", draw_link());
     scenario.insert_or_assign("traffic", draw_traffic());
     scenario.insert_or_assign("supernode", draw_supernode());
-    scenario.insert_or_assign("directory",
-                              toml::table{{"replicas", random_.draw_bernoulli(0.5) ? 3 : 5}});
+    scenario.insert_or_assign("directory", draw_directory());
   }
 
  private:
@@ -39,6 +39,14 @@ class SettingsGenerator {
   std::string draw_time(Duration low, Duration high) {
     return format_milliseconds(from_seconds(draw_rate(to_seconds(low), to_seconds(high))));
   }
+  /// Returns a range that contains `middle`.
+  toml::array draw_time_range(Duration low, Duration middle, Duration high) {
+    return toml::array{draw_time(low, middle), draw_time(middle, high)};
+  }
+  /// Returns 0 half of the time.
+  double draw_optional_share(double high) {
+    return random_.draw_bernoulli(0.5) ? draw_uniform(0, high) : 0;
+  }
 
   toml::table draw_nat() {
     const double public_share = draw_uniform(0.08, 0.3);
@@ -49,7 +57,7 @@ class SettingsGenerator {
                        {"cone", 1 - public_share - symmetric - udp_blocked},
                        {"symmetric", symmetric},
                        {"udp_blocked", udp_blocked},
-                       {"mapping_timeout", draw_time(10s, 120s)}};
+                       {"mapping_timeout", draw_time_range(10s, 30s, 120s)}};
   }
 
   toml::table draw_population() {
@@ -68,10 +76,17 @@ class SettingsGenerator {
   }
 
   toml::table draw_link() {
-    return toml::table{{"rtt", toml::array{draw_time(10ms, 60ms), draw_time(100ms, 350ms)}},
-                       {"jitter", draw_time(2ms, 30ms)},
-                       {"loss", draw_rate(0.002, 0.04)},
-                       {"loss_burst_mean", random_.draw_bernoulli(0.4) ? draw_uniform(1, 4) : 1}};
+    const Duration rtt_max = from_seconds(draw_rate(0.1, 0.8));
+    const Duration rtt_min = from_seconds(draw_rate(0.02, 0.75 * to_seconds(rtt_max)));
+    return toml::table{
+        {"rtt", toml::array{format_milliseconds(rtt_min), format_milliseconds(rtt_max)}},
+        {"jitter", draw_time_range(1ms, 5ms, 30ms)},
+        {"loss", toml::array{draw_uniform(0, 0.005), draw_rate(0.005, 0.05)}},
+        {"loss_burst_mean", random_.draw_bernoulli(0.4) ? draw_uniform(1, 4) : 1},
+        {"duplicate", draw_rate(0.0005, 0.02)},
+        {"reorder", draw_rate(0.001, 0.03)},
+        {"slow_fraction", draw_optional_share(0.2)},
+        {"slow_extra_delay", draw_time_range(20ms, 60ms, 150ms)}};
   }
 
   toml::table draw_traffic() {
@@ -89,10 +104,27 @@ class SettingsGenerator {
 
   toml::table draw_supernode() {
     const double client_count = supply_factor / eligible_share_;
-    const double uplink_kbps_min =
-        client_count * (client_kbps + call_count_per_user_ * relayed_share_ * relayed_call_kbps);
-    return toml::table{{"capacity", draw_count(std::max(client_count, 100.0), 600)},
-                       {"uplink_kbps", draw_count(std::max(uplink_kbps_min, 1000.0), 20'000)}};
+    const double slow_fraction = draw_optional_share(0.6);
+    const double uplink_kbps_min = std::max(
+        uplink_kbps_floor,
+        client_count * (client_kbps + call_count_per_user_ * relayed_share_ * relayed_call_kbps) /
+            (1 - slow_fraction));
+    const std::int64_t uplink_kbps = draw_count(uplink_kbps_min, 8000);
+    const std::int64_t slow_uplink_kbps = draw_count(uplink_kbps_floor, 1000);
+    return toml::table{
+        {"capacity", draw_count(std::max(client_count, 100.0), 600)},
+        {"uplink_kbps", toml::array{uplink_kbps, uplink_kbps * draw_count(1, 5)}},
+        {"slow_fraction", slow_fraction},
+        {"slow_uplink_kbps", toml::array{slow_uplink_kbps, slow_uplink_kbps * draw_count(1, 2)}},
+        {"queue_delay_max", draw_time_range(30ms, 200ms, 2s)}};
+  }
+
+  toml::table draw_directory() {
+    toml::table directory{{"replicas", random_.draw_bernoulli(0.5) ? 3 : 5}};
+    if (random_.draw_bernoulli(0.6)) {
+      directory.insert("rtt", draw_time_range(5ms, 50ms, 200ms));
+    }
+    return directory;
   }
 
   Random& random_;

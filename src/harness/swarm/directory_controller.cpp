@@ -8,6 +8,7 @@
 #include "directory/replica/cluster_files.hpp"
 #include "directory/replica/health.hpp"
 #include "harness/history/writer.hpp"
+#include "harness/scenario/topology.hpp"
 #include "harness/workload/directory_faults.hpp"
 #include "runtime/clock.hpp"
 
@@ -60,10 +61,32 @@ DirectoryController::DirectoryController(const RunPlan& plan, const Scenario& sc
     config.health_listen_address = plan.deployment.get_health_address(index);
     config.thread_count = scenario.directory.threads;
     config.policy = policy_;
+    if (scenario.directory.rtt.max > Duration{}) {
+      start_proxy(config);
+    }
     directory::write_replica_config(config_file, config);
     replicas_.try_emplace(index, config_file,
                           plan.get_log_directory() / fmt::format("replica-{}.log", index));
   }
+}
+
+void DirectoryController::start_proxy(directory::ReplicaConfig& config) {
+  std::vector<DelayProxy::Route> routes;
+  for (std::uint32_t other = 0; other < scenario_.directory.replicas; ++other) {
+    if (other == config.index) {
+      continue;
+    }
+    DelayProxy::Route route{plan_.deployment.get_proxy_address(config.index, other),
+                            plan_.deployment.get_peer_address(other),
+                            draw_replica_rtt(scenario_, config.index, other)};
+    config.peer_addresses[other] = route.listen_address;
+    for (std::uint16_t offset = 0; offset < directory::peer_port_count; ++offset) {
+      routes.push_back(route);
+      ++route.listen_address.port;
+      ++route.target_address.port;
+    }
+  }
+  proxies_.try_emplace(config.index, routes);
 }
 
 bool DirectoryController::is_serving() {

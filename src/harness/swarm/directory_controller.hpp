@@ -4,6 +4,7 @@
 #include <map>
 #include <stop_token>
 
+#include "harness/swarm/delay_proxy.hpp"
 #include "harness/swarm/replica_process.hpp"
 #include "harness/swarm/run_plan.hpp"
 
@@ -28,6 +29,8 @@ class DirectoryController {
   void run_schedule(TimePoint measurement_start, const std::stop_token& stop_token);
 
  private:
+  /// Points `config.peer_addresses` at a new proxy.
+  void start_proxy(directory::ReplicaConfig& config);
   void schedule_steps();
   std::vector<std::uint32_t> select_targets(std::uint32_t event_index) const;
   void schedule_fault(std::uint32_t event_index);
@@ -37,6 +40,8 @@ class DirectoryController {
 
   const RunPlan& plan_;
   const Scenario& scenario_;
+  /// By local replica, if the scenario has a `directory.rtt`.
+  std::map<std::uint32_t, DelayProxy> proxies_;
   std::map<std::uint32_t, ReplicaProcess> replicas_;
   /// By time since the start of the measured period.
   std::multimap<Duration, std::function<void()>> steps_;

@@ -12,6 +12,7 @@ namespace {
 // combines the other bits with its region, so that no /16 spans two regions.
 constexpr std::uint32_t first_host_network = 0x7f10;
 constexpr std::uint32_t host_network_count = 0x7fff - first_host_network;
+constexpr std::uint32_t proxy_subnet = loopback_service_network + 0x80;
 constexpr std::uint32_t shard_subnet = loopback_service_network + 0x100;
 
 // On many machines, the ports from base_port are those of the replicas, one for the clock server,
@@ -44,6 +45,15 @@ Address Deployment::get_replica_address(std::uint32_t replica) const {
   }
   return add_to_port({machine_ips[get_replica_machine(replica)], base_port},
                      replica * replica_port_stride);
+}
+
+Address Deployment::get_peer_address(std::uint32_t replica) const {
+  return add_to_port(get_replica_address(replica), 1);
+}
+
+Address Deployment::get_proxy_address(std::uint32_t replica, std::uint32_t other) const {
+  return {static_cast<std::uint32_t>(proxy_subnet + replica * directory::replica_count_max + other),
+          get_unused_address(0).port};
 }
 
 Address Deployment::get_health_address(std::uint32_t replica) const {

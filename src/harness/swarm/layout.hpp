@@ -38,6 +38,9 @@ struct Deployment {
   std::uint32_t get_machine_count() const;
   std::uint32_t get_replica_machine(std::uint32_t replica) const;
   Address get_replica_address(std::uint32_t replica) const;
+  Address get_peer_address(std::uint32_t replica) const;
+  /// Where `replica` dials `other` under a `directory.rtt`: a loopback address of its own machine.
+  Address get_proxy_address(std::uint32_t replica, std::uint32_t other) const;
   Address get_health_address(std::uint32_t replica) const;
   /// An address of the run on the replica's machine on which nothing listens.
   Address get_unused_address(std::uint32_t replica) const;

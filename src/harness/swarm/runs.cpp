@@ -145,10 +145,12 @@ void check_share(const Scenario& scenario, const Deployment& deployment, const S
     return std::holds_alternative<DirectoryFaultEvent>(event.action);
   };
   if (deployment.has_external_directory &&
-      std::ranges::any_of(scenario.events, is_directory_fault)) {
-    throw InputError(fmt::format(
-        "the scenario has a directory_fault event, but {} was prepared for an external directory",
-        share.directory.string()));
+      (scenario.directory.rtt.max > Duration{} ||
+       std::ranges::any_of(scenario.events, is_directory_fault))) {
+    throw InputError(
+        fmt::format("the scenario has a directory.rtt or a directory_fault event, but {} was "
+                    "prepared for an external directory",
+                    share.directory.string()));
   }
 }
 

@@ -118,5 +118,25 @@ TEST_F(WorstWindow, IsTheWholeRunWithFewerCalls) {
   expect_metric("call_failure_rate_worst_window", 0.04, 100);
 }
 
+TEST_F(CallSetup, IdleCalleeRateLeavesOutOnlyTrueBusyReplies) {
+  add_connected_call(5s);
+  add_refused_call(10s, 2, {CallId{2}, 1}, ErrorCode::busy);
+  add_refused_call(20s, 2, {CallId{3}, 3}, ErrorCode::busy);
+  expect_metric("call_failure_rate", 1.0 / 3, 3);
+  expect_metric("call_failure_rate_idle_callee", 0.5, 2);
+}
+
+TEST_F(CallSetup, FailureThatTheDelayForcesIsMarkedAndStillCounts) {
+  add_record(-10s, 0, record::LinkDescribed{.ip = 1, .uplink_kbps = 400});
+  add_connected_call(5s, 1200ms);
+  add_record(-10s, 1, record::LinkDescribed{.ip = 2, .uplink_kbps = 400, .extra_delay_ms = 400});
+  EXPECT_EQ(check_history().counters.at("calls_failed_forced"), 0);
+  add_record(1s, 1, record::ImpairmentChanged{.is_degraded = true, .extra_delay_ms = 100});
+  EXPECT_EQ(check_history().counters.at("calls_failed_forced"), 1);
+  expect_metric("call_failure_rate", 1, 1);
+  EXPECT_THAT(check_history().causes.at("failed_calls").at(0).examples.at(0).description,
+              testing::HasSubstr("+500 ms each way"));
+}
+
 }  // namespace
 }  // namespace cedarline::harness

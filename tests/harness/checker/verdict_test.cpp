@@ -120,5 +120,25 @@ TEST_F(VerdictRules, SafetyIsJudgedUnlessAMajorityOfDisksIsFaultyAtOnce) {
   EXPECT_TRUE(get_promise("durability").is_judged);
 }
 
+TEST_F(VerdictRules, ScenarioWithoutExpectationsGetsTheDefaultBounds) {
+  overrides = {"event.0={at = '1s', kind = 'rebind', fraction = 0.1}"};
+  add_connected_call(5s);
+  expect_pass();
+  add_record(50s, 1, record::AudioGap{call, 11'000});
+  EXPECT_EQ(check_history().verdict, Verdict::fail);
+  records.pop_back();
+  add_refused_call(1s, 2, {CallId{2}, 3});
+  EXPECT_EQ(check_history().verdict, Verdict::fail);
+}
+
+TEST_F(VerdictRules, NamesTheEventThatPutsAPromiseOutOfScope) {
+  overrides = {
+      "event.0={at = '1s', kind = 'cross_traffic', fraction = 1, duration = '1s', share = 0.9}",
+      "event.1={at = '1s', kind = 'call_surge', multiplier = 3, duration = '1s'}"};
+  EXPECT_TRUE(get_promise("presence_lag").is_judged);
+  overrides.emplace_back("event.2={at = '7s', kind = 'rebind', fraction = 0.1}");
+  EXPECT_EQ(get_promise("presence_lag").not_judged_reason, "event.2 is rebind 10% at 7 s");
+}
+
 }  // namespace
 }  // namespace cedarline::harness

@@ -158,5 +158,78 @@ TEST_F(HostLinkTest, OneWayPartitionFromTheDirectoryLeavesOtherPaths) {
   EXPECT_EQ(packets.size(), 1U);
 }
 
+TEST_F(HostLinkTest, BufferDepthBoundsTheQueueDelay) {
+  HostLink link(environment, *this, 0, 1, NatClass::public_address,
+                {.uplink_kbps = 100, .queue_delay_max = 100ms});
+  for (int index = 0; index < 200; ++index) {
+    link.send_datagram(start_time, first_server, datagram);
+  }
+  EXPECT_EQ(packets.size(), 11U);
+  EXPECT_EQ(packets.back().delay, 160ms);
+}
+
+TEST_F(HostLinkTest, CrossTrafficLimitsThroughputButNotTheSpacingOfABurst) {
+  HostLink link = create_link(NatClass::public_address, 100);
+  link.set_impairment(start_time, {.cross_traffic_share = 0.75});
+  link.send_datagram(start_time, first_server, datagram);
+  for (int index = 0; index < 10'000; ++index) {
+    link.send_datagram(start_time + index * 10ms, first_server, datagram);
+  }
+  EXPECT_EQ(packets.at(1).delay - packets.at(0).delay, 10ms);
+  EXPECT_NEAR(static_cast<double>(packets.size()), 2500 + 100, 2);
+  EXPECT_GE(packets.back().delay, 1050ms);
+}
+
+TEST_F(HostLinkTest, BackgroundLoadSharesTheLossOfAFullBuffer) {
+  HostLink link = create_link(NatClass::public_address, 1000);
+  link.set_background_load(start_time, 2000);
+  for (int index = 0; index < 2000; ++index) {
+    link.send_datagram(start_time + index * 100ms, first_server, datagram);
+  }
+  EXPECT_NEAR(static_cast<double>(packets.size()), 1000, 80);
+}
+
+TEST_F(HostLinkTest, TcpRetransmitsWhatTheUplinkDropsAtTheRateOfTheLink) {
+  HostLink link = create_link(NatClass::cone, 100);
+  for (int index = 0; index < 500; ++index) {
+    link.send_datagram(start_time, tcp_server, datagram);
+  }
+  TimePoint now = start_time;
+  while (link.poll_timeout() != no_deadline) {
+    now = link.poll_timeout();
+    link.handle_timeout(now);
+  }
+  ASSERT_EQ(packets.size(), 500U);
+  EXPECT_NEAR(to_seconds(now + packets.back().delay - start_time), 500 * 0.01208 + 0.05, 0.001);
+}
+
+TEST_F(HostLinkTest, DuplicatesAndReordersTheStatedShares) {
+  environment.parameters.duplicate = 0.1;
+  environment.parameters.reorder = 0.2;
+  HostLink link = create_link(NatClass::public_address);
+  int duplicate_count = 0;
+  int reordered_count = 0;
+  int inbound_duplicate_count = 0;
+  for (int index = 0; index < 10'000; ++index) {
+    packets.clear();
+    link.send_datagram(start_time + index * 1ms, first_server, datagram);
+    duplicate_count += packets.size() == 2 ? 1 : 0;
+    reordered_count += packets.at(0).delay >= 60ms ? 1 : 0;
+    inbound_duplicate_count += link.draw_inbound_duplicate(replica) ? 1 : 0;
+    ASSERT_FALSE(link.draw_inbound_duplicate({replica.address, Protocol::tcp}));
+  }
+  EXPECT_NEAR(duplicate_count, 1000, 100);
+  EXPECT_NEAR(inbound_duplicate_count, 1000, 100);
+  EXPECT_NEAR(reordered_count, 2000, 150);
+}
+
+TEST_F(HostLinkTest, SlowAccessLinkDelaysBothDirections) {
+  HostLink link(environment, *this, 0, 1, NatClass::public_address,
+                {.uplink_kbps = 1000, .extra_delay = 70ms});
+  link.send_datagram(start_time, first_server, datagram);
+  EXPECT_EQ(packets.at(0).delay, 121ms);
+  EXPECT_EQ(link.admit_packet(start_time, listening_mapping, first_server), 70ms);
+}
+
 }  // namespace
 }  // namespace cedarline::harness

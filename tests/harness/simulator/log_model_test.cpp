@@ -55,5 +55,19 @@ TEST_F(LogModelTest, CommitsNothingWithoutAQuorum) {
   EXPECT_FALSE(has_first_entry(leader));
 }
 
+TEST_F(LogModelTest, FollowersProposalTakesTwoRoundTrips) {
+  log = LogModel(3, 1, 0, [](std::size_t first_index, std::size_t second_index) {
+    return first_index == second_index ? 0ms : 100ms;
+  });
+  log.propose_entry(now, follower, {1});
+  run_for(150ms);
+  EXPECT_FALSE(has_first_entry(leader));
+  run_for(50ms);
+  EXPECT_TRUE(has_first_entry(leader));
+  EXPECT_FALSE(has_first_entry(follower));
+  run_for(5ms);
+  EXPECT_TRUE(has_first_entry(follower));
+}
+
 }  // namespace
 }  // namespace cedarline::harness

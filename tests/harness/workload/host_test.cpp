@@ -172,5 +172,39 @@ TEST(HostTest, DriftingClockKeepsThePeersDeadlines) {
   EXPECT_NE(refusal_time - 20, to_seconds(command_timeout));
 }
 
+TEST(HostTest, NetworkDelayCutsOffTheStartedProcess) {
+  TestHost test(make_test_workload(format_restart("10s", "10s") + "network_delay = '7s'"));
+  test.run_until(10s);
+  const int packet_count = test.platform.packet_count;
+  test.run_until(26999ms);
+  EXPECT_THAT(test.platform.list_times<record::Started>(), ElementsAre(20));
+  EXPECT_EQ(test.platform.packet_count, packet_count);
+  test.run_until(2min);
+  EXPECT_GT(test.platform.packet_count, packet_count);
+  EXPECT_THAT(test.platform.list_times<record::ImpairmentChanged>(), ElementsAre(20, 27));
+}
+
+TEST(HostTest, BusyPeerHandlesItsTimersLate) {
+  TestHost test(make_test_workload(format_restart("10s", "10s") +
+                                   "busy_period = '30s'\nbusy_delay = '200ms'"));
+  test.run_until(26s);
+  const double lateness =
+      test.platform.list_times<record::CommandReplied>().at(0) - 20 - to_seconds(command_timeout);
+  EXPECT_GT(lateness, 0.001);
+  EXPECT_LE(lateness, 0.2);
+}
+
+TEST(HostTest, CrossTrafficTakesItsShareForItsDuration) {
+  const Workload workload =
+      make_test_workload(format_event("10s", "cross_traffic", "duration = '5s'\nshare = 0.8"));
+  EXPECT_EQ(get_impairment(workload, 0, workload.measurement_start + 10s).cross_traffic_share, 0.8);
+  EXPECT_EQ(get_impairment(workload, 0, workload.measurement_start + 15s), Impairment{});
+}
+
+TEST(HostTest, PeerIsNotToldItsUplink) {
+  const Workload workload = make_test_workload("", {"supernode.uplink_kbps=777"});
+  EXPECT_EQ(workload.eligible_config.supernode.uplink_kbps, SupernodeConfig{}.uplink_kbps);
+}
+
 }  // namespace
 }  // namespace cedarline::harness

@@ -12,6 +12,11 @@ Duration get_direct_rtt(const Scenario& scenario, const LinkSnapshot& first,
              : scenario.link.rtt_min;
 }
 
+bool can_connect_directly(NatClass first, NatClass second) {
+  return first == NatClass::public_address || second == NatClass::public_address ||
+         (first == NatClass::cone && second == NatClass::cone);
+}
+
 std::string describe_link(const LinkSnapshot& snapshot) {
   std::string text =
       fmt::format("{:.0f} of {} kbit/s free", snapshot.get_free_kbps(), snapshot.link.uplink_kbps);
@@ -37,8 +42,11 @@ double LinkSnapshot::get_free_kbps() const {
 // Round trips are drawn independently, so two hops may be shorter than one.
 Duration get_delay_floor(const Scenario& scenario, const LinkSnapshot& first,
                          const LinkSnapshot& second) {
-  return std::min(get_direct_rtt(scenario, first, second) / 2, scenario.link.rtt_min) +
-         first.get_extra_delay() + second.get_extra_delay();
+  Duration delay = scenario.link.rtt_min;
+  if (can_connect_directly(first.nat, second.nat)) {
+    delay = std::min(delay, get_direct_rtt(scenario, first, second) / 2);
+  }
+  return delay + first.get_extra_delay() + second.get_extra_delay();
 }
 
 std::string describe_path(const Scenario& scenario, const LinkSnapshot& source,

@@ -17,13 +17,14 @@ struct LinkSnapshot {
 
   record::LinkDescribed link;
   record::ImpairmentChanged impairment;
+  NatClass nat{};
 };
 
 inline LinkSnapshot get_link_snapshot(const Device& device) {
-  return {device.link, device.impairment};
+  return {device.link, device.impairment, device.start.nat};
 }
 
-/// Returns a lower bound on the one-way delay between two hosts, directly or through others.
+/// Returns a lower bound on the one-way delay between two hosts, on any path that their NATs allow.
 Duration get_delay_floor(const Scenario& scenario, const LinkSnapshot& first,
                          const LinkSnapshot& second);
 
