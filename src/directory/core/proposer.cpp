@@ -9,9 +9,14 @@ namespace {
 
 constexpr Duration recent_commit_age_max = 2500ms;
 
-/// A slow log gets larger entries, not more of them: with this many in flight, further batches are
-/// batch_open_duration_max apart, and only this many of the oldest are repeated.
+/// A slow log gets larger entries, not more of them: with this many in flight beyond those of one
+/// base latency, further batches are batch_open_duration_max apart. Only this many of the oldest
+/// are repeated.
 constexpr std::size_t in_flight_window_size = 4;
+/// A commit takes a round trip to the leader and one to its quorum. More than this is no distance.
+constexpr Duration base_latency_max = 600ms;
+/// The batch interval grows to keep the batches of one base latency below this number.
+constexpr int base_batch_count_max = 10;
 constexpr std::size_t waiting_count_max = 256;
 constexpr std::size_t batch_request_count_max = 4096;
 constexpr std::size_t batch_size_max = std::size_t{192} * 1024;
@@ -32,8 +37,7 @@ constexpr Duration tick_delay_increment = 20us;
 /// By then the client has retransmitted, or has passed its deadline.
 constexpr Duration batch_lifetime = 3s;
 
-/// An election takes up to about 450 ms and loses the entries in flight. Repeating them within this
-/// range resumes service in under 1 s.
+/// How long a batch may exceed the base latency before it is repeated.
 constexpr Duration repeat_timeout_min = 100ms;
 constexpr Duration repeat_timeout_max = 300ms;
 /// The replica that concatenates batches may be what lost one, so it is avoided this long.
@@ -56,9 +60,31 @@ void Proposer::update_batch_interval(TimePoint now, bool is_saturated) {
                busy_request_rate * config_.front_end_count * to_seconds(elapsed);
     load_window_start_ = now;
   }
-  batch_interval_ =
-      std::max<Duration>({config_.batch_interval, is_busy_ ? busy_batch_interval : 0ms,
-                          is_saturated ? saturated_batch_interval : 0ms});
+  // A multiple, so that the ticks of all replicas coincide.
+  Duration base_interval = config_.batch_interval;
+  if (base_interval > 0s) {
+    base_interval *= 1 + get_base_latency() / (base_batch_count_max * base_interval);
+  }
+  batch_interval_ = std::max<Duration>({base_interval, is_busy_ ? busy_batch_interval : 0ms,
+                                        is_saturated ? saturated_batch_interval : 0ms});
+}
+
+Duration Proposer::get_base_latency() const {
+  return std::min(commit_latency_min_.get_minimum(), base_latency_max);
+}
+
+std::size_t Proposer::get_window_size() const {
+  return in_flight_window_size + (batch_interval_ > 0s ? get_base_latency() / batch_interval_ : 0);
+}
+
+// An election loses every entry in flight. After a mere stall, they arrive within the interval.
+void Proposer::schedule_repeats_after_outage(TimePoint now) {
+  for (Batch& batch : in_flight_) {
+    if (now - batch.first_append_time > get_base_latency() + repeat_timeout_min) {
+      batch.repeat_time = full_repeat_time_ = now + batch_interval_;
+    }
+  }
+  publish_state();
 }
 
 void Proposer::open_batch(TimePoint now) {
@@ -100,7 +126,9 @@ RequestsByFrontEnd Proposer::complete_entry(TimePoint now, std::span<const Batch
   const std::scoped_lock lock(mutex_);
   ++statistics_.applied_entry_count;
   update_tick_delay(now, headers);
-  last_entry_time_ = now;
+  if (std::exchange(last_entry_time_, now) < now - repeat_timeout_max) {
+    schedule_repeats_after_outage(now);
+  }
   const auto header = std::ranges::find(headers, proposer_id_, &BatchHeader::proposer_id);
   if (header == headers.end()) {
     return {};
@@ -114,6 +142,7 @@ RequestsByFrontEnd Proposer::complete_entry(TimePoint now, std::span<const Batch
   }
   last_commit_time_ = now;
   commit_latency_.add_sample(now - batch->first_append_time);
+  commit_latency_min_.add_sample(now, now - batch->first_append_time);
   statistics_.commit_latency_us += (now - batch->first_append_time) / 1us;
   RequestsByFrontEnd requests = std::move(batch->requests);
   in_flight_.erase(batch);
@@ -160,7 +189,12 @@ std::vector<Proposer::DueEntry> Proposer::collect_due_entries(TimePoint now, boo
       batches->pop_front();
     }
   }
-  for (Batch& batch : in_flight_ | std::views::take(in_flight_window_size)) {
+  std::size_t repeat_count_max = in_flight_window_size;
+  if (full_repeat_time_ <= now) {
+    full_repeat_time_ = no_deadline;
+    repeat_count_max = in_flight_.size();
+  }
+  for (Batch& batch : in_flight_ | std::views::take(repeat_count_max)) {
     if (batch.repeat_time <= now) {
       ++statistics_.repeated_entry_count;
       last_repeat_time_ = now;
@@ -191,7 +225,7 @@ TimePoint Proposer::get_next_append_time() const {
   if (waiting_.empty()) {
     return in_flight_.empty() ? last_append_time_ + heartbeat_interval : no_deadline;
   }
-  if (in_flight_.size() >= in_flight_window_size) {
+  if (in_flight_.size() >= get_window_size()) {
     // Batches that waited for the window of a slow log would all expire before they commit.
     return last_append_time_ + batch_open_duration_max;
   }
@@ -199,7 +233,7 @@ TimePoint Proposer::get_next_append_time() const {
 }
 
 void Proposer::publish_state() {
-  TimePoint timeout = get_next_append_time();
+  TimePoint timeout = std::min(get_next_append_time(), full_repeat_time_);
   for (const Batch& batch : in_flight_ | std::views::take(in_flight_window_size)) {
     timeout = std::min(timeout, batch.repeat_time);
   }
@@ -208,8 +242,10 @@ void Proposer::publish_state() {
 }
 
 Bytes Proposer::prepare_entry(TimePoint now, Batch& batch) {
-  batch.repeat_time = now + std::clamp(2 * commit_latency_.get_retransmit_timeout(),
-                                       repeat_timeout_min, repeat_timeout_max);
+  batch.repeat_time =
+      now + get_base_latency() +
+      std::clamp(2 * (commit_latency_.get_retransmit_timeout() - get_base_latency()),
+                 repeat_timeout_min, repeat_timeout_max);
   Bytes entry;
   entry.reserve(1 + sizeof(BatchHeader) + sizeof(std::uint32_t) + batch.commands.size());
   append_values(entry, format_version, batch.header,

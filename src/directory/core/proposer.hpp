@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/rtt_estimator.hpp"
+#include "base/windowed_minimum.hpp"
 #include "directory/core/config.hpp"
 #include "directory/core/replicated_state.hpp"
 #include "directory/core/reply_sender.hpp"
@@ -110,6 +111,10 @@ class Proposer {
     std::optional<Tick> tick;
   };
 
+  /// The part of the commit latency that is distance between replicas, not load.
+  Duration get_base_latency() const;
+  std::size_t get_window_size() const;
+  void schedule_repeats_after_outage(TimePoint now);
   TimePoint get_next_append_time() const;
   void update_batch_interval(TimePoint now, bool is_saturated);
   void update_tick_delay(TimePoint now, std::span<const BatchHeader> headers);
@@ -141,10 +146,13 @@ class Proposer {
   /// Of any proposer.
   TimePoint last_entry_time_ = TimePoint::min();
   TimePoint last_repeat_time_ = TimePoint::min();
+  /// When every overdue batch is repeated, not only the oldest ones.
+  TimePoint full_repeat_time_ = no_deadline;
   TimePoint load_window_start_;
   std::size_t load_window_request_count_ = 0;
   bool is_busy_ = false;
   RttEstimator commit_latency_;
+  WindowedMinimum commit_latency_min_;
 };
 
 }  // namespace cedarline::directory

@@ -39,7 +39,7 @@ bool LagDetector::detect_lag(TimePoint now, const ClusterView& view) {
     }
     std::ranges::sort(revisions, std::greater());
     expected_revision_ = revisions[view.get_majority_size() - 1];
-    deadline_ = now + lag_max;
+    deadline_ = now + lag_max + view.rtt_max;
   }
   return now < lag_end_time_;
 }

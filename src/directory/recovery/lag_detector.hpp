@@ -15,7 +15,8 @@ std::vector<const ReplicaStatus*> list_up_to_date_peers(const ClusterView& view)
 /// slow or stopped for all of them is no lag.
 class LagDetector {
  public:
-  /// The own store must have applied a majority's revision this long after learning of it.
+  /// The own store must have applied a majority's revision this long after learning of it, plus
+  /// ClusterView::rtt_max: the news may take a shorter path than the entry.
   static constexpr Duration lag_max = 100ms;
   /// A replica that is slow only under load would otherwise take its clients back at once.
   static constexpr Duration hold_duration = 1s;

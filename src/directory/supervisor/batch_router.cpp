@@ -12,10 +12,32 @@ constexpr std::size_t queued_batch_count_max = 4;
 
 }  // namespace
 
+struct BatchRouter::Stream {
+  Stream(std::shared_ptr<ControlClient> leader_client, const std::stop_token& stop_token)
+      : client(std::move(leader_client)),
+        cancel_on_stop(stop_token, [this] { context.TryCancel(); }) {
+    rpc::set_timeout(context, stream_timeout);
+    writer = client->open_batch_stream(context, response);
+  }
+
+  ~Stream() {
+    context.TryCancel();
+    std::ignore = writer->Finish();
+  }
+
+  std::shared_ptr<ControlClient> client;
+  grpc::ClientContext context;
+  std::stop_callback<std::function<void()>> cancel_on_stop;
+  rpc::Empty response;
+  std::unique_ptr<grpc::ClientWriter<rpc::ScheduledBatch>> writer;
+};
+
 BatchRouter::BatchRouter(ReplicaState& state)
     : state_(state),
       leader_index_(state.options.replica_index),
       thread_([this](const std::stop_token& stop_token) { forward_batches(stop_token); }) {}
+
+BatchRouter::~BatchRouter() = default;
 
 void BatchRouter::update_leader() {
   const recovery::ClusterView view = state_.get_view();
@@ -57,18 +79,13 @@ void BatchRouter::forward_batches(const std::stop_token& stop_token) {
 
 void BatchRouter::run_stream(std::uint32_t replica_index, const std::stop_token& stop_token) {
   const TimePoint end_time = runtime::read_boot_clock() + stream_duration;
-  const std::shared_ptr<ControlClient> client = state_.get_peer(replica_index).get_client();
-  grpc::ClientContext context;
-  rpc::set_timeout(context, stream_timeout);
-  const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
-  rpc::Empty response;
-  const auto stream = client->open_batch_stream(context, response);
-  while (stream->Write(take_batch()) &&
+  auto stream = std::make_unique<Stream>(state_.get_peer(replica_index).get_client(), stop_token);
+  while (stream->writer->Write(take_batch()) &&
          wait_for_batch(end_time - runtime::read_boot_clock(), stop_token) &&
          leader_index_ == replica_index) {
   }
-  stream->WritesDone();
-  std::ignore = stream->Finish();
+  stream->writer->WritesDone();
+  closing_stream_ = std::move(stream);
 }
 
 bool BatchRouter::wait_for_batch(Duration timeout, const std::stop_token& stop_token) {

@@ -12,12 +12,15 @@ namespace cedarline::directory {
 class BatchRouter {
  public:
   explicit BatchRouter(ReplicaState& state);
+  ~BatchRouter();
 
   void update_leader();
   /// Does not block.
   void route_batch(ByteView data, const Tick& tick);
 
  private:
+  struct Stream;
+
   void forward_batches(const std::stop_token& stop_token);
   void run_stream(std::uint32_t replica_index, const std::stop_token& stop_token);
   bool wait_for_batch(Duration timeout, const std::stop_token& stop_token);
@@ -29,6 +32,8 @@ class BatchRouter {
   std::mutex mutex_;
   std::condition_variable_any batch_added_;
   std::deque<rpc::ScheduledBatch> batches_;
+  /// The previous stream. Waiting for its status at once would delay batches by a round trip.
+  std::unique_ptr<Stream> closing_stream_;
   std::jthread thread_;
 };
 

@@ -49,10 +49,15 @@ void PeerMonitor::poll_status(const std::stop_token& stop_token) {
         failure_count = 0;
         reconnect_client();
       }
+      // After a failure, the call also waits for the peer and for the handshakes.
+      const bool is_connected = sample_.load().has_value();
       const TimePoint request_time = runtime::read_boot_clock();
       sample_.store(Sample{
           get_client()->call_method(&ControlClient::Stub::GetStatus, rpc::Empty(), poll_timeout),
           request_time});
+      if (const TimePoint now = runtime::read_boot_clock(); is_connected) {
+        rtt_.modify([&](WindowedMinimum& rtt) { rtt.add_sample(now, now - request_time); });
+      }
       failure_count = 0;
     } catch (const std::exception& error) {
       if (sample_.load()) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/windowed_minimum.hpp"
 #include "directory/supervisor/guarded.hpp"
 #include "directory/transfer/control_client.hpp"
 
@@ -28,6 +29,8 @@ class PeerMonitor {
 
   /// Absent if the last poll failed.
   std::optional<recovery::ReplicaStatus> get_status() const;
+  /// Without queueing delay; 0 until it is measured.
+  Duration get_rtt() const { return rtt_.load().get_minimum(); }
   std::shared_ptr<ControlClient> get_client() const { return client_.load(); }
 
  private:
@@ -44,6 +47,7 @@ class PeerMonitor {
   Guarded<Address> address_;
   Guarded<std::shared_ptr<ControlClient>> client_;
   Guarded<std::optional<Sample>> sample_;
+  Guarded<WindowedMinimum> rtt_;
   std::atomic<bool> is_urgent_ = true;
   std::jthread thread_;
 };

@@ -28,6 +28,7 @@ class SlowLogTest : public testing::TestWithParam<Duration>, private ReplicatedL
 
   TimePoint now{1min};
   std::uint64_t entry_count = 0;
+  bool has_leader = true;
   const Policy policy{};
   const DirectoryConfig config{.policy = policy};
   test::MemoryKeyValueStore store;
@@ -35,7 +36,11 @@ class SlowLogTest : public testing::TestWithParam<Duration>, private ReplicatedL
   Proposer proposer{now, config, 1, state, *this};
 
  private:
-  void append_entry(Bytes entry) override { entries_.emplace(now + GetParam(), std::move(entry)); }
+  void append_entry(Bytes entry) override {
+    if (has_leader) {
+      entries_.emplace(now + GetParam(), std::move(entry));
+    }
+  }
 
   std::multimap<TimePoint, Bytes> entries_;
 };
@@ -54,6 +59,41 @@ TEST_P(SlowLogTest, AnswersEveryRequestWithFewEntries) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Latencies, SlowLogTest, testing::Values(300ms, 1s, 2500ms));
+
+class DistantLogTest : public SlowLogTest {
+ protected:
+  /// Adds a request every 5 ms. Returns the highest queue delay.
+  Duration run_load(Duration duration) {
+    Duration queue_delay_max{};
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      proposer.add_request(now, {}, 0, PendingSessionRequest());
+      unanswered_count = unanswered_count + 1 - advance_time(request_interval);
+      queue_delay_max = std::max(queue_delay_max, proposer.get_queue_delay(now));
+    }
+    return queue_delay_max;
+  }
+
+  static constexpr Duration request_interval = 5ms;
+  std::size_t unanswered_count = 0;
+};
+
+TEST_P(DistantLogTest, IsNeitherQueuedNorRepeated) {
+  run_load(2s);
+  const std::uint64_t repeat_count = proposer.get_statistics().repeated_entry_count;
+  EXPECT_EQ(run_load(30s), 0s);
+  EXPECT_EQ(proposer.get_statistics().repeated_entry_count, repeat_count);
+}
+
+TEST_P(DistantLogTest, RepeatsAllLostBatchesTogetherAfterAnElection) {
+  run_load(2s);
+  has_leader = false;
+  run_load(800ms);
+  has_leader = true;
+  run_load(2 * GetParam() + 200ms);
+  EXPECT_LE(unanswered_count, (GetParam() + 200ms) / request_interval);
+}
+
+INSTANTIATE_TEST_SUITE_P(Latencies, DistantLogTest, testing::Values(100ms, 200ms, 310ms));
 
 }  // namespace
 }  // namespace cedarline::directory
