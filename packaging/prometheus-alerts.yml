@@ -7,11 +7,27 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: No replica serves. Sign-ins and new calls fail.}
+      - alert: DirectoryBlocked
+        expr: >-
+          max by (cause, command, loss_condition) (cedarline_directory_blocked) == 1
+          and on () max(cedarline_directory_serving) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cause }}"
+          description: >-
+            If that cannot be repaired, make sure that unreachable replicas are stopped, and run
+            `{{ $labels.command }}` in a running replica's directory. {{ $labels.loss_condition }}
+      - alert: NoSupernodes
+        expr: max(cedarline_directory_supernodes) == 0 and max(cedarline_directory_serving) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: No supernode serves. New calls fail.}
       - alert: ReplicaNotServing
         expr: sum(cedarline_directory_serving) < max(cedarline_directory_replicas)
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: A replica has not returned. Another restart may need an operator.}
+        annotations: {summary: A replica has not returned. Another failure may stop the directory.}
       - alert: ReplicaDiskLow
         expr: cedarline_directory_free_disk_bytes < 10 * 2^30
         for: 5m

@@ -33,7 +33,7 @@ void run_status(const StatusArguments& arguments) {
   }
   const status::NetworkStatus status = status::query_network_status(network);
   console::print_line(format_status(status));
-  exit_on_failure(status.serving_replica_count == 0 ? not_serving_status : 0);
+  exit_on_failure(status.can_carry_calls() ? 0 : not_serving_status);
 }
 
 }  // namespace

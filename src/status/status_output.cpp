@@ -32,6 +32,28 @@ Json describe_admission(const directory::ReplicaStatus& status) {
           {"backlog_ms", status.backlog_ms}};
 }
 
+Json describe_recovery(const std::optional<directory::RecoveryAdvice>& advice) {
+  if (!advice) {
+    return {};
+  }
+  return {{"missing_replicas", advice->list_missing_replicas()},
+          {"command", advice->format_command()},
+          {"loss_condition", advice->describe_loss_condition()}};
+}
+
+std::string format_recovery_text(const std::optional<directory::RecoveryAdvice>& advice) {
+  if (!advice) {
+    return {};
+  }
+  return fmt::format(
+      "\nRecovery:  {} If that cannot be repaired, make sure that\n"
+      "           unreachable replicas are stopped, and run this in a running replica's "
+      "directory:\n"
+      "             {}\n"
+      "           {}",
+      advice->describe_cause(), advice->format_command(), advice->describe_loss_condition());
+}
+
 }  // namespace
 
 std::string format_status_json(const NetworkStatus& status) {
@@ -54,7 +76,8 @@ std::string format_status_json(const NetworkStatus& status) {
   return Json{{"serving_replicas", status.serving_replica_count},
               {"replicas", replicas},
               {"pool", totals.is_serving ? pool : Json()},
-              {"admission", describe_admission(totals)}}
+              {"admission", describe_admission(totals)},
+              {"recovery", describe_recovery(totals.recovery_advice)}}
       .dump();
 }
 
@@ -69,13 +92,15 @@ std::string format_status_text(const NetworkStatus& status) {
   }
   const directory::ReplicaStatus& totals = status.totals;
   if (!totals.is_serving) {
-    return text + "Pool:      unknown\nAdmission: unavailable";
+    return text + "Pool:      unknown\nAdmission: unavailable" +
+           format_recovery_text(totals.recovery_advice);
   }
   return text + fmt::format(
-                    "Pool:      {} supernodes, {} candidates\n"
+                    "Pool:      {} supernodes, {} candidates{}\n"
                     "Load:      {} primary clients, {:.1f} per supernode, {} free slots\n"
                     "Admission: {}, up to {} sign-ins/s, backlog {} ms",
-                    totals.supernode_count, totals.candidate_count, totals.primary_client_count,
+                    totals.supernode_count, totals.candidate_count,
+                    status.can_carry_calls() ? "" : ": new calls fail", totals.primary_client_count,
                     get_mean_load(totals), totals.free_slot_count, get_admission_state(totals),
                     totals.admission_rate, totals.backlog_ms);
 }

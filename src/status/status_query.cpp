@@ -1,5 +1,7 @@
 #include "status/status_query.hpp"
 
+#include <bit>
+
 #include "crypto/secure_random.hpp"
 #include "runtime/socket_transport.hpp"
 
@@ -22,7 +24,11 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
   // A replica that has just restarted has not yet heard from every supernode.
   directory::ReplicaStatus& totals = summary.totals;
   totals = std::ranges::max(statuses, {}, [](const auto& status) {
-    return std::tuple(status.is_serving, status.supernode_count, status.revision);
+    // The replica that reaches the most others excludes the fewest.
+    const auto& advice = status.recovery_advice;
+    const int reachable_count =
+        advice ? advice->replica_count - std::popcount(advice->unreachable_replicas) : 0;
+    return std::tuple(status.is_serving, reachable_count, status.supernode_count, status.revision);
   });
   totals.admission_rate = 0;
   for (const directory::ReplicaStatus& status : statuses) {

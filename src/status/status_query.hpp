@@ -16,6 +16,8 @@ struct NetworkStatus {
   std::vector<ReplicaReport> replicas;
   std::uint32_t serving_replica_count = 0;
   directory::ReplicaStatus totals;
+
+  bool can_carry_calls() const { return serving_replica_count > 0 && totals.supernode_count > 0; }
 };
 
 /// Asks every replica, and blocks until all have answered or `timeout` has passed.

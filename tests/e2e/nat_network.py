@@ -85,8 +85,8 @@ class NatNetwork(contextlib.ExitStack):
                                    stdout=sys.stderr)
         self.callback(replica.wait)
         self.callback(replica.terminate)
-        wait_until(lambda: run_cedarline("status", "--network", self.network_file).returncode == 0,
-                   START_TIMEOUT)
+        wait_until(lambda: "1 of 1 serving" in
+                   run_cedarline("status", "--network", self.network_file).stdout, START_TIMEOUT)
         for index in range(SUPERNODE_COUNT):
             supernode = self.start_user(None, f"supernode{index}", "--supernode", "always",
                                         "--listen", f"{SERVER_ADDRESS}:{8000 + index}")

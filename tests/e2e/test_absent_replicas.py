@@ -1,12 +1,14 @@
 """A majority serves with no operator once the absent replicas have been removed."""
 
+import json
+import subprocess
 import time
 
 import pytest
 
 from cluster import (PEER_PORT, RECOVERY_TIMEOUT, UNUSED_PORT, Cluster, Replica, kill_replicas,
                      start_replicas)
-from driver import wait_until
+from driver import CEDARLINE, Message, run_cedarline, wait_until
 
 SERVICE_DEADLINE = 15.0
 MEMBER_STALL_TIMEOUT = 60.0
@@ -44,6 +46,34 @@ def test_remaining_replicas_restart_with_old_disks(cluster: Cluster, remaining_c
         wait_for_service(remaining)
     start_replicas(cluster.replicas[remaining_count:])
     kill_replicas(restarted)
+    cluster.check_durability()
+
+
+def query_status(cluster: Cluster) -> Message:
+    result = run_cedarline("status", "--network", cluster.directory / "network.toml", "--json")
+    assert result.returncode == 1, "no supernode serves"
+    return dict(json.loads(result.stdout))
+
+
+@pytest.mark.parametrize("missing_indexes, expected_condition",
+                         [([2], "unless at least 1"), ([1, 2], "only the missing replicas hold")])
+def test_status_and_metrics_give_a_recover_command_that_works(
+        cluster: Cluster, missing_indexes: list[int], expected_condition: str) -> None:
+    first = cluster.replicas[0]
+    cluster.write_contacts(first)
+    assert query_status(cluster)["recovery"] is None
+    kill_replicas(cluster.replicas[1:])
+    for replica in cluster.replicas[1:missing_indexes[0]]:
+        replica.start_process()
+        replica.wait_for_state("waiting for replica 2")
+    wait_until(lambda: (query_status(cluster)["recovery"] or {}).get("missing_replicas")
+               == missing_indexes)
+    advice = query_status(cluster)["recovery"]
+    assert expected_condition in advice["loss_condition"]
+    wait_until(lambda: f'command="{advice["command"]}"' in first.fetch_page("/metrics"))
+    assert advice["command"] in run_cedarline("status", "--network",
+                                              cluster.directory / "network.toml").stdout
+    subprocess.run([CEDARLINE, *advice["command"].split()[1:]], cwd=first.directory, check=True)
     cluster.check_durability()
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cluster import Cluster, kill_replicas, start_replicas
 from command_timing.table import TimeTable
-from driver import REPOSITORY, Argument, Network, run_successfully
+from driver import REPOSITORY, Argument, Network, run_cedarline, run_successfully
 
 CONTACTS_PER_ACCOUNT = 50
 
@@ -36,7 +36,9 @@ def time_directory(table: TimeTable, column: str, directory: Path, accounts_file
         time_subcommand(table, column, "import", config, accounts_file)
         with table.time_block("`directory`, until it serves", column):
             start_replicas([replica])
-        time_subcommand(table, column, "status", "--network", directory / "network.toml")
+        with table.time_block("`status`", column):
+            result = run_cedarline("status", "--network", directory / "network.toml")
+        assert "1 of 1 serving" in result.stdout
         time_subcommand(table, column, "backup", config, "--out", directory / "backup")
         time_subcommand(table, column, "rotate-keys", config, "begin")
         kill_replicas([replica])

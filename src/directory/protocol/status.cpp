@@ -38,6 +38,8 @@ Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
                status.primary_client_count, status.free_slot_count,
                static_cast<std::uint8_t>(status.is_shedding), status.admission_rate,
                status.backlog_ms);
+  const RecoveryAdvice advice = status.recovery_advice.value_or(RecoveryAdvice());
+  writer.write(advice.replica_count, advice.missing_replicas, advice.unreachable_replicas);
   return to_bytes(writer.get_view());
 }
 
@@ -47,16 +49,22 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
   }
   wire::Reader reader(datagram.subspan(wire::header_size));
   const auto nonce = reader.read<std::uint64_t>();
-  const ReplicaStatus status{.replica_index = reader.read<std::uint32_t>(),
-                             .is_serving = reader.read<std::uint8_t>() != 0,
-                             .revision = reader.read<std::uint64_t>(),
-                             .supernode_count = reader.read<std::uint32_t>(),
-                             .candidate_count = reader.read<std::uint32_t>(),
-                             .primary_client_count = reader.read<std::uint64_t>(),
-                             .free_slot_count = reader.read<std::uint64_t>(),
-                             .is_shedding = reader.read<std::uint8_t>() != 0,
-                             .admission_rate = reader.read<std::uint32_t>(),
-                             .backlog_ms = reader.read<std::uint32_t>()};
+  ReplicaStatus status{.replica_index = reader.read<std::uint32_t>(),
+                       .is_serving = reader.read<std::uint8_t>() != 0,
+                       .revision = reader.read<std::uint64_t>(),
+                       .supernode_count = reader.read<std::uint32_t>(),
+                       .candidate_count = reader.read<std::uint32_t>(),
+                       .primary_client_count = reader.read<std::uint64_t>(),
+                       .free_slot_count = reader.read<std::uint64_t>(),
+                       .is_shedding = reader.read<std::uint8_t>() != 0,
+                       .admission_rate = reader.read<std::uint32_t>(),
+                       .backlog_ms = reader.read<std::uint32_t>()};
+  const RecoveryAdvice advice{.replica_count = reader.read<std::uint8_t>(),
+                              .missing_replicas = reader.read<std::uint8_t>(),
+                              .unreachable_replicas = reader.read<std::uint8_t>()};
+  if (advice.replica_count != 0) {
+    status.recovery_advice = advice;
+  }
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
 }
 

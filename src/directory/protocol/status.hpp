@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/bytes.hpp"
+#include "directory/protocol/recovery_advice.hpp"
 
 namespace cedarline::directory {
 
@@ -26,6 +27,8 @@ struct ReplicaStatus {
   std::uint32_t admission_rate = 0;
   /// The time until the last booked retry slot.
   std::uint32_t backlog_ms = 0;
+
+  std::optional<RecoveryAdvice> recovery_advice;
 
   bool operator==(const ReplicaStatus&) const = default;
 };

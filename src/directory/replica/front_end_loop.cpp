@@ -50,7 +50,8 @@ FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const Repli
       front_end_(core, index, policy_, rejecter_, random_),
       driver_(loop_, front_end_) {
   transport_.set_receiver([&](TimePoint now, const runtime::ReceivedDatagram& datagram) {
-    if (is_up_to_date) {
+    // A voter that has lost its quorum still counts as up to date.
+    if (is_up_to_date && !redirector_.has_recovery_advice_for(now, datagram.bytes)) {
       serve_datagram(now, datagram);
     } else {
       redirector_.handle_datagram(now, datagram.source, datagram.bytes);

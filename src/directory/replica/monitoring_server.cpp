@@ -6,6 +6,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "base/result.hpp"
+#include "directory/replica/recovery_report.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -24,6 +25,11 @@ class MetricList {
   template <typename Number>
   void add_gauge(const std::string& name, const char* help, Number value) {
     add_metric(name, help, prometheus::MetricType::Gauge).gauge.value = static_cast<double>(value);
+  }
+
+  /// Labels the last metric.
+  void add_label(const char* name, const std::string& value) {
+    families_.back().metric.back().label.push_back({name, value});
   }
 
   std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
@@ -96,6 +102,17 @@ void add_replication_metrics(MetricList& list, const ReplicaState& state,
   list.add_gauge(
       "reachable_replicas", "Replicas that answer it, itself included.",
       std::ranges::count_if(view.statuses, [](const auto& status) { return status.has_value(); }));
+  list.add_gauge(
+      "participants", "Replicas that a new generation would wait for.",
+      recovery::ReplicaSet(own.member().generation().configuration().participants()).count());
+  const std::optional<RecoveryAdvice> advice = find_recovery_advice(view);
+  list.add_gauge("blocked", "1 while it waits for a missing replica or an operator.",
+                 advice.has_value());
+  if (advice) {
+    list.add_label("cause", advice->describe_cause());
+    list.add_label("command", advice->format_command());
+    list.add_label("loss_condition", advice->describe_loss_condition());
+  }
   list.add_gauge("applied_revision", "The last applied log revision.", health.applied_revision);
   list.add_gauge("durable_revision", "The store's durable revision.",
                  own.store().position().revision());

@@ -2,6 +2,7 @@
 
 #include "directory/protocol/envelope.hpp"
 #include "directory/recovery/lag_detector.hpp"
+#include "directory/replica/recovery_report.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -11,7 +12,11 @@ constexpr Duration refresh_interval = 100ms;
 }  // namespace
 
 void Redirector::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
-  refresh_targets(now);
+  refresh_view(now);
+  if (const auto nonce = parse_status_request(datagram)) {
+    transport_.send(source, encode_status_reply(*nonce, status_));
+    return;
+  }
   // Every request is larger than a redirect, so a forged source gains no amplification.
   if (const auto request = parse_request(datagram); request && !targets_.empty()) {
     wire::Writer redirect;
@@ -20,12 +25,23 @@ void Redirector::handle_datagram(TimePoint now, const Endpoint& source, ByteView
   }
 }
 
-void Redirector::refresh_targets(TimePoint now) {
+bool Redirector::has_recovery_advice_for(TimePoint now, ByteView datagram) {
+  if (!parse_status_request(datagram)) {
+    return false;
+  }
+  refresh_view(now);
+  return status_.recovery_advice.has_value();
+}
+
+void Redirector::refresh_view(TimePoint now) {
   if (now < next_refresh_time_) {
     return;
   }
   next_refresh_time_ = now + refresh_interval;
   const recovery::ClusterView view = state_.get_view();
+  status_ = {.replica_index = view.own_index,
+             .revision = view.get_own_status().store().position().revision(),
+             .recovery_advice = find_recovery_advice(view)};
   targets_.clear();
   for (const std::uint32_t index : recovery::list_active_voters(view)) {
     if (index != view.own_index && recovery::is_up_to_date(view.statuses[index]->store())) {

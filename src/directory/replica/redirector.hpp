@@ -3,25 +3,29 @@
 #include <vector>
 
 #include "base/node.hpp"
+#include "directory/protocol/status.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
 
 namespace cedarline::directory {
 
 /// Answers the clients of a replica that is not serving with the index of one that is, which saves
-/// them a retransmission timeout. It is silent if no replica serves.
+/// them a retransmission timeout. If no replica serves, it answers only status requests.
 class Redirector {
  public:
   Redirector(const SupervisorState& state, Transport& transport)
       : state_(state), transport_(transport) {}
 
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+  /// Whether `datagram` is a status request, and its reply would carry a RecoveryAdvice.
+  bool has_recovery_advice_for(TimePoint now, ByteView datagram);
 
  private:
-  void refresh_targets(TimePoint now);
+  void refresh_view(TimePoint now);
 
   const SupervisorState& state_;
   Transport& transport_;
   std::vector<std::uint8_t> targets_;
+  ReplicaStatus status_;
   TimePoint next_refresh_time_ = TimePoint::min();
   std::size_t redirect_count_ = 0;
 };

@@ -1,0 +1,26 @@
+// What an operator is told while the directory cannot recover by itself.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace cedarline::directory {
+
+/// A set has bit I for replica I.
+struct RecoveryAdvice {
+  std::uint8_t replica_count = 0;
+  /// The set whose return would end the wait. Empty if too many disks have lost their data.
+  std::uint8_t missing_replicas = 0;
+  /// The set that `cedarline recover` has to exclude.
+  std::uint8_t unreachable_replicas = 0;
+
+  std::vector<std::uint32_t> list_missing_replicas() const;
+  std::string describe_cause() const;
+  std::string format_command() const;
+  std::string describe_loss_condition() const;
+
+  bool operator==(const RecoveryAdvice&) const = default;
+};
+
+}  // namespace cedarline::directory
