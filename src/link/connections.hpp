@@ -46,6 +46,10 @@ class Connections {
   /// `ticket` may be null. Initiated links repeat their handshake to present it.
   void set_ticket(const crypto::Ticket* ticket);
 
+  void set_ticket_keys(std::span<const crypto::PublicKey> keys) {
+    dependencies_.ticket_keys = keys;
+  }
+
   /// Limits the hellos that are answered over UDP; TCP gets a quarter as many again.
   void set_hello_rate(float hellos_per_second) {
     responder_.get_mutable().hello_rate = hellos_per_second;

@@ -175,7 +175,7 @@ bool LinkTable::handle_frame(TimePoint now, Link& link, FrameType type, wire::Re
   }
   if (type == FrameType::response) {
     handle_response(now, link, *message.request, message.payload);
-  } else if (!link.is_initiator && !link.has_remote_session && channel != Channel::tunnel_server) {
+  } else if (!link.is_initiator && !link.has_remote_session && !is_open_without_ticket(channel)) {
     ++drops_.unauthenticated;
   } else if (Handler* handler = handlers_.find_handler(channel)) {
     current_request_ = message.request ? &*message.request : nullptr;

@@ -21,6 +21,11 @@ class LinkTable final : public Node, private Connections::Owner {
   /// Sets the ticket that initiated links present, or null. It stays valid until the next call.
   void set_ticket(const crypto::Ticket* ticket) { connections_.set_ticket(ticket); }
 
+  /// Replaces Dependencies::ticket_keys.
+  void set_ticket_keys(std::span<const crypto::PublicKey> keys) {
+    connections_.set_ticket_keys(keys);
+  }
+
   /// Exchanges the hello and the cookie, which need no ticket, ahead of the first message.
   void start_handshake(TimePoint now, const Address& address) {
     connections_.prepare_to_send(now, connections_.connect(now, address));

@@ -19,8 +19,15 @@ class RecordPool;
 namespace cedarline::overlay {
 
 /// Each record starts with its own format version. Only `session` cannot be recomputed.
-enum class StateKey : std::uint8_t { session, contacts, presence, supernode_cache, uptime_history };
-inline constexpr std::size_t state_key_count = to_underlying(StateKey::uptime_history) + 1;
+enum class StateKey : std::uint8_t {
+  session,
+  contacts,
+  presence,
+  supernode_cache,
+  uptime_history,
+  network
+};
+inline constexpr std::size_t state_key_count = to_underlying(StateKey::network) + 1;
 
 /// An immutable value that can be encoded as a record.
 class EncodableRecord {

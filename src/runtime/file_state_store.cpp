@@ -9,7 +9,7 @@ namespace cedarline::runtime {
 namespace {
 
 constexpr auto file_names = std::to_array<std::string_view>(
-    {"session", "contacts", "presence", "supernode-cache", "uptime-history"});
+    {"session", "contacts", "presence", "supernode-cache", "uptime-history", "network"});
 static_assert(file_names.size() == overlay::state_key_count);
 
 /// A file is the record, which starts with its own format version, and then the record's digest.

@@ -32,6 +32,7 @@ void AccountCommands::send_account_creation(TimePoint now, const PendingCommand&
   const crypto::Key key_seed = context_.random.draw_bytes<sizeof(crypto::Key)>();
   client_.send_request(now,
                        {.key = derive_request_key(context_, key_seed),
+                        .refresh_key = [=, this] { return derive_request_key(context_, key_seed); },
                         .plaintext = wire::serialize_message(request),
                         .deadline = command.deadline,
                         .is_write = true},

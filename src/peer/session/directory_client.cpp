@@ -24,6 +24,14 @@ constexpr Duration replica_search_timeout = 2s;
 /// A flooded replica drops the probes that have no cookie. It verifies none, so any value serves.
 constexpr std::uint64_t udp_probe_cookie = UINT64_MAX;
 
+std::uint64_t hash_addresses(const std::vector<Address>& addresses) {
+  std::uint64_t hash = 0;
+  for (const Address& address : addresses) {
+    hash = hash_integers(hash, address.to_integer());
+  }
+  return hash;
+}
+
 }  // namespace
 
 tl::unexpected<Error> DirectoryAnswer::get_error() const {
@@ -37,21 +45,46 @@ DirectoryClient::DirectoryClient(overlay::Context& context, SupernodeSampler sam
       sample_supernodes_(std::move(sample_supernodes)),
       port_(context.links, link::Channel::tunnel_client, *this),
       replica_rtts_(context.config.network.replicas.size()),
+      replica_list_hash_(hash_addresses(context.config.network.replicas)),
       preferred_replica_index_(context.random.draw_below(replica_rtts_.size())) {
   CEDARLINE_CHECK(!replica_rtts_.empty() && replica_rtts_.size() <= UINT8_MAX);
 }
 
-directory::RequestKey DirectoryClient::create_password_request_key() const {
-  const crypto::PublicKey& directory_key = context_.config.network.directory_key;
-  const crypto::ExchangeKeyPair keys =
-      context_.suite.derive_exchange_keys(context_.random.draw_bytes<sizeof(crypto::Key)>());
-  // With an invalid pinned key, nobody can decrypt the request and it times out.
-  const crypto::Key secret =
-      context_.suite.compute_shared_secret(keys, directory_key).value_or(keys.secret_key);
-  return {DatagramType::password_request,
-          directory::ExchangeId{keys.public_key, directory::get_key_prefix(directory_key)},
-          directory::derive_password_request_key(context_.suite, secret, keys.public_key,
-                                                 directory_key)};
+bool DirectoryClient::update_replicas(TimePoint now) {
+  const std::vector<Address>& replicas = context_.config.network.replicas;
+  if (const auto hash = hash_addresses(replicas); std::exchange(replica_list_hash_, hash) == hash) {
+    return false;
+  }
+  replica_rtts_.assign(replicas.size(), {});
+  preferred_replica_index_ = context_.random.draw_below(replicas.size());
+  for (auto& [id, exchange] : exchanges_) {
+    exchange.first_replica_index = wrap_index(exchange.first_replica_index);
+    exchange.replica_index = wrap_index(exchange.replica_index);
+    for (Transmission& transmission : exchange.transmissions) {
+      transmission.path.replica_index = wrap_index(transmission.path.replica_index);
+    }
+    if (exchange.request.key.type != DatagramType::probe_request) {
+      restart_request(now, id);
+    }
+  }
+  return true;
+}
+
+void DirectoryClient::refresh_keys(TimePoint now) {
+  for (auto& [id, exchange] : exchanges_) {
+    refresh_key(now, id, exchange);
+  }
+}
+
+void DirectoryClient::refresh_key(TimePoint now, RequestId id, Exchange& exchange) {
+  if (!exchange.is_key_rejected || !exchange.request.refresh_key) {
+    return;
+  }
+  if (const auto key = exchange.request.refresh_key(); key.key != exchange.request.key.key) {
+    exchange.request.key = key;
+    exchange.is_key_rejected = false;
+    restart_request(now, id);
+  }
 }
 
 DirectoryClient::RequestId DirectoryClient::send_request(TimePoint now, DirectoryRequest request,
@@ -82,9 +115,15 @@ bool DirectoryClient::probe_supernodes(TimePoint now, std::size_t count,
   const std::vector<Address> supernodes = sample_supernodes_(count);
   for (const Address& supernode : supernodes) {
     port_.send_request(now, port_.connect(now, supernode), link::Channel::tunnel_server, {},
-                       timeout, [callback](TimePoint now, std::optional<ByteView> response) {
+                       timeout, [=, this](TimePoint now, std::optional<ByteView> response) {
                          if (response) {
-                           callback(now, !response->empty());
+                           wire::Reader reader(*response);
+                           const bool reaches_directory = reader.read<std::uint8_t>() != 0;
+                           if (const auto serial = reader.read<std::uint32_t>();
+                               serial > context_.config.network.serial) {
+                             context_.broadcast.handle_network_serial(now, serial, supernode);
+                           }
+                           callback(now, reaches_directory);
                          }
                        });
   }
@@ -177,7 +216,7 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
   if (step_index == 0) {
     exchange.unanswered_since = now - exchange.request.unanswered_duration;
     exchange.first_replica_index =
-        exchange.request.first_replica_index.value_or(preferred_replica_index_);
+        wrap_index(exchange.request.first_replica_index.value_or(preferred_replica_index_));
   }
   const std::uint8_t replica_index = select_replica(exchange, step_index);
   exchange.replica_index = replica_index;
@@ -302,6 +341,13 @@ void DirectoryClient::handle_answer(TimePoint now, ByteView datagram) {
         std::ranges::find(exchange.transmissions, answer->request_nonce, &Transmission::nonce);
     if (match == exchange.transmissions.end()) {
       continue;
+    }
+    if (answer->type == DatagramType::unknown_key) {
+      if (!std::exchange(exchange.is_key_rejected, true)) {
+        refresh_key(now, id, exchange);
+      }
+      context_.broadcast.handle_network_serial(now, answer->network_serial, match->path.tunnel);
+      return;
     }
     const Transmission transmission = *match;
     // A supernode that forwards a request and forges a refusal must not make a write look

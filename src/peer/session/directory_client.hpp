@@ -15,6 +15,8 @@ namespace cedarline::peer {
 
 struct DirectoryRequest {
   directory::RequestKey key;
+  /// If set, replaces a key that a replica has rejected.
+  std::function<directory::RequestKey()> refresh_key;
   Bytes plaintext;
   /// If set, gives each transmission its own plaintext.
   std::function<Bytes(TimePoint now)> encode_plaintext;
@@ -82,8 +84,10 @@ class DirectoryClient final : private link::Handler {
   std::uint8_t prefer_next_replica();
   std::size_t get_replica_count() const { return replica_rtts_.size(); }
 
-  /// Draws an ephemeral key for the requests of one password sign-in or account creation.
-  directory::RequestKey create_password_request_key() const;
+  /// Adopts the replicas of a new network configuration. Returns whether they have changed.
+  bool update_replicas(TimePoint now);
+  /// Repeats each request whose rejected key has a replacement now.
+  void refresh_keys(TimePoint now);
 
   void handle_answer(TimePoint now, ByteView datagram);
   void handle_timeout(TimePoint now);
@@ -114,6 +118,7 @@ class DirectoryClient final : private link::Handler {
     std::uint8_t replica_index = 0;
     std::uint8_t refusal_count = 0;
     bool is_redirected = false;
+    bool is_key_rejected = false;
     TimePoint unanswered_since;
     TimePoint next_step_time;
     /// Reported if the deadline passes.
@@ -125,6 +130,8 @@ class DirectoryClient final : private link::Handler {
   DirectoryRequest create_probe_request(TimePoint deadline, TransmissionSchedule schedule) const;
   TransmissionSchedule get_schedule(const Exchange& exchange) const;
   std::uint8_t select_replica(const Exchange& exchange, std::size_t step_index) const;
+  /// An index may be from a longer, earlier list of replicas.
+  std::uint8_t wrap_index(std::size_t index) const { return index % replica_rtts_.size(); }
   /// Returns the round trip in units of equal_rtt_margin.
   std::int64_t get_distance(std::uint8_t replica_index) const;
   Duration get_step_timeout(const Exchange& exchange) const;
@@ -139,6 +146,7 @@ class DirectoryClient final : private link::Handler {
                     const directory::AnswerEnvelope& reply);
   void handle_cookie(TimePoint now, RequestId id, const Transmission& transmission,
                      std::uint64_t cookie);
+  void refresh_key(TimePoint now, RequestId id, Exchange& exchange);
   void handle_redirect(TimePoint now, Exchange& exchange, Path path, std::uint8_t replica_index);
   void handle_refusal(TimePoint now, RequestId id, const Transmission& transmission,
                       const directory::AnswerEnvelope& refusal);
@@ -156,6 +164,8 @@ class DirectoryClient final : private link::Handler {
   TimePoint next_timeout_ = no_deadline;
 
   absl::InlinedVector<RttEstimator, 3> replica_rtts_;
+  /// Of the addresses that `replica_rtts_` describes.
+  std::uint64_t replica_list_hash_;
   std::uint64_t udp_cookie_ = 0;
   /// Set while the last reply came through this supernode.
   std::optional<Address> preferred_tunnel_;

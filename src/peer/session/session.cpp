@@ -171,6 +171,14 @@ void Session::handle_change(TimePoint now, Change change) {
   if (change == Change::started || change == Change::network_changed) {
     plan_renewal(now);
   }
+  if (change == Change::network_changed) {
+    client_.refresh_keys(now);
+    if (client_.update_replicas(now) && active_) {
+      timers_.schedule_callback(
+          now + KeyRenewal::draw_delay(context_.random, active_->supernode_count),
+          std::bind_front(&Session::choose_replica, this));
+    }
+  }
 }
 
 void Session::plan_renewal(TimePoint now) {
@@ -208,6 +216,7 @@ void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) 
   } else if (outcome.session) {
     static_cast<SessionCredentials&>(*active_) = *outcome.session;
     active_->info.ticket = *outcome.ticket;
+    client_.refresh_keys(now);
     context_.broadcast.handle_change(now, Change::ticket_renewed);
   } else if (outcome.failure && active_) {
     handle_superseded(now);

@@ -109,6 +109,12 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
                            .deadline = deadline,
                            .requires_direct_udp = request.has_report_role(),
                            .is_write = is_write};
+  options.refresh_key = [this, key = options.key]() mutable {
+    if (active_ && active_->credential.id == std::get<directory::CredentialId>(key.id).id) {
+      key.key = active_->credential.secret;
+    }
+    return key;
+  };
   request.set_epoch(to_underlying(claims.epoch));
   if (is_write) {
     request.set_sequence(++active_->write_sequence);

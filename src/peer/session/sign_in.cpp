@@ -97,6 +97,17 @@ DeviceRecord SignIn::create_device_record() const {
           .key_seed = context_.suite.derive_key(progress_->key_seed, "device key", {})};
 }
 
+// A challenge is valid only under its own key generation, so its key changes between attempts.
+directory::RequestKey SignIn::refresh_password_key() {
+  const directory::RequestKey key = derive_request_key(context_, progress_->key_seed);
+  if (progress_->challenge) {
+    progress_->is_challenge_void = key.key != progress_->key.key;
+  } else {
+    progress_->key = key;
+  }
+  return progress_->key;
+}
+
 void SignIn::repeat_resume(TimePoint now) {
   progress_->key.key = device_store_.get_record().device.secret;
   const bool was_unanswered = std::exchange(progress_->unanswered_attempt_count, 0) > 0;
@@ -148,6 +159,10 @@ void SignIn::handle_timeout(TimePoint now) {
 }
 
 void SignIn::start_attempt(TimePoint now) {
+  if (std::exchange(progress_->is_challenge_void, false)) {
+    progress_->challenge.reset();
+    refresh_password_key();
+  }
   progress_->is_attempt_open = true;
   progress_->timer = context_.get_command_deadline(now);
   context_.observer.handle_trace(overlay::DirectoryAttemptStarted{progress_->get_kind()});
@@ -241,6 +256,9 @@ void SignIn::renew_challenge(TimePoint now) {
 
 void SignIn::send_request(TimePoint now, DirectoryRequest request) {
   request.key = progress_->key;
+  if (!progress_->is_resume()) {
+    request.refresh_key = std::bind_front(&SignIn::refresh_password_key, this);
+  }
   request.deadline = progress_->timer;
   request.attempt_kind = progress_->get_kind();
   request.token = progress_->token;

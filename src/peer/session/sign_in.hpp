@@ -50,6 +50,8 @@ class SignIn {
     directory::RequestKey key;
     /// Of the ephemeral key of a password sign-in.
     crypto::Key key_seed{};
+    /// The generation of the key, and so of the challenge, is retired.
+    bool is_challenge_void = false;
     /// Answered when the first attempt ends.
     std::optional<CommandId> command;
     directory::AdmissionToken token;
@@ -85,6 +87,7 @@ class SignIn {
   void handle_nearest_replica(TimePoint now, std::uint8_t replica_index);
   /// Returns the record that the grant of a password sign-in completes.
   DeviceRecord create_device_record() const;
+  directory::RequestKey refresh_password_key();
   void send_resume(TimePoint now);
   /// Sends the next request of a password sign-in, unless it waits for the proof.
   void send_password_step(TimePoint now);

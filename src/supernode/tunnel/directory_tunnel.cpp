@@ -19,9 +19,11 @@ DirectoryTunnel::DirectoryTunnel(overlay::Context& context)
 
 void DirectoryTunnel::handle_message(TimePoint now, const link::Message& message) {
   if (message.request) {
-    // A connectivity probe. The response is empty unless this peer reaches the directory.
-    port_.send_response(now, *message.request,
-                        is_forwarding_ && is_directory_reachable_ ? Bytes{1} : Bytes{});
+    // A connectivity probe. Its sender may have the addresses of replicas that have moved.
+    wire::Writer response;
+    response.write(static_cast<std::uint8_t>(is_forwarding_ && is_directory_reachable_),
+                   context_.config.network.serial);
+    port_.send_response(now, *message.request, response.get_view());
     return;
   }
   wire::Reader reader(message.payload);

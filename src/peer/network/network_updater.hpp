@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+
+#include "base/rate_limiter.hpp"
+#include "overlay/component.hpp"
+
+namespace cedarline::peer {
+
+/// Returns a copy of `config` with the stored network configuration, if that is newer. Returns null
+/// if the network has no signing key, and so cannot change.
+std::unique_ptr<overlay::PeerConfig> load_updatable_config(const overlay::PeerConfig& config,
+                                                           const overlay::Environment& environment);
+
+/// Fetches, verifies, stores and passes on signed network configurations. It has no timer: each
+/// keepalive, role report, connectivity probe and rejected request repeats the sender's serial.
+class NetworkUpdater final : private link::Handler {
+ public:
+  /// `network` is that of `context.config`. `pinned_key` is the signing key of the network file.
+  NetworkUpdater(overlay::Context& context, overlay::NetworkConfig& network,
+                 const crypto::PublicKey& pinned_key);
+
+  void handle_network_serial(TimePoint now, std::uint32_t serial, std::optional<Address> supernode);
+
+  /// Returns false unless `datagram` is a replica's network_reply.
+  bool try_handle_reply(TimePoint now, ByteView datagram);
+
+ private:
+  void handle_message(TimePoint now, const link::Message& message) override;
+  void request_from_replicas();
+  void adopt_config(TimePoint now, ByteView signed_form);
+
+  overlay::Context& context_;
+  overlay::NetworkConfig& network_;
+  crypto::PublicKey pinned_key_;
+  link::Port port_;
+  /// Of the requests to replicas; 0 while none is open.
+  std::uint64_t nonce_ = 0;
+  RateLimiter replica_request_limiter_;
+  RateLimiter supernode_request_limiter_;
+};
+
+}  // namespace cedarline::peer

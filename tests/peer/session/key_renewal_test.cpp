@@ -1,0 +1,140 @@
+// What the holder of a retired key file can and cannot obtain from the directory.
+#include <gtest/gtest.h>
+
+#include "directory/core/authority.hpp"
+#include "peer/session/request_key.hpp"
+#include "support/directory_world.hpp"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::test {
+namespace {
+
+namespace proto = directory::proto;
+
+class KeyRenewalTest : public testing::Test, public DirectoryWorld {
+ protected:
+  void retire_keys() {
+    cluster.keys.generations = {directory::derive_key_generation(cluster.suite, {2})};
+    cluster.config.network.directory_key = cluster.keys.generations[0].exchange_keys.public_key;
+    for (DirectoryCluster::Replica& replica : cluster.replicas) {
+      replica.directory->set_keys(cluster.keys);
+    }
+  }
+
+  /// Sends a request from the key of `key_seed_`, and returns the plaintext of its reply.
+  Bytes send_request(const proto::PasswordRequest& request) {
+    const directory::RequestKey key = peer::derive_request_key(ann_.get_context(), key_seed_);
+    wire::Writer datagram = directory::encode_request(cluster.suite, key, {cluster.random()},
+                                                      wire::serialize_message(request));
+    const Address source{0x0c000001, 5000};
+    Bytes reply;
+    network.filter = [&](const Packet& packet) {
+      reply = packet.destination.address == source ? packet.datagram : reply;
+      return true;
+    };
+    network.send_packet({source,
+                         {cluster.replicas[0].host.address},
+                         to_bytes(datagram.pad_to(directory::envelope_size_max).get_view())});
+    network.run_until([&] { return !reply.empty(); }, reply_deadline);
+    network.filter = nullptr;
+    directory::PlaintextBuffer buffer;
+    return to_bytes(directory::decrypt_reply(cluster.suite, key.key,
+                                             directory::parse_answer(reply).value(), buffer)
+                        .value());
+  }
+
+  std::optional<ErrorCode> try_request(const proto::PasswordRequest& request) {
+    const Bytes reply = send_request(request);
+    wire::Reader reader(reply);
+    const auto failure = directory::read_reply_status(reader);
+    return failure ? std::optional(failure->code) : std::nullopt;
+  }
+
+  /// Replaces the challenge's tag by one, from the old keys, for a proof of zeros.
+  std::optional<ErrorCode> try_sign_in_without_password(const std::string& user) {
+    proto::PasswordRequest request;
+    request.set_user_name(user);
+    request.mutable_get_challenge();
+    const Bytes reply = send_request(request);
+    proto::PasswordSignIn& sign_in = *request.mutable_sign_in();
+    proto::Challenge& challenge = *sign_in.mutable_challenge();
+    challenge =
+        wire::parse_message<proto::Response>(ByteView(reply).subspan(1)).value().challenge();
+    const directory::CredentialId device{
+        crypto::derive_user_id(user),
+        old_authority_.derive_device_id(
+            {cluster.suite.derive_exchange_keys(key_seed_).public_key})};
+    *challenge.mutable_tag() = as_string_view(old_authority_.derive_challenge_tag(
+        old_authority_.get_keys().generations[0], device, challenge.generation(),
+        directory::derive_password_verifier(cluster.suite, {}), false));
+    sign_in.mutable_proof()->resize(sizeof(directory::PasswordProof));
+    sign_in.mutable_public_keys()->resize(sizeof(directory::SessionPublicKeys));
+    return try_request(request);
+  }
+
+  const directory::Authority old_authority_{cluster.suite, cluster.keys};
+  SessionDevice& ann_ = add_signed_in_device("ann");
+  crypto::Key key_seed_{9};
+};
+
+TEST_F(KeyRenewalTest, KeyFileSignsInWithoutAPasswordOnlyUntilItIsRetired) {
+  EXPECT_EQ(try_sign_in_without_password("bob"), std::nullopt);
+  retire_keys();
+  EXPECT_EQ(try_sign_in_without_password("eve"), ErrorCode::wrong_password);
+}
+
+TEST_F(KeyRenewalTest, RetiredSessionSecretIsRejectedUntilItIsRenewed) {
+  retire_keys();
+  EXPECT_FALSE(can_ring(ann_));
+  ann_.get_session().handle_change(network.now, overlay::Change::network_changed);
+  network.run_for(10s);
+  EXPECT_TRUE(can_ring(ann_));
+  EXPECT_EQ(ann_.changes.back(), overlay::Change::ticket_renewed);
+}
+
+TEST_F(KeyRenewalTest, RetiredKeyFileAndARecordedResumeDoNotRenewADevice) {
+  const peer::DeviceRecord record = peer::DeviceStore(ann_.get_context()).get_record();
+  retire_keys();
+  proto::PasswordRequest request;
+  request.set_user_name("ann");
+  proto::Renewal& renewal = *request.mutable_renew();
+  renewal.set_device_id(record.device.id);
+  renewal.add_token_nonces(0);
+  renewal.add_token_nonces(record.derive_resume_token(cluster.suite, 0));
+  *renewal.mutable_legacy_secret() = as_string_view(old_authority_.derive_legacy_device_secret(
+      {crypto::derive_user_id("ann"), record.device.id}));
+  EXPECT_EQ(try_request(request), ErrorCode::superseded);
+  key_seed_ = record.key_seed;
+  EXPECT_EQ(try_request(request), std::nullopt);
+}
+
+TEST_F(KeyRenewalTest, PasswordChangeWithAnUnknownOutcomeRevokesOnlyCopiesOfTheState) {
+  SessionDevice& copy = add_device();
+  copy.session_record = ann_.session_record;
+  network.filter = [&](const Packet& packet) { return !cluster.is_replica(packet.source); };
+  EXPECT_EQ(get_error_code(ann_.run_command({CommandKind::change_password, "", password, "new"})),
+            ErrorCode::outcome_unknown);
+  network.filter = nullptr;
+  retire_keys();
+  copy.restart_process();
+  EXPECT_FALSE(copy.wait_until_signed_in(reply_deadline));
+  EXPECT_EQ(copy.count_events(EventKind::superseded), 1);
+  ann_.restart_process();
+  EXPECT_TRUE(ann_.wait_until_signed_in(reply_deadline));
+}
+
+TEST(RenewalDelayTest, EightMillionClientsSendAboutTenThousandRenewalsASecond) {
+  constexpr int clients_per_sample = 100;
+  SeededRandom random(1);
+  std::map<std::int64_t, int> counts_by_minute;
+  for (int index = 0; index < 8'000'000 / clients_per_sample; ++index) {
+    counts_by_minute[peer::KeyRenewal::draw_delay(random, 40'000) / 1min] += clients_per_sample;
+  }
+  EXPECT_EQ(counts_by_minute.size(), 14);
+  for (const auto& [minute, count] : counts_by_minute) {
+    EXPECT_LT(count / 60, 10'500) << minute;
+  }
+}
+
+}  // namespace
+}  // namespace cedarline::test
