@@ -21,7 +21,7 @@ event.0.downtime=5s event.0.lose_state_fraction=0.8 event.0.graceful=true
 event.1.fraction=0.1 event.1.duration=5s event.1.supernode_fraction=1.0
 event.2.fraction=0.3 event.2.duration=5s event.2.one_way=true event.2.from=directory
 event.3.fraction=0.5 event.3.duration=9s event.3.loss=0.5 event.3.extra_delay=200ms
-event.4.fraction=0.8 event.6.multiplier=9.0 event.6.duration=20s
+event.2.supernode_fraction=1.0 event.4.fraction=0.8 event.6.multiplier=9.0 event.6.duration=20s
 event.8.fault=kill event.8.target=all event.8.duration=4s
 event.13.region=1 event.13.repeat=1 event.13.lose_state=false
 supernode.capacity=[30,60] supernode.uplink_kbps=[1000,5000] event.0.window=[3s,5s]

@@ -6,7 +6,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from driver import CEDARLINE, DEFAULT_TIMEOUT, REPOSITORY, Argument, run_successfully, wait_until
+from driver import (CEDARLINE, DEFAULT_TIMEOUT, REPOSITORY, Argument, load_report, run_cedarline,
+                    run_successfully, wait_until)
 
 EVERY_EVENT = Path(__file__).with_name("every-event.toml")
 RANDOM_FAULTS = REPOSITORY / "scenarios/random-faults.toml"
@@ -48,6 +49,33 @@ def test_random_fault_schedules_keep_the_safety_promises(tmp_path: Path) -> None
     assert len(lines) == schedule_count
     for line in lines:
         assert min(json.loads(line)["checked"].values()) > 0, line
+
+
+def test_a_muted_call_that_goes_silent_is_dropped(tmp_path: Path) -> None:
+    """The loss ends before the peers give up on their calls, so only the silence shows it."""
+    scenario = tmp_path / "silence.toml"
+    scenario.write_text("""
+        duration = "20s"
+        population = {accounts = 500, online = 100, eligible_fraction = 0.1}
+        traffic = {calls_per_user_hour = 30, call_duration_mean = "60s"}
+        event = [{at = "1s", kind = "degrade", fraction = 0.3, duration = "10.5s", loss = 1.0}]
+        """)
+    assert run_cedarline("simulate", scenario, "--out", tmp_path,
+                         "--media-sample", 0).returncode == 1
+    report = load_report(tmp_path)
+    assert not report["expectations"]["dropped_calls_max"]["met"]
+    assert "silent_for_10s" in [group["outcome"] for group in report["causes"]["dropped_calls"]]
+
+
+def test_a_random_storm_is_repeated_by_its_scenario_file(tmp_path: Path) -> None:
+    result = run_cedarline("simulate", RANDOM_FAULTS, "--out", tmp_path, "--random-faults", 2,
+                           "--random-settings", "--storms-only", "--presence-sample", 1,
+                           "--threads", 1, "--set=population.online=300")
+    scenario = tmp_path / "seed-1/scenario.toml"
+    assert str(scenario) in result.stdout.partition("Worst storms")[2]
+    run_cedarline("simulate", scenario, "--out", tmp_path / "again", "--presence-sample", 1)
+    first_storm = json.loads((tmp_path / "schedules.jsonl").read_text().splitlines()[0])
+    assert load_report(tmp_path / "again")["metrics"] == first_storm["metrics"]
 
 
 def test_supernodes_that_are_short_of_cpu_time_do_not_collapse(tmp_path: Path) -> None:

@@ -16,7 +16,7 @@ class ActionReader {
       : table_(table), scenario_(scenario) {}
 
   void operator()(RestartEvent& event) const {
-    event.victims = read_victims_with_supernodes();
+    event.victims = read_victims();
     table_.read_duration("window", event.window, 0s, limits::duration_max);
     event.downtime = read_duration("downtime");
     table_.read_range("repeat", event.repeat, 1, limits::repeat_max);
@@ -35,13 +35,13 @@ class ActionReader {
   }
 
   void operator()(CrossTrafficEvent& event) const {
-    event.victims = read_victims_with_supernodes();
+    event.victims = read_victims();
     event.duration = read_duration("duration");
     event.share = table_.get_value("share").to_range<double>(0, 1);
   }
 
   void operator()(SuspendEvent& event) const {
-    event.victims = read_victims_with_supernodes();
+    event.victims = read_victims();
     event.duration = read_duration("duration");
   }
 
@@ -105,11 +105,8 @@ class ActionReader {
   }
 
   Victims read_victims() const {
-    return {.fraction = table_.get_value("fraction").to_number(0, 1), .region = read_region()};
-  }
-
-  Victims read_victims_with_supernodes() const {
-    Victims victims = read_victims();
+    Victims victims{.fraction = table_.get_value("fraction").to_number(0, 1),
+                    .region = read_region()};
     if (const auto fraction = table_.find_value("supernode_fraction")) {
       victims.supernode_fraction = fraction->to_number(0, 1);
     }

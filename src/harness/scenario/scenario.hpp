@@ -82,7 +82,7 @@ struct Victims {
   /// A share of the online peers, or of those in `region` when it is set.
   double fraction = 0;
   /// The share of the then-serving supernodes that is hit, within `fraction`. When it is absent,
-  /// supernodes are drawn like other peers. Only `restart`, `suspend` and `cross_traffic` set it.
+  /// supernodes are drawn like other peers.
   std::optional<double> supernode_fraction;
   /// From 0 to population.regions - 1.
   std::optional<std::uint32_t> region;
