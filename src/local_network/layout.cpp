@@ -58,7 +58,9 @@ std::uint32_t choose_base_port(std::optional<std::uint16_t> requested_port,
 
 /// Each file is rewritten by itself, so repeating an interrupted move completes it.
 void move_cluster_ports(const directory::ClusterFiles& cluster, std::uint32_t base_port) {
-  overlay::NetworkConfig network = config::load_network_file(cluster.network_file);
+  // A key rotation rewrites only the replicas' copies.
+  overlay::NetworkConfig network = config::load_network_file(
+      directory::load_replica_config(cluster.config_files.at(0)).network_file);
   for (std::size_t index = 0; index < network.replicas.size(); ++index) {
     network.replicas[index] = make_local_address(base_port + index * directory::replica_port_count);
   }

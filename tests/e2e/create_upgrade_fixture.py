@@ -14,7 +14,8 @@ import unicodedata
 from pathlib import Path
 
 from cluster import Cluster, kill_replicas, start_replicas
-from driver import Peer, make_password, run_successfully
+from driver import make_password, run_successfully, wait_until
+from overlay import Overlay
 
 IMPORTED_USERS = [f"user{index}" for index in range(40)]
 BACKED_UP_CONTACTS = {"bob", *IMPORTED_USERS[:10]}
@@ -28,11 +29,11 @@ def write_directory_and_peers(root: Path) -> None:
     with Cluster(root) as cluster:
         cluster.import_accounts(len(IMPORTED_USERS))
         start_replicas(cluster.replicas)
-        ann, bob = (Peer(root / "network.toml", root / user) for user in ("ann", "bob"))
+        ann, bob = map(Overlay(cluster).start_device, ("ann", "bob"))
         for user, peer in {"ann": ann, "bob": bob}.items():
-            cluster.callback(peer.stop_process)
             peer.run_command("create_account", user=user, password=make_password(user))
             peer.sign_in(user)
+            wait_until((root / user / "supernode-cache").exists, 120)
         ann.run_command("create_account", user="zoe", password=DECOMPOSED_PASSWORD)
         ann.run_command("update_profile", display_name="Ann Äpfel")
         ann.run_command("block_user", user="zoe")

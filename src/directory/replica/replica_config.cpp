@@ -24,7 +24,7 @@ constexpr std::int64_t scrub_interval_seconds_max = 604'800;
 constexpr std::int64_t sign_in_capacity_max = 1'000'000'000;
 
 constexpr const char* config_template = R"(# One directory replica. Paths are relative to this file.
-# SIGHUP reloads peer_addresses, sign_in_capacity and [policy].
+# SIGHUP reloads peer_addresses, sign_in_capacity, [policy], and the network and key files.
 version = {version}
 
 # This replica's position in peer_addresses and in the network file.
