@@ -36,7 +36,8 @@ struct SupernodeConfig {
   SupernodeMode mode = SupernodeMode::automatic;
   /// The most primary clients that the host can hold.
   std::uint32_t capacity = 400;
-  std::uint32_t uplink_kbps = 5000;
+  /// The owner's cap. The peer measures its uplink, and uses the lesser of the two.
+  std::uint32_t uplink_kbps = 20'000;
 };
 
 /// The values are sent on the wire: append only.
@@ -111,6 +112,8 @@ struct Status {
   Role role = Role::client;
   std::vector<std::string> supernodes;  ///< Addresses of the attachments, the primary first.
   std::uint32_t primary_client_count = 0;
+  /// The estimate of the uplink that the supernode role may use now; 0 if the role is refused.
+  std::uint32_t uplink_kbps = 0;
   std::uint64_t malformed_datagram_count = 0;
   std::uint64_t unauthenticated_datagram_count = 0;
   std::string local_address;

@@ -120,6 +120,7 @@ OutputJson describe_status(const Status& status) {
           {"address", status.local_address},
           {"supernodes", status.supernodes},
           {"primary_clients", status.primary_client_count},
+          {"uplink_kbps", status.uplink_kbps},
           {"call_is_direct", status.is_call_direct},
           {"relays", status.relays},
           {"audio_frames_sent", status.sent_audio_frame_count},

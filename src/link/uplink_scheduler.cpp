@@ -1,6 +1,8 @@
 #include "link/uplink_scheduler.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
 #include "base/ids.hpp"
 
@@ -9,35 +11,62 @@ namespace {
 
 /// The most that queued classes add to the delay of audio in the router.
 constexpr Duration burst_duration = 10ms;
-constexpr double uplink_share = 0.95;
-/// Applies if the measured rate of relayed audio exceeds what the relay admitted.
-constexpr double uplink_share_min = 0.25;
 /// In each class, so that the queues take at most about 8 MB.
 constexpr std::size_t queued_datagrams_max = 2048;
-constexpr std::size_t udp_header_size = 28;
 constexpr std::size_t tcp_header_size = 54;
+constexpr Duration rate_averaging_time = 3s;
+constexpr Duration rate_decay_interval = 100ms;
+
+double to_kbits(std::size_t size) { return static_cast<double>(8 * size) / 1000; }
 
 }  // namespace
 
-void UplinkScheduler::send(const Endpoint& destination, ByteView datagram) {
+std::size_t UplinkScheduler::transmit_datagram(const Endpoint& destination, ByteView datagram,
+                                               std::optional<TrafficClass> traffic_class) {
   const std::size_t wire_size =
       datagram.size() + (destination.protocol == Protocol::udp ? udp_header_size : tcp_header_size);
-  const double rate_kbps = std::max(
-      {uplink_share * uplink_kbps_ - reserved_kbps_, uplink_share_min * uplink_kbps_, 1.0});
-  const Duration transmit_time =
-      from_seconds(static_cast<double>(8 * wire_size) / (1000 * rate_kbps));
-  idle_time_ = std::min(std::max(idle_time_, now_) + transmit_time, now_ + queue_delay_max / 2);
+  const double rate_increase = to_kbits(wire_size) / to_seconds(rate_averaging_time);
+  sent_byte_count_ += wire_size;
+  sent_rates_.total_kbps += rate_increase;
+  if (traffic_class == TrafficClass::presence) {
+    sent_rates_.presence_kbps += rate_increase;
+  } else if (traffic_class && traffic_class != TrafficClass::relayed_audio) {
+    sent_rates_.signalling_kbps += rate_increase;
+  }
   transport_.send(destination, datagram);
+  return wire_size;
+}
+
+Duration UplinkScheduler::get_transmit_time(std::size_t wire_size) const {
+  const double paced_kbps = paced_share * uplink_kbps_;
+  return from_seconds(to_kbits(wire_size) /
+                      std::max({paced_kbps - reserved_kbps_, queued_share_min * paced_kbps, 1.0}));
+}
+
+void UplinkScheduler::send_paced(const Endpoint& destination, ByteView datagram,
+                                 TrafficClass traffic_class) {
+  idle_time_ = std::max(idle_time_, now_) +
+               get_transmit_time(transmit_datagram(destination, datagram, traffic_class));
+}
+
+void UplinkScheduler::send(const Endpoint& destination, ByteView datagram) {
+  charge_unpaced(transmit_datagram(destination, datagram, std::nullopt));
+}
+
+void UplinkScheduler::charge_unpaced(std::size_t wire_size) {
+  const TimePoint start_time = std::max(idle_time_, now_);
+  idle_time_ = std::min(start_time + get_transmit_time(wire_size),
+                        std::max(start_time, now_ + queue_delay_max / 2));
 }
 
 void UplinkScheduler::send_in_class(const Endpoint& destination, ByteView datagram,
                                     TrafficClass traffic_class) {
   if (traffic_class == TrafficClass::relayed_audio) {
-    transport_.send(destination, datagram);
+    transmit_datagram(destination, datagram, traffic_class);
     return;
   }
   if (queued_count_ == 0 && idle_time_ <= now_ + burst_duration) {
-    send(destination, datagram);
+    send_paced(destination, datagram, traffic_class);
     return;
   }
   Queue& queue = queues_.at(to_underlying(traffic_class));
@@ -51,6 +80,12 @@ void UplinkScheduler::send_in_class(const Endpoint& destination, ByteView datagr
 
 void UplinkScheduler::advance_time(TimePoint now) {
   now_ = now;
+  if (now - rate_decay_time_ >= rate_decay_interval) {
+    const double factor = std::exp(-to_seconds(now - std::exchange(rate_decay_time_, now)) /
+                                   to_seconds(rate_averaging_time));
+    sent_rates_ = {factor * sent_rates_.total_kbps, factor * sent_rates_.signalling_kbps,
+                   factor * sent_rates_.presence_kbps};
+  }
   while (queued_count_ > 0 && idle_time_ <= now + burst_duration) {
     Queue& queue = *std::ranges::min_element(queues_, {}, [](const Queue& candidate) {
       return std::pair(candidate.datagrams->empty(), candidate.virtual_time);
@@ -59,7 +94,8 @@ void UplinkScheduler::advance_time(TimePoint now) {
       virtual_time_ = queue.virtual_time;
       queue.virtual_time +=
           static_cast<double>(datagram.bytes.size() + udp_header_size) / queue.weight;
-      send(datagram.destination, datagram.bytes);
+      send_paced(datagram.destination, datagram.bytes,
+                 static_cast<TrafficClass>(&queue - queues_.data()));
     }
     queue.datagrams.get_mutable().pop_front();
     --queued_count_;

@@ -2,11 +2,22 @@
 
 #include <array>
 #include <deque>
+#include <optional>
 
 #include "base/lazy.hpp"
 #include "base/node.hpp"
 
 namespace cedarline::link {
+
+inline constexpr std::size_t udp_header_size = 28;
+
+/// Averages over the last few seconds.
+struct SentRates {
+  double total_kbps = 0;
+  /// TrafficClass::call_setup and attachment.
+  double signalling_kbps = 0;
+  double presence_kbps = 0;
+};
 
 /// Paces everything that an eligible peer sends to just under its uplink's rate. The queue then
 /// forms here, where it is ordered by traffic class and bounded by age, and not in the router,
@@ -16,8 +27,12 @@ class UplinkScheduler final : public Transport {
   /// A datagram that has waited longer is dropped: its sender is about to repeat it.
   static constexpr Duration queue_delay_max = 200ms;
 
-  /// `uplink_kbps` outlives the scheduler.
-  UplinkScheduler(Transport& transport, const std::uint32_t& uplink_kbps)
+  /// The rest of the uplink covers the error of its estimate.
+  static constexpr double paced_share = 0.95;
+  /// Of the paced rate. The queued classes keep it whatever audio takes.
+  static constexpr double queued_share_min = 0.2;
+
+  UplinkScheduler(Transport& transport, std::uint32_t uplink_kbps)
       : transport_(transport), uplink_kbps_(uplink_kbps) {}
 
   /// Sends the queued datagrams that are due. Call before each input of the peer.
@@ -29,8 +44,16 @@ class UplinkScheduler final : public Transport {
   void send_in_class(const Endpoint& destination, ByteView datagram,
                      TrafficClass traffic_class) override;
 
+  void set_uplink_kbps(std::uint32_t kbps) { uplink_kbps_ = kbps; }
+  std::uint32_t get_uplink_kbps() const { return uplink_kbps_; }
+  /// With IP and transport headers.
+  std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
+  const SentRates& get_sent_rates() const { return sent_rates_; }
+
   /// Sets the rate that is set aside for TrafficClass::relayed_audio.
   void set_reserved_kbps(double kbps) { reserved_kbps_ = kbps; }
+  /// Takes relayed audio beyond the reserved rate from the queued classes.
+  void charge_unreserved_audio(std::size_t wire_size) { charge_unpaced(wire_size); }
   bool has_backlog(TrafficClass traffic_class) const;
 
  private:
@@ -46,9 +69,20 @@ class UplinkScheduler final : public Transport {
     Lazy<std::deque<Datagram>> datagrams;
   };
 
+  /// At the rate of the queued classes.
+  Duration get_transmit_time(std::size_t wire_size) const;
+  void charge_unpaced(std::size_t wire_size);
+  /// Returns the size on the wire.
+  std::size_t transmit_datagram(const Endpoint& destination, ByteView datagram,
+                                std::optional<TrafficClass> traffic_class);
+  void send_paced(const Endpoint& destination, ByteView datagram, TrafficClass traffic_class);
+
   Transport& transport_;
-  const std::uint32_t& uplink_kbps_;
+  std::uint32_t uplink_kbps_;
   double reserved_kbps_ = 0;
+  std::uint64_t sent_byte_count_ = 0;
+  SentRates sent_rates_;
+  TimePoint rate_decay_time_;
   TimePoint now_;
   /// When the uplink will have transmitted everything sent so far.
   TimePoint idle_time_ = TimePoint::min();

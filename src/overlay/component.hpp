@@ -72,7 +72,7 @@ struct Context : Environment {
   Duration command_queue_delay{};
 
   /// Returns the rate at which this peer may send now. It changes, so read it at each use.
-  std::uint32_t get_uplink_kbps() const { return config.supernode.uplink_kbps; }
+  std::uint32_t get_uplink_kbps() const;
 
   TimePoint get_command_deadline(TimePoint now) const {
     return now - command_queue_delay + command_timeout;

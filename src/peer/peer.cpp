@@ -82,6 +82,16 @@ struct Peer::Components final : overlay::Listener {
         [&](overlay::Component& component) { component.handle_session_seen(now, seen_session); });
   }
 
+  /// A supernode that knows few others measures its uplink toward its clients.
+  void answer_uplink_probe(TimePoint now, const Endpoint& source, ByteView datagram) {
+    const auto probe = uplink::parse_datagram(source, datagram);
+    if (probe && std::ranges::count(attachments.get_attachments(), source.address) > 0) {
+      uplink::answer_probe(context.transport, now, source.address, *probe);
+    } else {
+      ++(probe ? drops.unauthenticated : drops.malformed);
+    }
+  }
+
   void advance_uplink(TimePoint now) const {
     if (uplink) {
       uplink->advance_time(now);
@@ -192,6 +202,7 @@ Status Peer::get_status() const {
   if (components_->supernode) {
     status.role = components_->supernode->get_role();
     status.primary_client_count = components_->supernode->get_primary_client_count();
+    status.uplink_kbps = components_->context.get_uplink_kbps();
   }
   return status;
 }
@@ -232,6 +243,8 @@ void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datag
     components_->calls.handle_datagram(now, source, datagram);
   } else if (components_->supernode) {
     components_->supernode->handle_datagram(now, source, datagram);
+  } else if (header->family == wire::Family::uplink) {
+    components_->answer_uplink_probe(now, source, datagram);
   } else {
     ++components_->drops.unauthenticated;
   }

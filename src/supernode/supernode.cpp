@@ -33,6 +33,10 @@ constexpr std::uint32_t partial_isolation_unanswered_count = 40;
 /// Without this limit, the answers to new clients crowd out the keepalives of attached clients.
 constexpr float handshake_kbits = 8;
 constexpr float hello_rate_min = 10;
+/// Assumed by a peer that must serve before it has measured.
+constexpr double unmeasured_uplink_kbps = 1000;
+/// Above this mean load, the pool has too few slots for the clients of a congested supernode.
+constexpr double shedding_slot_load_max = 1.6;
 constexpr Duration surplus_drain_timeout = 5min;
 constexpr Duration unreachable_drain_timeout = 30s;
 /// The owner is waiting for the process to exit.
@@ -54,8 +58,12 @@ Supernode::Supernode(overlay::Context& context, overlay::DirectoryService& direc
                 handle_observation(now, observation);
               }),
       reporter_(directory, context.random, [this](TimePoint now) { handle_sample(now); }) {
-  context.links.set_hello_rate(std::max(
-      static_cast<float>(context.config.supernode.uplink_kbps) / handshake_kbits, hello_rate_min));
+  if (context.uplink != nullptr) {
+    const double cap_kbps = context.config.supernode.uplink_kbps;
+    estimator_.emplace(
+        *context.uplink, context.random, context.drops, [this] { return sample_reflectors(); },
+        cap_kbps, is_operator_run() ? cap_kbps : unmeasured_uplink_kbps);
+  }
 }
 
 Supernode::~Supernode() = default;
@@ -81,6 +89,9 @@ void Supernode::prefetch_state(int depth, std::optional<UserId> sender,
 }
 
 void Supernode::set_queue_delay(TimePoint now, Duration delay) {
+  if (estimator_) {
+    estimator_->set_socket_delay(delay);
+  }
   if (service_ && context_.config.policy.refuse_when_full) {
     service_->get_host().get_queue_delay_meter().add_sample(now, delay);
   }
@@ -101,6 +112,13 @@ void Supernode::handle_datagram(TimePoint now, const Endpoint& source, ByteView 
     tick_time_ = reachability_.is_reachable() == was_reachable ? tick_time_ : now;
   } else if (header && header->family == wire::Family::tunnel) {
     tunnel_.handle_datagram(now, source, datagram);
+  } else if (header && header->family == wire::Family::uplink && estimator_) {
+    const std::uint32_t previous_kbps = context_.get_uplink_kbps();
+    estimator_->handle_datagram(now, source, datagram);
+    if (service_ && context_.get_uplink_kbps() < previous_kbps) {
+      service_->get_host().pause_rebalancing(now);
+      tick_time_ = now;
+    }
   } else if (service_) {
     service_->handle_datagram(now, source, datagram);
   } else {
@@ -149,6 +167,9 @@ void Supernode::handle_session_seen(TimePoint now, const link::SessionId& sessio
 }
 
 void Supernode::handle_timeout(TimePoint now) {
+  if (estimator_) {
+    estimator_->handle_timeout(now);
+  }
   if (service_) {
     service_->handle_timeout(now);
   }
@@ -158,7 +179,8 @@ void Supernode::handle_timeout(TimePoint now) {
 }
 
 TimePoint Supernode::poll_timeout() const {
-  return service_ ? std::min(tick_time_, service_->poll_timeout()) : tick_time_;
+  return std::min({tick_time_, service_ ? service_->poll_timeout() : no_deadline,
+                   estimator_ ? estimator_->poll_timeout() : no_deadline});
 }
 
 void Supernode::handle_tick(TimePoint now) {
@@ -166,10 +188,14 @@ void Supernode::handle_tick(TimePoint now) {
   waiting_meter_.update_average(elapsed);
   election_.get_uptime_tracker().store_if_due(now);
   reachability_.handle_tick(now);
-  if (reachability_.is_reachable() || reachability_.is_unreachable()) {
+  if (reachability_.is_reachable()) {
     election_.get_uptime_tracker().set_reachable_address(
-        now, reachability_.is_reachable() ? gossip_.get_own_address() : Address{});
+        now, gossip_.get_own_address(),
+        estimator_ ? static_cast<std::uint32_t>(estimator_->get_capacity_kbps()) : 0);
+  } else if (reachability_.is_unreachable()) {
+    election_.get_uptime_tracker().set_reachable_address(now, {}, 0);
   }
+  update_uplink(now);
   gossip_.erase_expired_entries(now);
   if (service_) {
     update_service(now);
@@ -190,6 +216,39 @@ void Supernode::handle_tick(TimePoint now) {
        election_.get_deficit() > urgent_deficit || gossip_.get_view().count_live_entries() == 0);
   const Duration interval = is_urgent ? tick_interval : idle_tick_interval;
   tick_time_ = now + context_.random.draw_duration(interval * 3 / 4, interval * 5 / 4);
+}
+
+void Supernode::update_uplink(TimePoint now) {
+  const std::uint32_t uplink_kbps = context_.get_uplink_kbps();
+  context_.links.set_hello_rate(
+      std::max(static_cast<float>(uplink_kbps) / handshake_kbits, hello_rate_min));
+  election_.set_uplink(uplink_kbps, !estimator_ || estimator_->get_capacity_kbps() > 0);
+  if (estimator_) {
+    using enum uplink::Estimator::Mode;
+    const auto client_mode = may_serve() && reachability_.is_reachable() ? idle : off;
+    estimator_->set_mode(now, service_ ? serving : client_mode);
+  }
+}
+
+std::vector<Address> Supernode::sample_reflectors() {
+  constexpr std::size_t count = uplink::QueueMonitor::reflectors_max;
+  std::vector<Address> addresses = gossip_.get_view().sample_addresses(context_.random, count);
+  const auto append_shuffled = [&](std::vector<Address> others) {
+    std::shuffle(others.begin(), others.end(), context_.random);
+    addresses.insert(addresses.end(), others.begin(), others.end());
+  };
+  append_shuffled(reporter_.get_sample().supernodes);
+  append_shuffled(reporter_.get_sample().partners);
+  if (service_ && addresses.size() < count) {
+    std::vector<Address> clients;
+    for (const overlay::AttachedClient& client :
+         service_->get_host().get_clients().select_clients([](const auto&) { return true; })) {
+      clients.push_back(client.address);
+    }
+    append_shuffled(std::move(clients));
+  }
+  std::erase(addresses, gossip_.get_own_address());
+  return addresses;
 }
 
 void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
@@ -218,7 +277,7 @@ void Supernode::update_service(TimePoint now) {
   AttachmentHost& host = service_->get_host();
   const overlay::PeerConfig& config = context_.config;
   host.handle_tick(now);
-  host.set_isolated(is_isolated());
+  host.set_isolated(is_isolated() || should_shed_clients());
   if (!config.policy.refuse_when_full && get_primary_client_count() > config.supernode.capacity) {
     context_.observer.handle_trace(overlay::OverloadExit{});
     drain_deadline_ = now;
@@ -230,7 +289,8 @@ void Supernode::update_service(TimePoint now) {
     start_draining(now, handover_timeout);
   } else if (reachability_.is_unreachable()) {
     start_draining(now, unreachable_drain_timeout);
-  } else if (election_.evaluate_surplus(now, gossip_.compute_mean_load(), get_pool_size()) &&
+  } else if ((election_.evaluate_surplus(now, gossip_.compute_mean_load(), get_pool_size()) ||
+              should_shed_clients()) &&
              !is_operator_run()) {
     start_draining(now, surplus_drain_timeout);
   }
@@ -285,9 +345,12 @@ void Supernode::handle_sample(TimePoint now) {
   if (gossip_.get_own_address() != sample.observed_address) {
     gossip_.set_own_address(sample.observed_address);
     // After a mass restart most dial-back partners are still down, so the last verdict stands.
-    reachability_.reset_verdict(
-        now,
-        election_.get_uptime_tracker().get_history().reachable_address == sample.observed_address);
+    const UptimeHistory& history = election_.get_uptime_tracker().get_history();
+    const bool is_known_address = history.reachable_address == sample.observed_address;
+    reachability_.reset_verdict(now, is_known_address);
+    if (estimator_) {
+      estimator_->reset_capacity(now, is_known_address ? history.uplink_kbps : 0);
+    }
     tick_time_ = now;
   }
   if (sample.supernodes.empty()) {
@@ -300,6 +363,9 @@ void Supernode::handle_sample(TimePoint now) {
     const overlay::AddressList& attached = attachments_.get_attachments();
     std::vector<Address> contacted = attachments_.sample_supernodes(SIZE_MAX);
     contacted.insert(contacted.end(), attached.begin(), attached.end());
+    if (estimator_) {
+      std::ranges::copy(estimator_->get_reflectors(now), std::back_inserter(contacted));
+    }
     std::vector<Address> partners = sample.partners;
     partners.insert(partners.end(), sample.supernodes.begin(), sample.supernodes.end());
     partners.insert(partners.end(), attached.begin(), attached.end());
@@ -336,6 +402,7 @@ void Supernode::start_serving(TimePoint now) {
   drain_deadline_ = no_deadline;
   tick_time_ = now + tick_interval;
   service_->handle_change(now, overlay::Change::started);
+  update_uplink(now);
   update_role(now);
   report_role(now);
   // Until the pool knows of the new capacity, other candidates promote themselves for the same
@@ -401,6 +468,14 @@ bool Supernode::is_isolated() const {
   return gossip_.get_unanswered_count() >= (reporter_.is_directory_reachable()
                                                 ? partial_isolation_unanswered_count
                                                 : isolation_unanswered_count);
+}
+
+bool Supernode::should_shed_clients() const {
+  // A primary client and its share of the standbys need about 1 kbit/s.
+  return context_.get_uplink_kbps() <
+             std::max(serving_uplink_kbps_min, get_primary_client_count()) &&
+         get_pool_size() > pool_size_min &&
+         gossip_.get_view().compute_mean_load(std::nullopt).slot_load < shedding_slot_load_max;
 }
 
 bool Supernode::is_pool_empty(TimePoint now) const {

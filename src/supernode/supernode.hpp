@@ -11,6 +11,7 @@
 #include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/pool_gossip.hpp"
 #include "supernode/tunnel/directory_tunnel.hpp"
+#include "supernode/uplink/estimator.hpp"
 
 namespace cedarline::supernode {
 
@@ -35,7 +36,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// Returns false for a handshake that must be dropped for lack of CPU time.
   bool admit_link_datagram(TimePoint now, std::uint8_t type) const;
 
-  /// Takes the datagrams of the families reachability, relay and tunnel.
+  /// Takes the datagrams of the families reachability, relay, tunnel and uplink.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
   void handle_change(TimePoint now, overlay::Change change) override;
@@ -51,6 +52,9 @@ class Supernode final : public overlay::Component, private link::Handler {
   void handle_observation(TimePoint now, const PoolObservation& observation);
 
   void handle_tick(TimePoint now);
+  /// Passes the estimate of the uplink on to what depends on it.
+  void update_uplink(TimePoint now);
+  std::vector<Address> sample_reflectors();
   void update_candidacy(TimePoint now, Duration elapsed);
   void update_service(TimePoint now);
   void exchange_gossip(TimePoint now);
@@ -64,6 +68,8 @@ class Supernode final : public overlay::Component, private link::Handler {
   bool is_operator_run() const;
   bool may_serve() const;
   bool is_isolated() const;
+  /// Returns whether the uplink cannot carry the clients, and the rest of the pool can.
+  bool should_shed_clients() const;
   /// Returns whether this peer knows of no supernode that answers.
   bool is_pool_empty(TimePoint now) const;
   /// Returns the number of supernodes known to serve, this one included.
@@ -78,6 +84,8 @@ class Supernode final : public overlay::Component, private link::Handler {
   Reachability reachability_;
   PoolGossip gossip_;
   RoleReporter reporter_;
+  /// Absent without Context::uplink.
+  std::optional<uplink::Estimator> estimator_;
   /// Of the clients that ask while this peer does not serve.
   WaitingMeter waiting_meter_;
   std::unique_ptr<Service> service_;

@@ -29,26 +29,33 @@ struct UplinkSchedulerTest : testing::Test, Transport {
   }
 
   TimePoint now;
-  std::uint32_t uplink_kbps = 1000;
-  UplinkScheduler scheduler{*this, uplink_kbps};
+  UplinkScheduler scheduler{*this, 1000};
   std::map<TrafficClass, int> sent_kbits;
 };
 
 TEST_F(UplinkSchedulerTest, QueuesNothingBelowTheRate) {
-  uplink_kbps = 1100;
+  scheduler.set_uplink_kbps(1100);
   offer_load({presence}, 1s);
   EXPECT_EQ(sent_kbits[presence], 1000);
   EXPECT_EQ(scheduler.poll_timeout(), no_deadline);
 }
 
 TEST_F(UplinkSchedulerTest, AudioPassesAndTheOtherClassesShareTheRestByWeight) {
-  uplink_kbps = 2000;
+  scheduler.set_uplink_kbps(2000);
   scheduler.set_reserved_kbps(1000);
   offer_load({call_setup, attachment, presence, relayed_audio}, 10s);
   EXPECT_EQ(sent_kbits[relayed_audio], 10'000);
   EXPECT_NEAR(sent_kbits[call_setup], 3600, 10);
   EXPECT_NEAR(sent_kbits[attachment], 2700, 10);
   EXPECT_NEAR(sent_kbits[presence], 2700, 10);
+}
+
+TEST_F(UplinkSchedulerTest, MeasuresTheRateOfEachKindOfTraffic) {
+  scheduler.set_uplink_kbps(5000);
+  offer_load({call_setup, attachment, presence, relayed_audio}, 15s);
+  EXPECT_NEAR(scheduler.get_sent_rates().total_kbps, 4000, 120);
+  EXPECT_NEAR(scheduler.get_sent_rates().signalling_kbps, 2000, 60);
+  EXPECT_NEAR(scheduler.get_sent_rates().presence_kbps, 1000, 30);
 }
 
 TEST_F(UplinkSchedulerTest, BacklogIsBoundedByAge) {

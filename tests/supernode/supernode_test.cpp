@@ -239,11 +239,11 @@ struct ElectionRulesTest : testing::Test {
 };
 
 TEST_F(ElectionRulesTest, PromotionIsProportionalToTheDeficitInSlotsOrUplink) {
-  EXPECT_EQ(count_promotions({.slot_load = 1.0, .uplink_utilization = 0.7}), 0);
+  EXPECT_EQ(count_promotions({.slot_load = 1.0, .uplink_utilization = 0.5}), 0);
   const int base_count = count_promotions({.slot_load = 1.4});
   EXPECT_GT(base_count, 100);
   EXPECT_NEAR(count_promotions({.slot_load = 1.8}), 2 * base_count, 0.3 * base_count);
-  EXPECT_NEAR(count_promotions({.slot_load = 0.3, .uplink_utilization = 0.98}), base_count,
+  EXPECT_NEAR(count_promotions({.slot_load = 0.3, .uplink_utilization = 0.7}), base_count,
               0.2 * base_count);
 }
 
@@ -260,7 +260,7 @@ TEST_F(ElectionRulesTest, LastingLackOfAPrimaryQualifiesAPeerWithoutHistory) {
 TEST_F(ElectionRulesTest, FreeSlotsAreNoSurplusWhileUplinkIsShort) {
   for (int second = 0; second < 3600; ++second) {
     ASSERT_FALSE(
-        election.evaluate_surplus(now += 1s, {.slot_load = 0.1, .uplink_utilization = 0.7}, 40));
+        election.evaluate_surplus(now += 1s, {.slot_load = 0.1, .uplink_utilization = 0.5}, 40));
   }
 }
 

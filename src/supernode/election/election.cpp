@@ -5,7 +5,8 @@
 namespace cedarline::supernode {
 namespace {
 
-constexpr double uplink_utilization_target = 0.7;
+/// Standbys make up about a third of it, so 40% of the pool can carry every call in progress.
+constexpr double uplink_utilization_target = 0.5;
 
 // Promotion
 
@@ -40,6 +41,14 @@ constexpr double unproven_decay_factor = 4;
 /// Without history_election, the uptime at which the score is 0.5.
 constexpr Duration neutral_uptime = 1min;
 
+// The uplink threshold
+
+/// Of the pool's mean. It falls during a shortage, with promotion_time_constant.
+constexpr double required_uplink_share = 0.75;
+/// After this much shortage an unmeasured uplink will do, and after the second any uplink.
+constexpr double unmeasured_shortage_seconds = 4;
+constexpr double any_uplink_shortage_seconds = 20;
+
 // Demotion
 
 /// 170 primary clients per supernode. The gap to the target keeps the pool from oscillating.
@@ -72,7 +81,16 @@ double Election::get_reliability(TimePoint now) const {
 bool Election::is_proven(TimePoint now) const { return get_reliability(now) >= proven_threshold; }
 
 bool Election::is_qualified(TimePoint now) const {
-  return now >= backoff_end_time_ && get_reliability(now) >= get_threshold();
+  return now >= backoff_end_time_ && get_reliability(now) >= get_threshold() &&
+         has_required_uplink();
+}
+
+bool Election::has_required_uplink() const {
+  const double required_kbps = required_uplink_share * pool_uplink_kbps_ *
+                               std::exp(-shortage_seconds_ / to_seconds(promotion_time_constant));
+  return shortage_seconds_ >= any_uplink_shortage_seconds ||
+         ((is_uplink_measured_ || shortage_seconds_ >= unmeasured_shortage_seconds) &&
+          uplink_kbps_ >= std::max<double>(required_kbps, serving_uplink_kbps_min));
 }
 
 double Election::get_threshold() const {
@@ -108,6 +126,7 @@ bool Election::evaluate_observation(TimePoint now, const PoolObservation& observ
       std::max(size_demand, compute_pool_demand(observation.mean_load, observation.waiting_load));
   update_shortage(advance_time(now), demand - 1);
   empty_pool_duration_ = {};
+  pool_uplink_kbps_ = observation.mean_load.uplink_kbps;
   return draw_promotion(now, deficit_, observation.candidate_interval);
 }
 
@@ -124,6 +143,7 @@ bool Election::draw_promotion(TimePoint now, double deficit, Duration interval) 
 bool Election::evaluate_empty_pool(TimePoint now) {
   const Duration elapsed = advance_time(now);
   update_shortage(elapsed, 1);
+  pool_uplink_kbps_ = 0;
   if (!is_qualified(now)) {
     return false;
   }

@@ -9,6 +9,9 @@ namespace cedarline::supernode {
 /// Every client can then have its standbys, even after one supernode fails.
 inline constexpr std::size_t pool_size_min = attachments_max + 1;
 
+/// Less carries no relayed call, and too few clients to be worth a member of the index.
+inline constexpr std::uint32_t serving_uplink_kbps_min = 160;
+
 /// Returns the load in slots or in uplink, whichever is higher. 1 is on target.
 double compute_pool_demand(const PoolLoad& mean_load, double waiting_load = 0);
 
@@ -20,11 +23,16 @@ class Election {
 
   UptimeTracker& get_uptime_tracker() { return uptime_; }
 
+  void set_uplink(std::uint32_t kbps, bool is_measured) {
+    uplink_kbps_ = kbps;
+    is_uplink_measured_ = is_measured;
+  }
+
   /// Returns the peer's score in (0, 1) under the current policy.
   double get_reliability(TimePoint now) const;
   /// Returns whether the score clears the threshold that applies without a shortage.
   bool is_proven(TimePoint now) const;
-  /// Returns whether it clears the current threshold, and no back-off is in force.
+  /// Returns whether it and the uplink clear the current thresholds, and no back-off is in force.
   bool is_qualified(TimePoint now) const;
   /// Returns the last observed shortfall of supernodes, as a share of those that serve.
   double get_deficit() const { return deficit_; }
@@ -49,11 +57,16 @@ class Election {
   Duration advance_time(TimePoint now);
   void update_shortage(Duration elapsed, double deficit);
   double get_threshold() const;
+  bool has_required_uplink() const;
   bool draw_promotion(TimePoint now, double deficit, Duration interval);
 
   const overlay::PeerConfig& config_;
   Random& random_;
   UptimeTracker uptime_;
+  std::uint32_t uplink_kbps_ = config_.supernode.uplink_kbps;
+  bool is_uplink_measured_ = true;
+  /// The mean of the pool, as last observed.
+  std::uint32_t pool_uplink_kbps_ = 0;
   double deficit_ = 0;
   /// The integral of the deficit, capped at 1, over the current shortage.
   double shortage_seconds_ = 0;

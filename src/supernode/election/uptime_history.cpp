@@ -7,7 +7,8 @@
 namespace cedarline::supernode {
 namespace {
 
-constexpr std::uint8_t format_version = 1;
+/// Version 1 lacks the uplink at the end.
+constexpr std::uint8_t format_version = 2;
 
 /// A run of this length is one unit of evidence for the peer; a shorter one counts against it.
 constexpr Duration proven_run_duration = 30min;
@@ -41,7 +42,7 @@ Bytes encode_uptime_history(const UptimeHistory& history) {
   for (const PastRun& run : runs) {
     writer.write(to_stored_seconds(run.duration), static_cast<std::uint8_t>(run.has_crashed));
   }
-  return to_bytes(writer.get_view());
+  return to_bytes(writer.write(history.uplink_kbps).get_view());
 }
 
 std::optional<UptimeHistory> decode_uptime_history(ByteView record) {
@@ -54,7 +55,9 @@ std::optional<UptimeHistory> decode_uptime_history(ByteView record) {
   for (PastRun& run : history.runs) {
     run = {std::chrono::seconds(reader.read<std::uint32_t>()), reader.read<std::uint8_t>() != 0};
   }
-  if (version != format_version || !reader.is_complete() || history.runs.size() > past_runs_max) {
+  history.uplink_kbps = version > 1 ? reader.read<std::uint32_t>() : 0;
+  if (version == 0 || version > format_version || !reader.is_complete() ||
+      history.runs.size() > past_runs_max) {
     return std::nullopt;
   }
   return history;

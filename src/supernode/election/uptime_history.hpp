@@ -28,6 +28,8 @@ struct UptimeHistory {
   std::uint8_t flap_count = 0;
   /// The public address at which dial-backs last reached the peer, or zero.
   Address reachable_address;
+  /// The capacity of the uplink at that address, or 0 if it is not measured.
+  std::uint32_t uplink_kbps = 0;
   bool operator==(const UptimeHistory&) const = default;
 };
 

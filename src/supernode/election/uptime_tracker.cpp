@@ -36,8 +36,11 @@ void UptimeTracker::set_flap_count(TimePoint now, std::uint8_t flap_count) {
   store_history(now);
 }
 
-void UptimeTracker::set_reachable_address(TimePoint now, const Address& address) {
-  if (std::exchange(history_.reachable_address, address) != address) {
+void UptimeTracker::set_reachable_address(TimePoint now, const Address& address,
+                                          std::uint32_t uplink_kbps) {
+  if (history_.reachable_address != address || history_.uplink_kbps != uplink_kbps) {
+    history_.reachable_address = address;
+    history_.uplink_kbps = uplink_kbps;
     store_history(now);
   }
 }

@@ -15,7 +15,7 @@ class UptimeTracker {
   void store_if_due(TimePoint now);
   void finish_run(TimePoint now);
   void set_flap_count(TimePoint now, std::uint8_t flap_count);
-  void set_reachable_address(TimePoint now, const Address& address);
+  void set_reachable_address(TimePoint now, const Address& address, std::uint32_t uplink_kbps);
 
   const UptimeHistory& get_history() const { return history_; }
   Duration get_uptime(TimePoint now) const { return now - start_time_; }

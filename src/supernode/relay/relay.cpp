@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "link/uplink_scheduler.hpp"
+#include "supernode/relay/relay_budget.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::supernode {
@@ -28,12 +29,10 @@ constexpr std::size_t standby_allowance_bytes = 1500;
 constexpr std::size_t end_bytes_per_period_max =
     80 * (ip_udp_header_size + call::prefix_size + call::packet_size_max);
 
-/// Shares of the uplink. New calls and standbys stop at the first, which leaves room for the calls
-/// of failed relays. Forwarding never exceeds the sum of the other two: a full uplink queue would
-/// delay every call, and their failovers would double the load.
-constexpr double admission_uplink_share = 0.42;
-constexpr double audio_uplink_share = 0.55;
+/// For the probes of all standbys.
 constexpr double standby_uplink_share = 0.05;
+/// An evicted call keeps its guarantee for the time that its ends need to change to their standby.
+constexpr Duration eviction_grace = 700ms;
 
 Rate to_byte_rate(double kbps) {
   const double bytes_per_second = std::max(kbps, 1.0) * 1000 / 8;
@@ -65,6 +64,9 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
     validator_.send_notice(now, source, call::MediaType::unknown_reservation, parsed->token);
     return;
   }
+  if (context_.get_uplink_kbps() < uplink_kbps_) {
+    evict_excess_calls(now);
+  }
   const Side side = call::get_side(parsed->token);
   End& sender = reservation->ends[to_underlying(side)];
   if (sender.endpoint != source && !try_bind(now, source, *parsed, *reservation)) {
@@ -87,16 +89,18 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
     return;
   }
   const std::size_t size = ip_udp_header_size + call::prefix_size + parsed->payload.size();
-  if (!receiver.endpoint || context_.drops_forwarded_traffic ||
-      !admit_packet(now, *reservation, sender, size)) {
+  if (!receiver.endpoint || context_.drops_forwarded_traffic) {
+    return;
+  }
+  const auto traffic_class = admit_packet(now, *reservation, sender, size);
+  if (!traffic_class) {
     return;
   }
   const call::MediaDatagram forwarded{.type = call::MediaType::packet,
                                       .token = call::replace_side(parsed->token, other_side),
                                       .payload = parsed->payload};
-  context_.transport.send_in_class(
-      *receiver.endpoint, call::encode_datagram(forwarded).get_view(),
-      reservation->active_expiry ? TrafficClass::relayed_audio : TrafficClass::call_setup);
+  context_.transport.send_in_class(*receiver.endpoint, call::encode_datagram(forwarded).get_view(),
+                                   *traffic_class);
 }
 
 bool Relay::try_activate(TimePoint now, Reservation& reservation) {
@@ -114,22 +118,28 @@ bool Relay::try_activate(TimePoint now, Reservation& reservation) {
   return true;
 }
 
-bool Relay::admit_packet(TimePoint now, const Reservation& reservation, End& sender,
-                         std::size_t size) {
+std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation& reservation,
+                                                End& sender, std::size_t size) {
   const auto try_consume = [&](RateLimiter& limiter, double kbps) {
     return limiter.try_consume(now, to_byte_rate(kbps), static_cast<double>(size));
   };
-  const bool is_within_allowance =
-      reservation.active_expiry
-          ? sender.byte_count < active_allowance_bytes
-          : sender.byte_count < standby_allowance_bytes &&
-                try_consume(standby_limiter_, get_uplink_kbps(standby_uplink_share));
-  const bool is_admitted =
-      is_within_allowance || (sender.byte_count < end_bytes_per_period_max &&
-                              try_consume(spare_limiter_, get_uplink_kbps(audio_uplink_share) -
-                                                              active_count_ * active_charge_kbps));
-  sender.byte_count += is_admitted ? size : 0;
-  return is_admitted;
+  const bool is_guaranteed = reservation.active_expiry && now < reservation.guarantee_expiry;
+  std::optional<TrafficClass> traffic_class;
+  if (is_guaranteed && sender.byte_count < active_allowance_bytes) {
+    traffic_class = TrafficClass::relayed_audio;
+  } else if (sender.byte_count < standby_allowance_bytes &&
+             try_consume(standby_limiter_, standby_uplink_share * context_.get_uplink_kbps())) {
+    traffic_class = TrafficClass::call_setup;
+  } else if (sender.byte_count < end_bytes_per_period_max &&
+             try_consume(spare_limiter_, compute_relay_budget(context_).admission_kbps -
+                                             active_count_ * active_charge_kbps)) {
+    traffic_class = TrafficClass::relayed_audio;
+    if (context_.uplink != nullptr && !reservation.holds_uplink()) {
+      context_.uplink->charge_unreserved_audio(size);
+    }
+  }
+  sender.byte_count += traffic_class ? size : 0;
+  return traffic_class;
 }
 
 bool Relay::try_bind(TimePoint now, const Endpoint& source, const call::RelayDatagram& datagram,
@@ -166,8 +176,7 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
     call::ReservationResult result;
     result.set_is_granted(is_admitted || is_owner);
     if (!result.is_granted()) {
-      const std::vector<Address> sample = host_.sample_supernodes(1);
-      result.set_alternative(sample.empty() ? 0 : sample.front().to_integer());
+      result.set_alternative(host_.select_other_relay().value_or(Address{}).to_integer());
     }
     if (message.source.protocol == Protocol::udp) {
       result.set_observed_address(message.source.address.to_integer());
@@ -193,14 +202,14 @@ bool Relay::can_admit(call::Reservation::Purpose purpose) const {
 
 bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
   const double load_kbps = purpose == call::Reservation::STANDBY ? load_kbps_ : active_load_kbps_;
-  return load_kbps + active_charge_kbps <= get_uplink_kbps(purpose == call::Reservation::RECOVERY
-                                                               ? audio_uplink_share
-                                                               : admission_uplink_share);
+  const RelayBudget budget = compute_relay_budget(context_);
+  return load_kbps + active_charge_kbps <=
+         (purpose == call::Reservation::RECOVERY ? budget.ceiling_kbps : budget.admission_kbps);
 }
 
 void Relay::add_to_totals(const Reservation& reservation, int sign) {
   load_kbps_ += sign * reservation.charge_kbps;
-  if (reservation.active_expiry) {
+  if (reservation.holds_uplink()) {
     active_load_kbps_ += sign * reservation.charge_kbps;
     active_count_ += sign;
     if (context_.uplink != nullptr) {
@@ -267,6 +276,7 @@ void Relay::handle_timeout(TimePoint now) {
     add_to_totals(reservation, -1);
     if (reservation.active_expiry <= now) {
       reservation.active_expiry.reset();
+      reservation.guarantee_expiry = no_deadline;
     }
     const double idle_charge_kbps = reservation.provisional_expiry ? 0 : standby_charge_kbps;
     // Whole numbers keep the totals free of rounding errors.
@@ -275,17 +285,11 @@ void Relay::handle_timeout(TimePoint now) {
                  reservation.active_expiry ? active_charge_kbps : idle_charge_kbps);
     add_to_totals(reservation, 1);
   }
-  if (host_.is_draining()) {
-    handle_drain_started(now);  // Notices are unreliable, so each period repeats them.
-  }
+  evict_excess_calls(now);
   report_utilization();
 }
 
-void Relay::handle_drain_started(TimePoint now) {
-  for (const Reservation& reservation : reservations_) {
-    send_draining_notices(now, reservation);
-  }
-}
+void Relay::handle_drain_started(TimePoint now) { evict_excess_calls(now); }
 
 void Relay::send_draining_notices(TimePoint now, const Reservation& reservation) {
   for (const Side side : {Side::owner, Side::guest}) {
@@ -296,14 +300,32 @@ void Relay::send_draining_notices(TimePoint now, const Reservation& reservation)
   }
 }
 
-double Relay::get_uplink_kbps(double share) const {
-  return context_.config.supernode.uplink_kbps * share;
+void Relay::evict_excess_calls(TimePoint now) {
+  uplink_kbps_ = context_.get_uplink_kbps();
+  const double ceiling_kbps = compute_relay_budget(context_).ceiling_kbps;
+  const auto has_room_for = [&](int call_count) {
+    return call_count * active_charge_kbps <= ceiling_kbps;
+  };
+  for (Reservation& reservation : reservations_) {
+    if (reservation.active_expiry) {
+      add_to_totals(reservation, -1);
+      reservation.guarantee_expiry =
+          has_room_for(active_count_ + 1)
+              ? no_deadline
+              : std::min(reservation.guarantee_expiry, now + eviction_grace);
+      add_to_totals(reservation, 1);
+    }
+    // Notices are unreliable, so each period repeats them.
+    if (host_.is_draining() || !has_room_for(1) || reservation.guarantee_expiry != no_deadline) {
+      send_draining_notices(now, reservation);
+    }
+  }
 }
 
 // Admission stops one call short of the budget, and the pool must see that point as full.
 void Relay::report_utilization() {
-  const double usable_kbps =
-      std::max(get_uplink_kbps(admission_uplink_share) - active_charge_kbps, standby_charge_kbps);
+  const double usable_kbps = std::max(
+      compute_relay_budget(context_).admission_kbps - active_charge_kbps, standby_charge_kbps);
   host_.set_relay_utilization(std::min(load_kbps_ / usable_kbps, 1.0));
 }
 

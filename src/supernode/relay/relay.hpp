@@ -45,11 +45,15 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   };
 
   struct Reservation {
+    bool holds_uplink() const { return active_expiry && guarantee_expiry == no_deadline; }
+
     std::array<End, 2> ends;  ///< Indexed by call::Side.
     /// Only the owner's packets change it.
     TimePoint expiry;
-    /// Set while the reservation holds uplink for a call in progress, even a muted one.
+    /// Set while the reservation carries a call in progress, even a muted one.
     std::optional<TimePoint> active_expiry;
+    /// Set for a call that has been told to move. From then on it gets only spare uplink.
+    TimePoint guarantee_expiry = no_deadline;
     /// Set while the reservation is provisional. A later packet of the owner ends that.
     std::optional<TimePoint> provisional_expiry;
     call::Token token{};  ///< The owner's.
@@ -68,10 +72,13 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
                 Reservation& reservation);
   void send_draining_notices(TimePoint now, const Reservation& reservation);
   bool try_activate(TimePoint now, Reservation& reservation);
-  bool admit_packet(TimePoint now, const Reservation& reservation, End& sender, std::size_t size);
+  /// Returns nothing if the packet must be dropped.
+  std::optional<TrafficClass> admit_packet(TimePoint now, const Reservation& reservation,
+                                           End& sender, std::size_t size);
   /// Adds the reservation to the totals, or removes it if `sign` is -1.
   void add_to_totals(const Reservation& reservation, int sign);
-  double get_uplink_kbps(double share) const;
+  /// Tells the calls that the uplink no longer carries to move, or all calls while draining.
+  void evict_excess_calls(TimePoint now);
   void report_utilization();
 
   overlay::Context& context_;
@@ -82,6 +89,8 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   absl::flat_hash_map<call::Token, std::size_t> index_by_token_;
   absl::flat_hash_map<UserId, absl::InlinedVector<call::Token, 2>> tokens_by_owner_;
   TimePoint period_start_;
+  /// At the last evict_excess_calls.
+  std::uint32_t uplink_kbps_ = UINT32_MAX;
   double load_kbps_ = 0;
   double active_load_kbps_ = 0;
   int active_count_ = 0;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "link/uplink_scheduler.hpp"
 #include "protocol/call/messages.pb.h"
 #include "support/call_world.hpp"
 #include "wire/protobuf.hpp"
@@ -69,6 +70,11 @@ struct RelayTest : testing::Test {
     return cookie;
   }
 
+  void start_call(std::uint8_t index) {
+    send_bind(guest_address, fetch_cookie(guest_address), {index});
+    send_data(owner.host.address, Side::owner, {index});
+  }
+
   std::ptrdiff_t count_received(const Address& address, MediaType type) {
     return std::ranges::count_if(received[address], [type](const Bytes& datagram) {
       const auto header = wire::parse_header(datagram);
@@ -133,11 +139,13 @@ TEST_F(RelayTest, LimitsTheRateOfOneEnd) {
 }
 
 TEST_F(RelayTest, ShortUplinkGoesToCallsInProgressThenToNewCallsThenToStandbys) {
-  world.config.supernode.uplink_kbps = 520;
-  const auto start_call = [&](std::uint8_t index) {
-    send_bind(guest_address, fetch_cookie(guest_address), {index});
-    send_data(owner.host.address, Side::owner, {index});
-  };
+  // Control traffic of 140 kbit/s leaves room for one call; a second must displace it.
+  link::UplinkScheduler uplink(network.add_host({9, 1}), 380);
+  supernode.context.uplink = &uplink;
+  for (Duration elapsed{}; elapsed < 20s; elapsed += 20ms) {
+    uplink.advance_time(network.now + elapsed);
+    uplink.send_in_class({}, Bytes(322), TrafficClass::attachment);
+  }
   for (std::uint8_t index = 0; index < 5; ++index) {
     EXPECT_EQ(reserve_relay(owner, {index}), index < 4);
   }
@@ -152,8 +160,40 @@ TEST_F(RelayTest, ShortUplinkGoesToCallsInProgressThenToNewCallsThenToStandbys) 
   EXPECT_EQ(count_received(owner.host.address, MediaType::unknown_reservation), 1);
 }
 
+TEST_F(RelayTest, CallsMayUseTheUplinkThatControlTrafficLeaves) {
+  world.config.supernode.uplink_kbps = 1000;
+  for (std::uint8_t index = 0; index < 5; ++index) {
+    ASSERT_TRUE(reserve_relay(owner, {index}, call::Reservation::FIRST_PATH));
+    start_call(index);
+  }
+  EXPECT_FALSE(reserve_relay(owner, {5}, call::Reservation::RECOVERY));
+}
+
+TEST_F(RelayTest, SmallerUplinkTellsOnlyTheExcessCallsToMoveAndThenStopsCarryingThem) {
+  for (std::uint8_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(reserve_relay(owner, {index}));
+    start_call(index);
+  }
+  const auto count_forwarded_frames = [&](std::uint8_t index) {
+    received.clear();
+    for (int frame = 0; frame < 25; ++frame) {
+      send_data(owner.host.address, Side::owner, {index});
+      network.run_for(audio_frame_interval);
+    }
+    return count_received(guest_address, MediaType::packet);
+  };
+  world.config.supernode.uplink_kbps = 360;
+  send_data(owner.host.address, Side::owner, {0});
+  EXPECT_EQ(count_received(guest_address, MediaType::draining), 1);
+  EXPECT_EQ(count_received(owner.host.address, MediaType::draining), 1);
+  EXPECT_EQ(count_forwarded_frames(0), 25);
+  EXPECT_EQ(count_forwarded_frames(1), 25);
+  EXPECT_EQ(count_forwarded_frames(2), 25);
+  EXPECT_LT(count_forwarded_frames(0) + count_forwarded_frames(0), 35);
+}
+
 TEST_F(RelayTest, StandbyFloodNeitherFillsTheUplinkNorHarmsACall) {
-  world.config.supernode.uplink_kbps = 520;
+  world.config.supernode.uplink_kbps = 380;
   ASSERT_TRUE(reserve_relay(owner, secret));
   ASSERT_TRUE(reserve_relay(owner, {2}));
   send_bind(guest_address, fetch_cookie(guest_address));

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+
+#include "link/uplink_scheduler.hpp"
+#include "overlay/component.hpp"
+
+namespace cedarline::supernode {
+
+/// The uplink that control traffic leaves to the relay, in kbit/s.
+struct RelayBudget {
+  /// For calls in progress, which displace all control traffic but call setup and keepalives.
+  double ceiling_kbps = 0;
+  /// For new calls and standbys, which displace only a backlog of presence.
+  double admission_kbps = 0;
+};
+
+inline RelayBudget compute_relay_budget(const overlay::Context& context) {
+  /// Presence takes any idle uplink while it has a backlog, so only this much counts as needed.
+  constexpr double presence_share_max = 0.15;
+  constexpr double signalling_share_min = 0.1;
+  const double paced_kbps = link::UplinkScheduler::paced_share * context.get_uplink_kbps();
+  const link::SentRates sent =
+      context.uplink != nullptr ? context.uplink->get_sent_rates() : link::SentRates{};
+  const double ceiling_kbps = paced_kbps * (1 - link::UplinkScheduler::queued_share_min);
+  const double control_kbps = std::max(sent.signalling_kbps, signalling_share_min * paced_kbps) +
+                              std::min(sent.presence_kbps, presence_share_max * paced_kbps);
+  return {ceiling_kbps, std::min(ceiling_kbps, paced_kbps - control_kbps)};
+}
+
+}  // namespace cedarline::supernode
