@@ -111,4 +111,9 @@ bool UplinkScheduler::has_backlog(TrafficClass traffic_class) const {
   return !queues_.at(to_underlying(traffic_class)).datagrams->empty();
 }
 
+Duration UplinkScheduler::get_queue_delay(TrafficClass traffic_class) const {
+  const std::deque<Datagram>& datagrams = *queues_.at(to_underlying(traffic_class)).datagrams;
+  return datagrams.empty() ? Duration{} : now_ + queue_delay_max - datagrams.front().expiry;
+}
+
 }  // namespace cedarline::link

@@ -55,6 +55,8 @@ class UplinkScheduler final : public Transport {
   /// Takes relayed audio beyond the reserved rate from the queued classes.
   void charge_unreserved_audio(std::size_t wire_size) { charge_unpaced(wire_size); }
   bool has_backlog(TrafficClass traffic_class) const;
+  /// Returns the age of the oldest queued datagram of the class, or 0.
+  Duration get_queue_delay(TrafficClass traffic_class) const;
 
  private:
   struct Datagram {
