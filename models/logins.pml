@@ -1,34 +1,33 @@
 /*
- * The rules of docs/directory.md that order one user's password sign-ins and their retries:
- *   - a sign-in never displaces one whose command came after its own first challenge;
- *   - it never displaces one whose command is later by more than the error of a date;
- *   - it is never refused for one whose command is earlier by more than that error and the margin.
+ * The rules of docs/sessions.md that order one user's password sign-ins and their retries:
+ *   - a sign-in is never refused for one whose command is earlier by more than a round trip;
+ *   - it never displaces one whose command is later by more than a round trip, unless the log clock
+ *     has missed time since that one committed, and this one had no challenge before the gap.
  *
- * A challenge is a linearizable read, at any replica, whose log clock may be up to SKEW ahead. Its
- * request takes up to DEADLINE; the client ignores a later answer. The sign-in message may be
- * committed at any later time, repeatedly, and its grant may be lost. Dates are stored, so a
- * replica's restart changes nothing here. Login 2 may be the user's repetition of login 0, which
- * has the same session id.
+ * A challenge is a linearizable read that dates the command on the log clock, up to ROUND_TRIP late.
+ * The sign-in message may be committed at any later time, repeatedly, and its grant may be lost.
+ * Once, all replica hosts reboot: the log clock misses any time, and starts a new era. Login 2 may be
+ * the user's repetition of login 0, which has the same session id.
  *
  * Each of these variants must fail:
- *   NO_GENERATION_CHECK   a sign-in commits whatever the generation of its challenge
- *   NO_MARGIN             a second challenge ignores the skew of the log clock
- *   UNDATED_RETRY         a retry always gets its first challenge
- *   REPEAT_KEEPS_DATE     a repeated command does not advance the stored date
- *   REPEAT_VOIDS_NOTHING  a repeated command does not advance the generation
- *   DATE_AT_COMMIT        a login is dated by the arrival of its sign-in message
- *   NO_RENEWAL            a sign-in that has lost its generation is final
+ *   NO_GENERATION_CHECK      a sign-in commits whatever the generation of its challenge
+ *   NO_ERA_CHECK             a sign-in commits with a date of an earlier era
+ *   UNCHECKED_FIRST_ATTEMPT  a first attempt always gets its challenge
+ *   REPEAT_KEEPS_DATE        a repeated command does not advance the stored date
+ *   REPEAT_VOIDS_NOTHING     a repeated command does not advance the generation
+ *   DATE_AT_COMMIT           a login is dated by the arrival of its sign-in message
+ *   NO_RENEWAL               a sign-in that has lost its generation is final
+ *   IGNORED_GAP              dates of different eras are compared as if no time were missing
+ *   NO_EARLIER_DATE          a renewal ignores the date of the earlier challenge
  */
 
 #define LOGINS 3
-#define DEADLINE 1
-#define SKEW 1
-#define MARGIN (SKEW + 1)
-#define DATE_ERROR (DEADLINE + SKEW)
-#define TIME_MAX (DATE_ERROR + MARGIN + 1)
+#define ROUND_TRIP 1
+#define ATTEMPT_DURATION (ROUND_TRIP + 1)
+#define TIME_MAX (ROUND_TRIP + 4)
 #define NONE LOGINS
 
-mtype = { UNUSED, STARTED, CHALLENGED, ENDED };
+mtype = { UNUSED, STARTED, ENDED };
 
 typedef Login {
   mtype stage = UNUSED;
@@ -36,31 +35,36 @@ typedef Login {
   byte command_time;
   bool has_challenge;
   byte challenge_generation;
-  byte date;
-  byte later_logins /* The set of those whose command came after the first challenge. */
+  bit era;
+  byte date
 };
 Login login[LOGINS];
 
-byte time;
+byte time, missed_time;
+bit era;
+bool is_down;
 byte generation, stored_date;
+bit stored_era, commit_era;
 /* Of the logins that were given the current session, the latest. */
 byte holder = NONE;
-hidden byte i;
+/* The set of logins that had a challenge in era 0. */
+byte dated_before_gap;
+
+/* The offset keeps every date positive. */
+#define LOG_TIME(true_time) (TIME_MAX + (true_time) - missed_time)
 
 inline give_command(k, id) {
   login[k].stage = STARTED;
   login[k].session = id;
-  login[k].command_time = time;
-  for (i : 0 .. LOGINS - 1) {
-    login[i].later_logins = login[i].later_logins | (login[i].has_challenge << k)
-  }
-  skip
+  login[k].command_time = time
 }
 
-active proctype run_user() {
+active proctype run_environment() {
 end:
   do
-  :: d_step { time < TIME_MAX -> time++ }
+  :: d_step { time < TIME_MAX -> time++; missed_time = missed_time + is_down }
+  :: d_step { era == 0 -> era = 1; is_down = true }
+  :: d_step { is_down -> is_down = false }
   :: d_step { login[0].stage == UNUSED && time == 0 -> give_command(0, 0) }
   :: d_step { login[0].stage != UNUSED && login[1].stage == UNUSED -> give_command(1, 1) }
   :: d_step { login[1].stage != UNUSED && login[2].stage == UNUSED -> give_command(2, 2) }
@@ -75,89 +79,95 @@ end:
 #define SELF (_pid - 1)
 #define OWN login[SELF]
 #define HAS_SESSION (holder != NONE && login[holder].session == OWN.session)
+#define IS_DUPLICATE (HAS_SESSION && OWN.era == era)
 
-#ifdef UNDATED_RETRY
-#define IS_RETRY_REFUSED false
+#define IS_DATE_EARLIER (date < stored_date || (OWN.has_challenge && date == stored_date))
+#ifdef IGNORED_GAP
+#define IS_STORED_LATER IS_DATE_EARLIER
 #else
-#define IS_RETRY_REFUSED (holder != NONE && stored_date > OWN.command_time + error)
+#define IS_STORED_LATER (stored_era == era && IS_DATE_EARLIER)
 #endif
 #if defined(NO_RENEWAL)
-#define IS_RENEWAL_REFUSED true
-#elif defined(NO_MARGIN)
-#define IS_RENEWAL_REFUSED (stored_date > OWN.date)
+#define IS_RENEWAL_REFUSED OWN.has_challenge
+#elif defined(NO_EARLIER_DATE)
+#define IS_RENEWAL_REFUSED false
 #else
-#define IS_RENEWAL_REFUSED (stored_date + MARGIN > OWN.date)
+#define IS_RENEWAL_REFUSED (OWN.has_challenge && OWN.era <= stored_era && OWN.date < stored_date)
 #endif
-#ifdef NO_GENERATION_CHECK
-#define IS_CONDITION_MET (generation < 2 * LOGINS)
+#ifdef UNCHECKED_FIRST_ATTEMPT
+#define IS_CHECKED (OWN.has_challenge || time > OWN.command_time + ATTEMPT_DURATION)
 #else
+#define IS_CHECKED true
+#endif
+#if defined(NO_GENERATION_CHECK)
+#define IS_CONDITION_MET (generation < 2 * LOGINS && OWN.era == era)
+#elif defined(NO_ERA_CHECK)
 #define IS_CONDITION_MET (OWN.challenge_generation == generation)
+#else
+#define IS_CONDITION_MET (OWN.challenge_generation == generation && OWN.era == era)
 #endif
 #ifdef REPEAT_KEEPS_DATE
 #define IS_DATE_LATER false
 #else
-#define IS_DATE_LATER (OWN.date > stored_date)
+#define IS_DATE_LATER (OWN.era > stored_era || (OWN.era == stored_era && OWN.date > stored_date))
 #endif
 #ifdef DATE_AT_COMMIT
-#define COMMITTED_DATE time
+#define COMMITTED_DATE LOG_TIME(time)
 #else
 #define COMMITTED_DATE OWN.date
 #endif
 
-inline refuse_login() {
-  assert(OWN.command_time - login[holder].command_time <= DATE_ERROR + MARGIN);
-  OWN.stage = ENDED
+/* SignInService::date_command */
+inline request_challenge(error) {
+  date = LOG_TIME(OWN.command_time + error);
+  date = (OWN.has_challenge && OWN.era == era && OWN.date < date -> OWN.date : date);
+  if
+  :: holder != NONE && IS_CHECKED && (IS_STORED_LATER || IS_RENEWAL_REFUSED) ->
+     is_refusal_justified = OWN.command_time <= login[holder].command_time + ROUND_TRIP;
+     assert(is_refusal_justified);
+     OWN.stage = ENDED
+  :: else ->
+     OWN.date = date;
+     OWN.era = era;
+     OWN.has_challenge = true;
+     OWN.challenge_generation = generation;
+     dated_before_gap = dated_before_gap | (!era << SELF)
+  fi
 }
 
-inline choose_date_error() {
-  error = 0;
-  do
-  :: error < DATE_ERROR && error < time - OWN.command_time + SKEW -> error++
-  :: break
-  od
-}
+hidden byte date, is_refusal_justified, is_takeover_justified;
+
+#define NEEDS_CHALLENGE \
+  (!is_down && OWN.stage == STARTED && !(OWN.has_challenge && (IS_DUPLICATE || IS_CONDITION_MET)))
 
 active [LOGINS] proctype run_login() {
-  byte error;
 end:
   do
-  :: atomic { /* SignInService::resolve_command_time, for the first challenge */
-       OWN.stage == STARTED ->
-       choose_date_error();
-       if
-       :: IS_RETRY_REFUSED -> refuse_login()
-       :: !IS_RETRY_REFUSED || time <= OWN.command_time + DEADLINE ->
-          OWN.stage = CHALLENGED;
-          OWN.has_challenge = true;
-          OWN.challenge_generation = generation;
-          OWN.date = OWN.command_time + error
-       fi;
-       error = 0
-     }
-  :: atomic { /* SignIn::renew_challenge */
-       OWN.stage == CHALLENGED && OWN.challenge_generation != generation && !HAS_SESSION ->
-       choose_date_error();
-       OWN.date = (OWN.command_time + error < OWN.date -> OWN.command_time + error : OWN.date);
-       if
-       :: IS_RENEWAL_REFUSED -> refuse_login()
-       :: else -> OWN.challenge_generation = generation
-       fi;
-       error = 0
+  :: d_step { NEEDS_CHALLENGE -> request_challenge(0) }
+  :: d_step {
+       NEEDS_CHALLENGE && time >= OWN.command_time + ROUND_TRIP -> request_challenge(ROUND_TRIP)
      }
   :: d_step { /* ReplicatedState::apply_sign_in, for a duplicate */
-       OWN.has_challenge && HAS_SESSION ->
+       !is_down && OWN.has_challenge && IS_DUPLICATE ->
 #ifndef REPEAT_VOIDS_NOTHING
        generation = generation + (OWN.challenge_generation == generation || IS_DATE_LATER);
 #endif
-       stored_date = (IS_DATE_LATER -> OWN.date : stored_date);
+       if
+       :: IS_DATE_LATER -> stored_date = OWN.date; stored_era = OWN.era
+       :: else
+       fi;
        holder = (SELF > holder -> SELF : holder)
      }
   :: d_step { /* ReplicatedState::apply_sign_in */
-       OWN.has_challenge && !HAS_SESSION && IS_CONDITION_MET ->
-       assert((OWN.later_logins & (1 << holder)) == 0);
-       assert(holder == NONE || login[holder].command_time <= OWN.command_time + DATE_ERROR);
+       !is_down && OWN.has_challenge && !HAS_SESSION && IS_CONDITION_MET ->
+       is_takeover_justified =
+         holder == NONE || login[holder].command_time <= OWN.command_time + ROUND_TRIP ||
+         (commit_era < era && (dated_before_gap & (1 << SELF)) == 0);
+       assert(is_takeover_justified);
        generation++;
        holder = SELF;
+       commit_era = era;
+       stored_era = OWN.era;
        stored_date = COMMITTED_DATE
      }
   od

@@ -16,9 +16,13 @@ WEAKENED_RULES = [
                                        "STALE_READ", "EXPIRY_FROM_REPLY"]),
     ("permits", "owner==", ["NO_OWNERSHIP_CHECK"]),
     ("permits", "epoch==0", ["NO_COUNTER_CHECK"]),
-    ("logins", "later_logins", ["NO_GENERATION_CHECK", "NO_MARGIN", "REPEAT_KEEPS_DATE",
-                                "REPEAT_VOIDS_NOTHING"]),
-    ("logins", "command_time", ["UNDATED_RETRY", "DATE_AT_COMMIT", "NO_RENEWAL"]),
+    ("logins", "is_takeover_justified", ["NO_GENERATION_CHECK", "NO_ERA_CHECK", "NO_EARLIER_DATE",
+                                         "UNCHECKED_FIRST_ATTEMPT", "REPEAT_KEEPS_DATE",
+                                         "REPEAT_VOIDS_NOTHING"]),
+    ("logins", "is_refusal_justified", ["DATE_AT_COMMIT", "NO_RENEWAL", "IGNORED_GAP"]),
+    ("takeovers", "is_attached", ["PROPOSER_ONLY", "NO_RETRANSMISSION", "NO_PARTY_NOTICE",
+                                  "UNSTORED_PARTY", "UNSTORED_TAKEOVER", "NO_RETENTION"]),
+    ("takeovers", "is_replaced", ["TIMEOUT_ENDS_CALL"]),
 ]
 
 

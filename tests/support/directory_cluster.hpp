@@ -43,6 +43,7 @@ class DirectoryCluster final : private Node {
     /// Cut off from the log, but not from clients.
     bool is_isolated = false;
     Duration last_tick{};
+    std::uint64_t boot_count = 0;
   };
 
   explicit DirectoryCluster(TestNetwork& network, std::uint32_t replica_count = 3,
@@ -71,7 +72,8 @@ class DirectoryCluster final : private Node {
         directory::DirectoryConfig{.policy = config.policy,
                                    .replica_index = index,
                                    .replica_count = static_cast<std::uint32_t>(replicas.size()),
-                                   .keys = keys},
+                                   .keys = keys,
+                                   .boot_clock_id = replica.boot_count},
         directory::DirectoryEnvironment{replica.host, random, suite, replica, replica.store});
     replica.host.node = replica.directory.get();
   }
@@ -85,6 +87,12 @@ class DirectoryCluster final : private Node {
   void kill_replica(std::uint32_t index) {
     replicas[index].host.node = nullptr;
     replicas[index].directory.reset();
+  }
+
+  /// Its next process cannot tell how long it was down.
+  void power_off_replica(std::uint32_t index) {
+    kill_replica(index);
+    ++replicas[index].boot_count;
   }
 
   void import_account(directory::ImportedAccount account, std::string_view password) {

@@ -75,10 +75,11 @@ crypto::ShortKey Authority::derive_presence_key(UserId user, std::uint32_t versi
 }
 
 ChallengeTag Authority::derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,
-                                             std::uint32_t generation,
+                                             std::uint32_t generation, const LogDate& date,
                                              const PasswordVerifier& verifier,
                                              bool has_blocked_users) const {
-  return derive_secret<ChallengeTag>(suite_, keys.secret, "challenge", device, generation, verifier,
+  return derive_secret<ChallengeTag>(suite_, keys.secret, "challenge", device, generation, date.era,
+                                     date.time.count(), verifier,
                                      static_cast<std::uint8_t>(has_blocked_users));
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "directory/core/keys.hpp"
+#include "directory/core/log_entry.hpp"
 #include "directory/protocol/password.hpp"
 #include "directory/protocol/plaintext.hpp"
 
@@ -34,8 +35,8 @@ class Authority {
                                     const CredentialId& session) const;
   crypto::ShortKey derive_presence_key(UserId user, std::uint32_t version) const;
   ChallengeTag derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,
-                                    std::uint32_t generation, const PasswordVerifier& verifier,
-                                    bool has_blocked_users) const;
+                                    std::uint32_t generation, const LogDate& date,
+                                    const PasswordVerifier& verifier, bool has_blocked_users) const;
 
   /// The identifiers are never 0, and a client cannot choose them.
   std::uint64_t derive_device_id(const ExchangeId& exchange) const;

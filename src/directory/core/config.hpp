@@ -24,6 +24,8 @@ struct DirectoryConfig {
   std::uint32_t front_end_count = 1;
   /// In bytes. With 0, every list is read from the store.
   std::size_t contact_table_size_max = 0;
+  /// Equal in two processes only if their TimePoints have the same origin.
+  std::uint64_t boot_clock_id = 0;
 };
 
 }  // namespace cedarline::directory

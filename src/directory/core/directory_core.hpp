@@ -3,6 +3,7 @@
 #include "directory/core/admission.hpp"
 #include "directory/core/proposer.hpp"
 #include "directory/core/rate_limits.hpp"
+#include "directory/core/takeover_notifier.hpp"
 
 namespace cedarline::directory {
 
@@ -15,22 +16,28 @@ struct DirectoryCore {
                 std::uint64_t proposer_id, ReplicatedLog& log, KeyValueStore& store)
       : suite(crypto_suite),
         replica_index(config.replica_index),
-        state(now, store, config.replica_index, config.replica_count,
-              config.contact_table_size_max),
+        state(now, store, config.replica_index, config.replica_count, config.contact_table_size_max,
+              {config.boot_clock_id, proposer_id}),
         authority(suite, config.keys),
         admission(authority, state),
-        proposer(now, config, proposer_id, state, log) {
+        proposer(now, config, proposer_id, state, log),
+        notifier(suite, authority, state, replica_index, proposer_id) {
+    notifier.handle_entry(now, {}, state.take_takeovers());
     admission.set_tier_capacity(config.sign_in_capacity);
   }
 
   /// Applies the entry and commits the store at `revision`; one thread calls it. The permit wait
   /// counts from `now`, so read the clock after receiving the entry. For the first copy of an entry
   /// of this replica, calls `answer_requests` with each front end's index and PendingRequests.
+  /// It also does so, with no requests, to make a front end poll an earlier timeout.
   template <typename Callback>
   void apply_entry(TimePoint now, Revision revision, ByteView entry,
                    const Callback& answer_requests) {
-    RequestsByFrontEnd requests =
-        proposer.complete_entry(now, state.apply_entry(now, revision, entry));
+    const std::vector<BatchHeader> headers = state.apply_entry(now, revision, entry);
+    RequestsByFrontEnd requests = proposer.complete_entry(now, headers);
+    if (notifier.handle_entry(now, headers, state.take_takeovers()) && requests.empty()) {
+      requests.resize(1);
+    }
     for (std::size_t index = 0; index < requests.size(); ++index) {
       answer_requests(index, std::move(requests[index]));
     }
@@ -54,6 +61,7 @@ struct DirectoryCore {
   Authority authority;
   Admission admission;
   Proposer proposer;
+  TakeoverNotifier notifier;
   GuessLimiter guess_limiter;
   SessionLimiters session_limiters;
 };

@@ -69,6 +69,10 @@ void FrontEnd::handle_datagram(TimePoint now, const Endpoint& source, ByteView d
     transport_.send(source, encode_status_reply(*nonce, core_.get_status(now)));
     return;
   }
+  if (const auto nonce = parse_notice_acknowledgement(datagram)) {
+    core_.notifier.handle_acknowledgement(*nonce);
+    return;
+  }
   if (core_.proposer.is_full()) {
     ++statistics_.expired_request_count;
     return;
@@ -296,10 +300,13 @@ void FrontEnd::handle_timeout(TimePoint now) {
   serve_arrival_queue(now);
   sign_in_service_.handle_timeout(now);
   core_.proposer.handle_timeout(now, core_.admission.is_saturated(now));
+  statistics_.takeover_notice_count +=
+      core_.notifier.send_due_notices(now, transport_, sampling_random_);
 }
 
 TimePoint FrontEnd::poll_timeout() const {
   return std::min({core_.proposer.poll_timeout(), sign_in_service_.poll_timeout(),
+                   core_.notifier.poll_timeout(),
                    arrival_queue_.empty() ? no_deadline : core_.admission.get_service_time()});
 }
 

@@ -12,13 +12,30 @@ namespace cedarline::directory {
 /// An idle replica proposes an empty entry this often.
 inline constexpr Duration heartbeat_interval = 1s;
 
+/// See LogClock.
+using ClockEra = std::uint16_t;
+
+struct LogDate {
+  ClockEra era = 0;
+  Duration time{};
+  auto operator<=>(const LogDate&) const = default;
+};
+
+enum class ClockStatus : std::uint8_t {
+  lower_bound,
+  exact,
+  next_era,  ///< The proposer's clock is to define the next era. The first such batch wins.
+};
+
 struct BatchHeader {
   /// Random for each front end and each start of it.
   std::uint64_t proposer_id = 0;
-  /// The proposer's estimate of the log clock (ReplicatedState::get_log_time).
+  /// The proposer's estimate of the log clock.
   std::int64_t log_time_ns = 0;
   std::uint32_t sequence = 0;
-  std::uint32_t replica_index = 0;
+  std::uint8_t replica_index = 0;
+  ClockStatus clock_status{};
+  ClockEra clock_era = 0;
 };
 
 enum class CommandType : std::uint8_t { resume, password_sign_in, protobuf };
@@ -31,30 +48,39 @@ struct SignInCommand {
   /// The counter of a resume, or the generation that a password sign-in expects.
   std::uint32_t condition = 0;
   LocationHint hint{};
-  /// Only of a password sign-in: when the user gave the command, in log time.
-  Duration command_time{};
+  /// Only of a password sign-in: when the user gave the command.
+  LogDate command_date;
   /// Only of a password sign-in: as of its challenge. It initializes the user's SessionRow.
   bool has_blocked_users = false;
 };
+
+/// The flags of a password sign-in. Release 0.1 wrote no era.
+inline constexpr std::uint8_t blocked_users_flag = 1;
+inline constexpr std::uint8_t era_flag = 2;
 
 inline void write_command(wire::Writer& writer, const SignInCommand& command) {
   writer.write(command.type, command.user, command.owner_id, command.session_id, command.condition,
                command.hint);
   if (command.type == CommandType::password_sign_in) {
-    writer.write(command.command_time.count(),
-                 static_cast<std::uint8_t>(command.has_blocked_users));
+    const std::uint8_t flags = era_flag | (command.has_blocked_users ? blocked_users_flag : 0);
+    writer.write(command.command_date.time.count(), flags, command.command_date.era);
   }
 }
 
 inline SignInCommand read_sign_in_command(wire::Reader& reader, CommandType type) {
-  return {.type = type,
-          .user = reader.read<UserId>(),
-          .owner_id = reader.read<std::uint64_t>(),
-          .session_id = reader.read<std::uint64_t>(),
-          .condition = reader.read<std::uint32_t>(),
-          .hint = reader.read<LocationHint>(),
-          .command_time = Duration(type == CommandType::resume ? 0 : reader.read<Duration::rep>()),
-          .has_blocked_users = type != CommandType::resume && reader.read<std::uint8_t>() != 0};
+  SignInCommand command{.type = type,
+                        .user = reader.read<UserId>(),
+                        .owner_id = reader.read<std::uint64_t>(),
+                        .session_id = reader.read<std::uint64_t>(),
+                        .condition = reader.read<std::uint32_t>(),
+                        .hint = reader.read<LocationHint>()};
+  if (type == CommandType::password_sign_in) {
+    command.command_date.time = Duration(reader.read<Duration::rep>());
+    const auto flags = reader.read<std::uint8_t>();
+    command.has_blocked_users = (flags & blocked_users_flag) != 0;
+    command.command_date.era = (flags & era_flag) != 0 ? reader.read<ClockEra>() : 0;
+  }
+  return command;
 }
 
 inline void write_command(wire::Writer& writer, const proto::Command& command) {

@@ -118,7 +118,9 @@ Proposer::Batch& Proposer::add_command(TimePoint now, ByteView command) {
 void Proposer::update_tick_delay(TimePoint now, std::span<const BatchHeader> headers) {
   tick_delay_ += tick_delay_increment;
   for (const BatchHeader& header : headers) {
-    tick_delay_ = std::min(tick_delay_, state_.get_log_time(now) - Duration(header.log_time_ns));
+    // A time of another era may be ahead of the clock.
+    tick_delay_ = std::clamp(state_.get_log_time(now) - Duration(header.log_time_ns), Duration{},
+                             tick_delay_);
   }
 }
 
@@ -208,9 +210,8 @@ std::vector<Proposer::DueEntry> Proposer::collect_due_entries(TimePoint now, boo
     Batch& batch = in_flight_.emplace_back(std::move(waiting_.front()));
     waiting_.pop_front();
     batch.header = {.proposer_id = proposer_id_,
-                    .log_time_ns = state_.get_log_time(now).count(),
                     .sequence = ++sequence_,
-                    .replica_index = config_.replica_index};
+                    .replica_index = static_cast<std::uint8_t>(config_.replica_index)};
     batch.first_append_time = now;
     last_append_time_ = now;
     ++statistics_.proposed_entry_count;
@@ -246,6 +247,7 @@ Bytes Proposer::prepare_entry(TimePoint now, Batch& batch) {
       now + get_base_latency() +
       std::clamp(2 * (commit_latency_.get_retransmit_timeout() - get_base_latency()),
                  repeat_timeout_min, repeat_timeout_max);
+  state_.get_clock().stamp_header(now, batch.header);
   Bytes entry;
   entry.reserve(1 + sizeof(BatchHeader) + sizeof(std::uint32_t) + batch.commands.size());
   append_values(entry, format_version, batch.header,

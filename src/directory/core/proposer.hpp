@@ -17,8 +17,9 @@ struct PendingSignIn {
   Requester requester;
   CredentialId session;
   SessionPublicKeys keys;
-  /// Set for a password sign-in.
+  /// These two are set for a password sign-in.
   std::optional<std::uint64_t> new_device_id;
+  ClockEra clock_era = 0;
   AddressSample supernodes;
 };
 
@@ -31,7 +32,6 @@ struct PendingAccountRequest {
   std::string user_name;
   bool is_creation = false;
   proto::ChallengeRequest challenge_request;
-  TimePoint arrival_time;
   /// If set, the request is a renewal, and only `requester` is used besides.
   std::shared_ptr<const PendingRenewal> renewal;
 };
@@ -40,6 +40,8 @@ struct PendingSessionRequest {
   Requester requester;
   CredentialId session;
   proto::SessionRequest request;
+  /// A password change that is over the limit of wrong old passwords.
+  bool is_guess_refused = false;
 };
 
 /// The requests that are answered when one log entry has been applied.

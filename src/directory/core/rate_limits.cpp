@@ -44,8 +44,8 @@ std::optional<Duration> GuessLimiter::find_retry_after(TimePoint now, UserId use
   if (per_account_.is_exhausted(now, to_underlying(user))) {
     return per_account_.get_refill_interval();
   }
-  if (per_source_.is_exhausted(now, ip)) {
-    return per_source_.get_refill_interval();
+  if (per_account_and_exhausted_source_.is_exhausted(now, hash_integers(user, ip))) {
+    return per_account_and_exhausted_source_.get_refill_interval();
   }
   return std::nullopt;
 }
@@ -53,7 +53,9 @@ std::optional<Duration> GuessLimiter::find_retry_after(TimePoint now, UserId use
 void GuessLimiter::count_wrong_guess(TimePoint now, UserId user, std::uint32_t ip) {
   per_account_and_source_.consume_unit(now, hash_integers(user, ip));
   per_account_.consume_unit(now, to_underlying(user));
-  per_source_.consume_unit(now, ip);
+  if (!per_source_.try_consume(now, ip)) {
+    per_account_and_exhausted_source_.consume_unit(now, hash_integers(user, ip));
+  }
 }
 
 }  // namespace cedarline::directory

@@ -43,8 +43,11 @@ class GuessLimiter {
  private:
   KeyedRateLimiter per_account_and_source_{{.units_per_second = 1.0 / 30, .burst_units = 10}};
   KeyedRateLimiter per_account_{{.units_per_second = 1.0 / 10, .burst_units = 50}};
-  /// Many users may share one address.
+  /// Many users may share one address, so its exhaustion refuses nobody by itself. It only brings
+  /// the next limit into force, which depends on the account's own wrong passwords.
   KeyedRateLimiter per_source_{{.units_per_second = 5, .burst_units = 500}};
+  KeyedRateLimiter per_account_and_exhausted_source_{
+      {.units_per_second = 1.0 / 300, .burst_units = 3}};
 };
 
 struct SessionLimiters {

@@ -20,11 +20,6 @@ Value read_field(const std::string& field) {
   return wire::Reader(as_byte_view(field)).read<Value>();
 }
 
-/// Sums of a few such times do not overflow.
-bool is_time_in_range(std::int64_t nanoseconds) {
-  return nanoseconds > INT64_MIN / 4 && nanoseconds < INT64_MAX / 4;
-}
-
 bool is_condition_met(const SessionRow& row, const SignInCommand& command) {
   if (row.epoch == UINT32_MAX) {
     return false;
@@ -56,33 +51,26 @@ void collect_sign_in_users(wire::Reader commands, std::vector<UserId>& users) {
 }  // namespace
 
 ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_index,
-                                 std::uint32_t replica_count, std::size_t contact_table_size_max)
+                                 std::uint32_t replica_count, std::size_t contact_table_size_max,
+                                 const ProcessIdentity& identity)
     : store_(store),
       revision_(store.get_revision()),
       accounts_(store, contact_table_size_max),
       sessions_(store),
       permits_(now),
       login_times_(store),
+      takeovers_(store),
       epoch_floor_(load_epoch_floor(store)),
       replica_index_(replica_index),
-      log_clock_origin_(now),
+      clock_(now, store, identity),
       replica_entry_times_(replica_count),
       live_replica_count_(replica_count) {
   if (const auto value = store_.get_value(encode_store_key(KeyPrefix::pool_snapshot, 0))) {
     const auto snapshot = wire::parse_message<proto::PoolSnapshot>(
         open_versioned_value(*value, "the pool snapshot").read_remaining());
-    check_stored_value(snapshot && is_time_in_range(snapshot->log_time_ns()) &&
-                           is_time_in_range(snapshot->log_clock_origin_ns()),
-                       "the pool snapshot");
+    check_stored_value(snapshot.has_value(), "the pool snapshot");
     pool_.restore_snapshot(*snapshot);
-    last_entry_time_ = Duration(snapshot->log_time_ns());
-    log_clock_origin_ = now - last_entry_time_;
-    // Within one boot, this counts the downtime exactly. After a reboot, it counts no more than
-    // that.
-    if (snapshot->replica_index() == replica_index) {
-      log_clock_origin_ =
-          std::min(log_clock_origin_.load(), TimePoint(Duration(snapshot->log_clock_origin_ns())));
-    }
+    clock_.restore_snapshot(now, *snapshot, snapshot->replica_index() == replica_index);
   }
 }
 
@@ -104,14 +92,16 @@ std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision re
   const auto lock = lock_for_writing();
   for (std::size_t index = 0; index < headers.size(); ++index) {
     advance_clocks(now, headers[index]);
-    apply_commands(now, commands[index]);
+    apply_commands(now, commands[index], headers[index].replica_index);
   }
   sessions_.persist_changes();
+  takeovers_.persist_changes();
   revision_ = revision;
   return headers;
 }
 
-void ReplicatedState::apply_commands(TimePoint now, wire::Reader reader) {
+void ReplicatedState::apply_commands(TimePoint now, wire::Reader reader,
+                                     std::uint8_t proposer_index) {
   // Skipping a command that other replicas apply would diverge from them, so a bad one is fatal.
   while (reader.get_remaining_size() > 0) {
     const auto type = reader.read<CommandType>();
@@ -121,17 +111,14 @@ void ReplicatedState::apply_commands(TimePoint now, wire::Reader reader) {
       CEDARLINE_CHECK(command && command->operation_case() != proto::Command::OPERATION_NOT_SET);
       apply_command(now, *command);
     } else {
-      apply_sign_in(read_sign_in_command(reader, type));
+      apply_sign_in(read_sign_in_command(reader, type), proposer_index);
     }
   }
   CEDARLINE_CHECK(reader.is_valid());
 }
 
 void ReplicatedState::advance_clocks(TimePoint now, const BatchHeader& header) {
-  const Duration entry_time = std::max(last_entry_time_, Duration(header.log_time_ns));
-  const Duration elapsed = std::min(entry_time - last_entry_time_, entry_gap_max);
-  last_entry_time_ = entry_time;
-  log_clock_origin_ = std::min(log_clock_origin_.load(), now - entry_time);
+  const Duration elapsed = std::min(clock_.apply_header(now, header), entry_gap_max);
   service_time_ += elapsed;
   pool_.advance_time(elapsed);
   if (header.replica_index < replica_entry_times_.size()) {
@@ -141,21 +128,29 @@ void ReplicatedState::advance_clocks(TimePoint now, const BatchHeader& header) {
       replica_entry_times_, [&](Duration time) { return service_time_ - time < replica_timeout; });
   live_replica_count_ = std::max(static_cast<std::uint32_t>(live_count), 1U);
 
-  if (service_time_ >= next_maintenance_time_) {
+  if (service_time_ >= takeover_period_end_) {
+    takeover_period_end_ = service_time_ + TakeoverTable::period;
+    takeovers_.start_period();
+  }
+  if (service_time_ >= next_maintenance_time_ || clock_.is_snapshot_outdated()) {
     next_maintenance_time_ = service_time_ + maintenance_interval;
     permits_.erase_expired(now);
     pool_.expire_reports();
     proto::PoolSnapshot snapshot = pool_.create_snapshot();
-    snapshot.set_log_time_ns(entry_time.count());
     snapshot.set_replica_index(replica_index_);
-    snapshot.set_log_clock_origin_ns(log_clock_origin_.load().time_since_epoch().count());
+    clock_.fill_snapshot(snapshot);
     Bytes value{format_version};
     append_elements(value, wire::serialize_message(snapshot));
     store_.put_value(encode_store_key(KeyPrefix::pool_snapshot, 0), value);
   }
 }
 
-void ReplicatedState::apply_sign_in(const SignInCommand& command) {
+void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t proposer_index) {
+  const bool is_resume = command.type == CommandType::resume;
+  // A date of an earlier era could not be compared with those of later commands.
+  if (!is_resume && command.command_date.era != clock_.get_era()) {
+    return;
+  }
   const SessionRow* stored = sessions_.find_row(command.user);
   // An account cannot change before it has a row, so the command's flag is current.
   SessionRow row = stored != nullptr
@@ -164,40 +159,50 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command) {
                                     .list_version = initial_list_version,
                                     .has_blocked_users = command.has_blocked_users ? 1U : 0U};
   if (row.session_id == command.session_id) {
-    // A user who repeats the command gets the same session, but has given a newer command.
-    if (command.type == CommandType::password_sign_in) {
-      const Duration stored_time =
-          login_times_.find_command_time(row.user).value_or(Duration::min());
-      if (command.condition == row.generation || command.command_time > stored_time) {
-        login_times_.record_login(row.user, std::max(stored_time, command.command_time));
-        ++row.generation;
-        sessions_.put_row(row);
-      }
-    }
-    // A duplicate keeps the hint, which the client may already have been given.
-    if (row.hint == LocationHint{}) {
-      row.hint = command.hint;
-      sessions_.put_row(row);
-    }
+    apply_repeated_sign_in(row, command);
     return;
   }
   if (!is_condition_met(row, command)) {
     return;
   }
-  if (command.type == CommandType::resume) {
+  if (is_resume) {
     row.resume_counter = command.condition;
   } else {
-    ++row.generation;
+    // The floor voids the challenges of a lost history. Release 0.1 did not apply it.
+    row.generation = std::max(row.generation, clock_.get_era() == 0 ? 0 : epoch_floor_) + 1;
     row.owner_id = command.owner_id;
     row.resume_counter = 0;
-    login_times_.record_login(row.user, command.command_time);
+    login_times_.record_login(row.user, command.command_date);
   }
   row.epoch = std::max(row.epoch, epoch_floor_) + 1;
   row.session_id = command.session_id;
   row.hint = command.hint;
   row.hint_sequence = 0;
   row.previous_write_sequence = static_cast<std::uint8_t>(std::exchange(row.write_sequence, 0));
+  if (stored != nullptr && stored->session_id != 0 &&
+      (stored->hint != LocationHint{} || pool_.get_supernode_count() > 0)) {
+    takeovers_.record_takeover(sessions_, *stored, row,
+                               is_resume ? std::optional(proposer_index) : std::nullopt);
+  }
   sessions_.put_row(row);
+}
+
+void ReplicatedState::apply_repeated_sign_in(SessionRow& row, const SignInCommand& command) {
+  // A user who repeats the command gets the same session, but has given a newer command.
+  if (command.type == CommandType::password_sign_in) {
+    const LogDate stored_date =
+        login_times_.find_date(row.user).value_or(LogDate{0, Duration::min()});
+    if (command.condition == row.generation || command.command_date > stored_date) {
+      login_times_.record_login(row.user, std::max(stored_date, command.command_date));
+      ++row.generation;
+      sessions_.put_row(row);
+    }
+  }
+  // A duplicate keeps the hint, which the client may already have been given.
+  if (row.hint == LocationHint{}) {
+    row.hint = command.hint;
+    sessions_.put_row(row);
+  }
 }
 
 void ReplicatedState::apply_command(TimePoint now, const proto::Command& command) {

@@ -6,11 +6,12 @@
 #include <vector>
 
 #include "directory/core/account.hpp"
-#include "directory/core/log_entry.hpp"
+#include "directory/core/log_clock.hpp"
 #include "directory/core/login_times.hpp"
 #include "directory/core/permit_table.hpp"
 #include "directory/core/session_table.hpp"
 #include "directory/core/supernode_pool.hpp"
+#include "directory/core/takeover_table.hpp"
 
 namespace cedarline::directory {
 
@@ -19,12 +20,15 @@ namespace cedarline::directory {
 class ReplicatedState {
  public:
   ReplicatedState(TimePoint now, KeyValueStore& store, std::uint32_t replica_index,
-                  std::uint32_t replica_count, std::size_t contact_table_size_max = 0);
+                  std::uint32_t replica_count, std::size_t contact_table_size_max = 0,
+                  const ProcessIdentity& identity = {});
 
   /// Excludes readers, so that they see only whole entries. Returns the header of each batch.
   std::vector<BatchHeader> apply_entry(TimePoint now, Revision revision, ByteView entry);
   /// Follows each apply_entry, on its thread, and does not exclude readers.
   void commit_entry() { store_.commit_revision(revision_); }
+  /// On the thread of apply_entry.
+  std::vector<Takeover> take_takeovers() { return takeovers_.take_takeovers(); }
   /// Held around any other write to the store.
   [[nodiscard]] std::unique_lock<std::shared_mutex> lock_for_writing() {
     is_writer_waiting_ = true;
@@ -46,18 +50,23 @@ class ReplicatedState {
   const LoginTimes& get_login_times() const { return login_times_; }
   Revision get_revision() const { return revision_; }
 
-  /// A monotonic clock that replicas share to within the log's latency: the highest time in any
-  /// entry, plus the local time since. It loses time only if every replica's host reboots at once.
-  /// It dates cookies, retry slots and sign-in commands; epochs and permits do not depend on it.
-  Duration get_log_time(TimePoint now) const { return now - log_clock_origin_.load(); }
+  const LogClock& get_clock() const { return clock_; }
+  Duration get_log_time(TimePoint now) const { return clock_.get_time(now); }
+
+  /// Returns the error for a device that does not own the user's row, which has `epoch`. If nobody
+  /// has signed in since `restore` or `recover`, the device's login may be among what was lost.
+  ErrorCode get_ownership_error(std::uint32_t epoch) const {
+    return epoch > epoch_floor_ ? ErrorCode::superseded : ErrorCode::not_signed_in;
+  }
 
   /// Counts the replicas that have lately committed an entry; at least 1.
   std::uint32_t get_live_replica_count() const { return live_replica_count_; }
 
  private:
   void advance_clocks(TimePoint now, const BatchHeader& header);
-  void apply_commands(TimePoint now, wire::Reader reader);
-  void apply_sign_in(const SignInCommand& command);
+  void apply_commands(TimePoint now, wire::Reader reader, std::uint8_t proposer_index);
+  void apply_sign_in(const SignInCommand& command, std::uint8_t proposer_index);
+  void apply_repeated_sign_in(SessionRow& row, const SignInCommand& command);
   void apply_command(TimePoint now, const proto::Command& command);
   void apply_account_creation(UserId user, const proto::AccountCreation& creation);
   void apply_verifier_migration(UserId user, const proto::VerifierChange& change);
@@ -76,14 +85,15 @@ class ReplicatedState {
   PermitTable permits_;
   SupernodePool pool_;
   LoginTimes login_times_;
+  TakeoverTable takeovers_;
   std::uint32_t epoch_floor_;
 
   std::uint32_t replica_index_;
-  std::atomic<TimePoint> log_clock_origin_;
-  Duration last_entry_time_{};
+  LogClock clock_;
   /// Log time without the outages.
   Duration service_time_{};
   Duration next_maintenance_time_{};
+  Duration takeover_period_end_ = TakeoverTable::period;
   /// The service time of each replica's last entry.
   std::vector<Duration> replica_entry_times_;
   std::atomic<std::uint32_t> live_replica_count_;

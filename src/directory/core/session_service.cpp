@@ -28,10 +28,16 @@ bool is_write_unapplied(const SessionRow& row, const Request& request) {
 
 void SessionService::handle_request(TimePoint now, PendingSessionRequest pending) {
   if (const KeyedRateLimiter* limiter = apply_rate_limits(now, pending)) {
-    context_.sender.send_failure(pending.requester,
-                                 {ErrorCode::rate_limited, limiter->get_refill_interval()});
+    // Another copy of a write may commit, so only the log can refuse one. The client retransmits.
+    if (!is_write(pending.request)) {
+      context_.sender.send_failure(pending.requester,
+                                   {ErrorCode::rate_limited, limiter->get_refill_interval()});
+    }
     return;
   }
+  pending.is_guess_refused =
+      pending.request.has_change_password() &&
+      limiters_.old_passwords.is_exhausted(now, to_underlying(pending.session.user));
   context_.statistics.write_count += is_write(pending.request) ? 1 : 0;
   const proto::Command command = build_command(pending);
   if (command.operation_case() == proto::Command::OPERATION_NOT_SET) {
@@ -50,10 +56,6 @@ const KeyedRateLimiter* SessionService::apply_rate_limits(TimePoint now,
   if (pending.request.has_get_location() && !limiters_.locations.try_consume(now, key)) {
     return &limiters_.locations;
   }
-  if (pending.request.has_change_password() &&
-      limiters_.old_passwords.is_exhausted(now, to_underlying(pending.session.user))) {
-    return &limiters_.old_passwords;
-  }
   return nullptr;
 }
 
@@ -71,13 +73,23 @@ proto::Command SessionService::build_command(const PendingSessionRequest& pendin
       command.set_update_profile(request.update_profile());
       break;
     case Request::kChangePassword:
-      *command.mutable_change_verifier() = build_verifier_change(request.change_password());
+      // An empty change uses up the sequence number, after which no copy can commit.
+      *command.mutable_change_verifier() = pending.is_guess_refused
+                                               ? proto::VerifierChange()
+                                               : build_verifier_change(request.change_password());
       break;
     case Request::kSignOut:
       command.mutable_sign_out();
       break;
     case Request::kGetPermit:
       command.mutable_record_permit();
+      command.set_call_party(request.get_permit().caller());
+      break;
+    case Request::kValidateSession:
+      if (request.validate_session() != 0) {
+        command.mutable_record_call();
+        command.set_call_party(request.validate_session());
+      }
       break;
     case Request::kGetSupernodes: {
       AddressSample supernodes;
@@ -154,7 +166,13 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
     case Request::kGetLocation:
       return find_location(UserId{request.get_location()}).map(add_log_time);
     case Request::kChangePassword:
-      return evaluate_password_change(now, request.change_password(), row);
+      return evaluate_password_change(now, pending, row);
+    case Request::kValidateSession:
+      if (const SessionRow* party =
+              context_.state.get_sessions().find_row(UserId{request.validate_session()})) {
+        response.set_epoch(party->epoch);
+      }
+      return response;
     case Request::kChangeLists:
       return load_lists().get_change_results(request.change_lists());
     case Request::kGetPage:
@@ -187,12 +205,18 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
 }
 
 SessionService::Outcome SessionService::evaluate_password_change(
-    TimePoint now, const proto::PasswordChange& change, const SessionRow& row) {
-  const proto::VerifierChange expected = build_verifier_change(change);
+    TimePoint now, const PendingSessionRequest& pending, const SessionRow& row) {
+  const proto::VerifierChange expected = build_verifier_change(pending.request.change_password());
   const Account account = context_.state.get_accounts().get_account(row.user);
   if (row.owner_id == expected.owner_id() &&
       crypto::are_secrets_equal(account.password_verifier, as_byte_view(expected.new_verifier()))) {
     return proto::Response();
+  }
+  // With the right old password, it was another copy that a replica refused.
+  if (pending.is_guess_refused ||
+      crypto::are_secrets_equal(account.password_verifier, as_byte_view(expected.old_verifier()))) {
+    return tl::unexpected(
+        Failure{ErrorCode::rate_limited, limiters_.old_passwords.get_refill_interval()});
   }
   limiters_.old_passwords.try_consume(now, to_underlying(row.user));
   return tl::unexpected(Failure{ErrorCode::wrong_password});

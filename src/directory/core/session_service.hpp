@@ -29,7 +29,7 @@ class SessionService {
   /// `row` is the requester's, whose session is current.
   Outcome evaluate_request(TimePoint now, const PendingSessionRequest& pending,
                            const SessionRow& row);
-  Outcome evaluate_password_change(TimePoint now, const proto::PasswordChange& change,
+  Outcome evaluate_password_change(TimePoint now, const PendingSessionRequest& pending,
                                    const SessionRow& row);
   proto::Response evaluate_permit(const SessionRow& callee,
                                   const proto::PermitRequest& request) const;

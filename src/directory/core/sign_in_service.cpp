@@ -6,10 +6,28 @@
 namespace cedarline::directory {
 namespace {
 
-/// Bounds the difference between the log clocks of two replicas that have caught up.
-constexpr Duration log_clock_skew_max = 2 * heartbeat_interval;
 /// About 35 years, which cannot overflow a Duration.
 constexpr std::uint64_t command_age_ms_max = std::uint64_t{1} << 40;
+
+/// Returns the latest date at which the user can have given the command, or nothing if the command
+/// of the stored login is proven to be later. `now` is within the request's round trip.
+std::optional<LogDate> date_command(const LogDate& now, const proto::ChallengeRequest& request,
+                                    const std::optional<LogDate>& stored) {
+  LogDate date{now.era, now.time - std::chrono::milliseconds(
+                                       std::min(request.command_age_ms(), command_age_ms_max))};
+  const Duration earlier_time(request.command_time_ns());
+  if (request.clock_era() == now.era) {
+    date.time = std::min(date.time, earlier_time);
+  }
+  if (!stored || request.clock_era() == 0) {
+    return date < stored ? std::nullopt : std::optional(date);
+  }
+  // A renewal loses a tie, or two logins could displace each other for ever. Time is only ever
+  // missing between two eras, so the earlier date proves nothing about an era before its own.
+  const bool is_superseded =
+      date <= *stored || (request.clock_era() <= stored->era && earlier_time < stored->time);
+  return is_superseded ? std::nullopt : std::optional(date);
+}
 
 std::optional<proto::Command> build_migration(const crypto::Suite& suite, UserId user,
                                               const PasswordVerifier& verifier,
@@ -58,6 +76,7 @@ void SignInService::propose_sign_in(TimePoint now, const Requester& requester,
                                               .session = {command.user, command.session_id},
                                               .keys = keys,
                                               .new_device_id = new_device_id,
+                                              .clock_era = command.command_date.era,
                                               .supernodes = std::move(supernodes)});
 }
 
@@ -76,12 +95,8 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
     return propose_renewal(now, context_, requester, user, exchange.ephemeral_key,
                            request->renew());
   }
-  PendingAccountRequest pending{requester,
-                                device_id,
-                                request->user_name(),
-                                request->has_create_account(),
-                                request->get_challenge(),
-                                now};
+  PendingAccountRequest pending{requester, device_id, request->user_name(),
+                                request->has_create_account(), request->get_challenge()};
   if (request->has_get_challenge()) {
     context_.propose_read(now, std::move(pending));
     return true;
@@ -118,11 +133,14 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
     return true;
   }
   const std::uint32_t generation = request.challenge().generation();
+  const LogDate date{static_cast<ClockEra>(request.challenge().clock_era()),
+                     Duration(request.challenge().command_time_ns())};
   const PasswordVerifier verifier = derive_password_verifier(context_.suite, *proof);
   const auto matches_tag = [&](bool flag) {
-    return crypto::are_secrets_equal(context_.authority.derive_challenge_tag(
-                                         *requester.generation, device, generation, verifier, flag),
-                                     as_byte_view(request.challenge().tag()));
+    return crypto::are_secrets_equal(
+        context_.authority.derive_challenge_tag(*requester.generation, device, generation, date,
+                                                verifier, flag),
+        as_byte_view(request.challenge().tag()));
   };
   // Anyone can fetch a challenge, so only its tag holds the flag.
   const bool has_blocked_users = !matches_tag(false);
@@ -139,34 +157,11 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
                    .owner_id = owner_id,
                    .session_id = context_.authority.derive_session_id(owner_id, 0, *keys),
                    .condition = generation,
-                   .command_time = Duration(request.challenge().command_time_ns()),
+                   .command_date = date,
                    .has_blocked_users = has_blocked_users},
                   *keys, device.id, decode_hint(as_byte_view(request.challenge().supernodes())),
                   build_migration(context_.suite, device.user, verifier, request));
   return true;
-}
-
-// The log clock is read only now that the replica has caught up. The result is late by the
-// request's transit time, which the client's deadline bounds; no later message of the sign-in
-// changes it.
-std::optional<Duration> SignInService::resolve_command_time(
-    UserId user, const PendingAccountRequest& pending) const {
-  const proto::ChallengeRequest& request = pending.challenge_request;
-  const Duration arrival_time = context_.state.get_log_time(pending.arrival_time);
-  Duration command_time = arrival_time - std::chrono::milliseconds(std::min(
-                                             request.command_age_ms(), command_age_ms_max));
-  Duration margin{};
-  if (request.has_command_time_ns()) {
-    // The margin protects every login that was given after the earlier challenge.
-    command_time = std::min(command_time, Duration(request.command_time_ns()));
-    margin = log_clock_skew_max;
-  } else if (!request.is_retry()) {
-    return command_time;
-  }
-  const auto stored_time = context_.state.get_login_times().find_command_time(user);
-  const bool is_superseded =
-      stored_time && std::min(*stored_time, arrival_time) + margin > command_time;
-  return is_superseded ? std::nullopt : std::optional(command_time);
 }
 
 void SignInService::answer_account_request(TimePoint now, const PendingAccountRequest& pending) {
@@ -188,24 +183,35 @@ void SignInService::answer_account_request(TimePoint now, const PendingAccountRe
     context_.sender.send_failure(pending.requester, {ErrorCode::unknown_user});
     return;
   }
+  answer_challenge_request(now, pending, *account);
+}
+
+void SignInService::answer_challenge_request(TimePoint now, const PendingAccountRequest& pending,
+                                             const Account& account) {
+  const auto exact_now = context_.state.get_clock().find_exact_date(now);
+  if (!exact_now) {
+    return;  // The client retransmits to the other replicas.
+  }
   const CredentialId device{crypto::derive_user_id(pending.user_name), pending.device_id};
-  const auto command_time = resolve_command_time(device.user, pending);
-  if (!command_time) {
+  const auto date = date_command(*exact_now, pending.challenge_request,
+                                 context_.state.get_login_times().find_date(device.user));
+  if (!date) {
     context_.sender.send_failure(pending.requester, {ErrorCode::superseded});
     return;
   }
   const SessionRow* row = context_.state.get_sessions().find_row(device.user);
   const std::uint32_t generation = row != nullptr ? row->generation : 0;
   const ChallengeTag tag = context_.authority.derive_challenge_tag(
-      *pending.requester.generation, device, generation, account->password_verifier,
-      !account->blocked.empty());
+      *pending.requester.generation, device, generation, *date, account.password_verifier,
+      !account.blocked.empty());
   const AdmissionToken token = context_.admission.issue_continuation_token(now, device.id);
   proto::Response response;
   response.mutable_challenge()->set_generation(generation);
-  response.mutable_challenge()->set_password_salt(account->password_salt);
+  response.mutable_challenge()->set_password_salt(account.password_salt);
   response.mutable_challenge()->set_tag(tag.data(), tag.size());
   response.mutable_challenge()->set_admission_token(&token, sizeof(token));
-  response.mutable_challenge()->set_command_time_ns(command_time->count());
+  response.mutable_challenge()->set_clock_era(date->era);
+  response.mutable_challenge()->set_command_time_ns(date->time.count());
   const LocationHint hint =
       encode_hint(context_.state.get_pool().sample_supernodes(context_.sampling_random));
   response.mutable_challenge()->set_supernodes(hint.data(), hint.size());
@@ -217,10 +223,21 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
   std::vector<GrantedSignIn> granted;
   granted.reserve(sign_ins.size());
   const auto lock = context_.state.lock_for_reading();
+  const auto date = context_.state.get_clock().find_exact_date(now);
   for (PendingSignIn& sign_in : sign_ins) {
+    if (sign_in.new_device_id && !date) {
+      continue;  // The era of the login's date may have ended. The client retransmits.
+    }
     const SessionRow* row = context_.state.get_sessions().find_row(sign_in.session.user);
-    if (row == nullptr || row->session_id != sign_in.session.id) {
+    const bool is_current = row != nullptr && row->session_id == sign_in.session.id;
+    if (sign_in.new_device_id && (!is_current || sign_in.clock_era != date->era)) {
+      // The client asks for another challenge.
       context_.sender.send_failure(sign_in.requester, {ErrorCode::superseded});
+      continue;
+    }
+    if (!is_current) {
+      context_.sender.send_failure(
+          sign_in.requester, {context_.state.get_ownership_error(row != nullptr ? row->epoch : 0)});
       continue;
     }
     const TimePoint permit_expiry = context_.state.get_permits().get_expiry(row->user);

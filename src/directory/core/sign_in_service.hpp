@@ -43,10 +43,8 @@ class SignInService {
   void send_grants(std::span<const GrantedSignIn> granted);
   bool handle_password_sign_in(TimePoint now, const Requester& requester,
                                const CredentialId& device, const proto::PasswordSignIn& request);
-  /// Returns when the user gave the command, in log time, or nothing if a newer login supersedes
-  /// it.
-  std::optional<Duration> resolve_command_time(UserId user,
-                                               const PendingAccountRequest& pending) const;
+  void answer_challenge_request(TimePoint now, const PendingAccountRequest& pending,
+                                const Account& account);
 
   ServiceContext context_;
   GuessLimiter& guess_limiter_;

@@ -19,7 +19,9 @@ inline constexpr std::uint8_t format_version = 1;
 
 enum class KeyPrefix : std::uint8_t {
   account = 'a',
+  takeover_record = 'c',
   epoch_floor = 'e',
+  clock_era = 'g',
   login_time = 'l',
   pool_snapshot = 'p',
   session_record = queue_key_prefix,

@@ -44,6 +44,9 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
       free_slot_report_times_[member.address.to_integer()] = time_;
     }
   }
+  if (member.role == Role::supernode || member.role == Role::draining) {
+    report_times_[member.address.to_integer()] = time_;
+  }
   if (member.role == Role::candidate) {
     candidate_report_times_[user] = time_;
   } else {
@@ -79,6 +82,9 @@ void SupernodePool::expire_reports() {
       remove_supernode(supernodes_[index].user);
     }
   }
+  absl::erase_if(report_times_, [&](const auto& entry) {
+    return time_ - entry.second > supernode_report_lifetime;
+  });
   const Duration cutoff = time_ - partner_report_lifetime;
   absl::erase_if(candidate_report_times_, [&](const auto& entry) { return entry.second < cutoff; });
   std::erase_if(partners_, [&](const Member& partner) { return partner.report_time < cutoff; });

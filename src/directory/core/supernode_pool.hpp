@@ -25,6 +25,10 @@ class SupernodePool {
   AddressSample sample_supernodes(Random& random, std::span<const Address> proposed = {}) const;
   /// Prefers peers that reported lately, and candidates among them.
   AddressSample sample_partners(Random& random, UserId requester) const;
+  /// Returns whether a supernode, draining or not, has lately reported from `address`.
+  bool is_reporting(const Address& address) const {
+    return report_times_.contains(address.to_integer());
+  }
   std::uint32_t get_supernode_count() const;
   void fill_status(ReplicaStatus& status) const;
 
@@ -50,6 +54,8 @@ class SupernodePool {
   absl::flat_hash_map<UserId, std::size_t> supernode_indices_;
   /// Of the supernodes with free slots, by Address::to_integer.
   absl::flat_hash_map<std::uint64_t, Duration> free_slot_report_times_;
+  /// The same for all that may hold clients.
+  absl::flat_hash_map<std::uint64_t, Duration> report_times_;
   absl::flat_hash_map<UserId, Duration> candidate_report_times_;
   /// The last clients and candidates to report, oldest first.
   std::deque<Member> partners_;

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "wire/datagram.hpp"
+
 namespace cedarline::directory {
 
 /// The types of wire::Family::directory. The values are sent on the wire: append only.
@@ -19,8 +21,16 @@ enum class DatagramType : std::uint8_t {
   unknown_key,      ///< No accepted key decrypts the request. It has the configuration's serial.
   network_request,  ///< Asks for the signed configuration.
   network_reply,
+  takeover_notice,  ///< From a replica to a supernode.
+  notice_acknowledgement,
   /// Has no header, and is never sent as a type: see write_version_notice.
   version_notice,
 };
+
+inline bool has_type(ByteView datagram, DatagramType type) {
+  const auto header = wire::parse_header(datagram);
+  return header && header->family == wire::Family::directory &&
+         header->type == static_cast<std::uint8_t>(type);
+}
 
 }  // namespace cedarline::directory

@@ -9,12 +9,6 @@ namespace {
 /// Leaves room for fields that a later version appends to the reply.
 constexpr std::size_t status_request_size = 128;
 
-bool has_type(ByteView datagram, DatagramType type) {
-  const auto header = wire::parse_header(datagram);
-  return header && header->family == wire::Family::directory &&
-         header->type == static_cast<std::uint8_t>(type);
-}
-
 }  // namespace
 
 Bytes encode_status_request(std::uint64_t nonce) {

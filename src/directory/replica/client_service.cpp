@@ -8,6 +8,7 @@
 #include "directory/supervisor/batch_router.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/log_follower.hpp"
+#include "runtime/boot_clock_id.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/thread_sleep.hpp"
 
@@ -33,7 +34,8 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
                .keys = *keys_,
                .batch_interval = std::chrono::milliseconds(initial_config_.batch_interval_ms),
                .front_end_count = initial_config_.thread_count,
-               .contact_table_size_max = std::size_t{initial_config_.contact_table_mib} << 20},
+               .contact_table_size_max = std::size_t{initial_config_.contact_table_mib} << 20,
+               .boot_clock_id = runtime::read_boot_clock_id()},
               crypto::get_sodium_suite(), crypto::SecureRandom()(), *this, store),
         report_timer_(loop_, [this](TimePoint now) { exchange_state(now); }) {
     while (front_ends_.size() < initial_config_.thread_count) {

@@ -83,7 +83,9 @@ class ClientPool::Client final : private Transport, private peer::SignIn::Owner 
   void handle_grant(TimePoint /*now*/, const directory::SignInGrant& grant) override {
     callback_(&grant);
   }
-  void handle_final_refusal(TimePoint /*now*/, bool /*was_resume*/) override { callback_(nullptr); }
+  void handle_final_refusal(TimePoint /*now*/, ErrorCode /*code*/, bool /*was_resume*/) override {
+    callback_(nullptr);
+  }
 
   ClientPool& pool_;
   std::uint32_t id_;

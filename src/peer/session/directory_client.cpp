@@ -293,10 +293,9 @@ void DirectoryClient::finish_exchange(TimePoint now, RequestId id, DirectoryAnsw
   const Exchange exchange = std::move(exchanges_.extract(id).mapped());
   if (answer.failure && exchange.request.is_write) {
     const ErrorCode code = answer.failure->code;
-    // One replica's refusal says nothing of the transmissions to the others.
-    const bool is_refusal = code == ErrorCode::overloaded || code == ErrorCode::rate_limited;
+    // Admission refuses one copy of a request, and the network may have made another.
     answer.failure->is_outcome_unknown |=
-        code == ErrorCode::unavailable || (is_refusal && !exchange.transmissions.empty());
+        code == ErrorCode::unavailable || code == ErrorCode::overloaded;
   }
   answer.token = exchange.request.token;
   exchange.callback(now, answer);
@@ -350,8 +349,7 @@ void DirectoryClient::handle_answer(TimePoint now, ByteView datagram) {
       return;
     }
     const Transmission transmission = *match;
-    // A supernode that forwards a request and forges a refusal must not make a write look
-    // unapplied.
+    // A supernode that forges an answer must not void the true one.
     if (transmission.path.tunnel) {
       match->accepts_cookie = false;
     } else {
@@ -382,7 +380,10 @@ void DirectoryClient::handle_reply(TimePoint now, RequestId id, const Transmissi
   }
   prefer_path(now, transmission);
   wire::Reader reader(*plaintext);
-  finish_exchange(now, id, {directory::read_reply_status(reader), reader.read_remaining()});
+  finish_exchange(now, id,
+                  {.failure = directory::read_reply_status(reader),
+                   .body = reader.read_remaining(),
+                   .round_trip = now - transmission.time});
 }
 
 void DirectoryClient::handle_cookie(TimePoint now, RequestId id, const Transmission& transmission,

@@ -46,6 +46,8 @@ struct DirectoryAnswer {
   directory::AdmissionToken token;
   /// The replica that answered a probe.
   std::uint8_t replica_index = 0;
+  /// Of the transmission that got a reply.
+  Duration round_trip{};
 
   /// Requires `failure`.
   tl::unexpected<Error> get_error() const;

@@ -16,4 +16,9 @@ tl::unexpected<Error> make_hashing_timeout_error();
 Result<> check_size_limit(std::string_view parameter, std::string_view value, std::size_t limit);
 Result<> check_password(std::string_view parameter, std::string_view password);
 
+/// Returns whether the directory says that a device may not resume.
+inline bool is_ownership_error(ErrorCode code) {
+  return code == ErrorCode::superseded || code == ErrorCode::not_signed_in;
+}
+
 }  // namespace cedarline::peer

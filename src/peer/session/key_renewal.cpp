@@ -2,6 +2,7 @@
 
 #include "base/backoff.hpp"
 #include "directory/protocol/messages.pb.h"
+#include "peer/session/errors.hpp"
 #include "peer/session/request_key.hpp"
 #include "wire/protobuf.hpp"
 
@@ -83,7 +84,7 @@ void KeyRenewal::handle_answer(TimePoint now, const DirectoryAnswer& answer, std
   std::optional<Outcome> outcome;
   if (!answer.failure) {
     outcome = accept_keys(answer.body, key_id);
-  } else if (answer.failure->code == ErrorCode::superseded) {
+  } else if (is_ownership_error(answer.failure->code)) {
     outcome = {answer.failure};
   }
   if (outcome) {

@@ -27,7 +27,10 @@ Session::Session(overlay::Context& context, DirectoryClient::SupernodeSampler sa
 }
 
 void Session::handle_command(TimePoint now, CommandId id, const Command& command) {
-  if (const Result<> started = start_command(now, id, command); !started) {
+  if (Result<> started = start_command(now, id, command); !started) {
+    if (command.kind == CommandKind::sign_in) {
+      started.error().retry_after = to_milliseconds(default_retry_after);
+    }
     context_.fail_command(id, started.error());
   }
 }
@@ -152,8 +155,11 @@ void Session::choose_replica(TimePoint now) {
   });
 }
 
-void Session::handle_final_refusal(TimePoint now, bool was_resume) {
-  if (was_resume) {
+void Session::handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) {
+  if (was_resume && code == ErrorCode::not_signed_in) {
+    device_store_.erase_record();
+    end_session(now, Change::signed_out);
+  } else if (was_resume) {
     handle_superseded(now);
   } else if (!active_) {
     queue_.discard_requests(now);
@@ -218,9 +224,9 @@ void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) 
     active_->info.ticket = *outcome.ticket;
     client_.refresh_keys(now);
     context_.broadcast.handle_change(now, Change::ticket_renewed);
-  } else if (outcome.failure && active_) {
+  } else if (outcome.failure && outcome.failure->code == ErrorCode::superseded && active_) {
     handle_superseded(now);
-  } else if (outcome.failure) {
+  } else if (outcome.failure && !active_) {
     device_store_.erase_record();
   } else {
     restart_session(now);

@@ -27,6 +27,10 @@ class Session final : public overlay::Component,
   /// Takes the datagrams of wire::Family::directory.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
+  /// Ends this session if it has been replaced, and broadcasts the current one of `call_party`.
+  void validate_session(TimePoint now, std::optional<UserId> call_party,
+                        overlay::Callback<> callback);
+
   /// Empty when the device has no session to use or resume.
   const std::string& get_user_name() const { return device_store_.get_record().user_name; }
 
@@ -76,7 +80,7 @@ class Session final : public overlay::Component,
   void plan_renewal(TimePoint now);
   void handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome);
   void handle_grant(TimePoint now, const directory::SignInGrant& grant) override;
-  void handle_final_refusal(TimePoint now, bool was_resume) override;
+  void handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) override;
 
   bool is_session_pending() const override { return !active_ && is_signing_in(); }
   void send_request(TimePoint now, directory::proto::SessionRequest request, TimePoint deadline,

@@ -123,7 +123,7 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
     options.attempt_kind = overlay::AttemptKind::reattach;
     context_.observer.handle_trace(overlay::DirectoryAttemptStarted{*options.attempt_kind});
   } else if (request.has_report_role() || request.has_get_access() ||
-             request.get_page().offset() > 0) {
+             request.has_validate_session() || request.get_page().offset() > 0) {
     options.schedule = background_schedule;
   }
   options.plaintext = wire::serialize_message(request);
@@ -176,6 +176,20 @@ void Session::request_permit(TimePoint now, const link::SessionId& caller,
     }
     context_.broadcast.handle_session_seen(now, {caller.user, Epoch{response.epoch()}});
     return make_error(ErrorCode::superseded, "the caller's session is not current");
+  };
+  send_request(now, std::move(request), now + command_timeout,
+               adapt_callback(std::move(callback), convert));
+}
+
+void Session::validate_session(TimePoint now, std::optional<UserId> call_party,
+                               overlay::Callback<> callback) {
+  proto::SessionRequest request;
+  request.set_validate_session(to_underlying(call_party.value_or(UserId{})));
+  const auto convert = [this, call_party](TimePoint now, const proto::Response& response) {
+    if (call_party) {
+      context_.broadcast.handle_session_seen(now, {*call_party, Epoch{response.epoch()}});
+    }
+    return Result<>();
   };
   send_request(now, std::move(request), now + command_timeout,
                adapt_callback(std::move(callback), convert));

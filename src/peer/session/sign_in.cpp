@@ -23,10 +23,13 @@ constexpr Duration reconnection_grace = 1s;
 /// A challenge that takes longer was delayed by the directory, whose queues may have grown since
 /// the replicas were probed.
 constexpr Duration probe_rtt_lifetime = 500ms;
+/// A challenge dates the command to within its round trip. After a longer one, which may have
+/// included a pause of either end, the sign-in fetches a second.
+constexpr Duration date_error_target = 900ms;
 
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
-         code == ErrorCode::superseded;
+         is_ownership_error(code);
 }
 
 }  // namespace
@@ -169,7 +172,6 @@ void SignIn::start_attempt(TimePoint now) {
   if (progress_->is_resume()) {
     send_resume(now);
   } else {
-    progress_->challenge_request.set_is_retry(!progress_->command);
     send_password_step(now);
   }
 }
@@ -246,9 +248,9 @@ void SignIn::send_password_step(TimePoint now) {
   }
 }
 
-// The login that advanced the generation may be the retry of an older command. The directory gives
-// another challenge only in that case.
+// The directory keeps the earlier of the two dates, and refuses if the stored login is later.
 void SignIn::renew_challenge(TimePoint now) {
+  progress_->challenge_request.set_clock_era(progress_->challenge->clock_era());
   progress_->challenge_request.set_command_time_ns(progress_->challenge->command_time_ns());
   progress_->challenge.reset();
   send_password_step(now);
@@ -280,8 +282,8 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
   std::optional<ErrorCode> error;
   if (!answer.failure) {
     const bool expects_grant = progress_->is_resume() || progress_->challenge;
-    error = expects_grant ? accept_grant(now, answer.body) : accept_challenge(now, answer.body);
-  } else if (answer.failure->code == ErrorCode::superseded && progress_->is_resume() &&
+    error = expects_grant ? accept_grant(now, answer.body) : accept_challenge(now, answer);
+  } else if (is_ownership_error(answer.failure->code) && progress_->is_resume() &&
              device_store_.get_record().next_token_nonce != 0) {
     error = resume_with_next_token(now);
   } else if (answer.failure->code == ErrorCode::superseded && progress_->challenge) {
@@ -294,8 +296,8 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
   }
 }
 
-std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, ByteView body) {
-  const auto response = wire::parse_message<proto::Response>(body);
+std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const DirectoryAnswer& answer) {
+  const auto response = wire::parse_message<proto::Response>(answer.body);
   // Past the deadline, as after a suspend, the error of the challenge's command time has no bound.
   if (!response || !response->has_challenge() || now > progress_->timer) {
     return ErrorCode::unavailable;
@@ -308,7 +310,12 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, ByteView body) 
        directory::decode_hint(as_byte_view(response->challenge().supernodes()))) {
     context_.links.start_handshake(now, supernode);
   }
-  send_password_step(now);
+  if (answer.round_trip > date_error_target &&
+      progress_->challenge_request.clock_era() != progress_->challenge->clock_era()) {
+    renew_challenge(now);
+  } else {
+    send_password_step(now);
+  }
   return std::nullopt;
 }
 
@@ -348,10 +355,15 @@ std::optional<ErrorCode> SignIn::resume_with_next_token(TimePoint now) {
 
 void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
   if (is_final(failure.code)) {
-    report_refusal(now, make_directory_error(failure.code, default_retry_after).value());
+    Error error = make_directory_error(failure.code, default_retry_after).value();
+    if (failure.code == ErrorCode::not_signed_in) {
+      error.message =
+          "the directory was restored from data that lacks this device; sign in with the password";
+    }
+    report_refusal(now, error);
     const bool was_resume = progress_->is_resume();
     progress_.reset();
-    owner_.handle_final_refusal(now, was_resume);
+    owner_.handle_final_refusal(now, failure.code, was_resume);
     return;
   }
   Duration retry_after = failure.retry_after;

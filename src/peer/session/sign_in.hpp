@@ -22,7 +22,7 @@ class SignIn {
     virtual ~Owner() = default;
     /// The DeviceStore holds the device that was granted the session.
     virtual void handle_grant(TimePoint now, const directory::SignInGrant& grant) = 0;
-    virtual void handle_final_refusal(TimePoint now, bool was_resume) = 0;
+    virtual void handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) = 0;
   };
 
   SignIn(overlay::Context& context, DirectoryClient& client, DeviceStore& device_store,
@@ -97,7 +97,7 @@ class SignIn {
 
   void handle_answer(TimePoint now, const DirectoryAnswer& answer);
   /// Each returns the cause of its failure, if any.
-  std::optional<ErrorCode> accept_challenge(TimePoint now, ByteView body);
+  std::optional<ErrorCode> accept_challenge(TimePoint now, const DirectoryAnswer& answer);
   std::optional<ErrorCode> accept_grant(TimePoint now, ByteView body);
   std::optional<ErrorCode> resume_with_next_token(TimePoint now);
 

@@ -49,14 +49,15 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
 
   void add_password_sign_in(std::size_t index) {
     const std::uint32_t generation = generations_[index]++;
-    const ChallengeTag tag =
-        authority_.derive_challenge_tag(keys_.generations[0], get_device(index), generation,
-                                        derive_password_verifier(suite_, PasswordProof{}), false);
+    const ChallengeTag tag = authority_.derive_challenge_tag(
+        keys_.generations[0], get_device(index), generation, {.era = 1},
+        derive_password_verifier(suite_, PasswordProof{}), false);
     proto::PasswordRequest request;
     request.set_user_name(get_user_name(index));
     request.mutable_sign_in()->mutable_proof()->resize(sizeof(PasswordProof));
     request.mutable_sign_in()->mutable_public_keys()->resize(sizeof(SessionPublicKeys));
     request.mutable_sign_in()->mutable_challenge()->set_generation(generation);
+    request.mutable_sign_in()->mutable_challenge()->set_clock_era(1);
     request.mutable_sign_in()->mutable_challenge()->set_tag(tag.data(), tag.size());
     add_request(password_key_, wire::serialize_message(request));
   }

@@ -105,7 +105,7 @@ TEST_F(AdmissionTest, SocketQueueDelayShedsSignInsButNotPermits) {
   EXPECT_EQ(get_error_code(add_device().run_command(make_sign_in("ann"))), ErrorCode::overloaded);
   EXPECT_TRUE(can_ring(devices[0]));
   EXPECT_EQ(get_error_code(devices[0].run_command({CommandKind::create_account, "new", password})),
-            ErrorCode::overloaded);
+            ErrorCode::outcome_unknown);
 }
 
 TEST_F(AdmissionTest, SaturatedReplicaRefusesAResumeWithoutACookie) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "directory/core/epoch_floor.hpp"
+#include "directory/core/rate_limits.hpp"
 #include "support/directory_world.hpp"
 
 namespace cedarline::test {
@@ -163,6 +164,33 @@ TEST_F(SignInTest, GuessingIsLimitedWithoutLockingOutTheUser) {
   enrolled.restart_process();
   EXPECT_TRUE(enrolled.wait_until_signed_in(1s));
   EXPECT_FALSE(add_device().run_command(make_sign_in("ann")).error);
+}
+
+TEST(GuessLimiterTest, WrongPasswordsOfOthersAtOneAddressRefuseNoUser) {
+  constexpr std::uint32_t shared_ip = 1;
+  constexpr TimePoint now{1h};
+  constexpr UserId user{1};
+  directory::GuessLimiter limiter;
+  for (std::uint64_t other_user = 2; other_user < 2000; ++other_user) {
+    limiter.count_wrong_guess(now, UserId{other_user}, shared_ip);
+  }
+  for (int guess_count = 0; guess_count < 3; ++guess_count) {
+    EXPECT_FALSE(limiter.find_retry_after(now, user, shared_ip));
+    limiter.count_wrong_guess(now, user, shared_ip);
+  }
+  EXPECT_TRUE(limiter.find_retry_after(now + 1min, user, shared_ip));
+  EXPECT_FALSE(limiter.find_retry_after(now, user, shared_ip + 1));
+}
+
+TEST_F(SignInTest, EveryFinalRefusalNamesItsCauseAndARetryAfter) {
+  for (const auto& [command, code] :
+       {std::pair(make_sign_in("ann", "wrong"), ErrorCode::wrong_password),
+        std::pair(make_sign_in("nobody"), ErrorCode::unknown_user),
+        std::pair(make_sign_in("ann", ""), ErrorCode::invalid_argument)}) {
+    const Error error = add_device().run_command(command).error.value();
+    EXPECT_EQ(error.code, code);
+    EXPECT_GT(error.retry_after, 0s);
+  }
 }
 
 TEST_F(SignInTest, SlowPasswordHashingStillMeetsTheDeadline) {

@@ -92,8 +92,7 @@ void SignInDeadline::handle_record(const Device& device, const record::CommandRe
     waiting_devices_.erase(device.index);
   }
   check_reply_time(device, *pending);
-  if (pending->command.kind == CommandKind::sign_in && reply.error &&
-      reply.error != ErrorCode::cancelled && reply.retry_after_ms == 0) {
+  if (pending->command.kind == CommandKind::sign_in && reply.error && reply.retry_after_ms == 0) {
     state_.add_violation(
         result_, device,
         fmt::format("the sign_in reply {} has no retry-after time", to_string(*reply.error)));
@@ -119,7 +118,7 @@ void SignInDeadline::handle_record(const Device& device, const record::SignedIn&
 
 void SignInDeadline::handle_record(const Device& device, const record::SignInRefused& refusal) {
   close_obligation(device);
-  if (refusal.retry_after_ms == 0 && refusal.error != ErrorCode::cancelled) {
+  if (refusal.retry_after_ms == 0) {
     state_.add_violation(
         result_, device,
         fmt::format("the refusal {} has no retry-after time", to_string(refusal.error)));

@@ -3,14 +3,38 @@
 #include <fmt/format.h>
 
 #include "base/ids.hpp"
+#include "harness/checker/model/impairment.hpp"
 
 namespace cedarline::harness::checker {
 namespace {
 
-/// Logins sent further apart than a command can take are ordered, even if the first is retried.
-constexpr Duration login_overlap = 5s;
+/// Logins this far apart are ordered, unless a round trip to the directory may take longer.
+constexpr Duration date_error_min = 1s;
+/// No round trip outlasts an attempt.
+constexpr Duration date_error_max = 5s;
 
 }  // namespace
+
+void SingleSession::handle_record(const Device& device,
+                                  const record::ImpairmentChanged& /*impairment*/) {
+  if (delays_packets(device.impairment)) {
+    delay_end_times_[device.index] = state_.get_time();
+  }
+}
+
+Duration SingleSession::get_date_error(const Device& device) const {
+  const auto delay_end = delay_end_times_.find(device.index);
+  if (delays_packets(device.impairment) ||
+      (delay_end != delay_end_times_.end() && delay_end->second >= device.login_sent_at)) {
+    return date_error_max;
+  }
+  // A TCP handshake, a tunnel's two hops, and a commit through a follower.
+  const Scenario& scenario = state_.get_scenario();
+  const Duration hop_rtt =
+      scenario.link.rtt_max + 2 * (scenario.link.jitter + scenario.link.jitter_spread +
+                                   std::chrono::milliseconds(device.link.extra_delay_ms));
+  return std::clamp(3 * hop_rtt + 2 * scenario.directory.rtt.max, date_error_min, date_error_max);
+}
 
 void SingleSession::handle_record(const Device& device, const record::SignedIn& signed_in) {
   ++result_.checked_count;
@@ -40,8 +64,8 @@ void SingleSession::check_epoch_order(const Device& device, Epoch epoch, const D
     if (other.epoch > device.epoch && !device.has_open_login()) {
       add_violation("without a login of its own, it took the session back with");
     } else if (device.has_open_login() && other.signed_in_at >= other.login_sent_at &&
-               other.login_sent_at >
-                   device.login_sent_at + login_overlap + state_.get_clock_error(device, other)) {
+               other.login_sent_at > device.login_sent_at + get_date_error(device) +
+                                         state_.get_clock_error(device, other)) {
       add_violation(fmt::format("a retry of its older login, sent at {}, was given",
                                 state_.format_time(device.login_sent_at)));
     }
@@ -63,9 +87,8 @@ void SingleSession::check_session_end(const Device& device, ErrorCode cause) {
     if (other == &device || other->login_sent_at == infinite_past) {
       return false;
     }
-    // Each of the two logins may take login_overlap to reach the directory.
     const Duration latest_time =
-        std::min(other->login_closed_at, other->login_sent_at + 2 * login_overlap);
+        std::min(other->login_closed_at, other->login_sent_at + get_date_error(*other));
     return latest_time + state_.get_clock_error(device, *other) >= device.login_sent_at;
   };
   if (std::ranges::any_of(device.user->devices, may_be_newer)) {

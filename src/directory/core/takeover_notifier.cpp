@@ -1,0 +1,191 @@
+#include "directory/core/takeover_notifier.hpp"
+
+#include "base/backoff.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+/// It doubles after every second transmission, so that six fit in 4 s.
+constexpr Backoff retransmission_backoff{400ms, 8s};
+/// Bounds the signatures for resumes by the number of supernodes, whatever their rate.
+constexpr Duration batch_delay = 1s;
+/// A replica that has committed no batch for this long may be dead.
+constexpr Duration sender_timeout = heartbeat_interval * 3 / 2;
+/// A replica that commits this long after a takeover has transmitted its notice three times.
+constexpr Duration sending_duration = batch_delay + 1500ms;
+/// About 30 MB. Batches may take half. Past it, sessions depend on their own validation.
+constexpr std::size_t deliveries_max = 200'000;
+/// For each other replica. Only one that replays the log reaches it.
+constexpr std::size_t unsent_takeovers_max = 500'000;
+/// Their signatures delay the front end's requests by about 1 ms.
+constexpr std::size_t transmissions_per_call_max = 64;
+
+}  // namespace
+
+TakeoverNotifier::TakeoverNotifier(const crypto::Suite& suite, const Authority& authority,
+                                   const ReplicatedState& state, std::uint32_t replica_index,
+                                   std::uint64_t seed)
+    : suite_(suite),
+      authority_(authority),
+      state_(state),
+      replica_index_(replica_index),
+      nonce_key_(SeededRandom(seed).draw_bytes<sizeof(crypto::ShortKey)>()) {}
+
+bool TakeoverNotifier::handle_entry(TimePoint now, std::span<const BatchHeader> headers,
+                                    std::span<const Takeover> takeovers) {
+  const std::scoped_lock lock(mutex_);
+  for (const BatchHeader& header : headers) {
+    OtherSender& sender = other_senders_[header.replica_index];
+    sender.last_batch_time = now;
+    while (!sender.takeovers.empty() && (sender.takeovers.front().first + sending_duration < now ||
+                                         sender.takeovers.size() > unsent_takeovers_max)) {
+      sender.takeovers.pop_front();
+    }
+  }
+  for (const Takeover& takeover : takeovers) {
+    add_takeover(now, takeover);
+  }
+  const TimePoint previous_timeout = timeout_;
+  publish_timeout();
+  return timeout_.load() < previous_timeout;
+}
+
+void TakeoverNotifier::add_takeover(TimePoint now, const Takeover& takeover) {
+  if (!takeover.sender_index) {
+    const TakeoverNotice notice{takeover.recipient, {takeover.session}};
+    for (const Address& supernode : decode_hint(takeover.hint)) {
+      add_delivery(now, supernode, notice);
+    }
+    add_delivery(now, std::nullopt, notice);
+  } else if (*takeover.sender_index == replica_index_) {
+    add_to_batches(now + batch_delay, takeover);
+  } else if (takeover.hint != LocationHint{} || takeover.lookup_supernode != Address{}) {
+    other_senders_[*takeover.sender_index].takeovers.emplace_back(now, takeover);
+  }
+}
+
+TakeoverNotifier::Delivery* TakeoverNotifier::add_delivery(TimePoint send_time,
+                                                           std::optional<Address> supernode,
+                                                           TakeoverNotice notice) {
+  if (deliveries_.size() >= (notice.recipient ? deliveries_max : deliveries_max / 2)) {
+    return nullptr;
+  }
+  wire::Writer count;
+  const std::uint64_t nonce =
+      crypto::compute_short_tag(nonce_key_, count.write(++delivery_count_).get_view());
+  schedule_.emplace(send_time, nonce);
+  return &(deliveries_[nonce] = {nonce, supernode, std::move(notice), send_time + notice_lifetime,
+                                 supernode ? 0U : 1U});
+}
+
+void TakeoverNotifier::add_to_batches(TimePoint send_time, const Takeover& takeover) {
+  for (const Address& supernode : decode_hint(takeover.hint)) {
+    add_to_batch(send_time, supernode, takeover.session, false);
+  }
+  if (takeover.lookup_supernode != Address{}) {
+    add_to_batch(send_time, takeover.lookup_supernode, takeover.session, true);
+  }
+}
+
+void TakeoverNotifier::add_to_batch(TimePoint send_time, const Address& supernode,
+                                    const NewSession& session, bool needs_lookup) {
+  const auto open = open_batches_.find(supernode.to_integer());
+  const auto match =
+      open == open_batches_.end() ? deliveries_.end() : deliveries_.find(open->second);
+  Delivery* batch = match == deliveries_.end() ? nullptr : &match->second;
+  if (batch == nullptr || batch->notice.sessions.size() == notice_sessions_max) {
+    batch = add_delivery(send_time, supernode, {});
+    if (batch == nullptr) {
+      return;
+    }
+    open_batches_[supernode.to_integer()] = batch->nonce;
+  }
+  batch->lookup_mask |= static_cast<std::uint64_t>(needs_lookup) << batch->notice.sessions.size();
+  batch->notice.sessions.push_back(session);
+}
+
+void TakeoverNotifier::replace_silent_senders(TimePoint now) {
+  for (auto& [index, sender] : other_senders_) {
+    if (sender.last_batch_time + sender_timeout <= now) {
+      for (const auto& [time, takeover] : sender.takeovers) {
+        add_to_batches(now, takeover);
+      }
+      sender.takeovers.clear();
+    }
+  }
+}
+
+void TakeoverNotifier::handle_acknowledgement(std::uint64_t nonce) {
+  const std::scoped_lock lock(mutex_);
+  deliveries_.erase(nonce);
+}
+
+std::vector<TakeoverNotifier::Delivery> TakeoverNotifier::collect_due_deliveries(TimePoint now) {
+  const std::scoped_lock lock(mutex_);
+  replace_silent_senders(now);
+  std::vector<Delivery> due;
+  while (!schedule_.empty() && schedule_.begin()->first <= now &&
+         due.size() < transmissions_per_call_max) {
+    const auto match = deliveries_.find(schedule_.extract(schedule_.begin()).mapped());
+    if (match == deliveries_.end()) {
+      continue;
+    }
+    Delivery& delivery = match->second;
+    if (const auto open = open_batches_.find(delivery.supernode.value_or(Address{}).to_integer());
+        open != open_batches_.end() && open->second == delivery.nonce) {
+      open_batches_.erase(open);
+    }
+    due.push_back(delivery);
+    if (now < delivery.expiry) {
+      schedule_.emplace(now + retransmission_backoff.get_limit(delivery.transmission_count++ / 2),
+                        delivery.nonce);
+    } else {
+      deliveries_.erase(match);
+    }
+  }
+  publish_timeout();
+  return due;
+}
+
+// A client chooses its hint, so only an address that a role report has validated is sent to.
+std::optional<Address> TakeoverNotifier::select_destination(const Delivery& delivery,
+                                                            Random& random) const {
+  const auto lock = state_.lock_for_reading();
+  const SupernodePool& pool = state_.get_pool();
+  if (delivery.supernode) {
+    return pool.is_reporting(*delivery.supernode) ? delivery.supernode : std::nullopt;
+  }
+  const AddressSample sample = pool.sample_supernodes(random);
+  return sample.empty() ? std::nullopt : std::optional(sample[random.draw_below(sample.size())]);
+}
+
+std::size_t TakeoverNotifier::send_due_notices(TimePoint now, Transport& transport,
+                                               Random& random) {
+  if (now < timeout_.load()) {
+    return 0;
+  }
+  std::size_t sent_count = 0;
+  for (const Delivery& delivery : collect_due_deliveries(now)) {
+    if (const auto destination = select_destination(delivery, random)) {
+      const Bytes notice = sign_notice(
+          suite_, authority_.get_keys().generations.front().ticket_keys, delivery.notice);
+      transport.send(
+          {*destination},
+          encode_notice_datagram({delivery.nonce, delivery.lookup_mask, notice}).get_view());
+      ++sent_count;
+    }
+  }
+  return sent_count;
+}
+
+void TakeoverNotifier::publish_timeout() {
+  TimePoint timeout = schedule_.empty() ? no_deadline : schedule_.begin()->first;
+  for (const auto& [index, sender] : other_senders_) {
+    if (!sender.takeovers.empty()) {
+      timeout = std::min(timeout, sender.last_batch_time + sender_timeout);
+    }
+  }
+  timeout_ = timeout;
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include <absl/container/btree_map.h>
+
+#include "base/node.hpp"
+#include "directory/core/authority.hpp"
+#include "directory/core/replicated_state.hpp"
+
+namespace cedarline::directory {
+
+/// Sends takeover notices to supernodes until they are acknowledged. Each goes to the supernodes of
+/// its recipient's hint, which name a young session's attachments, and to a random supernode,
+/// which looks the recipient up in the presence index. Thread-safe.
+class TakeoverNotifier {
+ public:
+  /// `seed` is secret.
+  TakeoverNotifier(const crypto::Suite& suite, const Authority& authority,
+                   const ReplicatedState& state, std::uint32_t replica_index, std::uint64_t seed);
+
+  /// Takes the results of one log entry. Returns whether poll_timeout has become earlier.
+  bool handle_entry(TimePoint now, std::span<const BatchHeader> headers,
+                    std::span<const Takeover> takeovers);
+  void handle_acknowledgement(std::uint64_t nonce);
+
+  /// Returns the number of datagrams sent.
+  std::size_t send_due_notices(TimePoint now, Transport& transport, Random& random);
+  TimePoint poll_timeout() const { return timeout_; }
+
+ private:
+  struct Delivery {
+    std::uint64_t nonce = 0;
+    /// Without one, each transmission goes to a random supernode, for a lookup.
+    std::optional<Address> supernode;
+    TakeoverNotice notice;
+    TimePoint expiry;
+    std::uint64_t lookup_mask = 0;
+    int transmission_count = 0;
+  };
+
+  /// The takeovers that another replica may not have sent yet, with their times, oldest first.
+  struct OtherSender {
+    TimePoint last_batch_time;
+    std::deque<std::pair<TimePoint, Takeover>> takeovers;
+  };
+
+  /// Returns null at the limit.
+  Delivery* add_delivery(TimePoint send_time, std::optional<Address> supernode,
+                         TakeoverNotice notice);
+  void add_takeover(TimePoint now, const Takeover& takeover);
+  void add_to_batches(TimePoint send_time, const Takeover& takeover);
+  void add_to_batch(TimePoint send_time, const Address& supernode, const NewSession& session,
+                    bool needs_lookup);
+  void replace_silent_senders(TimePoint now);
+  std::vector<Delivery> collect_due_deliveries(TimePoint now);
+  std::optional<Address> select_destination(const Delivery& delivery, Random& random) const;
+  void publish_timeout();
+
+  const crypto::Suite& suite_;
+  const Authority& authority_;
+  const ReplicatedState& state_;
+  const std::uint32_t replica_index_;
+  const crypto::ShortKey nonce_key_;
+  std::atomic<TimePoint> timeout_ = no_deadline;
+
+  std::mutex mutex_;
+  std::uint64_t delivery_count_ = 0;
+  /// The keys of the first, and the values of the other two, are nonces.
+  absl::flat_hash_map<std::uint64_t, Delivery> deliveries_;
+  absl::btree_multimap<TimePoint, std::uint64_t> schedule_;
+  /// The batches that have not been due yet, by Address::to_integer.
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> open_batches_;
+  absl::btree_map<std::uint8_t, OtherSender> other_senders_;
+};
+
+}  // namespace cedarline::directory

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "directory/core/session_table.hpp"
+#include "directory/protocol/takeover_notice.hpp"
+
+namespace cedarline::directory {
+
+/// A notice that an applied sign-in requires.
+struct Takeover {
+  NewSession session;
+  UserId recipient{};
+  /// The recipient's.
+  LocationHint hint{};
+  /// Set if the replaced process has probably exited: the sign-in is a resume, and there was no
+  /// call. It is the replica that proposed the sign-in, which sends the notice in a batch.
+  std::optional<std::uint8_t> sender_index;
+  /// With `sender_index`: the supernode that is to look the recipient up.
+  Address lookup_supernode;
+};
+
+/// Finds who must learn that a session has been replaced: its own device, and the parties of its
+/// recent permits and call validations.
+///
+/// The parties, and the takeovers that every replica sends, are kept for one to two periods, also
+/// in the store: as one record for each log entry that added any.
+class TakeoverTable {
+ public:
+  /// In service time. A call is validated at least once in it.
+  static constexpr Duration period = call_validation_interval_max + 30s;
+
+  /// Reports the stored takeovers again.
+  explicit TakeoverTable(KeyValueStore& store);
+
+  void record_call(UserId user, UserId party);
+  void record_takeover(const SessionTable& sessions, const SessionRow& replaced,
+                       const SessionRow& row, std::optional<std::uint8_t> resume_proposer_index);
+  void start_period();
+  void persist_changes();
+  std::vector<Takeover> take_takeovers() { return std::exchange(takeovers_, {}); }
+
+ private:
+  /// The most recent is last.
+  using Parties = absl::InlinedVector<UserId, 2>;
+
+  struct Period {
+    absl::flat_hash_map<UserId, Parties> parties;
+    std::vector<std::uint64_t> record_numbers;
+  };
+
+  void load_record(ByteView value);
+  /// Returns false if the current period already has `party`.
+  bool add_party(UserId user, UserId party);
+  Parties list_parties(UserId user) const;
+  void add_stored_takeover(const Takeover& takeover);
+
+  KeyValueStore& store_;
+  Period current_;
+  Period previous_;
+  std::uint64_t next_record_number_ = 0;
+  Bytes unwritten_items_;
+  std::vector<Takeover> takeovers_;
+};
+
+}  // namespace cedarline::directory

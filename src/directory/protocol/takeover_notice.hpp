@@ -1,0 +1,53 @@
+// A takeover notice is the directory's signed statement that sessions exist, so that every session
+// of their users with a lower epoch has been replaced. It stays true, so a replay is harmless.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "crypto/suite.hpp"
+#include "wire/codec.hpp"
+
+namespace cedarline::directory {
+
+inline constexpr std::size_t notice_sessions_max = 64;
+/// How long a replica repeats an unacknowledged notice, and a supernode keeps an undelivered one.
+inline constexpr Duration notice_lifetime = 60s;
+/// Each end of a call validates both sessions at least this often.
+inline constexpr Duration call_validation_interval_max = 60s;
+
+struct NewSession {
+  UserId user{};
+  std::uint32_t epoch = 0;
+  auto operator<=>(const NewSession&) const = default;
+};
+
+struct TakeoverNotice {
+  /// Without one, each session's own user is its recipient.
+  std::optional<UserId> recipient;
+  std::vector<NewSession> sessions;
+};
+
+Bytes sign_notice(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                  const TakeoverNotice& notice);
+std::optional<TakeoverNotice> verify_notice(const crypto::Suite& suite,
+                                            std::span<const crypto::PublicKey> trusted_keys,
+                                            ByteView signed_notice);
+
+/// From a replica to a supernode.
+struct NoticeDatagram {
+  /// The acknowledgement repeats it.
+  std::uint64_t nonce = 0;
+  /// Bit i asks the supernode to look up the recipient of session i in the presence index.
+  std::uint64_t lookup_mask = 0;
+  ByteView signed_notice;
+};
+
+wire::Writer encode_notice_datagram(const NoticeDatagram& datagram);
+std::optional<NoticeDatagram> parse_notice_datagram(ByteView datagram);
+wire::Writer encode_notice_acknowledgement(std::uint64_t nonce);
+std::optional<std::uint64_t> parse_notice_acknowledgement(ByteView datagram);
+
+}  // namespace cedarline::directory

@@ -1,0 +1,131 @@
+#include "peer/takeover/notice_relay.hpp"
+
+#include "protocol/attachment/protocol.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+/// Each notice costs one signature verification: about 3% of a core.
+constexpr Rate notice_rate{.units_per_second = 500, .burst_units = 500};
+/// Leaves most of the index's limit for one client to this peer's own calls.
+constexpr Rate lookup_rate{.units_per_second = 2, .burst_units = 10};
+/// The resumes of a storm leave the rest of the burst to sessions that are probably alive.
+constexpr Rate batched_lookup_rate{lookup_rate.units_per_second, lookup_rate.burst_units / 2};
+constexpr std::uint8_t lookups_max = 3;
+constexpr Duration retry_interval = 1s;
+/// The requests on one link outlast every silence after which a client does not validate its
+/// session itself.
+constexpr Duration request_timeout = 4s;
+constexpr std::uint8_t requests_max = attachment::primary_client_timeout / request_timeout + 1;
+/// Past it, only notices for attached clients are kept.
+constexpr std::size_t entries_max = 2048;
+
+}  // namespace
+
+void NoticeRelay::handle_datagram(TimePoint now, const Endpoint& source,
+                                  const directory::NoticeDatagram& datagram) {
+  const bool is_replica = std::ranges::count(context_.config.network.replicas, source.address) > 0;
+  if (accept_notice(now, is_replica ? replica_limiter_ : other_limiter_, datagram.signed_notice,
+                    datagram.lookup_mask)) {
+    context_.transport.send(source,
+                            directory::encode_notice_acknowledgement(datagram.nonce).get_view());
+  }
+}
+
+void NoticeRelay::handle_request(TimePoint now, const link::RequestHandle& request,
+                                 ByteView signed_notice) {
+  if (accept_notice(now, other_limiter_, signed_notice, 0)) {
+    port_.send_response(now, request, {});
+  }
+}
+
+bool NoticeRelay::accept_notice(TimePoint now, RateLimiter& limiter, ByteView signed_notice,
+                                std::uint64_t lookup_mask) {
+  if (!limiter.try_consume(now, notice_rate)) {
+    return false;
+  }
+  const auto notice =
+      directory::verify_notice(context_.suite, context_.config.network.ticket_keys, signed_notice);
+  if (!notice) {
+    ++context_.drops.unauthenticated;
+    return false;
+  }
+  const auto bytes = std::make_shared<const Bytes>(to_bytes(signed_notice));
+  for (const directory::NewSession& session : notice->sessions) {
+    const Key key{notice->recipient.value_or(session.user), session};
+    if (entries_.size() < entries_max || find_client_(key.first) != nullptr) {
+      Entry& entry =
+          entries_.try_emplace(key, Entry{bytes, now + directory::notice_lifetime}).first->second;
+      if ((std::exchange(lookup_mask, lookup_mask >> 1) & 1) != 0) {
+        entry.is_batched = !notice->recipient;
+        entry.remaining_lookup_count = lookups_max;
+        look_up_recipient(now, key, entry);
+      }
+      deliver_notice(now, key, entry);
+    }
+    context_.broadcast.handle_session_seen(now, {session.user, Epoch{session.epoch}});
+  }
+  return true;
+}
+
+void NoticeRelay::deliver_notice(TimePoint now, const Key& key, Entry& entry) {
+  const link::SessionId session{key.second.user, Epoch{key.second.epoch}};
+  if (const overlay::AttachedClient* client = find_client_(key.first);
+      client != nullptr && (key.first != session.user || client->session.epoch < session.epoch)) {
+    entry.link = client->link;
+    entry.remaining_request_count = requests_max;
+  }
+  if (!entry.signed_notice || entry.is_request_open || entry.remaining_request_count == 0) {
+    return;
+  }
+  --entry.remaining_request_count;
+  entry.is_request_open = true;
+  port_.send_request(now, entry.link, link::Channel::takeover, *entry.signed_notice,
+                     request_timeout, [this, key](TimePoint, std::optional<ByteView> response) {
+                       if (const auto match = entries_.find(key); match != entries_.end()) {
+                         match->second.is_request_open = false;
+                         if (response) {
+                           match->second.signed_notice.reset();
+                         }
+                       }
+                     });
+  // Detaches a replaced session that has attached after the notice arrived.
+  context_.broadcast.handle_session_seen(now, session);
+}
+
+void NoticeRelay::look_up_recipient(TimePoint now, const Key& key, Entry& entry) {
+  if (!entry.signed_notice || entry.remaining_lookup_count == 0 ||
+      !lookup_limiter_.try_consume(now, entry.is_batched ? batched_lookup_rate : lookup_rate)) {
+    return;
+  }
+  const std::uint8_t retry_count = std::exchange(entry.remaining_lookup_count, 0) - 1;
+  locations_.find_user(
+      now, key.first,
+      [this, key, retry_count, notice = entry.signed_notice](
+          TimePoint now, const Result<overlay::Location>& location) {
+        if (!location) {
+          if (const auto match = entries_.find(key); match != entries_.end()) {
+            match->second.remaining_lookup_count = retry_count;
+          }
+        } else if (key.first != key.second.user || location->epoch < Epoch{key.second.epoch}) {
+          for (const Address& supernode : location->supernodes) {
+            port_.send_request(now, port_.connect(now, supernode), link::Channel::takeover, *notice,
+                               request_timeout, {});
+          }
+        }
+      });
+}
+
+void NoticeRelay::handle_timeout(TimePoint now) {
+  if (now < poll_timeout()) {
+    return;
+  }
+  retry_time_ = now + retry_interval;
+  std::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry <= now; });
+  for (auto& [key, entry] : entries_) {
+    look_up_recipient(now, key, entry);
+    deliver_notice(now, key, entry);
+  }
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/rate_limiter.hpp"
+#include "directory/protocol/takeover_notice.hpp"
+#include "overlay/services.hpp"
+#include "overlay/supernode_services.hpp"
+
+namespace cedarline::peer {
+
+/// Returns the user's session if it is attached to this peer, and otherwise null.
+using ClientFinder = std::function<const overlay::AttachedClient*(UserId user)>;
+
+/// A supernode's part in takeover notices. It passes each to its recipient if that client is
+/// attached or attaches later, or finds the recipient's supernodes and passes it to them.
+class NoticeRelay {
+ public:
+  NoticeRelay(overlay::Context& context, link::Port& port, overlay::LocationService& locations,
+              ClientFinder find_client)
+      : context_(context),
+        port_(port),
+        locations_(locations),
+        find_client_(std::move(find_client)) {}
+
+  /// Takes a notice from a replica.
+  void handle_datagram(TimePoint now, const Endpoint& source,
+                       const directory::NoticeDatagram& datagram);
+  /// Takes a notice from a supernode that has looked up its recipient.
+  void handle_request(TimePoint now, const link::RequestHandle& request, ByteView signed_notice);
+
+  void handle_timeout(TimePoint now);
+  TimePoint poll_timeout() const { return entries_.empty() ? no_deadline : retry_time_; }
+
+ private:
+  /// The recipient, and what it must learn.
+  using Key = std::pair<UserId, directory::NewSession>;
+
+  struct Entry {
+    /// Null once it has been delivered.
+    std::shared_ptr<const Bytes> signed_notice;
+    TimePoint expiry;
+    /// Outlasts the attachment, which the notice itself ends.
+    link::LinkId link{};
+    std::uint8_t remaining_request_count = 0;
+    std::uint8_t remaining_lookup_count = 0;
+    bool is_request_open = false;
+    bool is_batched = false;
+  };
+
+  /// Returns false if the notice is invalid or over the rate limit.
+  bool accept_notice(TimePoint now, RateLimiter& limiter, ByteView signed_notice,
+                     std::uint64_t lookup_mask);
+  void deliver_notice(TimePoint now, const Key& key, Entry& entry);
+  void look_up_recipient(TimePoint now, const Key& key, Entry& entry);
+
+  overlay::Context& context_;
+  link::Port& port_;
+  overlay::LocationService& locations_;
+  ClientFinder find_client_;
+  std::map<Key, Entry> entries_;
+  TimePoint retry_time_;
+  /// Other senders cannot exhaust the replicas' limit without forging a source address.
+  RateLimiter replica_limiter_;
+  RateLimiter other_limiter_;
+  RateLimiter lookup_limiter_;
+};
+
+}  // namespace cedarline::peer

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "peer/takeover/notice_relay.hpp"
+#include "peer/takeover/session_validator.hpp"
+
+namespace cedarline::peer {
+
+/// Learns that this peer's session, or that of its call party or of an attached client, has been
+/// replaced, and broadcasts that through handle_session_seen.
+class TakeoverMonitor final : public overlay::Component, private link::Handler {
+ public:
+  TakeoverMonitor(overlay::Context& context, Session& session, overlay::LocationService& locations,
+                  ClientFinder find_client);
+
+  void handle_notice_datagram(TimePoint now, const Endpoint& source,
+                              const directory::NoticeDatagram& datagram);
+  void handle_link_datagram(TimePoint now) { validator_.handle_link_datagram(now); }
+
+  void handle_change(TimePoint now, overlay::Change change) override {
+    validator_.handle_change(now, change);
+  }
+  void handle_call_party_changed(TimePoint now, std::optional<UserId> user) override {
+    validator_.set_call_party(now, user);
+  }
+  void handle_timeout(TimePoint now) override;
+  TimePoint poll_timeout() const override {
+    return std::min(validator_.poll_timeout(), relay_ ? relay_->poll_timeout() : no_deadline);
+  }
+
+ private:
+  void handle_message(TimePoint now, const link::Message& message) override;
+
+  overlay::Context& context_;
+  link::Port port_;
+  SessionValidator validator_;
+  RateLimiter notice_limiter_;
+  /// Null when the owner refuses the supernode role.
+  std::unique_ptr<NoticeRelay> relay_;
+};
+
+}  // namespace cedarline::peer

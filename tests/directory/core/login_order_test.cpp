@@ -1,0 +1,133 @@
+#include <gtest/gtest.h>
+
+#include "directory/core/epoch_floor.hpp"
+#include "support/directory_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+class LoginOrderTest : public testing::TestWithParam<Duration>, public DirectoryWorld {
+ protected:
+  void cut_off_device(const SessionDevice& device) { record_packets(device, lost_packets, false); }
+
+  void power_off_replicas(std::uint32_t count) {
+    for (std::uint32_t index = 0; index < count; ++index) {
+      cluster.power_off_replica(index);
+    }
+  }
+
+  void expect_newer_login_wins() {
+    network.run_for(90s);
+    EXPECT_TRUE(can_ring(newer));
+    EXPECT_FALSE(can_ring(older));
+  }
+
+  SessionDevice& older = add_device();
+  SessionDevice& newer = add_device();
+  const Command sign_in = make_sign_in("ann");
+  std::vector<Packet> lost_packets;
+};
+
+INSTANTIATE_TEST_SUITE_P(Intervals, LoginOrderTest, testing::Values(200ms, 1s, 2s, 3500ms, 20s));
+
+TEST_P(LoginOrderTest, OlderLoginThatWasCutOffLoses) {
+  cut_off_device(older);
+  older.start_command(sign_in);
+  network.run_for(GetParam());
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  network.filter = nullptr;
+  expect_newer_login_wins();
+}
+
+TEST_P(LoginOrderTest, NewerLoginWinsWhenTheOlderCommitsAfterItsChallenge) {
+  older.hashing_duration = GetParam() + 200ms;
+  newer.hashing_duration = 1s;
+  older.start_command(sign_in);
+  network.run_for(GetParam());
+  newer.start_command(sign_in);
+  expect_newer_login_wins();
+}
+
+TEST_P(LoginOrderTest, LoginDuringRebootOfAllHostsWins) {
+  ASSERT_FALSE(older.run_command(sign_in).error);
+  power_off_replicas(3);
+  network.run_for(GetParam());
+  newer.start_command(sign_in);
+  network.run_for(45s);
+  cluster.restart_replicas();
+  expect_newer_login_wins();
+}
+
+TEST_P(LoginOrderTest, ChallengeBeforeRebootOfAllHostsProvesThatLoginIsOlder) {
+  older.start_command(sign_in);
+  cut_off_device(older);
+  network.run_for(GetParam());
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  power_off_replicas(3);
+  network.run_for(45s);
+  cluster.restart_replicas();
+  network.filter = nullptr;
+  expect_newer_login_wins();
+}
+
+TEST_P(LoginOrderTest, LoginsThatBothCommitAfterRebootOfAllHostsAreOrdered) {
+  cut_off_device(older);
+  older.start_command(sign_in);
+  network.run_for(GetParam());
+  newer.hashing_duration = 1s;
+  newer.start_command(sign_in);
+  network.run_for(500ms);
+  power_off_replicas(3);
+  network.run_for(45s);
+  cluster.restart_replicas();
+  ASSERT_TRUE(newer.wait_until_signed_in(90s));
+  network.filter = nullptr;
+  expect_newer_login_wins();
+}
+
+TEST_P(LoginOrderTest, OneHostThatDidNotRebootMeasuresTheOutage) {
+  cut_off_device(older);
+  older.start_command(sign_in);
+  network.run_for(GetParam());
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  power_off_replicas(2);
+  cluster.kill_replica(2);
+  network.run_for(45s);
+  cluster.restart_replicas();
+  use_only_replica(0);
+  expect_newer_login_wins();
+}
+
+TEST_F(LoginOrderTest, DelayedRequestForChallengeDoesNotMakeLoginLookNewer) {
+  cut_off_device(older);
+  older.start_command(sign_in);
+  const std::vector<Packet> delayed_packets = lost_packets;
+  network.run_for(1s);
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  replay_packets(delayed_packets);
+  expect_newer_login_wins();
+}
+
+TEST_F(LoginOrderTest, ResumeOfUnknownDeviceClaimsNewerSessionOnlyIfOneFollowedTheLoss) {
+  ASSERT_FALSE(older.run_command(sign_in).error);
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  for (DirectoryCluster::Replica& replica : cluster.replicas) {
+    directory::raise_epoch_floor(replica.store, 1000);
+  }
+  cluster.restart_replicas();
+  const auto session_record = older.session_record;
+  older.restart_process();
+  network.run_for(60s);
+  EXPECT_EQ(older.events.back().error.code, ErrorCode::not_signed_in);
+  EXPECT_EQ(older.count_events(EventKind::sign_in_refused), 1);
+  EXPECT_EQ(older.get_session().get_user_name(), "");
+
+  add_signed_in_device("ann");
+  older.session_record = session_record;
+  older.restart_process();
+  network.run_for(reply_deadline);
+  EXPECT_EQ(older.count_events(EventKind::superseded), 1);
+}
+
+}  // namespace
+}  // namespace cedarline::test
