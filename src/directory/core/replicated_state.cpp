@@ -227,6 +227,12 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
   switch (command.operation_case()) {
     case proto::Command::kRecordPermit:
       permits_.record_permit(now, user);
+      [[fallthrough]];
+    case proto::Command::kRecordCall:
+      // A user without a row would let one client fill the table with invented parties.
+      if (const UserId party{command.call_party()}; sessions_.find_row(party) != nullptr) {
+        takeovers_.record_call(user, party);
+      }
       break;
     case proto::Command::kReportRole:
       pool_.add_report(user, command.report_role());
