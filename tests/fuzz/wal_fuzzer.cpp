@@ -4,6 +4,7 @@
 
 #include "base/check.hpp"
 #include "directory/etcd/wal.hpp"
+#include "support/wal_writer.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace cedarline::directory::etcd;

@@ -1,6 +1,7 @@
 #include "directory/disk/checksum.hpp"
 
 #include <isa-l/crc.h>
+#include <isa-l/crc64.h>
 
 #include "wire/codec.hpp"
 
@@ -10,6 +11,10 @@ std::uint32_t compute_crc32c(std::string_view data, std::uint32_t previous_crc) 
   // ISA-L only reads the buffer, and leaves both inversions to its caller.
   auto* const bytes = const_cast<std::uint8_t*>(as_byte_view(data).data());
   return ~crc32_iscsi(bytes, static_cast<int>(data.size()), ~previous_crc);
+}
+
+std::uint64_t compute_crc64(std::string_view data) {
+  return crc64_ecma_refl(0, as_byte_view(data).data(), data.size());
 }
 
 void append_checksum(std::string& data) {

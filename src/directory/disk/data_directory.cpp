@@ -6,6 +6,7 @@
 
 #include "base/result.hpp"
 #include "directory/disk/checksum.hpp"
+#include "directory/disk/media_error.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
@@ -77,7 +78,7 @@ void write_record_file(const fs::path& path, const google::protobuf::MessageLite
   runtime::write_file_atomically(path, contents);
 }
 
-bool read_record_file(const fs::path& path, google::protobuf::MessageLite& message) {
+bool read_record_file(const fs::path& path, google::protobuf::MessageLite& message) try {
   auto contents = runtime::read_file(path);
   if (!contents || !strip_checksum(*contents) || contents->empty()) {
     return false;
@@ -87,6 +88,11 @@ bool read_record_file(const fs::path& path, google::protobuf::MessageLite& messa
                                  contents->front(), record_format_version));
   }
   return message.ParseFromString(contents->substr(1));
+} catch (const std::system_error& error) {
+  if (!is_media_error(error.what())) {
+    throw;
+  }
+  return false;
 }
 
 void write_generation(const fs::path& log_path, const recovery::Generation& generation) {

@@ -40,7 +40,8 @@ void install_directory(const std::filesystem::path& source, const std::filesyste
 void write_record_file(const std::filesystem::path& path,
                        const google::protobuf::MessageLite& message);
 
-/// Returns false if the file is missing or corrupt. Throws InputError for another format version.
+/// Returns false if the file is missing, corrupt or on a failed sector. Throws InputError for
+/// another format version.
 bool read_record_file(const std::filesystem::path& path, google::protobuf::MessageLite& message);
 
 void write_generation(const std::filesystem::path& log_path,

@@ -7,8 +7,9 @@
 #include <fmt/format.h>
 
 #include "directory/disk/checksum.hpp"
+#include "directory/etcd/damaged_log_error.hpp"
+#include "directory/etcd/log_record.hpp"
 #include "directory/etcd/peer_url.hpp"
-#include "directory/etcd/wal.hpp"
 #include "directory/recovery/trimming.hpp"
 #include "directory/rpc/etcd.grpc.pb.h"
 #include "wire/codec.hpp"
@@ -20,9 +21,6 @@ namespace api = etcdserverpb;
 
 static_assert(recovery::catch_up_log_size_max < log_size_max);
 
-constexpr const char* entry_key = "log/entry";
-/// Version 0.1 stored only Configuration::removed_member_id under this key, as decimal text.
-constexpr const char* configuration_key = "log/removal";
 constexpr const char* key_range_begin = "log/";
 constexpr const char* key_range_end = "log0";
 
@@ -49,8 +47,7 @@ auto call_member(Stub& stub, Method method, const Request& request, Duration tim
 api::PutRequest make_put_request(ByteView entry) {
   api::PutRequest request;
   request.set_key(entry_key);
-  request.mutable_value()->assign(as_string_view(entry));
-  append_checksum(*request.mutable_value());
+  request.set_value(encode_entry_value(entry));
   return request;
 }
 
@@ -59,7 +56,7 @@ void add_to_batch(EntryBatch& batch, api::KeyValue& record) {
   if (record.key() == configuration_key) {
     return;
   }
-  if (!strip_checksum(*record.mutable_value())) {
+  if (!decode_entry_value(*record.mutable_value())) {
     throw DamagedLogError(fmt::format("wrong checksum at etcd revision {}", batch.last_revision));
   }
   batch.entries.push_back({record.mod_revision(), std::move(*record.mutable_value())});
@@ -140,13 +137,6 @@ std::optional<std::uint32_t> Entry::get_loss_time() const {
   wire::Reader reader(as_byte_view(data));
   const auto loss_time = reader.read<std::uint32_t>();
   return reader.is_complete() ? std::optional(loss_time) : std::nullopt;
-}
-
-void Client::append_loss_marker(std::uint32_t loss_time) {
-  wire::Writer marker;
-  marker.write(loss_time);
-  call_member(state_->key_values, &api::KV::Stub::Put, make_put_request(marker.get_view()),
-              request_timeout);
 }
 
 std::uint64_t Client::read_last_revision() {
@@ -242,12 +232,14 @@ void Client::trim_log(std::uint64_t revision) {
   call_member(state_->key_values, &api::KV::Stub::Compact, request, request_timeout);
 }
 
-void Client::write_snapshot(std::ostream& output, Duration timeout) {
+void Client::read_database(Duration timeout, const std::stop_token& stop_token,
+                           const std::function<void(std::string_view)>& deliver_chunk) {
   grpc::ClientContext context;
+  const std::stop_callback cancel_on_stop(stop_token, [&] { context.TryCancel(); });
   rpc::set_timeout(context, timeout);
   const auto stream = state_->maintenance.Snapshot(&context, api::Ignored());
   for (api::SnapshotResponse response; stream->Read(&response);) {
-    output << response.blob();
+    deliver_chunk(response.blob());
   }
   if (const grpc::Status status = stream->Finish(); !status.ok()) {
     throw rpc::RpcError(status);

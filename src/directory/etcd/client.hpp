@@ -1,7 +1,5 @@
 #pragma once
 
-#include <ostream>
-
 #include "directory/etcd/member_client.hpp"
 
 namespace cedarline::directory::etcd {
@@ -35,10 +33,9 @@ class Client final : public MemberClient {
   void remove_member(std::uint64_t member_id) override;
   void transfer_leadership(std::uint64_t member_id) override;
 
-  /// Appends an entry of only `loss_time`, which means that entries before it may have been lost.
-  void append_loss_marker(std::uint32_t loss_time);
-  /// Writes the database, followed by its SHA-256 hash.
-  void write_snapshot(std::ostream& output, Duration timeout);
+  /// Delivers a consistent copy of the database file, followed by its SHA-256 hash.
+  void read_database(Duration timeout, const std::stop_token& stop_token,
+                     const std::function<void(std::string_view)>& deliver_chunk);
 
  private:
   struct State;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
@@ -114,17 +115,6 @@ std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
   return std::make_unique<MemberProcess>(host, data_directory, flags);
 }
 
-std::unique_ptr<MemberProcess> MemberProcess::start_isolated(const Host& host,
-                                                             const fs::path& data_directory) {
-  const recovery::MemberAddress address{host.get_replica_index(), 0};
-  std::vector<std::string> flags = make_identity_flags(address, {&address, 1});
-  // A lone member waits out one election timeout before it leads, so the timeout is short.
-  flags.insert(flags.end(),
-               {"--force-new-cluster=true", "--listen-peer-urls=" + format_peer_url(address),
-                "--heartbeat-interval=2", "--election-timeout=10"});
-  return std::make_unique<MemberProcess>(host, data_directory, flags);
-}
-
 MemberProcess::MemberProcess(const Host& host, const fs::path& data_directory,
                              const std::vector<std::string>& flags) {
   const std::string client_socket_name = host.replace_client_socket();
@@ -143,5 +133,17 @@ MemberProcess::MemberProcess(const Host& host, const fs::path& data_directory,
   }
   client_ = std::make_shared<Client>(rpc::create_local_channel(socket_path));
 }
+
+void MemberProcess::pause_process() {
+  // The signal is repeated, because a SIGCONT to the process group cancels it.
+  siginfo_t state{};
+  do {
+    process_->send_signal(SIGSTOP);
+  } while (!process_->wait_for_exit(1ms) &&
+           waitid(P_PID, process_->get_pid(), &state, WSTOPPED | WNOHANG | WNOWAIT) == 0 &&
+           state.si_pid == 0);
+}
+
+void MemberProcess::resume_process() { process_->send_signal(SIGCONT); }
 
 }  // namespace cedarline::directory::etcd

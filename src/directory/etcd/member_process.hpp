@@ -56,16 +56,15 @@ class MemberProcess {
       const Host& host, const std::filesystem::path& data_directory, const Address& peer_address,
       std::uint32_t slot, std::span<const recovery::MemberAddress> members);
 
-  /// Starts the only member of a cluster that no other process can reach.
-  static std::unique_ptr<MemberProcess> start_isolated(const Host& host,
-                                                       const std::filesystem::path& data_directory);
-
   MemberProcess(const Host& host, const std::filesystem::path& data_directory,
                 const std::vector<std::string>& flags);
 
   const std::shared_ptr<Client>& get_client() const { return client_; }
-  std::optional<int> poll_exit() { return process_->poll_exit(); }
   std::optional<int> wait_for_exit(Duration timeout) { return process_->wait_for_exit(timeout); }
+
+  /// Returns once every thread has stopped, or the process has exited.
+  void pause_process();
+  void resume_process();
 
  private:
   std::optional<runtime::ChildProcess> process_;

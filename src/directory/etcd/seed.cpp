@@ -1,11 +1,13 @@
 #include "directory/etcd/seed.hpp"
 
+#include <sodium.h>
+
 #include <fstream>
 
 #include <fmt/format.h>
 
-#include "directory/etcd/wal.hpp"
-#include "runtime/clock.hpp"
+#include "directory/etcd/damaged_log_error.hpp"
+#include "directory/etcd/log_reader.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory::etcd {
@@ -13,55 +15,58 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Covers reading or writing a log of log_size_max.
-constexpr Duration step_timeout = 5min;
-/// How etcd exits on a fatal error and on a panic. Any other exit says nothing about its files.
-constexpr int fatal_error_status = 1;
-constexpr int panic_status = 2;
+/// Covers reading and writing a log of log_size_max.
+constexpr Duration restore_timeout = 5min;
+constexpr std::size_t hash_block_size = std::size_t{64} * 1024;
 
-void wait_until_ready(MemberProcess& member, const std::stop_token& stop_token) {
-  const TimePoint deadline = runtime::read_boot_clock() + step_timeout;
-  while (!member.get_client()->query_status(100ms)) {
-    if (member.poll_exit() || stop_token.stop_requested() ||
-        runtime::read_boot_clock() > deadline) {
-      throw std::runtime_error("the isolated etcd member did not become ready");
-    }
-  }
-}
+static_assert(first_write_revision == empty_revision + 1);
 
-std::uint64_t verify_entries(Client& client) {
-  const std::uint64_t last_revision = client.read_last_revision();
-  std::uint64_t revision = client.find_trimmed_revision(empty_revision);
-  while (revision < last_revision) {
-    revision = client.read_entries(revision, last_revision).value().last_revision;
+void append_sha256(std::fstream& file) {
+  crypto_hash_sha256_state state;
+  crypto_hash_sha256_init(&state);
+  std::string block(hash_block_size, '\0');
+  for (file.seekg(0); file;) {
+    file.read(block.data(), std::ssize(block));
+    crypto_hash_sha256_update(&state, as_byte_view(block).data(), file.gcount());
   }
-  return last_revision;
+  if (file.eof()) {
+    file.clear();
+  }
+  ByteArray<crypto_hash_sha256_BYTES> hash;
+  crypto_hash_sha256_final(&state, hash.data());
+  file.seekp(0, std::ios::end) << as_string_view(hash);
 }
 
 }  // namespace
 
-std::uint64_t build_seed(const Host& host, const fs::path& work_directory,
-                         const fs::path& seed_file, const SeedOptions& options) {
-  const auto member = MemberProcess::start_isolated(host, work_directory);
-  try {
-    wait_until_ready(*member, options.stop_token);
-    const std::uint64_t last_revision = verify_entries(*member->get_client());
-    if (options.loss_time) {
-      member->get_client()->append_loss_marker(*options.loss_time);
-    }
-    std::ofstream output(seed_file, std::ios::binary);
-    member->get_client()->write_snapshot(output, step_timeout);
-    if (!output.flush()) {
+std::uint64_t build_seed(const fs::path& seed_file, const SeedOptions& options) {
+  std::fstream file(seed_file, std::ios::binary | std::ios::in | std::ios::out | std::ios::trunc);
+  const auto check_file = [&] {
+    if (!file) {
       runtime::throw_system_error(seed_file.string());
     }
-    return last_revision;
-  } catch (const std::runtime_error&) {
-    if (const auto status = member->wait_for_exit(100ms);
-        status == fatal_error_status || status == panic_status) {
-      throw DamagedLogError(fmt::format("etcd exited with status {} on the log's copy", *status));
-    }
-    throw;
+  };
+  DatabaseWriter writer(file);
+  check_file();
+  std::uint64_t last_revision = empty_revision;
+  const auto add_record = [&](const LogRecord& record) {
+    writer.add_record(record);
+    check_file();
+    last_revision = record.revision;
+  };
+  if (options.data_directory) {
+    check_log(read_log(*options.data_directory, {.visit_record = add_record}).has_value(),
+              "etcd's files are missing");
   }
+  if (options.loss_time) {
+    writer.add_record(
+        {.revision = last_revision + 1, .value = encode_loss_marker(*options.loss_time)});
+  }
+  writer.finish_file();
+  append_sha256(file);
+  file.flush();
+  check_file();
+  return last_revision;
 }
 
 void restore_seed(const Host& host, const fs::path& seed_file, const fs::path& output_directory,
@@ -71,11 +76,16 @@ void restore_seed(const Host& host, const fs::path& seed_file, const fs::path& o
                                    "--data-dir=" + output_directory.string(),
                                    fmt::format("--initial-cluster-token={:x}", generation_id)});
   runtime::ProcessOptions options = host.make_process_options(command);
-  options.log_file = output_directory.string() + ".output";
+  // Not in data_dir, whose failure it may have to report.
+  options.log_file = host.get_socket_path("restore.output");
   fs::remove(options.log_file);
-  if (runtime::ChildProcess(options).wait_for_exit(step_timeout) != 0) {
-    throw std::runtime_error("etcdctl snapshot restore failed: " +
-                             runtime::read_file(options.log_file).value_or(""));
+  if (runtime::ChildProcess(options).wait_for_exit(restore_timeout) != 0) {
+    const std::string message =
+        "etcdctl snapshot restore failed: " + runtime::read_file(options.log_file).value_or("");
+    check_log(message.find("sha256") == std::string::npos &&
+                  message.find("missing hash") == std::string::npos,
+              message.c_str());
+    throw std::runtime_error(message);
   }
 }
 

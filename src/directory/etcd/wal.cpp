@@ -1,12 +1,13 @@
 #include "directory/etcd/wal.hpp"
 
 #include <algorithm>
-#include <fstream>
+#include <utility>
 
 #include "directory/disk/checksum.hpp"
+#include "directory/disk/media_error.hpp"
+#include "directory/etcd/log_record.hpp"
 #include "directory/etcd/wal.pb.h"
-#include "runtime/files.hpp"
-#include "wire/codec.hpp"
+#include "directory/rpc/etcd.pb.h"
 
 namespace cedarline::directory::etcd {
 namespace {
@@ -16,9 +17,8 @@ namespace fs = std::filesystem;
 /// etcd's own limit.
 constexpr std::uint64_t record_size_max = std::uint64_t{10} << 20;
 constexpr std::uint64_t frame_alignment = 8;
-/// The top byte of a frame's header is 0, or padding_flag plus the size of the padding.
+/// The top byte of a frame's header describes its padding.
 constexpr int padding_shift = 56;
-constexpr std::uint64_t padding_flag = 0x80;
 
 constexpr std::uint64_t get_padding_size(std::uint64_t record_size) {
   return (frame_alignment - record_size % frame_alignment) % frame_alignment;
@@ -43,6 +43,7 @@ std::uint64_t read_frame(std::istream& segment, WalRecord& record) {
 /// In log order. Throws DamagedLogError if there is none.
 std::vector<fs::path> list_segments(const fs::path& data_directory) {
   const fs::path wal_directory = data_directory / "member/wal";
+  check_log(fs::exists(wal_directory), "etcd's WAL is missing");
   std::vector<fs::path> paths;
   for (const auto& entry : fs::directory_iterator(wal_directory)) {
     if (entry.path().extension() == ".wal") {
@@ -56,27 +57,28 @@ std::vector<fs::path> list_segments(const fs::path& data_directory) {
   return paths;
 }
 
-WalScanner scan_segments(const std::vector<fs::path>& paths,
-                         const WalScanner::Visitor& visit_record) {
-  WalScanner scanner;
-  for (const fs::path& path : paths) {
-    std::ifstream file(path, std::ios::binary);
-    if (!file) {
-      runtime::throw_system_error(path.string());
-    }
-    if (scanner.scan_segment(file, visit_record) == 0) {
-      if (path == paths.front()) {
-        throw DamagedLogError(path.string() + " has no valid record");
-      }
-      break;
-    }
+RaftEntry decode_entry(const WalEntry& message) {
+  RaftEntry entry{.position = {message.term(), message.index()}};
+  WalRequest request;
+  if (message.type() != 0 || !request.ParseFromString(message.data()) || !request.has_header()) {
+    return entry;
   }
-  return scanner;
+  if (etcdserverpb::PutRequest put; request.has_put() && put.ParseFromString(request.put())) {
+    entry.operation = Operation::put_entry;
+    entry.checksum = get_entry_checksum(put.value());
+    entry.value = std::move(*put.mutable_value());
+  } else if (etcdserverpb::TxnRequest txn; txn.ParseFromString(request.txn()) &&
+                                           txn.compare_size() == 1 && txn.success_size() == 1) {
+    entry.operation = Operation::put_configuration;
+    entry.expected_revision = txn.compare(0).mod_revision();
+    entry.value = txn.success(0).put().value();
+  }
+  return entry;
 }
 
 }  // namespace
 
-std::uint64_t WalScanner::scan_segment(std::istream& segment, const Visitor& visit_record) {
+std::uint64_t WalScanner::scan_segment(std::istream& segment) {
   std::uint64_t valid_size = 0;
   WalRecord record;
   while (const std::uint64_t frame_size = read_frame(segment, record)) {
@@ -84,9 +86,6 @@ std::uint64_t WalScanner::scan_segment(std::istream& segment, const Visitor& vis
       break;
     }
     valid_size += frame_size;
-    if (visit_record) {
-      visit_record(record);
-    }
   }
   return valid_size;
 }
@@ -101,93 +100,101 @@ bool WalScanner::accept_record(const WalRecord& record) {
     return false;
   }
   crc_ = record.crc();
-  // etcd ignores a snapshot until a hard state commits it.
-  if (snapshot_position_.index <= commit_index_) {
-    last_position_ = std::max(last_position_, snapshot_position_);
+  if (pending_snapshot_.index <= commit_index_) {
+    apply_pending_snapshot();
   }
   return true;
 }
 
 bool WalScanner::interpret_record(const WalRecord& record) {
   if (WalEntry entry; record.type() == WalRecord::ENTRY && entry.ParseFromString(record.data())) {
-    // An entry replaces all entries from its index on.
-    last_position_ = {entry.term(), entry.index()};
+    append_entry(entry);
     return true;
   }
   if (WalHardState state;
       record.type() == WalRecord::HARD_STATE && state.ParseFromString(record.data())) {
-    current_term_ = state.term();
     commit_index_ = state.commit();
     return true;
   }
   if (WalSnapshot snapshot;
       record.type() == WalRecord::SNAPSHOT && snapshot.ParseFromString(record.data())) {
-    snapshot_position_ = {snapshot.term(), snapshot.index()};
+    pending_snapshot_ = {snapshot.term(), snapshot.index()};
     return true;
   }
   return record.type() == WalRecord::METADATA;
 }
 
-WalWriter::WalWriter(std::ostream& output, std::uint32_t crc) : output_(output), crc_(crc) {
-  write_record(WalRecord::CRC, {});
+void WalScanner::append_entry(const WalEntry& message) {
+  apply_pending_snapshot();
+  // An entry replaces all entries from its index on.
+  while (!entries_.empty() && get_last_position().index >= message.index()) {
+    entries_.pop_back();
+  }
+  if (entries_.empty() || get_last_position().index + 1 != message.index()) {
+    entries_.assign(1, {.position = {.index = message.index() - 1}});
+  }
+  RaftEntry& entry = entries_.emplace_back(decode_entry(message));
+  if (message.index() <= applied_index_) {
+    std::string().swap(entry.value);
+  }
 }
 
-void WalWriter::write_hard_state(std::uint64_t term, std::uint64_t commit_index) {
-  WalHardState state;
-  state.set_term(term);
-  state.set_commit(commit_index);
-  write_record(WalRecord::HARD_STATE, state.SerializeAsString());
+void WalScanner::apply_pending_snapshot() {
+  const RaftPosition snapshot = std::exchange(pending_snapshot_, {});
+  const std::uint64_t first_index = entries_.empty() ? 0 : entries_.front().position.index;
+  if (snapshot.index == 0 || snapshot.index < first_index) {
+    return;
+  }
+  // The member's own snapshots leave its entries valid. One from the leader replaces them.
+  if (const std::uint64_t offset = snapshot.index - first_index;
+      offset < entries_.size() && entries_[offset].position == snapshot) {
+    return;
+  }
+  std::erase_if(entries_, [&](const RaftEntry& entry) {
+    return entry.position.index <= snapshot.index || entry.position.term < snapshot.term;
+  });
+  if (!entries_.empty() && entries_.front().position.index != snapshot.index + 1) {
+    entries_.clear();
+  }
+  entries_.push_front({.position = snapshot});
 }
 
-void WalWriter::write_record(WalRecord::Type type, const std::string& data) {
-  crc_ = compute_crc32c(data, crc_);
-  WalRecord record;
-  record.set_type(type);
-  record.set_crc(crc_);
-  record.set_data(data);
-  const std::string bytes = record.SerializeAsString();
-  const std::uint64_t padding_size = get_padding_size(bytes.size());
-  const std::uint64_t header =
-      bytes.size() | (padding_size == 0 ? 0 : (padding_flag | padding_size) << padding_shift);
-  output_ << as_string_view(wire::Writer().write(header).get_view()) << bytes
-          << std::string(padding_size, '\0');
+std::ifstream open_log_file(const fs::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) {
+    const std::error_code error(errno, std::generic_category());
+    if (error.value() == ENOENT || is_media_error(error.message())) {
+      throw DamagedLogError(path.string() + ": " + error.message());
+    }
+    throw std::system_error(error, path.string());
+  }
+  return file;
+}
+
+WalScanner scan_wal(const fs::path& data_directory, std::uint64_t applied_index) {
+  const std::vector<fs::path> paths = list_segments(data_directory);
+  WalScanner scanner(applied_index);
+  for (const fs::path& path : paths) {
+    std::ifstream file = open_log_file(path);
+    const std::uint64_t valid_size = scanner.scan_segment(file);
+    if (file.bad()) {
+      throw DamagedLogError(path.string() + " is unreadable");
+    }
+    if (valid_size == 0) {
+      if (path == paths.front()) {
+        throw DamagedLogError(path.string() + " has no valid record");
+      }
+      break;
+    }
+  }
+  return scanner;
 }
 
 std::optional<RaftPosition> read_last_position(const fs::path& data_directory) {
   if (!fs::exists(data_directory / "member/wal")) {
     return std::nullopt;
   }
-  return scan_segments(list_segments(data_directory), {}).get_last_position();
-}
-
-void copy_member_files(const fs::path& data_directory, const fs::path& output_directory,
-                       const CopyOptions& options) {
-  if (!fs::exists(data_directory / "member/snap/db")) {
-    throw DamagedLogError(data_directory.string() + " has no etcd database");
-  }
-  for (const char* name : {"", "member", "member/wal"}) {
-    runtime::create_private_directory(output_directory / name);
-  }
-  fs::copy(data_directory / "member/snap", output_directory / "member/snap");
-
-  WalMetadata metadata;
-  metadata.set_member_id(options.member_id);
-  metadata.set_cluster_id(options.member_id);
-  const std::vector<fs::path> segments = list_segments(data_directory);
-  const fs::path output_path = output_directory / "member/wal" / segments.front().filename();
-  std::ofstream output(output_path, std::ios::binary);
-  WalWriter writer(output);
-  writer.write_record(WalRecord::METADATA, metadata.SerializeAsString());
-  const WalScanner scanner = scan_segments(segments, [&](const WalRecord& record) {
-    if (record.type() != WalRecord::CRC && record.type() != WalRecord::METADATA) {
-      writer.write_record(record.type(), record.data());
-    }
-  });
-  writer.write_hard_state(scanner.get_current_term(),
-                          options.commit_index.value_or(scanner.get_last_position().index));
-  if (!output.flush()) {
-    runtime::throw_system_error(output_path.string());
-  }
+  return scan_wal(data_directory).get_last_position();
 }
 
 }  // namespace cedarline::directory::etcd

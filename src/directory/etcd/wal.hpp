@@ -1,16 +1,19 @@
-// Reads the write-ahead log of a stopped etcd member.
+// Reads the write-ahead log of an etcd member.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <filesystem>
-#include <functional>
-#include <iostream>
+#include <fstream>
 #include <optional>
 #include <string>
 
-#include "directory/etcd/wal.pb.h"
+#include "directory/etcd/damaged_log_error.hpp"
 
 namespace cedarline::directory::etcd {
+
+class WalEntry;
+class WalRecord;
 
 struct RaftPosition {
   std::uint64_t term = 0;
@@ -19,67 +22,62 @@ struct RaftPosition {
   auto operator<=>(const RaftPosition&) const = default;
 };
 
+/// What a Raft entry writes to etcd's keys.
+enum class Operation : std::uint8_t { none, put_entry, put_configuration };
+
+struct RaftEntry {
+  RaftPosition position;
+  Operation operation = Operation::none;
+  /// Of put_entry.
+  std::uint32_t checksum = 0;
+  /// put_configuration applies only if the previous configuration has this revision.
+  std::uint64_t expected_revision = 0;
+  std::string value;
+};
+
 /// Follows the longest valid prefix of a log. A damaged log thus equals a rolled-back one.
 class WalScanner {
  public:
-  using Visitor = std::function<void(const WalRecord&)>;
+  /// Only the entries after `applied_index` keep their `value`.
+  explicit WalScanner(std::uint64_t applied_index = UINT64_MAX) : applied_index_(applied_index) {}
 
   /// Reads the next segment and returns the size of its valid prefix. That is 0 for a segment
   /// that does not continue the checksum of the records before it.
-  std::uint64_t scan_segment(std::istream& segment, const Visitor& visit_record = {});
+  std::uint64_t scan_segment(std::istream& segment);
+
+  /// With consecutive indexes, and without those that were overwritten. The first stands for a
+  /// snapshot or for the purged segments: it has no operation, and may have the term 0.
+  const std::deque<RaftEntry>& get_entries() const { return entries_; }
 
   /// The last entry, whether or not this member knew that it was committed.
-  RaftPosition get_last_position() const { return last_position_; }
+  RaftPosition get_last_position() const {
+    return entries_.empty() ? RaftPosition() : entries_.back().position;
+  }
 
-  std::uint64_t get_current_term() const { return std::max(current_term_, last_position_.term); }
+  std::uint64_t get_commit_index() const { return commit_index_; }
 
  private:
   bool accept_record(const WalRecord& record);
   bool interpret_record(const WalRecord& record);
+  void append_entry(const WalEntry& message);
+  void apply_pending_snapshot();
 
+  std::uint64_t applied_index_;
   std::optional<std::uint32_t> crc_;
-  RaftPosition last_position_;
-  RaftPosition snapshot_position_;
-  std::uint64_t current_term_ = 0;
+  std::deque<RaftEntry> entries_;
+  /// etcd ignores a snapshot until a hard state commits it. The index is 0 if there is none.
+  RaftPosition pending_snapshot_;
   std::uint64_t commit_index_ = 0;
 };
 
-/// Writes one segment.
-class WalWriter {
- public:
-  /// `crc` is that of the segments before it.
-  explicit WalWriter(std::ostream& output, std::uint32_t crc = 0);
+/// Throws DamagedLogError if the file is missing or the disk fails.
+std::ifstream open_log_file(const std::filesystem::path& path);
 
-  void write_record(WalRecord::Type type, const std::string& data);
-  void write_hard_state(std::uint64_t term, std::uint64_t commit_index);
-  std::uint32_t get_crc() const { return crc_; }
+/// Throws DamagedLogError if the log is missing or unreadable, or has no valid prefix.
+WalScanner scan_wal(const std::filesystem::path& data_directory,
+                    std::uint64_t applied_index = UINT64_MAX);
 
- private:
-  std::ostream& output_;
-  std::uint32_t crc_;
-};
-
-/// Returns nothing if `data_directory` has no write-ahead log. Throws DamagedLogError if the log
-/// has no valid prefix.
+/// Returns nothing if `data_directory` has no write-ahead log. Throws as scan_wal does.
 std::optional<RaftPosition> read_last_position(const std::filesystem::path& data_directory);
-
-struct CopyOptions {
-  /// The default is an id that is in no cluster. `etcd --force-new-cluster` makes an unknown member
-  /// the only voter, but leaves a learner a learner, which then never leads.
-  std::uint64_t member_id = 1;
-  /// The default is the last entry. `etcd --force-new-cluster` discards the entries above the
-  /// commit index on its own disk, which may be acknowledged ones.
-  std::optional<std::uint64_t> commit_index;
-};
-
-/// Copies a member's files, with the valid prefix of its write-ahead log, for build_seed.
-void copy_member_files(const std::filesystem::path& data_directory,
-                       const std::filesystem::path& output_directory,
-                       const CopyOptions& options = {});
-
-class DamagedLogError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
 
 }  // namespace cedarline::directory::etcd

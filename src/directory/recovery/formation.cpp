@@ -22,7 +22,8 @@ auto rank_offer(const Offer* offer) {
   // Between equal logs a disk with room to build the seed wins. Without logs the store decides.
   return std::tuple(offer->has_log(), offer->log().generation_number(), offer->log().term(),
                     offer->log().index(), offer->has_log() && !offer->is_disk_full(),
-                    offer->has_store(), offer->store().revision());
+                    offer->has_store(), offer->store().generation_number(),
+                    offer->store().revision());
 }
 
 /// Whether a majority has never had a log, and no store has followed one.
@@ -189,7 +190,8 @@ std::optional<Generation> derive_generation(const FormationPlan& plan,
   const Generation& parent = source.generation();
   const std::uint64_t last_revision = parent.revision_base() + etcd_revision;
   if (std::ranges::any_of(plan.stores, [&](const StorePosition& store) {
-        return store.generation_id() == parent.id() && store.revision() > last_revision;
+        return store.revision() > last_revision && (store.generation_id() == parent.id() ||
+                                                    store.generation_number() > parent.number());
       })) {
     return std::nullopt;
   }

@@ -8,6 +8,7 @@
 #include "directory/supervisor/batch_router.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/log_follower.hpp"
+#include "directory/supervisor/store_checker.hpp"
 #include "runtime/boot_clock_id.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/thread_sleep.hpp"
@@ -50,7 +51,8 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     const std::stop_callback stop_loop(stop_token, [this] { loop_.stop(); });
     std::deque<std::jthread> threads;
     threads.push_back(start_thread(&ClientService::follow_log, this));
-    threads.push_back(start_thread(&ClientService::verify_store, this));
+    threads.push_back(start_thread(&StoreChecker::scrub_periodically, &checker_));
+    threads.push_back(start_thread(&StoreChecker::request_digests_periodically, &checker_));
     threads.push_back(start_thread(&ClientService::load_contact_table, this));
     threads.push_back(start_thread(&ClientService::sync_store_periodically, this));
     for (FrontEndLoop& front_end : front_ends_) {
@@ -70,13 +72,6 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
         loop_.post([error = std::current_exception()] { std::rethrow_exception(error); });
       }
     });
-  }
-
-  void verify_store(const std::stop_token& stop_token) {
-    if (!state_.store_status.load().is_verified() && store_.verify_checksums(stop_token)) {
-      state_.store_status.modify([](auto& status) { status.set_is_verified(true); });
-      log_event("store_verified");
-    }
   }
 
   void load_contact_table(const std::stop_token& stop_token) {
@@ -147,10 +142,10 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     }
   }
 
-  void begin_generation(std::uint64_t generation_id) override {
+  void begin_generation(const recovery::Generation& generation) override {
     if (!has_ended_) {
       const auto lock = core_.state.lock_for_writing();
-      store_.set_generation(generation_id);
+      store_.set_generation(generation.id(), generation.number());
     }
   }
 
@@ -165,6 +160,9 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   }
 
   void apply_entry(const etcd::Entry& entry) {
+    if (checker_.apply_digest_entry(entry)) {
+      return;
+    }
     const Revision revision{entry.revision};
     if (const auto loss_time = entry.get_loss_time()) {
       // The lost entries may have issued epochs. Only a new DirectoryCore reads the floor.
@@ -205,6 +203,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   /// The follower has delivered a loss marker, after which this service applies nothing.
   bool has_ended_ = false;
   BatchRouter router_{state_};
+  StoreChecker checker_{state_, store_};
   DirectoryCore core_;
   std::deque<FrontEndLoop> front_ends_;
   runtime::EventLoop loop_;

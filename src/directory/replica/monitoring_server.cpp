@@ -123,10 +123,26 @@ void add_replication_metrics(MetricList& list, const ReplicaState& state,
                  state.data_directory.get_free_space());
 }
 
+void add_integrity_metrics(MetricList& list, const IntegrityCounters& counters) {
+  list.add_counter("damaged_logs", "Times that its log was found damaged.",
+                   counters.log_damage_count.load());
+  list.add_counter("damaged_stores", "Times that its store was found damaged or was outvoted.",
+                   counters.store_damage_count.load());
+  list.add_counter("log_scrubs", "Scrubs that found the log intact.",
+                   counters.log_scrub_count.load());
+  list.add_counter("store_scrubs", "Scrubs that found the store intact.",
+                   counters.store_scrub_count.load());
+  list.add_counter("digest_confirmations", "Comparisons in which a majority had its state digest.",
+                   counters.digest_confirmation_count.load());
+  list.add_counter("digest_mismatches", "Reports of another state digest than its own.",
+                   counters.digest_mismatch_count.load());
+}
+
 std::string format_metrics(const ReplicaState& state, const ServiceState& service) {
   const ServiceReport report = service.report.load();
   MetricList list;
   add_replication_metrics(list, state, assess_health(state, service));
+  add_integrity_metrics(list, state.integrity_counters);
   add_load_metrics(list, report.status);
   add_request_metrics(list, report.statistics);
   return list.format_text();

@@ -97,6 +97,21 @@ void describe_risk(const recovery::ClusterView& view, std::ostream& output) {
       safe_revision, view.get_majority_size(), view.get_majority_size());
 }
 
+/// A backup has the layout of a data_dir. Returns its revision.
+std::uint64_t download_backup(const ReplicaConfig& config, std::uint32_t source_index,
+                              const DataDirectory& backup) {
+  backup.clean_up();
+  const fs::path store_path = backup.reset_scratch_path("store");
+  const recovery::Generation generation =
+      connect_to_replica(config, source_index)
+          .download_checkpoint(store_path,
+                               {.bytes_per_second = config.get_transfer_bytes_per_second()});
+  const std::uint64_t revision = RocksStore(store_path).get_position().revision();
+  install_origin(backup, store_path, generation.number());
+  backup.clean_up();
+  return revision;
+}
+
 }  // namespace
 
 std::uint64_t create_backup(const fs::path& config_file, const fs::path& backup_directory) {
@@ -108,26 +123,27 @@ std::uint64_t create_backup(const fs::path& config_file, const fs::path& backup_
       throw InputError(path.string() + " exists already");
     }
   }
+  std::vector<std::string> failures;
   for (std::uint32_t offset = 0; offset < config.peer_addresses.size(); ++offset) {
     const std::uint32_t index = (config.index + offset) % config.peer_addresses.size();
     const auto status = query_status(config, index);
     if (!status || !status->member().has_leader() || !status->store().is_caught_up()) {
       continue;
     }
-    // A backup has the layout of a data_dir.
-    const DataDirectory backup(partial_path);
-    backup.clean_up();
-    const fs::path store_path = backup.reset_scratch_path("store");
-    const recovery::Generation generation =
-        connect_to_replica(config, index)
-            .download_checkpoint(store_path,
-                                 {.bytes_per_second = config.get_transfer_bytes_per_second()});
-    const std::uint64_t revision = RocksStore(store_path).get_position().revision();
-    install_origin(backup, store_path, generation.number());
-    backup.clean_up();
+    std::uint64_t revision = 0;
+    try {
+      revision = download_backup(config, index, DataDirectory(partial_path));
+    } catch (const std::runtime_error& error) {
+      failures.push_back(fmt::format("from replica {}: {}", index, error.what()));
+      fs::remove_all(partial_path);
+      continue;
+    }
     fs::rename(partial_path, target);
     runtime::sync_directory(target.parent_path());
     return revision;
+  }
+  if (!failures.empty()) {
+    throw std::runtime_error(fmt::format("the backup failed {}", fmt::join(failures, "; ")));
   }
   throw InputError("no replica is serving");
 }
@@ -148,7 +164,7 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
   const fs::path store_path = data_directory.reset_scratch_path("store");
   fs::copy(backup.get_store_path(), store_path);
   std::optional<RocksStore> store(store_path);
-  store->verify_checksums();
+  store->verify_contents();
   const std::uint64_t revision = store->get_position().revision();
   if (revision != generation->revision_base()) {
     throw InputError(fmt::format("{} is damaged: it holds revision {}, expected {}",

@@ -7,8 +7,8 @@
 
 namespace cedarline::directory {
 
-/// Saves a checkpoint of a serving replica, the configured one if possible, into the new directory
-/// `backup_directory`. Returns its revision.
+/// Saves a verified checkpoint into the new directory `backup_directory`, and returns its revision.
+/// It tries each serving replica, the configured one first.
 std::uint64_t create_backup(const std::filesystem::path& config_file,
                             const std::filesystem::path& backup_directory);
 

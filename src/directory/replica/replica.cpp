@@ -30,7 +30,9 @@ SupervisorOptions make_supervisor_options(const ReplicaConfig& config) {
           .peer_listen_address = config.peer_listen_address,
           .peer_addresses = config.peer_addresses,
           .log_retention_size = std::uint64_t{config.log_retention_mib} << 20,
-          .thread_count = config.thread_count};
+          .thread_count = config.thread_count,
+          .scrub_interval = std::chrono::seconds(config.scrub_interval_seconds),
+          .scrub_bytes_per_second = std::int64_t{config.scrub_mib_per_second} << 20};
 }
 
 void check_programs_installed() {

@@ -2,23 +2,18 @@
 
 #include <utility>
 
-#include <fmt/format.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/rate_limiter.h>
 #include <rocksdb/sst_file_manager.h>
-#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 
-#include "base/result.hpp"
-#include "directory/store/rocks_store.hpp"
-#include "wire/codec.hpp"
+#include "directory/disk/media_error.hpp"
+#include "directory/store/wal_gap_filter.hpp"
 
 namespace cedarline::directory {
 namespace {
 
-constexpr const char* position_key = "";
-constexpr char position_format_version = 2;
 constexpr double filter_bits_per_key = 10;
 /// Replicas apply the same log, so they all compact at once, and no quorum hides a busy disk.
 constexpr std::int64_t write_bytes_per_second_per_job = std::int64_t{24} << 20;
@@ -38,6 +33,8 @@ constexpr std::size_t queue_write_buffer_size = std::size_t{16} << 20;
 constexpr int queue_write_buffer_count = 16;
 /// The queue fills the shared WAL, whose files are kept until the default family is flushed too.
 constexpr std::uint64_t wal_size_max = std::uint64_t{256} << 20;
+/// With a limit, RocksDB opens table files on demand.
+constexpr int inspection_open_files_max = 32;
 
 /// Debian's RocksDB has assertions, and its own logger fails one when it writes to a full disk for
 /// the second time. Every error also reaches the caller as a status.
@@ -47,26 +44,13 @@ class NullLogger final : public rocksdb::Logger {
   void Logv(const char*, va_list) override {}
 };
 
-/// A power loss can keep a newer WAL file and cut the one before it at a record boundary, which
-/// RocksDB takes for that file's end. This ends recovery at such a gap in the sequence numbers.
-class WalGapFilter final : public rocksdb::WalFilter {
- public:
-  const char* Name() const override { return "WalGapFilter"; }
-
-  WalProcessingOption LogRecordFound(unsigned long long, const std::string&,
-                                     const rocksdb::WriteBatch& batch, rocksdb::WriteBatch*,
-                                     bool*) override {
-    const auto sequence = wire::Reader(as_byte_view(batch.Data())).read<std::uint64_t>();
-    if (sequence != next_sequence_.value_or(sequence)) {
-      return WalProcessingOption::kStopReplay;
-    }
-    next_sequence_ = sequence + batch.Count();
-    return WalProcessingOption::kContinueProcessing;
-  }
-
- private:
-  std::optional<std::uint64_t> next_sequence_;
-};
+void set_table_format(rocksdb::Options& options, std::shared_ptr<rocksdb::Cache> block_cache) {
+  rocksdb::BlockBasedTableOptions table_options;
+  table_options.no_block_cache = block_cache == nullptr;
+  table_options.block_cache = std::move(block_cache);
+  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+}
 
 // The queue's table files do not overlap, so a compaction only moves them out of level 0, in which
 // DeleteFilesInRange would ignore them.
@@ -83,23 +67,12 @@ rocksdb::ColumnFamilyOptions make_queue_options() {
   return options;
 }
 
-// RocksDB 7.8's scans and compactions can skip a table file whose first block is damaged, and
-// report no error (journal/recovery.md).
-void verify_first_blocks(rocksdb::DB& instance) {
-  std::vector<rocksdb::LiveFileMetaData> files;
-  instance.GetLiveFilesMetaData(&files);
-  for (const rocksdb::LiveFileMetaData& file : files) {
-    rocksdb::SstFileReader reader(instance.GetOptions());
-    check_status(reader.Open(file.db_path + file.name));
-    const std::unique_ptr<rocksdb::Iterator> iterator(reader.NewIterator({}));
-    iterator->SeekToFirst();
-    check_status(iterator->status());
-  }
-}
-
 }  // namespace
 
 void check_status(const rocksdb::Status& status) {
+  if (status.IsIOError() && is_media_error(status.ToString())) {
+    throw StoreMediaError(status.ToString());
+  }
   // RocksDB reports a missing CURRENT file as an invalid argument, and a damaged table footer as
   // an unsupported format.
   if (status.IsCorruption() || status.IsNotFound() || status.IsPathNotFound() ||
@@ -112,11 +85,8 @@ void check_status(const rocksdb::Status& status) {
 }
 
 rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thread_count) {
-  rocksdb::BlockBasedTableOptions table_options;
-  table_options.block_cache = rocksdb::NewLRUCache(cache_size);
-  table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
   rocksdb::Options options;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  set_table_format(options, rocksdb::NewLRUCache(cache_size));
   // Most of the data is hashes.
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;
@@ -140,42 +110,61 @@ rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thr
 std::unique_ptr<Database> open_database(const std::filesystem::path& directory,
                                         rocksdb::Options options) {
   auto database = std::make_unique<Database>();
-  database->wal_filter = std::make_unique<WalGapFilter>();
+  database->wal_filter = std::make_unique<WalGapFilter>(
+      options.create_if_missing ? 0 : inspect_files(directory).flushed_commit_number);
   options.wal_filter = database->wal_filter.get();
-  const bool should_compact = !std::exchange(options.disable_auto_compactions, true);
-  rocksdb::ColumnFamilyOptions queue_options = make_queue_options();
-  queue_options.disable_auto_compactions = true;
   rocksdb::DB* instance = nullptr;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
   check_status(rocksdb::DB::Open(
       options, directory,
-      {{rocksdb::kDefaultColumnFamilyName, options}, {queue_family_name, queue_options}}, &families,
-      &instance));
+      {{rocksdb::kDefaultColumnFamilyName, options}, {queue_family_name, make_queue_options()}},
+      &families, &instance));
   // The instance has its own handle of the default family.
   delete families[0];
   database->instance.reset(instance);
   database->queue.reset(families[1]);
-  verify_first_blocks(*instance);
-  check_status(instance->EnableAutoCompaction({database->queue.get()}));
-  if (should_compact) {
-    check_status(instance->EnableAutoCompaction({instance->DefaultColumnFamily()}));
-  }
   return database;
 }
 
-void put_position(rocksdb::WriteBatch& batch, const recovery::StorePosition& position) {
-  check_status(batch.Put(position_key, position_format_version + position.SerializeAsString()));
+rocksdb::Options make_inspection_options() {
+  rocksdb::Options options;
+  set_table_format(options, nullptr);
+  options.max_open_files = inspection_open_files_max;
+  options.max_file_opening_threads = 1;
+  options.track_and_verify_wals_in_manifest = true;
+  options.info_log = std::make_shared<NullLogger>();
+  return options;
 }
 
-recovery::StorePosition read_position(rocksdb::DB& database) {
+FileInspection inspect_files(const std::filesystem::path& directory) {
+  WalGapFilter filter;
+  rocksdb::Options options = make_inspection_options();
+  options.wal_filter = &filter;
+  rocksdb::DB* instance = nullptr;
+  check_status(rocksdb::DB::OpenForReadOnly(options, directory, &instance));
+  const std::uint64_t flushed_commit_number =
+      read_commit_record(*std::unique_ptr<rocksdb::DB>(instance)).commit_number;
+  return {flushed_commit_number, filter.get_recoverable_commit_number(flushed_commit_number)};
+}
+
+std::unique_ptr<rocksdb::Iterator> create_iterator(rocksdb::DB& instance,
+                                                   rocksdb::ColumnFamilyHandle* family,
+                                                   const rocksdb::Snapshot* snapshot) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
+  options.fill_cache = false;
+  // The store has none. RocksDB 7.8.3's code for them drops the error from a table file's first
+  // block, and the scan then omits the rest of that level (journal/store-integrity.md).
+  options.ignore_range_deletions = true;
+  return std::unique_ptr<rocksdb::Iterator>(instance.NewIterator(options, family));
+}
+
+CommitRecord read_commit_record(rocksdb::DB& instance, const rocksdb::Snapshot* snapshot) {
+  rocksdb::ReadOptions options;
+  options.snapshot = snapshot;
   std::string value;
-  check_status(database.Get({}, position_key, &value));
-  recovery::StorePosition position;
-  if (!value.starts_with(position_format_version) || !position.ParseFromString(value.substr(1))) {
-    throw InputError(fmt::format("{}: the store's format version is not {:d}", database.GetName(),
-                                 position_format_version));
-  }
-  return position;
+  check_status(instance.Get(options, commit_record_key, &value));
+  return decode_commit_record(value);
 }
 
 }  // namespace cedarline::directory

@@ -1,4 +1,4 @@
-// What RocksStore and StoreBuilder share.
+// What RocksStore, StoreBuilder and StoreVerifier share.
 #pragma once
 
 #include <filesystem>
@@ -9,14 +9,17 @@
 
 #include "base/bytes.hpp"
 #include "directory/core/storage.hpp"
-#include "directory/recovery/status.pb.h"
+#include "directory/store/commit_record.hpp"
+#include "directory/store/store_media_error.hpp"
 
 namespace cedarline::directory {
 
 inline rocksdb::Slice to_slice(ByteView bytes) { return as_string_view(bytes); }
 
-/// Throws CorruptStoreError or std::runtime_error.
+/// Throws StoreMediaError, CorruptStoreError or std::runtime_error.
 void check_status(const rocksdb::Status& status);
+
+inline constexpr const char* commit_record_key = "";
 
 /// In the default family, this key holds the last erased key of the queue, which saves tombstones.
 /// In the queue, it is an initial entry that counts as erased.
@@ -35,7 +38,23 @@ rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thr
 std::unique_ptr<Database> open_database(const std::filesystem::path& directory,
                                         rocksdb::Options options);
 
-void put_position(rocksdb::WriteBatch& batch, const recovery::StorePosition& position);
-recovery::StorePosition read_position(rocksdb::DB& database);
+/// For reading a store's files a second time: no block comes from a cache.
+rocksdb::Options make_inspection_options();
+
+struct FileInspection {
+  /// The last commit in the default family's table files.
+  std::uint64_t flushed_commit_number = 0;
+  /// The last commit after a replay of the WAL.
+  std::uint64_t recoverable_commit_number = 0;
+};
+
+/// Changes no file, so the store may be open.
+FileInspection inspect_files(const std::filesystem::path& directory);
+
+std::unique_ptr<rocksdb::Iterator> create_iterator(rocksdb::DB& instance,
+                                                   rocksdb::ColumnFamilyHandle* family,
+                                                   const rocksdb::Snapshot* snapshot = nullptr);
+
+CommitRecord read_commit_record(rocksdb::DB& instance, const rocksdb::Snapshot* snapshot = nullptr);
 
 }  // namespace cedarline::directory

@@ -1,19 +1,17 @@
 #include "directory/store/rocks_store.hpp"
 
+#include <numeric>
 #include <utility>
 
-#include <absl/cleanup/cleanup.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/utilities/checkpoint.h>
 
 #include "base/check.hpp"
 #include "base/ids.hpp"
-#include "directory/store/database.hpp"
+#include "directory/store/store_verifier.hpp"
 
 namespace cedarline::directory {
 namespace {
-
-constexpr std::size_t verification_readahead_size = std::size_t{256} * 1024;
 
 ByteView to_byte_view(const rocksdb::Slice& slice) { return as_byte_view(slice.ToStringView()); }
 
@@ -24,12 +22,7 @@ std::string to_map_key(ByteView key) {
 
 bool is_queue_key(ByteView key) { return !key.empty() && key.front() == queue_key_prefix; }
 
-std::unique_ptr<rocksdb::Iterator> create_iterator(rocksdb::DB& instance,
-                                                   rocksdb::ColumnFamilyHandle* family) {
-  rocksdb::ReadOptions options;
-  options.fill_cache = false;
-  return std::unique_ptr<rocksdb::Iterator>(instance.NewIterator(options, family));
-}
+void ignore_entry(ByteView /*key*/, ByteView /*value*/) {}
 
 }  // namespace
 
@@ -39,12 +32,21 @@ RocksStore::RocksStore(const std::filesystem::path& directory, std::size_t cache
       uncommitted_writes_(std::make_unique<rocksdb::WriteBatch>()),
       last_erased_queue_key_(
           as_string_view(get_value(queue_bound_key).value_or(to_bytes(queue_bound_key)))),
-      position_(read_position(*database_->instance)),
       committed_queue_bound_(last_erased_queue_key_) {
   // sync_position keeps this key's file, so it is missing only if the WAL has lost synced writes.
   rocksdb::PinnableSlice value;
   check_status(
       database_->instance->Get({}, database_->queue.get(), committed_queue_bound_, &value));
+  const CommitRecord record = read_commit_record(*database_->instance);
+  position_ = record.position;
+  commit_number_ = record.commit_number;
+  if (record.digest) {
+    digest_ = *record.digest;
+  } else {
+    const std::deque<std::uint64_t> hashes = scan_queue(ignore_entry);
+    digest_ = {.table_sum = StoreVerifier(*database_->instance).compute_table_sum(),
+               .queue_sum = std::reduce(hashes.begin(), hashes.end())};
+  }
 }
 
 RocksStore::~RocksStore() = default;
@@ -65,6 +67,8 @@ std::optional<Bytes> RocksStore::get_value(ByteView key) {
 
 void RocksStore::put_value(ByteView key, ByteView value) {
   if (is_queue_key(key)) {
+    digest_.queue_sum += get_queue_hashes().emplace_back(
+        hash_stored_pair(as_string_view(key), as_string_view(value)));
     check_status(uncommitted_writes_->Put(database_->queue.get(), to_slice(key), to_slice(value)));
   } else {
     write_value(key, to_bytes(value));
@@ -73,6 +77,9 @@ void RocksStore::put_value(ByteView key, ByteView value) {
 
 void RocksStore::erase_value(ByteView key) {
   if (is_queue_key(key)) {
+    CEDARLINE_CHECK(!get_queue_hashes().empty());
+    digest_.queue_sum -= queue_hashes_.front();
+    queue_hashes_.pop_front();
     last_erased_queue_key_ = as_string_view(key);
     check_status(uncommitted_writes_->Put(to_slice(queue_bound_key), last_erased_queue_key_));
   } else {
@@ -81,6 +88,12 @@ void RocksStore::erase_value(ByteView key) {
 }
 
 void RocksStore::write_value(ByteView key, std::optional<Bytes> value) {
+  const auto hash_value = [key](const std::optional<Bytes>& bytes) {
+    return bytes ? hash_stored_pair(as_string_view(key), as_string_view(*bytes)) : 0;
+  };
+  if (is_replicated_key(as_string_view(key))) {
+    digest_.table_sum += hash_value(value) - hash_value(get_value(key));
+  }
   check_status(value ? uncommitted_writes_->Put(to_slice(key), to_slice(*value))
                      : uncommitted_writes_->Delete(to_slice(key)));
   if (std::exchange(are_recent_values_committed_, false)) {
@@ -89,17 +102,40 @@ void RocksStore::write_value(ByteView key, std::optional<Bytes> value) {
   recent_values_[to_map_key(key)] = std::move(value);
 }
 
-void RocksStore::scan_queue(const Visitor& visitor) {
+std::deque<std::uint64_t> RocksStore::scan_queue(const Visitor& visitor) const {
+  std::deque<std::uint64_t> hashes;
   const auto iterator = create_iterator(*database_->instance, database_->queue.get());
   for (iterator->Seek(committed_queue_bound_ + '\0'); iterator->Valid(); iterator->Next()) {
+    hashes.push_back(
+        hash_stored_pair(iterator->key().ToStringView(), iterator->value().ToStringView()));
     visitor(to_byte_view(iterator->key()), to_byte_view(iterator->value()));
   }
   check_status(iterator->status());
+  return hashes;
+}
+
+void RocksStore::load_queue_hashes(const Visitor& visitor) {
+  queue_hashes_ = scan_queue(visitor);
+  if (std::reduce(queue_hashes_.begin(), queue_hashes_.end()) != digest_.queue_sum) {
+    throw CorruptStoreError("the store's queue does not match its state digest");
+  }
+  are_queue_hashes_loaded_ = true;
+}
+
+std::deque<std::uint64_t>& RocksStore::get_queue_hashes() {
+  if (!are_queue_hashes_loaded_) {
+    load_queue_hashes(ignore_entry);
+  }
+  return queue_hashes_;
 }
 
 void RocksStore::scan_prefix(ByteView prefix, const Visitor& visitor) {
   if (is_queue_key(prefix)) {
-    scan_queue(visitor);
+    if (are_queue_hashes_loaded_) {
+      scan_queue(visitor);
+    } else {
+      load_queue_hashes(visitor);
+    }
     return;
   }
   const auto iterator =
@@ -120,19 +156,22 @@ void RocksStore::commit_revision(Revision revision) {
   commit_position(position);
 }
 
-void RocksStore::set_generation(std::uint64_t generation_id) {
+void RocksStore::set_generation(std::uint64_t generation_id, std::uint64_t generation_number) {
   recovery::StorePosition position = get_position();
   position.set_generation_id(generation_id);
+  position.set_generation_number(generation_number);
   commit_position(position);
 }
 
 void RocksStore::commit_position(const recovery::StorePosition& position) {
-  put_position(*uncommitted_writes_, position);
+  check_status(uncommitted_writes_->Put(
+      commit_record_key, encode_commit_record(position, commit_number_ + 1, digest_)));
   check_status(database_->instance->Write({}, uncommitted_writes_.get()));
   uncommitted_writes_->Clear();
   are_recent_values_committed_ = true;
   const std::scoped_lock lock(position_mutex_);
   position_ = position;
+  ++commit_number_;
   committed_queue_bound_ = last_erased_queue_key_;
 }
 
@@ -147,29 +186,27 @@ recovery::StorePosition RocksStore::sync_position() {
   std::unique_lock lock(position_mutex_);
   recovery::StorePosition position = position_;
   const std::string queue_bound = committed_queue_bound_;
+  const std::uint64_t commit_number = commit_number_;
   lock.unlock();
   check_status(database_->instance->SyncWAL());
+  synced_commit_number_ = commit_number;
   const rocksdb::Slice end_key(queue_bound);
   check_status(rocksdb::DeleteFilesInRange(database_->instance.get(), database_->queue.get(),
                                            nullptr, &end_key, /*include_end=*/false));
   return position;
 }
 
-bool RocksStore::verify_checksums(const std::stop_token& stop_token) {
-  // Keeps the listed files while compactions replace them.
-  check_status(database_->instance->DisableFileDeletions());
-  const absl::Cleanup enable_deletions = [this] {
-    database_->instance->EnableFileDeletions(false).PermitUncheckedError();
-  };
-  std::vector<rocksdb::LiveFileMetaData> files;
-  database_->instance->GetLiveFilesMetaData(&files);
-  rocksdb::ReadOptions options;
-  options.readahead_size = verification_readahead_size;
-  options.fill_cache = false;
-  for (auto file = files.begin(); file != files.end() && !stop_token.stop_requested(); ++file) {
-    check_status(rocksdb::VerifySstFileChecksum(database_->instance->GetOptions(), {}, options,
-                                                file->db_path + file->name, file->largest_seqno));
-  }
+bool RocksStore::verify_contents(const std::stop_token& stop_token) {
+  get_queue_hashes();
+  return verify_checksums(stop_token);
+}
+
+bool RocksStore::verify_checksums(const std::stop_token& stop_token,
+                                  std::int64_t bytes_per_second) {
+  const StoreVerifier verifier(*database_->instance, stop_token, bytes_per_second);
+  verifier.verify_recovery(synced_commit_number_);
+  verifier.verify_table_files();
+  verifier.verify_table_sum();
   return !stop_token.stop_requested();
 }
 

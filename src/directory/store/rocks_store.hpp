@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -7,9 +9,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "directory/core/corrupt_store_error.hpp"
 #include "directory/core/storage.hpp"
 #include "directory/recovery/status.pb.h"
+#include "directory/store/state_digest.hpp"
+#include "directory/store/store_media_error.hpp"
 
 namespace rocksdb {
 class WriteBatch;
@@ -25,7 +28,8 @@ class RocksStore final : public KeyValueStore {
  public:
   static constexpr std::size_t default_cache_size = std::size_t{8} << 20;
 
-  /// Opens a store that StoreBuilder or write_checkpoint made.
+  /// Opens a store that StoreBuilder or write_checkpoint made. One without a state digest is
+  /// first read in full.
   explicit RocksStore(const std::filesystem::path& directory,
                       std::size_t cache_size = default_cache_size, std::uint32_t thread_count = 1);
   ~RocksStore() override;
@@ -38,21 +42,29 @@ class RocksStore final : public KeyValueStore {
   Revision get_revision() const override;
 
   /// Commits, and records that the state is a prefix of this generation's log.
-  void set_generation(std::uint64_t generation_id);
+  void set_generation(std::uint64_t generation_id, std::uint64_t generation_number = 0);
+
+  /// Of the keys and values that all replicas share, uncommitted writes included.
+  std::uint64_t get_digest() const { return digest_.table_sum + digest_.queue_sum; }
+  /// Calls verify_checksums, and compares the queue with the state digest, as its first scan does.
+  bool verify_contents(const std::stop_token& stop_token = {});
 
   // Any thread may call these.
 
   recovery::StorePosition get_position() const;
   /// Returns a position that is durable, and deletes the files of the queue that it does not need.
   recovery::StorePosition sync_position();
-  /// Reads every block. Returns false if it was stopped first.
-  bool verify_checksums(const std::stop_token& stop_token = {});
+  /// Runs each check of StoreVerifier. Returns false if it was stopped first.
+  bool verify_checksums(const std::stop_token& stop_token = {}, std::int64_t bytes_per_second = 0);
   /// Makes a copy in `directory`, which is on the same file system, from hard links.
   void write_checkpoint(const std::filesystem::path& directory);
 
  private:
   void write_value(ByteView key, std::optional<Bytes> value);
-  void scan_queue(const Visitor& visitor);
+  /// Returns the hash of each entry.
+  std::deque<std::uint64_t> scan_queue(const Visitor& visitor) const;
+  void load_queue_hashes(const Visitor& visitor);
+  std::deque<std::uint64_t>& get_queue_hashes();
   void commit_position(const recovery::StorePosition& position);
 
   std::unique_ptr<Database> database_;
@@ -61,9 +73,15 @@ class RocksStore final : public KeyValueStore {
   absl::flat_hash_map<std::string, std::optional<Bytes>> recent_values_;
   bool are_recent_values_committed_ = false;
   std::string last_erased_queue_key_;
+  StateDigest digest_;
+  /// Of the queue's entries, so that erasing one reads nothing. The first scan loads them.
+  std::deque<std::uint64_t> queue_hashes_;
+  bool are_queue_hashes_loaded_ = false;
+  std::atomic<std::uint64_t> synced_commit_number_ = 0;
 
   mutable std::mutex position_mutex_;
   recovery::StorePosition position_;
+  std::uint64_t commit_number_ = 0;
   /// last_erased_queue_key_ as of position_.
   std::string committed_queue_bound_;
 };

@@ -6,7 +6,7 @@
 
 #include <rocksdb/sst_file_writer.h>
 
-#include "directory/store/database.hpp"
+#include "directory/store/store_verifier.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -76,10 +76,6 @@ void StoreBuilder::add_run(Run run) {
 }
 
 void StoreBuilder::finish_store(const recovery::StorePosition& position) {
-  rocksdb::WriteBatch batch;
-  put_position(batch, position);
-  check_status(batch.Put(database_->queue.get(), to_slice(queue_bound_key), {}));
-  check_status(database_->instance->Write({}, &batch));
   std::vector<rocksdb::LiveFileMetaData> files;
   database_->instance->GetLiveFilesMetaData(&files);
   std::map<unsigned, std::set<std::string>> boundary_keys;
@@ -92,6 +88,11 @@ void StoreBuilder::finish_store(const recovery::StorePosition& position) {
     const rocksdb::Slice last_key(*keys.rbegin());
     check_status(database_->instance->CompactRange({}, &first_key, &last_key));
   }
+  const StateDigest digest{.table_sum = StoreVerifier(*database_->instance).compute_table_sum()};
+  rocksdb::WriteBatch batch;
+  check_status(batch.Put(commit_record_key, encode_commit_record(position, 0, digest)));
+  check_status(batch.Put(database_->queue.get(), to_slice(queue_bound_key), {}));
+  check_status(database_->instance->Write({}, &batch));
   check_status(database_->instance->Flush(
       {}, {database_->instance->DefaultColumnFamily(), database_->queue.get()}));
   database_->queue.reset();

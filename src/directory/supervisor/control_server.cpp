@@ -49,6 +49,11 @@ class ControlService final : public rpc::ControlV1::Service {
     return run_handler([&] { promote_learner(state_, *request); });
   }
 
+  Status GetLogSummary(ServerContext*, const rpc::Empty*, recovery::LogSummary* response) override {
+    *response = state_.log_summary.load();
+    return Status::OK;
+  }
+
   Status ExportCheckpoint(ServerContext*, const rpc::Empty*, rpc::Manifest* response) override {
     return run_handler([&] {
       const auto store = state_.store.load().lock();

@@ -2,7 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "directory/etcd/wal.hpp"
+#include "directory/etcd/damaged_log_error.hpp"
 #include "directory/supervisor/event_log.hpp"
 
 namespace cedarline::directory {
@@ -19,7 +19,7 @@ void LogFollower::follow_log(const std::stop_token& stop_token) {
       try {
         follow_member(*member, stop_token);
       } catch (const etcd::DamagedLogError& error) {
-        log_failure("log_damaged", error.what());
+        state_.report_log_damage(error.what());
         member->is_damaged = true;
       } catch (const rpc::RpcError& error) {
         log_failure("log_read_failed", error.what());
@@ -39,7 +39,7 @@ void LogFollower::follow_member(VotingMember& member, const std::stop_token& sto
   const std::uint64_t base = member.generation.revision_base();
   if (position_.generation_id() != member.generation.id()) {
     position_.set_generation_id(member.generation.id());
-    sink_.begin_generation(member.generation.id());
+    sink_.begin_generation(member.generation);
   }
   position_.set_revision(std::max(position_.revision(), base + etcd::empty_revision));
   for (bool is_far_behind = true; is_far_behind;) {

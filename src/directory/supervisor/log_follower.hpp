@@ -11,7 +11,7 @@ class LogFollower {
   class Sink {
    public:
     virtual ~Sink() = default;
-    virtual void begin_generation(std::uint64_t generation_id) = 0;
+    virtual void begin_generation(const recovery::Generation& generation) = 0;
     /// The entries carry log revisions, not etcd's.
     virtual void apply_entries(std::vector<etcd::Entry> entries) = 0;
     /// Every entry that was committed a moment ago has been delivered, or that no longer holds.

@@ -21,6 +21,11 @@ class RunningMember {
   virtual ~RunningMember() = default;
   virtual std::shared_ptr<etcd::MemberClient> get_client() const = 0;
   virtual std::optional<int> wait_for_exit(Duration timeout) = 0;
+  /// Verifies the files of a learner that has caught up, which include a copy of the leader's
+  /// database. Until then they count as no log. Throws etcd::DamagedLogError.
+  virtual void verify_received_log() = 0;
+  /// Whether a scrub has found damage. The member may work nevertheless.
+  virtual bool has_damaged_files() const = 0;
 };
 
 /// The disk, processes and remote calls of MemberSupervisor. Each method blocks, and may throw.
@@ -32,27 +37,31 @@ class MemberIo {
   virtual std::unique_ptr<RunningMember> start_member(const MemberStart& start) = 0;
 
   virtual bool is_disk_full() = 0;
+  /// Returns nothing for an empty disk. Throws etcd::DamagedLogError.
   virtual std::optional<recovery::Generation> read_log_generation() = 0;
   /// Durable and atomic. The member may be running.
   virtual void write_log_generation(const recovery::Generation& generation) = 0;
   /// Returns nothing if there is no write-ahead log. Throws etcd::DamagedLogError.
   virtual std::optional<etcd::RaftPosition> read_log_position() = 0;
+  /// Verifies the whole log. Returns nothing if there is none. Throws etcd::DamagedLogError.
+  virtual std::optional<recovery::LogSummary> read_log_summary() = 0;
   /// Atomically replaces the log with that of a learner before its start.
   virtual void install_empty_log(const recovery::Generation& generation) = 0;
 
   /// Makes the seed from the own log, and returns that log's last etcd revision. Throws
   /// etcd::DamagedLogError.
-  virtual std::uint64_t build_seed(const recovery::Offer& offer,
-                                   const std::stop_token& stop_token) = 0;
+  virtual std::uint64_t build_seed(const recovery::Offer& offer) = 0;
   /// The export outlasts discard_seed.
   virtual rpc::Manifest export_seed(std::uint64_t generation_id) = 0;
   virtual void download_seed(std::uint32_t source_index, const rpc::Manifest& manifest,
                              const std::stop_token& stop_token) = 0;
-  /// Atomically replaces the log with the seed that was built or downloaded.
-  virtual void install_seed(const MemberStart& start) = 0;
+  /// Atomically replaces the log with the seed that was built or downloaded. Throws
+  /// etcd::DamagedLogError unless the restored seed has every entry of `source_log`.
+  virtual void install_seed(const MemberStart& start, const recovery::LogSummary& source_log) = 0;
   virtual void discard_seed() noexcept = 0;
 
   // Calls to another replica's control service.
+  virtual recovery::LogSummary request_log_summary(std::uint32_t source_index) = 0;
   virtual rpc::Manifest request_seed(std::uint32_t source_index,
                                      const rpc::SeedRequest& request) = 0;
   virtual rpc::AdmitResponse request_admission(std::uint32_t voter_index,

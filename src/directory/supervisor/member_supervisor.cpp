@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "directory/recovery/configuration.hpp"
+#include "directory/recovery/lag_detector.hpp"
 #include "directory/recovery/leader_transfer.hpp"
 #include "directory/recovery/member_watchdog.hpp"
 #include "directory/recovery/reconfiguration.hpp"
@@ -53,6 +54,21 @@ bool has_predecessor(etcd::MemberClient& client, std::uint32_t replica_index) {
              [](const recovery::Member& member) { return member.address.replica_index; }) > 1;
 }
 
+bool has_quorum_without_own_member(const recovery::ClusterView& view) {
+  std::vector<std::uint32_t> voters = recovery::list_active_voters(view);
+  std::erase(voters, view.own_index);
+  return voters.size() >= view.get_majority_size();
+}
+
+void transfer_leadership_at_random(etcd::MemberClient& client, const recovery::ClusterView& view,
+                                   std::uint64_t random_value) {
+  const auto peers = recovery::list_up_to_date_peers(view);
+  if (view.get_own_status().member().is_leader() && !peers.empty()) {
+    log_event("leader_transfer_started");
+    client.transfer_leadership(peers[random_value % peers.size()]->member().member_id());
+  }
+}
+
 }  // namespace
 
 void MemberSupervisor::run_member(const std::stop_token& stop_token) {
@@ -93,6 +109,7 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   TimePoint next_maintenance_time{};
   TimePoint status_expiry_time{};
   bool is_newly_promoted = start.learner_id.has_value();
+  bool is_log_verified = false;
   while (!stop_token.stop_requested()) {
     const TimePoint request_time = state_.read_clock();
     const std::optional<etcd::Status> status = query_member(*member);
@@ -118,17 +135,25 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {
       return std::string(*reason);
     }
-    if (member->is_damaged) {
+    if (member->is_damaged ||
+        (process.has_damaged_files() && has_quorum_without_own_member(view))) {
       return "its log is damaged";
     }
     try {
       if (status && status->is_learner) {
+        if (!std::exchange(is_log_verified, true)) {
+          process.verify_received_log();
+        }
         request_promotion(view);
       } else if (const auto successor_id = transfer_policy.choose_successor(now, view)) {
         log_event("leader_transfer_started");
         member->client->transfer_leadership(*successor_id);
       } else if (is_active && now >= next_maintenance_time) {
         next_maintenance_time = now + maintenance_interval;
+        if (process.has_damaged_files()) {
+          // A learner gets a copy of the leader's database.
+          transfer_leadership_at_random(*member->client, view, io_.draw_nonce());
+        }
         maintain_log(*member, view);
         if (is_newly_promoted || has_predecessor(*member->client, view.own_index)) {
           remove_predecessors(*member, view);

@@ -19,6 +19,8 @@ struct SupervisorOptions {
   std::vector<Address> peer_addresses;
   std::uint64_t log_retention_size = 0;
   std::uint32_t thread_count = 1;
+  Duration scrub_interval{};
+  std::int64_t scrub_bytes_per_second = 0;
 };
 
 /// What the threads of one replica share.

@@ -6,10 +6,8 @@ namespace cedarline::directory {
 namespace {
 
 recovery::Generation export_seed(SupervisorState& state, MemberIo& io,
-                                 const recovery::FormationPlan& plan,
-                                 const std::stop_token& stop_token) {
-  const auto generation =
-      recovery::derive_generation(plan, io.build_seed(plan.source_offer, stop_token));
+                                 const recovery::FormationPlan& plan) {
+  const auto generation = recovery::derive_generation(plan, io.build_seed(plan.source_offer));
   if (!generation) {
     throw OutdatedLogError("a store is ahead of this replica's log");
   }
@@ -43,23 +41,23 @@ recovery::Generation download_seed(SupervisorState& state, MemberIo& io,
 
 MemberStart install_generation(SupervisorState& state, MemberIo& io,
                                const recovery::FormationPlan& plan,
+                               const recovery::LogSummary& source_log,
                                const std::stop_token& stop_token) {
   const absl::Cleanup discard_seed = [&] { io.discard_seed(); };
   MemberStart start{.generation = plan.source_index == state.get_view().own_index
-                                      ? export_seed(state, io, plan, stop_token)
+                                      ? export_seed(state, io, plan)
                                       : download_seed(state, io, plan, stop_token),
                     .is_forced = plan.source_offer.has_operator_override()};
   for (const std::uint32_t index : plan.voters) {
     start.members.push_back({index, 0});
   }
-  io.install_seed(start);
+  io.install_seed(start, source_log);
   return start;
 }
 
-void provide_seed(SupervisorState& state, MemberIo& io, const recovery::FormationPlan& plan,
-                  const std::stop_token& stop_token) {
+void provide_seed(SupervisorState& state, MemberIo& io, const recovery::FormationPlan& plan) {
   const absl::Cleanup discard_seed = [&] { io.discard_seed(); };
-  export_seed(state, io, plan, stop_token);
+  export_seed(state, io, plan);
 }
 
 rpc::Manifest find_seed_manifest(const SupervisorState& state, const rpc::SeedRequest& request) {

@@ -16,11 +16,11 @@ class OutdatedLogError : public std::runtime_error {
 /// OutdatedLogError.
 MemberStart install_generation(SupervisorState& state, MemberIo& io,
                                const recovery::FormationPlan& plan,
+                               const recovery::LogSummary& source_log,
                                const std::stop_token& stop_token);
 
 /// As install_generation, for a source that is no voter: it keeps its log.
-void provide_seed(SupervisorState& state, MemberIo& io, const recovery::FormationPlan& plan,
-                  const std::stop_token& stop_token);
+void provide_seed(SupervisorState& state, MemberIo& io, const recovery::FormationPlan& plan);
 
 /// Returns an empty manifest unless this replica has built the requested seed.
 rpc::Manifest find_seed_manifest(const SupervisorState& state, const rpc::SeedRequest& request);

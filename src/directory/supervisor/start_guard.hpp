@@ -16,7 +16,10 @@ class StartGuard {
 
  private:
   recovery::Offer inspect_disk() const;
+  bool needs_inspection(const recovery::Offer& offer);
   void refresh_offer(recovery::Offer& offer);
+  void accept_plan_if_safe(recovery::FormationPlan plan, const recovery::Offer& own_offer);
+  void withdraw_log(std::string_view cause);
   std::optional<MemberStart> try_formation(const std::stop_token& stop_token);
   std::optional<MemberStart> try_admission(const recovery::ClusterView& view,
                                            std::uint32_t voter_index);
@@ -25,9 +28,13 @@ class StartGuard {
   SupervisorState& state_;
   MemberIo& io_;
   std::optional<recovery::FormationPlan> accepted_plan_;
+  /// Of the accepted plan.
+  recovery::LogSummary source_log_;
+  /// Set while the offers allow no plan.
+  TimePoint reinspection_time_ = no_deadline;
   std::uint32_t admission_failure_count_ = 0;
   TimePoint eviction_time_ = no_deadline;
-  // What attempts to build a seed have shown of the current log.
+  // What formations have shown of the current log.
   int damage_report_count_ = 0;
   bool is_log_outdated_ = false;
 };

@@ -6,15 +6,27 @@
 #include "directory/supervisor/event_log.hpp"
 
 namespace cedarline::directory {
+namespace {
+
+/// A store is opened again this long after a media error, unless it has been replaced by then: the
+/// error may have been transient, and may have affected every replica.
+constexpr Duration reopen_delay = 5s;
+
+}  // namespace
 
 void StoreSupervisor::run_store(const std::stop_token& stop_token) {
   const absl::Cleanup withdraw_store = [&] { report_no_store(); };
-  if (integrity_ != Integrity::corrupt && io_.has_store()) {
+  if (state_.read_clock() >= earliest_open_time_ && io_.has_store()) {
     try {
       io_.serve_from_store(std::bind_front(&StoreSupervisor::report_open_store, this), stop_token);
+      // The service also ends at a loss marker, with a store that only has to be opened again.
+      if (recovery::list_checkpoint_sources(state_.get_view()).empty()) {
+        return;
+      }
+    } catch (const StoreMediaError& error) {
+      report_damage(error, state_.read_clock() + reopen_delay);
     } catch (const CorruptStoreError& error) {
-      log_failure("store_corrupt", error.what());
-      integrity_ = Integrity::corrupt;
+      report_damage(error, no_deadline);
     }
   }
   report_no_store();
@@ -23,10 +35,17 @@ void StoreSupervisor::run_store(const std::stop_token& stop_token) {
   }
 }
 
+void StoreSupervisor::report_damage(const std::exception& error, TimePoint earliest_open_time) {
+  log_failure("store_corrupt", error.what());
+  ++state_.integrity_counters.store_damage_count;
+  is_new_checkpoint_ = false;
+  earliest_open_time_ = earliest_open_time;
+}
+
 void StoreSupervisor::report_open_store(const recovery::StorePosition& position) {
   recovery::StoreStatus status;
   status.set_is_inspected(true);
-  status.set_is_verified(std::exchange(integrity_, Integrity::unknown) == Integrity::verified);
+  status.set_is_verified(std::exchange(is_new_checkpoint_, false));
   *status.mutable_position() = position;
   state_.store_status.store(status);
   log_event("store_opened", {{"revision", status.position().revision()}});
@@ -43,7 +62,8 @@ void StoreSupervisor::replace_store(const std::stop_token& stop_token) {
   state_.store_status.modify([](auto& status) { status.set_is_downloading(true); });
   log_event("transfer_started", {{"source_replica", source_index}});
   io_.download_store(source_index, stop_token);
-  integrity_ = Integrity::verified;
+  is_new_checkpoint_ = true;
+  earliest_open_time_ = TimePoint::min();
   log_event("transfer_finished");
 }
 
@@ -51,7 +71,7 @@ void StoreSupervisor::report_no_store() {
   recovery::StoreStatus status;
   status.set_is_inspected(true);
   // The log must outlast the gap between installing a checkpoint and opening it.
-  status.set_is_downloading(integrity_ == Integrity::verified);
+  status.set_is_downloading(is_new_checkpoint_);
   state_.store_status.store(status);
 }
 

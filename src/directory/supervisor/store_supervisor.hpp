@@ -28,15 +28,17 @@ class StoreSupervisor {
   void run_store(const std::stop_token& stop_token);
 
  private:
-  enum class Integrity : std::uint8_t { unknown, verified, corrupt };
-
+  void report_damage(const std::exception& error, TimePoint earliest_open_time);
   void replace_store(const std::stop_token& stop_token);
   void report_open_store(const recovery::StorePosition& position);
   void report_no_store();
 
   SupervisorState& state_;
   StoreIo& io_;
-  Integrity integrity_ = Integrity::unknown;
+  /// The store was downloaded, and thus verified, and has not been opened since.
+  bool is_new_checkpoint_ = false;
+  /// no_deadline for a corrupt store.
+  TimePoint earliest_open_time_ = TimePoint::min();
   std::uint32_t download_count_ = 0;
 };
 

@@ -25,6 +25,11 @@ recovery::ClusterView SupervisorState::get_view() const {
   return view;
 }
 
+void SupervisorState::report_log_damage(std::string_view cause) {
+  log_failure("log_damaged", cause);
+  ++integrity_counters.log_damage_count;
+}
+
 void SupervisorState::repeat_task(const char* failure_event,
                                   const std::function<void(const std::stop_token&)>& task,
                                   const std::stop_token& stop_token) {

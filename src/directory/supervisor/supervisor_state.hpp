@@ -6,6 +6,7 @@
 #include "directory/etcd/member_client.hpp"
 #include "directory/rpc/control.pb.h"
 #include "directory/supervisor/guarded.hpp"
+#include "directory/supervisor/integrity_counters.hpp"
 
 namespace cedarline::directory {
 
@@ -40,10 +41,16 @@ class SupervisorState {
                    const std::function<void(const std::stop_token&)>& task,
                    const std::stop_token& stop_token);
 
+  void report_log_damage(std::string_view cause);
+
+  IntegrityCounters integrity_counters;
+
   // Written by MemberSupervisor.
   Guarded<recovery::MemberStatus> member_status;
   Guarded<std::shared_ptr<VotingMember>> voting_member;
   Guarded<rpc::Manifest> seed_manifest;
+  /// Of the offered log. It has no revisions if the offer has no log.
+  Guarded<recovery::LogSummary> log_summary;
 
   /// Written by the owner of the store.
   Guarded<recovery::StoreStatus> store_status;

@@ -1,10 +1,15 @@
 #include "directory/supervisor/system_member_io.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "crypto/secure_random.hpp"
+#include "directory/etcd/log_reader.hpp"
 #include "directory/etcd/seed.hpp"
+#include "directory/recovery/log_comparison.hpp"
+#include "directory/supervisor/log_scrubber.hpp"
 #include "directory/supervisor/loss_time.hpp"
+#include "runtime/files.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -12,31 +17,40 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* seed_file_name = "seed.db";
-
-/// Throws unless etcd works on an empty log: only then does a failure show damage to the log.
-void check_etcd_works(const ReplicaState& state, const fs::path& work_directory) {
-  if (state.data_directory.is_full()) {
-    throw std::runtime_error("the disk is too full to build a seed");
-  }
-  try {
-    etcd::build_seed(state.host, work_directory / "empty", work_directory / "empty.db");
-  } catch (const etcd::DamagedLogError&) {
-    throw std::runtime_error("etcd fails even on an empty log");
-  }
-}
+/// A summary has 4 bytes for each entry.
+constexpr Duration log_summary_timeout = 10s;
+/// An empty file beside a learner's files, until RunningMember::verify_received_log.
+constexpr const char* unverified_marker_name = "unverified";
 
 class SystemMember final : public RunningMember {
  public:
-  explicit SystemMember(std::unique_ptr<etcd::MemberProcess> process)
-      : process_(std::move(process)) {}
+  SystemMember(ReplicaState& state, std::unique_ptr<etcd::MemberProcess> process)
+      : log_path_(state.data_directory.get_log_path()),
+        process_(std::move(process)),
+        scrubber_(state, *process_->get_client()) {}
 
   std::shared_ptr<etcd::MemberClient> get_client() const override { return process_->get_client(); }
   std::optional<int> wait_for_exit(Duration timeout) override {
     return process_->wait_for_exit(timeout);
   }
 
+  void verify_received_log() override {
+    {
+      // A learner refuses to copy its database, so it is paused while its files are read.
+      process_->pause_process();
+      const absl::Cleanup resume_process = [this] { process_->resume_process(); };
+      etcd::check_log(etcd::read_log(log_path_).has_value(), "etcd's files are missing");
+    }
+    fs::remove(log_path_ / unverified_marker_name);
+    runtime::sync_directory(log_path_);
+  }
+
+  bool has_damaged_files() const override { return scrubber_.has_found_damage(); }
+
  private:
+  const fs::path log_path_;
   std::unique_ptr<etcd::MemberProcess> process_;
+  LogScrubber scrubber_;
 };
 
 class SystemMemberIo final : public MemberIo {
@@ -47,14 +61,18 @@ class SystemMemberIo final : public MemberIo {
   std::uint64_t draw_nonce() override { return crypto::SecureRandom()(); }
 
   std::unique_ptr<RunningMember> start_member(const MemberStart& start) override {
-    return std::make_unique<SystemMember>(etcd::MemberProcess::start_clustered(
-        state_.host, log_path_, state_.options.peer_listen_address, start.slot, start.members));
+    return std::make_unique<SystemMember>(
+        state_,
+        etcd::MemberProcess::start_clustered(
+            state_.host, log_path_, state_.options.peer_listen_address, start.slot, start.members));
   }
 
   bool is_disk_full() override { return state_.data_directory.is_full(); }
 
   std::optional<recovery::Generation> read_log_generation() override {
-    return read_generation(log_path_);
+    auto generation = read_generation(log_path_);
+    etcd::check_log(generation || !fs::exists(log_path_), "the generation file is damaged");
+    return generation;
   }
 
   void write_log_generation(const recovery::Generation& generation) override {
@@ -65,30 +83,30 @@ class SystemMemberIo final : public MemberIo {
     return etcd::read_last_position(log_path_);
   }
 
-  void install_empty_log(const recovery::Generation& generation) override {
-    install_log(state_.data_directory.reset_scratch_path("log"), generation);
+  std::optional<recovery::LogSummary> read_log_summary() override {
+    return fs::exists(log_path_ / unverified_marker_name) ? std::nullopt
+                                                          : etcd::read_log(log_path_);
   }
 
-  std::uint64_t build_seed(const recovery::Offer& offer, const std::stop_token& stop_token) override
-      try {
+  void install_empty_log(const recovery::Generation& generation) override {
+    const fs::path path = state_.data_directory.reset_scratch_path("log");
+    runtime::create_private_directory(path);
+    runtime::write_file_atomically(path / unverified_marker_name, "", {.is_durable = false});
+    install_log(path, generation);
+  }
+
+  std::uint64_t build_seed(const recovery::Offer& offer) override {
     create_work_directory();
-    const fs::path member_copy = work_directory_ / "copy";
+    etcd::SeedOptions options;
     if (offer.has_log()) {
-      etcd::copy_member_files(state_.data_directory.get_log_path(), member_copy);
+      options.data_directory = log_path_;
     }
-    etcd::SeedOptions options{.stop_token = stop_token};
     // The origin that `init` writes has the number 0.
     const bool is_restored = offer.generation().is_origin() && offer.generation().number() > 0;
     if (offer.has_operator_override() || is_restored) {
       options.loss_time = read_loss_time();
     }
-    const std::uint64_t last_revision =
-        etcd::build_seed(state_.host, member_copy, work_directory_ / seed_file_name, options);
-    fs::remove_all(member_copy);
-    return last_revision;
-  } catch (const etcd::DamagedLogError&) {
-    check_etcd_works(state_, work_directory_);
-    throw;
+    return etcd::build_seed(work_directory_ / seed_file_name, options);
   }
 
   rpc::Manifest export_seed(std::uint64_t generation_id) override {
@@ -107,16 +125,24 @@ class SystemMemberIo final : public MemberIo {
         ->download_export(manifest, work_directory_, {.stop_token = stop_token});
   }
 
-  void install_seed(const MemberStart& start) override {
+  void install_seed(const MemberStart& start, const recovery::LogSummary& source_log) override {
     const fs::path restored_path = work_directory_ / "log";
     etcd::restore_seed(state_.host, work_directory_ / seed_file_name, restored_path,
                        start.generation.id(), start.members);
+    const auto restored_log = etcd::read_log(restored_path);
+    etcd::check_log(restored_log && recovery::contains_log(*restored_log, source_log),
+                    "the restored seed lacks entries of the source's log");
     install_log(restored_path, start.generation);
   }
 
   void discard_seed() noexcept override {
     std::error_code ignored;
     fs::remove_all(work_directory_, ignored);
+  }
+
+  recovery::LogSummary request_log_summary(std::uint32_t source_index) override {
+    return get_client(source_index)
+        ->call_method(&ControlClient::Stub::GetLogSummary, rpc::Empty(), log_summary_timeout);
   }
 
   rpc::Manifest request_seed(std::uint32_t source_index, const rpc::SeedRequest& request) override {

@@ -41,7 +41,7 @@ recovery::Generation ControlClient::download_checkpoint(
   stub_.ReleaseExport(&context, release, &response);
 
   RocksStore store(output_directory);
-  if (!store.verify_checksums(options.stop_token) ||
+  if (!store.verify_contents(options.stop_token) ||
       store.get_position().revision() < manifest.revision()) {
     throw std::runtime_error("the downloaded checkpoint is incomplete");
   }

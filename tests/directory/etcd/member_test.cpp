@@ -4,6 +4,9 @@
 
 #include <gtest/gtest.h>
 
+#include "directory/disk/checksum.hpp"
+#include "directory/etcd/log_reader.hpp"
+#include "directory/etcd/peer_url.hpp"
 #include "directory/etcd/seed.hpp"
 #include "directory/etcd/wal.hpp"
 #include "directory/replica/certificates.hpp"
@@ -19,7 +22,15 @@ class EtcdMemberTest : public testing::Test {
  protected:
   void SetUp() override {
     create_certificates({&root, 1});
-    member = MemberProcess::start_isolated(host, data_directory);
+    start_lone_member(data_directory);
+  }
+
+  void start_lone_member(const fs::path& directory) {
+    std::vector<std::string> flags = make_identity_flags(address, {&address, 1});
+    flags.insert(flags.end(), {"--listen-peer-urls=" + format_peer_url(address),
+                               "--heartbeat-interval=2", "--election-timeout=10"});
+    member.reset();
+    member = std::make_unique<MemberProcess>(host, directory, flags);
     ASSERT_TRUE(member->get_client()->query_status(60s));
   }
 
@@ -35,16 +46,61 @@ class EtcdMemberTest : public testing::Test {
   }
 
   std::string read_database() {
-    std::ostringstream ignored;
-    member->get_client()->write_snapshot(ignored, 10s);  // Commits the open transaction.
+    // This commits the open transaction.
+    member->get_client()->read_database(10s, {}, [](std::string_view) {});
     return runtime::read_file(database_file).value();
   }
 
-  std::uint64_t build_seed_from(const fs::path& directory) {
-    copy_member_files(directory, root / "copy");
-    return build_seed(host, root / "copy", root / "seed");
+  void write_database(const std::string& contents) const {
+    std::fstream(database_file, std::ios::binary | std::ios::in | std::ios::out) << contents;
   }
 
+  /// Replaces the member by one that is restored from its seed. Returns the last revision.
+  std::uint64_t restart_from_seed() {
+    member.reset();
+    const std::uint64_t last_revision = build_seed(root / "seed", {data_directory});
+    restore_seed(host, root / "seed", root / "restored", 1, {&address, 1});
+    start_lone_member(root / "restored");
+    EXPECT_EQ(member->get_client()->read_last_revision(), last_revision);
+    return last_revision;
+  }
+
+  /// Stops the member with a trimmed database whose last entries are only in the WAL.
+  std::string stop_with_unapplied_entries() {
+    append_through(4);
+    member->get_client()->write_configuration(0, {});
+    append_through(150);
+    member->get_client()->trim_log(70);
+    read_database();
+    member->get_client()->write_configuration(5, {});
+    member->get_client()->write_configuration(5, {});  // Its comparison fails.
+    append_through(160);
+    std::string database = read_database();
+    member->get_client()->write_configuration(5, {});
+    member->get_client()->write_configuration(151, {});
+    append_through(170);
+    member.reset();
+    write_database(database);
+    return database;
+  }
+
+  /// Returns nothing if read_log reports damage.
+  std::optional<std::string> read_records(std::uint64_t first_revision) const {
+    std::string text;
+    const auto append_record = [&](const LogRecord& record) {
+      if (record.revision >= first_revision) {
+        text.append(std::to_string(record.revision)).append(record.value);
+      }
+    };
+    try {
+      read_log(data_directory, {.visit_record = append_record});
+    } catch (const DamagedLogError&) {
+      return std::nullopt;
+    }
+    return text;
+  }
+
+  const recovery::MemberAddress address{0, 0};
   const test::TemporaryDirectory temporary_directory;
   const fs::path root = temporary_directory.get_path();
   const fs::path data_directory = root / "data";
@@ -75,31 +131,89 @@ TEST_F(EtcdMemberTest, ReadsAndWatchesEverythingAfterTheTrimmedRevision) {
   EXPECT_EQ(watched_count, 19);
 }
 
-// A follower's disk, when the leader has acknowledged entries but has not yet told the follower.
-TEST_F(EtcdMemberTest, SeedKeepsTheEntriesAboveTheCommitIndex) {
-  append_through(5);
-  const std::string old_database = read_database();
-  const RaftPosition known_commit = read_last_position(data_directory).value();
-  append_through(25);
-  member.reset();
-  runtime::write_file_atomically(database_file, old_database);
-  copy_member_files(data_directory, root / "follower", {.commit_index = known_commit.index});
-
-  EXPECT_EQ(build_seed_from(root / "follower"), 25);
-  EXPECT_EQ(build_seed(host, root / "follower", root / "seed"), 5) << "--force-new-cluster alone";
+TEST_F(EtcdMemberTest, SeedKeepsTheEntriesThatOnlyTheWalHolds) {
+  stop_with_unapplied_entries();
+  EXPECT_EQ(restart_from_seed(), 170);
+  Client& client = *member->get_client();
+  EXPECT_LT(client.find_trimmed_revision(0), 70);
+  EXPECT_EQ(client.read_configuration(Consistency::serializable).revision, 161);
+  append_through(180);
+  std::size_t entry_count = 0;
+  for (EntryBatch batch{.last_revision = 69}; batch.last_revision < 180;) {
+    batch = client.read_entries(batch.last_revision, 180).value();
+    for (const Entry& entry : batch.entries) {
+      EXPECT_EQ(entry.data, "entry " + std::to_string(entry.revision));
+      ++entry_count;
+    }
+  }
+  EXPECT_EQ(entry_count, 109);
 }
 
-TEST_F(EtcdMemberTest, SeedIsBuiltFromALearner) {
-  append_through(5);
-  const auto members = member->get_client()->add_learner({1, 0});
-  member.reset();
-  const auto learner = std::ranges::find_if(members, &recovery::Member::is_learner);
-  copy_member_files(data_directory, root / "learner", {.member_id = learner->id});
+TEST_F(EtcdMemberTest, FlippedBitOfTheDatabaseIsReportedOrChangesNoRecord) {
+  const std::string database = stop_with_unapplied_entries();
+  const std::string expected_records = read_records(70).value();
+  std::fstream file(database_file, std::ios::binary | std::ios::in | std::ios::out);
+  std::size_t report_count = 0;
+  const auto flip_bit = [&](std::size_t offset, std::size_t bit) {
+    const auto position = static_cast<std::streamoff>(offset);
+    file.seekp(position).put(static_cast<char>(database[offset] ^ (1 << bit))).flush();
+    const auto records = read_records(70);
+    report_count += records ? 0 : 1;
+    EXPECT_TRUE(!records || *records == expected_records) << "offset " << offset << ", bit " << bit;
+    file.seekp(position).put(database[offset]).flush();
+  };
+  // The whole `meta` bucket, each page's header, and a sample of the rest.
+  for (std::size_t offset = 0, bucket_end = 0; offset < database.size(); ++offset) {
+    if (std::string_view(database).substr(offset).starts_with("consistent_index")) {
+      bucket_end = offset + 96;
+    }
+    const bool is_metadata = offset < bucket_end || offset % 4096 < sizeof(bolt::PageHeader);
+    for (std::size_t bit = 0; bit < 8; ++bit) {
+      if (is_metadata || (8 * offset + bit) % 97 == 0) {
+        flip_bit(offset, bit);
+      }
+    }
+  }
+  EXPECT_GT(report_count, 500);
+}
 
-  EXPECT_EQ(build_seed_from(root / "learner"), 5);
-  EXPECT_FALSE(
-      MemberProcess::start_isolated(host, root / "learner")->get_client()->query_status(2s))
-      << "--force-new-cluster alone";
+// A proposer repeats an entry, so only the nonce shows that consistent_index is off by one.
+TEST_F(EtcdMemberTest, WrongConsistentIndexIsReportedAmongEqualEntries) {
+  std::string database;
+  for (std::uint64_t revision = 2; revision <= 20; ++revision) {
+    member->get_client()->append_entry(as_byte_view("repeated entry"));
+    while (member->get_client()->read_last_revision() < revision) {
+    }
+    database = revision == 10 ? read_database() : database;
+  }
+  member.reset();
+  write_database(database);
+  ASSERT_TRUE(read_records(0));
+  const std::string_view key = "consistent_index";
+  for (auto offset = database.find(key); offset != std::string::npos;
+       offset = database.find(key, offset + 1)) {
+    database[offset + key.size() + 7] ^= 1;
+  }
+  write_database(database);
+  EXPECT_FALSE(read_records(0));
+}
+
+TEST_F(EtcdMemberTest, CorruptSeedIsNotRestored) {
+  append_through(5);
+  member.reset();
+  build_seed(root / "seed", {data_directory});
+  std::fstream(root / "seed").seekp(9000).put('#');
+  EXPECT_THROW(restore_seed(host, root / "seed", root / "restored", 1, {&address, 1}),
+               DamagedLogError);
+}
+
+TEST(LogRecordTest, ReadsBothFormatsOfAnEntry) {
+  std::string first_format = "entry";
+  append_checksum(first_format);
+  for (std::string value : {first_format, encode_entry_value(as_byte_view("entry"))}) {
+    EXPECT_TRUE(decode_entry_value(value));
+    EXPECT_EQ(value, "entry");
+  }
 }
 
 TEST_F(EtcdMemberTest, SeedSpansSegmentsAndSnapshots) {
@@ -116,17 +230,14 @@ TEST_F(EtcdMemberTest, SeedSpansSegmentsAndSnapshots) {
     }
   }
   const std::uint64_t last_revision = client.read_last_revision();
-  client.trim_log(last_revision - 50);
-  member.reset();
-  EXPECT_GE(build_seed_from(data_directory), last_revision);
+  client.trim_log(last_revision - 150);
+  EXPECT_GE(restart_from_seed(), last_revision);
 }
 
 // The next process may be the isolated member, which holds entries that no quorum has committed.
 TEST_F(EtcdMemberTest, ClientOfAStoppedMemberDoesNotReachTheNextOne) {
   const std::shared_ptr<Client> previous_client = member->get_client();
-  member.reset();
-  member = MemberProcess::start_isolated(host, root / "next");
-  ASSERT_TRUE(member->get_client()->query_status(60s));
+  start_lone_member(root / "next");
   try {
     previous_client->read_last_revision();
     ADD_FAILURE() << "the next member answered";
@@ -143,7 +254,7 @@ TEST_F(EtcdMemberTest, CorruptEntryIsNotSeeded) {
     database[offset] = 'E';
   }
   runtime::write_file_atomically(database_file, database);
-  EXPECT_THROW(build_seed_from(data_directory), DamagedLogError);
+  EXPECT_THROW(restart_from_seed(), DamagedLogError);
 }
 
 }  // namespace

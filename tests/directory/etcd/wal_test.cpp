@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/wal_writer.hpp"
+
 namespace cedarline::directory::etcd {
 namespace {
 
@@ -46,6 +48,19 @@ TEST(WalScannerTest, SnapshotCountsOnceItIsCommitted) {
   EXPECT_EQ(scan_segments({segment.output.str()}), (RaftPosition{2, 7}));
   segment.writer.write_hard_state(3, 90);
   EXPECT_EQ(scan_segments({segment.output.str()}), (RaftPosition{3, 90}));
+}
+
+TEST(WalScannerTest, OnlyAReceivedSnapshotReplacesEntries) {
+  for (const auto& [term, expected_first_index] : {std::pair(2U, 6U), std::pair(3U, 8U)}) {
+    Segment segment(0, {{2, 7}, {2, 8}, {2, 9}});
+    segment.write_position<WalSnapshot>(WalRecord::SNAPSHOT, {term, 8});
+    segment.write_position<WalEntry>(WalRecord::ENTRY, {3, 9});
+    std::istringstream input(segment.output.str());
+    WalScanner scanner;
+    scanner.scan_segment(input);
+    EXPECT_EQ(scanner.get_entries().front().position.index, expected_first_index);
+    EXPECT_EQ(scanner.get_last_position(), (RaftPosition{3, 9}));
+  }
 }
 
 TEST(WalScannerTest, DamageHidesEveryLaterSegment) {

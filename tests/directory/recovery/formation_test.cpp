@@ -143,6 +143,15 @@ TEST_F(FormationTest, StoreBeyondTheSeedIsNoPrefix) {
   EXPECT_FALSE(is_prefix_of(store, generation));
 }
 
+TEST_F(FormationTest, StoreOfALaterGenerationOutdatesTheLog) {
+  StorePosition& store = *get_offer(1).mutable_store();
+  store.set_generation_id(store.generation_id() + 1);
+  store.set_revision(store_revision + 1);
+  EXPECT_TRUE(derive_generation(*plan_formation(view), store_revision)) << "an abandoned history";
+  store.set_generation_number(get_offer(0).generation().number() + 1);
+  EXPECT_FALSE(derive_generation(*plan_formation(view), store_revision));
+}
+
 TEST_F(FormationTest, KeepsTheNewestAncestors) {
   FormationPlan plan = *plan_formation(view);
   for (plan.id = 1; plan.id <= 40; ++plan.id) {

@@ -1,75 +1,13 @@
 #include "directory/store/rocks_store.hpp"
 
-#include <thread>
-
 #include <fmt/core.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
-#include "directory/store/store_builder.hpp"
-#include "runtime/files.hpp"
-#include "support/temporary_directory.hpp"
+#include "directory/store/database.hpp"
+#include "directory/store/store_fixture.hpp"
 
 namespace cedarline::directory {
 namespace {
-
-Bytes make_bytes(std::string_view text) { return to_bytes(as_byte_view(text)); }
-
-std::string format_entries(KeyValueStore& store, std::string_view prefix = {}) {
-  std::string text;
-  store.scan_prefix(as_byte_view(prefix), [&](ByteView key, ByteView value) {
-    text.append(as_string_view(key)).append("=").append(as_string_view(value)).append(" ");
-  });
-  return text;
-}
-
-class RocksStoreTest : public testing::Test {
- protected:
-  RocksStoreTest() {
-    StoreBuilder builder(path, 2);
-    builder.add_run({{make_bytes("c"), make_bytes("last")}, {make_bytes("a"), make_bytes("1")}});
-    builder.add_run({{make_bytes("ab"), make_bytes("2")}});
-    builder.finish_store({});
-  }
-
-  std::vector<std::filesystem::path> list_files(std::string_view extension) const {
-    std::vector<std::filesystem::path> paths;
-    for (const auto& entry : std::filesystem::directory_iterator(path)) {
-      if (entry.path().extension() == extension) {
-        paths.push_back(entry);
-      }
-    }
-    std::ranges::sort(paths);
-    return paths;
-  }
-
-  /// Puts q1 to q3 in a table file each, and returns the file of q1.
-  std::filesystem::path fill_queue(RocksStore& store) const {
-    for (const std::string key : {"q1", "q2", "q3"}) {
-      store.put_value(make_bytes(key), make_bytes("value-" + key));
-      store.commit_revision(Revision{store.get_position().revision() + 1});
-      store.write_checkpoint(directory.get_path() / key);
-    }
-    const auto paths = list_files(".sst");
-    return *std::ranges::find_if(paths, [](const auto& file) {
-      return runtime::read_file(file).value_or("").find("value-q1") != std::string::npos;
-    });
-  }
-
-  static void erase_queue_head(RocksStore& store, const std::filesystem::path& first_file) {
-    store.erase_value(make_bytes("q1"));
-    store.erase_value(make_bytes("q2"));
-    store.commit_revision(Revision{9});
-    // A background thread first moves the file out of level 0.
-    for (int count = 0; count < 1000 && std::filesystem::exists(first_file); ++count) {
-      std::this_thread::sleep_for(10ms);
-      store.sync_position();
-    }
-    EXPECT_FALSE(std::filesystem::exists(first_file));
-  }
-
-  const test::TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "store";
-};
 
 TEST_F(RocksStoreTest, MergesRunsInKeyOrder) {
   RocksStore store(path);
@@ -175,34 +113,114 @@ TEST_F(RocksStoreTest, RecoveryStopsAtAGapBetweenWalFiles) {
   }
 }
 
-TEST_F(RocksStoreTest, DamagedFirstBlockOfALaterTableFileIsFoundOnOpening) {
+// RocksDB would replay the WAL on top of the older table files, without the flushed commit.
+TEST_F(RocksStoreTest, RecoveryStopsAtAGapBeforeTheWal) {
+  std::filesystem::path manifest;
+  std::uintmax_t manifest_size = 0;
+  {
+    RocksStore store(path);
+    const std::string current = runtime::read_file(path / "CURRENT").value_or("");
+    manifest = path / current.substr(0, current.find('\n'));
+    manifest_size = std::filesystem::file_size(manifest);
+    commit_value(store, "k1", "v");
+    store.write_checkpoint(directory.get_path() / "checkpoint");  // Flushes.
+    commit_value(store, "k2", "v");
+  }
+  std::filesystem::resize_file(manifest, manifest_size);
+  RocksStore store(path);
+  EXPECT_EQ(store.get_revision(), Revision{0});
+  EXPECT_EQ(format_entries(store, "k"), "");
+}
+
+TEST_F(RocksStoreTest, ScanReportsTheDamagedFirstBlockOfALaterTableFile) {
   {
     RocksStore store(path);
     fill_queue(store);
   }
-  std::size_t damaged_count = 0;
-  for (const auto& file : list_files(".sst")) {
-    std::string contents = runtime::read_file(file).value_or("");
-    if (const auto offset = contents.find("value-q3"); offset != std::string::npos) {
-      contents[offset] = 'V';
-      runtime::write_file_atomically(file, contents);
-      ++damaged_count;
+  {
+    // Only a scan of a level above 0 passes from one file to the next.
+    const auto database = open_database(path, make_database_options(1 << 20, 1));
+    for (std::string count; count != "0"; std::this_thread::sleep_for(1ms)) {
+      database->instance->GetProperty(database->queue.get(), "rocksdb.num-files-at-level0", &count);
     }
   }
-  ASSERT_EQ(damaged_count, 1);
-  EXPECT_THROW(RocksStore{path}, CorruptStoreError);
+  corrupt_text(".sst", "value-q3");
+  RocksStore store(path);
+  EXPECT_THAT([&] { format_entries(store, "q"); },
+              testing::ThrowsMessage<CorruptStoreError>(testing::HasSubstr("block checksum")));
+}
+
+TEST_F(RocksStoreTest, CompactionReportsTheDamagedFirstBlockOfALaterTableFile) {
+  // Without a block cache, which would still hold the intact block.
+  rocksdb::Options options = make_inspection_options();
+  options.target_file_size_base = 1;
+  options.compression = rocksdb::kNoCompression;
+  const auto database = open_database(path, options);
+  rocksdb::DB& instance = *database->instance;
+  // The first key overlaps the existing file, so the compaction rewrites the keys, one per file.
+  for (const std::string key : {"b", "k1", "k2", "k3"}) {
+    check_status(instance.Put({}, key, "value-" + key + std::string(5000, '.')));
+  }
+  check_status(instance.CompactRange({}, nullptr, nullptr));
+  rocksdb::ColumnFamilyMetaData family;
+  instance.GetColumnFamilyMetaData(&family);
+  ASSERT_EQ(family.levels.back().files.back().smallestkey, "k3");
+  corrupt_text(".sst", "value-k3");
+  rocksdb::CompactRangeOptions compaction;
+  compaction.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+  EXPECT_THAT(instance.CompactRange(compaction, nullptr, nullptr).ToString(),
+              testing::HasSubstr("block checksum"));
 }
 
 TEST_F(RocksStoreTest, DetectsACorruptValue) {
-  for (const auto& entry : std::filesystem::directory_iterator(path)) {
-    std::string contents = runtime::read_file(entry).value_or("");
-    if (const auto offset = contents.find("last");
-        entry.path().extension() == ".sst" && offset != std::string::npos) {
-      contents[offset] = 'L';
-      runtime::write_file_atomically(entry, contents);
-    }
-  }
+  corrupt_text(".sst", "last");
   EXPECT_THROW(RocksStore(path).verify_checksums(), CorruptStoreError);
+}
+
+TEST_F(RocksStoreTest, PacedVerificationDetectsDamageToACachedBlock) {
+  RocksStore store(path);
+  EXPECT_TRUE(store.verify_checksums({}, 1 << 20));
+  ASSERT_TRUE(store.get_value(make_bytes("c")));
+  corrupt_text(".sst", "last");
+  EXPECT_THROW(store.verify_checksums({}, 1 << 20), CorruptStoreError);
+}
+
+TEST_F(RocksStoreTest, VerificationDetectsDamageToTheOpenWal) {
+  RocksStore store(path);
+  commit_value(store, "k1", "synced value");
+  store.sync_position();
+  EXPECT_TRUE(store.verify_checksums());
+  corrupt_text(".log", "synced value");
+  EXPECT_THROW(store.verify_checksums(), CorruptStoreError);
+}
+
+TEST_F(RocksStoreTest, VerificationPassesDuringCommitsFlushesAndCompactions) {
+  RocksStore store(path);
+  std::atomic<bool> is_finished = false;
+  const std::jthread writer([&] {
+    for (int number = 1; number <= 400; ++number) {
+      store.put_value(make_bytes(fmt::format("q{:04}", number)), Bytes(100));
+      if (number > 5) {
+        store.erase_value(make_bytes(fmt::format("q{:04}", number - 5)));
+      }
+      commit_value(store, fmt::format("k{}", number % 150), std::string(10'000 + number, 'v'));
+      if (number % 20 == 0) {
+        store.sync_position();
+        store.write_checkpoint(directory.get_path() / std::to_string(number));
+      }
+    }
+    is_finished = true;
+  });
+  while (!is_finished) {
+    ASSERT_TRUE(store.verify_checksums());
+  }
+}
+
+TEST(StoreStatusTest, OnlyMediaErrorsCountAsDamage) {
+  EXPECT_THROW(check_status(rocksdb::Status::IOError("pread", "Input/output error")),
+               StoreMediaError);
+  EXPECT_THAT([] { check_status(rocksdb::Status::IOError("open", "Too many open files")); },
+              testing::Not(testing::Throws<CorruptStoreError>()));
 }
 
 }  // namespace

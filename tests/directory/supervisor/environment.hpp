@@ -22,8 +22,10 @@ struct MemberFiles {
   /// The state before `entries`.
   FakeDatabase seed;
   std::vector<RaftEntry> entries;
-  /// etcd fails on these files.
+  /// No seed can be built from these files.
   bool is_corrupt = false;
+  /// `seed` lacks its last record, which only a comparison with another log shows.
+  bool has_lost_record = false;
 };
 
 struct StoreState {

@@ -6,6 +6,27 @@
 namespace cedarline::directory::simulation {
 namespace {
 
+recovery::LogSummary summarize_log(const MemberFiles& files) {
+  recovery::LogSummary summary;
+  summary.set_has_confirmed_revisions(!files.has_lost_record);
+  summary.add_term_ends();
+  FakeDatabase database = files.seed;
+  for (std::uint64_t index = 0; const RaftEntry& entry : files.entries) {
+    database.apply_entry(entry);
+    if (summary.term_ends().rbegin()->term() != entry.term) {
+      summary.add_term_ends()->set_term(entry.term);
+    }
+    summary.mutable_term_ends()->rbegin()->set_index(++index);
+    summary.mutable_term_ends()->rbegin()->set_revision(database.get_revision());
+  }
+  summary.set_last_revision(database.get_revision());
+  for (auto revision = std::max(database.trimmed_revision, etcd::empty_revision) + 1;
+       revision <= database.get_revision(); ++revision) {
+    summary.add_checksums(static_cast<std::uint32_t>(database.values[revision]));
+  }
+  return summary;
+}
+
 class FakeProcess final : public RunningMember {
  public:
   FakeProcess(Scheduler& scheduler, std::shared_ptr<FakeMember> member)
@@ -20,6 +41,9 @@ class FakeProcess final : public RunningMember {
     return scheduler_.wait_until([&] { return member_->has_exited(); }, timeout) ? std::optional(1)
                                                                                  : std::nullopt;
   }
+
+  void verify_received_log() override {}
+  bool has_damaged_files() const override { return false; }
 
  private:
   Scheduler& scheduler_;
@@ -57,11 +81,16 @@ class FakeMemberIo final : public MemberIo {
     return std::nullopt;
   }
 
+  std::optional<recovery::LogSummary> read_log_summary() override {
+    const auto& files = machine_.disk.member;
+    return files ? std::optional(summarize_log(*files)) : std::nullopt;
+  }
+
   void install_empty_log(const recovery::Generation& generation) override {
     install_log(generation, std::nullopt);
   }
 
-  std::uint64_t build_seed(const recovery::Offer& offer, const std::stop_token&) override {
+  std::uint64_t build_seed(const recovery::Offer& offer) override {
     environment_.wait_for_disk(index_);
     const MemberFiles files = offer.has_log() ? machine_.disk.member.value() : MemberFiles();
     if (files.is_corrupt) {
@@ -89,7 +118,7 @@ class FakeMemberIo final : public MemberIo {
                           });
   }
 
-  void install_seed(const MemberStart& start) override {
+  void install_seed(const MemberStart& start, const recovery::LogSummary&) override {
     const std::uint64_t cluster_id = start.generation.id();
     MemberFiles files{.cluster_id = cluster_id,
                       .member_id = hash_integers(cluster_id, index_),
@@ -104,6 +133,11 @@ class FakeMemberIo final : public MemberIo {
   }
 
   void discard_seed() noexcept override { seed_.reset(); }
+
+  recovery::LogSummary request_log_summary(std::uint32_t source_index) override {
+    return query_replica(environment_, index_, source_index,
+                         [](auto& state, const auto&) { return state.log_summary.load(); });
+  }
 
   rpc::Manifest request_seed(std::uint32_t source_index, const rpc::SeedRequest& request) override {
     return query_replica(environment_, index_, source_index, [=](auto& state, const auto&) {

@@ -91,8 +91,9 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
     }
   }
 
-  void begin_generation(std::uint64_t generation_id) override {
-    get_store().written.position.set_generation_id(generation_id);
+  void begin_generation(const recovery::Generation& generation) override {
+    get_store().written.position.set_generation_id(generation.id());
+    get_store().written.position.set_generation_number(generation.number());
   }
 
   void apply_entries(std::vector<etcd::Entry> entries) override {

@@ -39,6 +39,9 @@ class InterleavingTest : public testing::Test {
     tier.clear_faults();
     tier.disconnected_pairs = {{informed_index, 2}};
     tier.run_for(500ms);
+    // Replica 2 needs the source's log summary before it accepts.
+    tier.disconnected_pairs = {};
+    run_until([&] { return tier.get_member_status(2).plan_id() != 0; });
     tier.disconnected_pairs = {{uninformed_index, 2}};
     run_until_role(informed_index, recovery::ROLE_FORMING);
     EXPECT_TRUE(tier.get_member_status(uninformed_index).has_offer());
@@ -64,6 +67,33 @@ class FiveReplicaTest : public InterleavingTest<5> {
     return leader;
   }
 };
+
+TEST_F(ThreeReplicaTest, LogThatSilentlyLostARecordSeedsNoGeneration) {
+  const auto restart_all = [&](const auto& damage_disk) {
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      tier.kill_replica(index);
+      StoreFiles& store = tier.machines[index].disk.store.value();
+      store.written = store.synced;
+    }
+    damage_disk();
+    expect_recovery();
+    tier.run_for(500ms);
+  };
+  expect_recovery();
+  restart_all([] {});
+  // Replica 0 is the source if the logs are equally long.
+  for (const std::uint32_t index : {0, 2, 0, 1, 0}) {
+    restart_all([&] {
+      MemberFiles& files = tier.machines[index].disk.member.value();
+      files.seed.values.pop_back();
+      files.has_lost_record = true;
+    });
+    for (std::uint32_t other = 0; other < 3; ++other) {
+      EXPECT_EQ(tier.machines[other].supervisor->integrity_counters.log_damage_count,
+                other == index ? 1 : 0);
+    }
+  }
+}
 
 TEST_F(ThreeReplicaTest, LearnerOutlivesEveryVoter) {
   expect_recovery();

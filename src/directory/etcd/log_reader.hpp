@@ -1,0 +1,24 @@
+// Reads a member's log from its files, without etcd. The database has no checksums of its own, so
+// each value in it is either verified against the WAL and the records' checksums, or not used.
+#pragma once
+
+#include <filesystem>
+
+#include "directory/etcd/database_file.hpp"
+#include "directory/recovery/log_summary.pb.h"
+
+namespace cedarline::directory::etcd {
+
+struct ReadOptions {
+  /// Gets each record in revision order, whether or not the member knew that it was committed.
+  RecordVisitor visit_record;
+  /// If set, a copy of the database that was made while the member ran, or still runs.
+  std::filesystem::path database_copy;
+};
+
+/// Returns nothing if no member has run there. Throws DamagedLogError. A log whose WAL has
+/// lost only entries that the database had not applied is read as a shorter one.
+std::optional<recovery::LogSummary> read_log(const std::filesystem::path& data_directory,
+                                             const ReadOptions& options = {});
+
+}  // namespace cedarline::directory::etcd

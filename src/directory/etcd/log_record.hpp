@@ -1,0 +1,40 @@
+// What a replica stores in etcd. Each revision writes one of two keys.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/bytes.hpp"
+
+namespace cedarline::directory::etcd {
+
+/// Written by a Put.
+inline constexpr const char* entry_key = "log/entry";
+/// Written by a Txn that compares its mod_revision.
+inline constexpr const char* configuration_key = "log/removal";
+
+struct LogRecord {
+  std::uint64_t revision = 0;
+  /// The key is entry_key, not configuration_key.
+  bool is_entry = true;
+  std::string_view value;
+};
+
+/// Appends a nonce and a checksum to `entry`. Proposers repeat entries; with the nonce, a value in
+/// etcd's database identifies the one WAL record that wrote it.
+std::string encode_entry_value(ByteView entry);
+
+/// Turns a value into its entry. Returns false if the checksum is wrong. Also reads the first
+/// format, which has no nonce.
+bool decode_entry_value(std::string& value);
+
+/// Returns the checksum that an entry's value ends in.
+std::uint32_t get_entry_checksum(std::string_view value);
+
+/// A loss marker is an entry of only a time. It means that entries before it may have been lost.
+std::string encode_loss_marker(std::uint32_t loss_time);
+bool is_loss_marker(const LogRecord& record);
+
+bool is_record_intact(const LogRecord& record);
+
+}  // namespace cedarline::directory::etcd

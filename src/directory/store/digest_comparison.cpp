@@ -1,0 +1,49 @@
+#include "directory/store/digest_comparison.hpp"
+
+#include <algorithm>
+
+#include "wire/codec.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+/// In place of the format version with which a batch of commands starts.
+constexpr std::uint8_t digest_entry_tag = 0xFF;
+constexpr std::size_t round_count_max = 8;
+
+}  // namespace
+
+Bytes encode_digest_entry(const DigestEntry& entry) {
+  return to_bytes(wire::Writer().write(digest_entry_tag, entry).get_view());
+}
+
+std::optional<DigestEntry> decode_digest_entry(ByteView data) {
+  wire::Reader reader(data);
+  const auto tag = reader.read<std::uint8_t>();
+  const auto entry = reader.read<DigestEntry>();
+  return tag == digest_entry_tag && reader.is_complete() ? std::optional(entry) : std::nullopt;
+}
+
+void DigestComparison::record_own_digest(std::uint64_t request_revision, std::uint64_t digest) {
+  rounds_[request_revision].own_digest = digest;
+  if (rounds_.size() > round_count_max) {
+    rounds_.erase(rounds_.begin());
+  }
+}
+
+DigestVerdict DigestComparison::add_report(const DigestEntry& report, std::uint32_t majority_size) {
+  const auto match = rounds_.find(report.request_revision);
+  if (match == rounds_.end() ||
+      !match->second.reported_digests.emplace(report.replica_index, report.digest).second) {
+    return DigestVerdict::undecided;
+  }
+  const Round& round = match->second;
+  const auto equal_count = std::ranges::count_if(
+      round.reported_digests, [&](const auto& pair) { return pair.second == report.digest; });
+  if (report.digest == round.own_digest) {
+    return equal_count == majority_size ? DigestVerdict::confirmed : DigestVerdict::undecided;
+  }
+  return equal_count >= majority_size ? DigestVerdict::outvoted : DigestVerdict::different;
+}
+
+}  // namespace cedarline::directory

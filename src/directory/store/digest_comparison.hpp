@@ -1,0 +1,53 @@
+// Replicas compare their state digests through the log. The leader appends a request. Each replica
+// answers with a report of its digest at the request's revision.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "base/bytes.hpp"
+
+namespace cedarline::directory {
+
+/// A log entry that changes no state.
+struct DigestEntry {
+  /// Of the request that this reports on. A request has 0.
+  std::uint64_t request_revision = 0;
+  std::uint64_t digest = 0;
+  std::uint64_t replica_index = 0;
+
+  bool is_request() const { return request_revision == 0; }
+};
+
+Bytes encode_digest_entry(const DigestEntry& entry);
+/// Returns nothing for any other log entry.
+std::optional<DigestEntry> decode_digest_entry(ByteView data);
+
+enum class DigestVerdict : std::uint8_t {
+  undecided,
+  /// With this report, a majority has the own digest.
+  confirmed,
+  /// The report has another digest, which no majority has yet.
+  different,
+  /// A majority has one other digest, so the own store is wrong.
+  outvoted,
+};
+
+class DigestComparison {
+ public:
+  void record_own_digest(std::uint64_t request_revision, std::uint64_t digest);
+  DigestVerdict add_report(const DigestEntry& report, std::uint32_t majority_size);
+
+ private:
+  struct Round {
+    std::uint64_t own_digest = 0;
+    /// By replica index.
+    std::map<std::uint64_t, std::uint64_t> reported_digests;
+  };
+
+  /// By request revision.
+  std::map<std::uint64_t, Round> rounds_;
+};
+
+}  // namespace cedarline::directory
