@@ -53,13 +53,15 @@ class Replica:
         self.config_file = directory / "replica.toml"
         self.data_directory = directory / "data"
         self.log_file = directory / "replica.log"
+        self.command_prefix: list[Path] = []
         self.process: subprocess.Popen[bytes] | None = None
 
     def start_process(self) -> None:
         assert not self.process
         with open(self.log_file, "ab") as log:
-            self.process = subprocess.Popen([CEDARLINE, "directory", "--config", self.config_file],
-                                            stdout=log, stderr=log, start_new_session=True)
+            self.process = subprocess.Popen(
+                [*self.command_prefix, CEDARLINE, "directory", "--config", self.config_file],
+                stdout=log, stderr=log, start_new_session=True)
 
     def stop_process(self, signal_number: int = signal.SIGKILL) -> int | None:
         """Signal only the supervisor, and wait until its children have exited too."""

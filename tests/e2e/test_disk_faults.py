@@ -1,0 +1,151 @@
+"""Damage to one replica's files loses no write, and is repaired with no operator."""
+
+import os
+import re
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import RECOVERY_TIMEOUT, Cluster, Replica, start_replicas
+from driver import REPOSITORY, run_successfully, wait_until
+from mock_disk import TEST_PROGRAMS, MockDisk, cut_power
+
+ETCD_DATABASE = "log/member/snap/db"
+
+
+@pytest.fixture
+def stopped_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with Cluster(tmp_path) as cluster:
+        cluster.import_accounts()
+        yield cluster
+
+
+def flip_bit_after(path: Path, text: bytes, distance: int = 0) -> None:
+    """In place, `distance` bytes after each occurrence of `text`."""
+    contents = path.read_bytes()
+    offsets = [match.end() + distance for match in re.finditer(text, contents)]
+    assert offsets
+    with open(path, "r+b") as file:
+        for offset in offsets:
+            os.pwrite(file.fileno(), bytes([contents[offset] ^ 1]), offset)
+
+
+def find_account_table(replica: Replica) -> Path:
+    return max(replica.data_directory.glob("store/*.sst"), key=os.path.getsize)
+
+
+def wait_for_counter(replica: Replica, name: str) -> None:
+    wait_until(lambda: replica.get_metric(f"{name}_total") > 0, RECOVERY_TIMEOUT)
+
+
+@pytest.mark.parametrize("fault", ["consistent_index", "read", "write", "sync"])
+def test_power_loss_with_a_faulty_seed_source(stopped_cluster: Cluster, fault: str) -> None:
+    """Replica 0 is the source, since its log is as long as any."""
+    replicas = stopped_cluster.replicas
+    disks = [MockDisk(replica) for replica in replicas]
+    start_replicas(replicas)
+    stopped_cluster.write_contacts(replicas[0])
+    cut_power(disks)
+    database_file = disks[0].data_directory / ETCD_DATABASE
+    if fault == "consistent_index":
+        flip_bit_after(database_file, b"consistent_index", 4)
+    else:
+        path = database_file if fault == "read" else disks[0].data_directory
+        disks[0].fail_operation(fault, path)
+    replicas[0].start_process()
+    start_replicas(replicas[1:])
+    disks[0].clear_fault()
+    stopped_cluster.check_durability()
+
+
+def test_store_with_an_unreadable_sector_is_replaced(stopped_cluster: Cluster) -> None:
+    faulty = stopped_cluster.replicas[0]
+    MockDisk(faulty).fail_operation("read", find_account_table(faulty), 16_000)
+    start_replicas(stopped_cluster.replicas)
+    wait_until(lambda: faulty.count_events("transfer_finished"))
+    stopped_cluster.write_contacts(faulty)
+    stopped_cluster.check_durability()
+
+
+def test_transient_read_error_on_every_disk(stopped_cluster: Cluster) -> None:
+    disks = [MockDisk(replica) for replica in stopped_cluster.replicas]
+    start_replicas(stopped_cluster.replicas)
+    stopped_cluster.write_contacts(stopped_cluster.replicas[0])
+    cut_power(disks)
+    for disk in disks:
+        disk.fail_operation("read", disk.data_directory)
+        disk.replica.start_process()
+    for disk in disks:
+        disk.replica.wait_for_state("empty or damaged")
+    for disk in disks:
+        disk.clear_fault()
+    stopped_cluster.check_durability()
+
+
+def test_scrub_repairs_files_that_nothing_else_reads(stopped_cluster: Cluster) -> None:
+    faulty = stopped_cluster.replicas[0]
+    faulty.set_config_value("scrub_interval_seconds", 1)
+    start_replicas(stopped_cluster.replicas)
+    stopped_cluster.write_contacts(faulty)
+    wait_for_counter(faulty, "store_scrubs")
+    flip_bit_after(find_account_table(faulty), b"user1999")
+    flip_bit_after(next(faulty.data_directory.glob("log/member/wal/*.wal")), b"log/entry")
+    wait_until(lambda: faulty.count_events("transfer_finished")
+               and faulty.count_events("member_started") == 2)
+    stopped_cluster.check_durability()
+    stopped_cluster.start_peer(faulty).sign_in("user1999")
+    assert faulty.get_metric("damaged_logs_total") > 0
+    assert faulty.get_metric("damaged_stores_total") == 1
+
+
+def test_learner_does_not_keep_a_copy_of_a_damaged_database(cluster: Cluster) -> None:
+    leader, _, absent = cluster.list_leader_first()
+    absent.stop_process()
+    cluster.write_contacts(leader)
+    database_file = leader.data_directory / ETCD_DATABASE
+    wait_until(lambda: b"user10" in database_file.read_bytes())
+    with MockDisk(leader).pause_replica():
+        flip_bit_after(database_file, b"user")
+    absent.start_process()
+    wait_until(lambda: leader.count_events("member_started") == 2, RECOVERY_TIMEOUT)
+    cluster.check_durability()
+    assert leader.get_health()["generation"] == 1
+    assert absent.get_metric("damaged_logs_total") == 0
+
+
+def test_store_that_differs_from_the_majority_is_replaced(cluster: Cluster) -> None:
+    faulty, *others = cluster.replicas
+    cluster.write_contacts(faulty)
+    faulty.stop_process()
+    subprocess.check_call([TEST_PROGRAMS / "erase_account", faulty.data_directory / "store",
+                           "user1999"])
+    start_replicas([faulty])
+    wait_until(lambda: faulty.count_events("transfer_finished"))
+    assert "majority" in faulty.list_events("store_corrupt")[0]["cause"]
+    cluster.check_durability()
+    cluster.start_peer(faulty).sign_in("user1999")
+    assert not any(replica.get_metric("damaged_stores_total") for replica in others)
+
+
+def test_backup_passes_over_a_damaged_source(cluster: Cluster, tmp_path: Path) -> None:
+    faulty = cluster.replicas[0]
+    cluster.write_contacts(faulty)
+    flip_bit_after(find_account_table(faulty), b"user1999")
+    run_successfully("backup", "--config", faulty.config_file, "--out", tmp_path / "backup")
+    for replica in cluster.replicas:
+        replica.wipe_disk()
+        run_successfully("restore", "--config", replica.config_file, "--from", tmp_path / "backup")
+    start_replicas(cluster.replicas)
+    cluster.check_durability()
+    cluster.start_peer(faulty).sign_in("user1999")
+    # Each store passes a loss marker, as after `recover`. That is no reason to replace it.
+    assert not any(replica.count_events("transfer_started") for replica in cluster.replicas)
+
+
+def test_sweep(tmp_path: Path) -> None:
+    result = subprocess.run([REPOSITORY / "tools/sweep_disk_faults.py", "--out", tmp_path,
+                             "--trials", "6", "--jobs", "3"], check=False)
+    results = (tmp_path / "results.jsonl").read_text()
+    assert result.returncode == 0 and results.count('"passed"') == 6, results

@@ -1,0 +1,1 @@
+"""Seeded disk damage on the real processes of a directory."""
