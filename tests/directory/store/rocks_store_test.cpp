@@ -127,9 +127,14 @@ TEST_F(RocksStoreTest, RecoveryStopsAtAGapBeforeTheWal) {
     commit_value(store, "k2", "v");
   }
   std::filesystem::resize_file(manifest, manifest_size);
-  RocksStore store(path);
-  EXPECT_EQ(store.get_revision(), Revision{0});
-  EXPECT_EQ(format_entries(store, "k"), "");
+  for (const std::uint64_t expected_revision : {0, 1}) {
+    RocksStore store(path);
+    EXPECT_EQ(store.get_revision(), Revision{expected_revision});
+    EXPECT_EQ(format_entries(store, "k"), "");
+    commit_value(store, "later", "v");
+    store.sync_position();
+    EXPECT_TRUE(store.verify_contents());
+  }
 }
 
 TEST_F(RocksStoreTest, ScanReportsTheDamagedFirstBlockOfALaterTableFile) {
