@@ -59,6 +59,7 @@ enum class ErrorCode : std::uint8_t {
   unknown_call,
   cancelled,
   storage_failure,
+  upgrade_required,  ///< The directory no longer supports this wire version.
 };
 
 struct Error {

@@ -9,8 +9,10 @@
 #include "link/uplink_scheduler.hpp"
 #include "peer/attachment/attachments.hpp"
 #include "peer/call/call_manager.hpp"
+#include "peer/network/network_updater.hpp"
 #include "peer/presence/presence_client.hpp"
 #include "peer/session/session.hpp"
+#include "peer/takeover/takeover_monitor.hpp"
 #include "supernode/supernode.hpp"
 #include "wire/datagram.hpp"
 
@@ -34,8 +36,10 @@ std::unique_ptr<link::UplinkScheduler> create_uplink(const overlay::PeerConfig& 
 }  // namespace
 
 struct Peer::Components final : overlay::Listener {
-  Components(const overlay::PeerConfig& config, const overlay::Environment& environment)
-      : uplink(create_uplink(config, environment.transport)),
+  Components(const overlay::PeerConfig& initial_config, const overlay::Environment& environment)
+      : own_config(load_updatable_config(initial_config, environment)),
+        config(own_config ? *own_config : initial_config),
+        uplink(create_uplink(config, environment.transport)),
         keys(crypto::generate_session_keys(environment.suite, environment.random)),
         links({.transport = uplink ? *uplink : environment.transport,
                .random = environment.random,
@@ -55,7 +59,13 @@ struct Peer::Components final : overlay::Listener {
                 [this](std::size_t count) { return attachments.sample_supernodes(count); }),
         attachments(context, session),
         presence(context, session, attachments),
-        calls(context, session, attachments, presence) {
+        calls(context, session, attachments, presence),
+        takeovers(context, session, presence,
+                  [this](UserId user) { return supernode->find_client(user); }) {
+    if (own_config) {
+      network_updater = std::make_unique<NetworkUpdater>(context, own_config->network,
+                                                         initial_config.network.signing_key);
+    }
     if (config.supernode.mode != overlay::SupernodeMode::never) {
       supernode = std::make_unique<supernode::Supernode>(context, session, attachments);
     }
@@ -68,6 +78,7 @@ struct Peer::Components final : overlay::Listener {
     visitor(attachments);
     visitor(presence);
     visitor(calls);
+    visitor(takeovers);
     if (supernode) {
       visitor(*supernode);
     }
@@ -75,6 +86,11 @@ struct Peer::Components final : overlay::Listener {
 
   void handle_change(TimePoint now, overlay::Change change) override {
     visit_components([&](overlay::Component& component) { component.handle_change(now, change); });
+  }
+
+  void handle_call_party_changed(TimePoint now, std::optional<UserId> user) override {
+    visit_components(
+        [&](overlay::Component& component) { component.handle_call_party_changed(now, user); });
   }
 
   void handle_session_seen(TimePoint now, const link::SessionId& seen_session) override {
@@ -92,12 +108,23 @@ struct Peer::Components final : overlay::Listener {
     }
   }
 
+  void handle_network_serial(TimePoint now, std::uint32_t serial,
+                             std::optional<Address> source) override {
+    session.handle_network_serial(now, serial, source);
+    if (network_updater) {
+      network_updater->handle_network_serial(now, serial, source);
+    }
+  }
+
   void advance_uplink(TimePoint now) const {
     if (uplink) {
       uplink->advance_time(now);
     }
   }
 
+  /// Null, as `network_updater` is, in a network that has no signing key.
+  std::unique_ptr<overlay::PeerConfig> own_config;
+  const overlay::PeerConfig& config;
   /// Null when the owner refuses the supernode role.
   std::unique_ptr<link::UplinkScheduler> uplink;
   crypto::SessionKeys keys;
@@ -108,6 +135,8 @@ struct Peer::Components final : overlay::Listener {
   Attachments attachments;
   PresenceClient presence;
   CallManager calls;
+  TakeoverMonitor takeovers;
+  std::unique_ptr<NetworkUpdater> network_updater;
   /// Null when the owner refuses the role.
   std::unique_ptr<supernode::Supernode> supernode;
 };
@@ -231,14 +260,22 @@ void Peer::set_queue_delay(TimePoint now, Duration delay) {
 void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   components_->advance_uplink(now);
   const auto header = wire::parse_header(datagram);
-  if (!header) {
+  if (directory::is_version_notice(datagram)) {
+    components_->session.handle_datagram(now, source, datagram);
+  } else if (!header) {
     ++components_->drops.malformed;
   } else if (header->family == wire::Family::link) {
+    components_->takeovers.handle_link_datagram(now);
     if (!components_->supernode || components_->supernode->admit_link_datagram(now, header->type)) {
       components_->links.handle_datagram(now, source, datagram);
     }
+  } else if (const auto notice = directory::parse_notice_datagram(datagram)) {
+    components_->takeovers.handle_notice_datagram(now, source, *notice);
   } else if (header->family == wire::Family::directory) {
-    components_->session.handle_datagram(now, source, datagram);
+    if (!components_->network_updater ||
+        !components_->network_updater->try_handle_reply(now, datagram)) {
+      components_->session.handle_datagram(now, source, datagram);
+    }
   } else if (header->family == wire::Family::media) {
     components_->calls.handle_datagram(now, source, datagram);
   } else if (components_->supernode) {

@@ -295,7 +295,8 @@ void DirectoryClient::finish_exchange(TimePoint now, RequestId id, DirectoryAnsw
     const ErrorCode code = answer.failure->code;
     // Admission refuses one copy of a request, and the network may have made another.
     answer.failure->is_outcome_unknown |=
-        code == ErrorCode::unavailable || code == ErrorCode::overloaded;
+        code == ErrorCode::unavailable || code == ErrorCode::overloaded ||
+        (code == ErrorCode::upgrade_required && !exchange.transmissions.empty());
   }
   answer.token = exchange.request.token;
   exchange.callback(now, answer);
@@ -361,6 +362,8 @@ void DirectoryClient::handle_answer(TimePoint now, ByteView datagram) {
       handle_cookie(now, id, transmission, answer->cookie);
     } else if (answer->type == DatagramType::redirect) {
       handle_redirect(now, exchange, transmission.path, answer->replica_index);
+    } else if (answer->type == DatagramType::version_notice) {
+      handle_version_notice(exchange, transmission.path, answer->replica_wire_version);
     } else {
       handle_refusal(now, id, transmission, *answer);
     }
@@ -424,6 +427,16 @@ void DirectoryClient::handle_redirect(TimePoint now, Exchange& exchange, Path pa
       !std::exchange(exchange.is_redirected, true)) {
     path.replica_index = replica_index;
     transmit_request(now, exchange, path, exchange.request.requires_direct_udp ? udp_cookie_ : 0);
+  }
+}
+
+// The notice is not authenticated, and another replica may not be upgraded yet, so it only names
+// the cause of a request that stays unanswered.
+void DirectoryClient::handle_version_notice(Exchange& exchange, const Path& path,
+                                            std::uint8_t replica_wire_version) {
+  if (!path.tunnel && replica_wire_version > wire_version &&
+      exchange.failure.code == ErrorCode::unavailable) {
+    exchange.failure.code = ErrorCode::upgrade_required;
   }
 }
 

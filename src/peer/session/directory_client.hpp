@@ -150,6 +150,8 @@ class DirectoryClient final : private link::Handler {
                      std::uint64_t cookie);
   void refresh_key(TimePoint now, RequestId id, Exchange& exchange);
   void handle_redirect(TimePoint now, Exchange& exchange, Path path, std::uint8_t replica_index);
+  static void handle_version_notice(Exchange& exchange, const Path& path,
+                                    std::uint8_t replica_wire_version);
   void handle_refusal(TimePoint now, RequestId id, const Transmission& transmission,
                       const directory::AnswerEnvelope& refusal);
 

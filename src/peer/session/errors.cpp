@@ -33,6 +33,8 @@ std::string_view describe_error(ErrorCode code) {
       return "a later sign_in or sign_out cancelled the sign-in";
     case ErrorCode::storage_failure:
       return "the session record could not be written to the state directory";
+    case ErrorCode::upgrade_required:
+      return "the directory uses a newer wire version; upgrade this program";
     default:
       return to_string(code);
   }
