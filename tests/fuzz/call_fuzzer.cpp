@@ -26,9 +26,9 @@ class HostileCall {
       }
       return true;
     };
-    send_signal(call::sign_invite(
+    send_signal(call::encode_invite_copy({call::sign_invite(
         world_.suite, caller_.keys.signing,
-        {caller_.session->ticket, call_id, callee_.user, keys.public_key, caller_.name}));
+        {caller_.session->ticket, call_id, callee_.user, keys.public_key, caller_.name})}));
     world_.network.run_for(200ms);
     world_.network.filter = nullptr;
 
@@ -39,7 +39,7 @@ class HostileCall {
                    call::derive_call_keys(world_.suite, keys, verified.value().ephemeral_key,
                                           notice.payload, true)
                        .value(),
-                   world_.network.now);
+                   world_.network.now, Duration{});
     paths_->add_path(world_.network.now, peer::PathId::first_relay, supernode_address).cookie =
         notice.cookie;
     paths_->find_path(peer::PathId::direct)->remote = {callee_.host.address};
@@ -93,7 +93,9 @@ class HostileCall {
     peer::Path& path = *paths_->find_path(peer::PathId::router);
     wire::Writer payload;
     payload.write(call::SignalType::packet, path.token);
-    send_signal(payload.write_bytes(paths_->encrypt_packet(path, frame).get_view()).get_view());
+    send_signal(
+        payload.write_bytes(paths_->encrypt_packet(world_.network.now, path, frame).get_view())
+            .get_view());
   }
 
   CallWorld world_{harness::get_model_suite()};

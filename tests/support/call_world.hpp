@@ -79,6 +79,13 @@ struct CallNode : Node,
     audio_time = world.network.now;
   }
 
+  crypto::Ticket issue_ticket(const link::SessionId& session) {
+    const crypto::TicketClaims claims{session.user, session.epoch, keys.exchange.public_key,
+                                      keys.signing.public_key};
+    return crypto::issue_tickets(world.suite, world.directory_keys, world.random, {&claims, 1})
+        .front();
+  }
+
   /// Includes the current silence.
   Duration get_audio_gap_max() const {
     return std::max(audio_gap_max, world.network.now - audio_time.value_or(world.network.now));
@@ -112,7 +119,9 @@ struct CallNode : Node,
 
 /// Attaches every session that sends to Channel::attachment_server.
 struct CallSupernode final : CallNode, overlay::SupernodeHost {
-  using CallNode::CallNode;
+  CallSupernode(CallWorld& world, const Address& address) : CallNode(world, address) {
+    links.set_ticket(&ticket);
+  }
 
   void handle_message(TimePoint now, const link::Message& message) override {
     clients[message.session->user] = {*message.session, message.link, false,
@@ -151,6 +160,7 @@ struct CallSupernode final : CallNode, overlay::SupernodeHost {
   void set_relay_utilization(double value) override { utilization = value; }
 
   link::Port port{links, link::Channel::attachment_server, *this};
+  crypto::Ticket ticket = issue_ticket({UserId{host.address.to_integer()}, Epoch{1}});
   supernode::Relay relay{context, *this};
   supernode::CallRouter router{context, *this, relay};
   std::map<UserId, overlay::AttachedClient> clients;
@@ -169,11 +179,7 @@ struct CallClient final : CallNode,
   void sign_in(const overlay::AddressList& supernodes) {
     overlay::Location& location = world.directory_locations[user];
     location.epoch = Epoch{to_underlying(location.epoch) + 1};
-    const crypto::TicketClaims claims{user, location.epoch, keys.exchange.public_key,
-                                      keys.signing.public_key};
-    session = {name,
-               crypto::issue_tickets(world.suite, world.directory_keys, world.random, {&claims, 1})
-                   .front()};
+    session = {name, issue_ticket({user, location.epoch})};
     links.set_ticket(&session->ticket);
     attach_to(supernodes);
     manager.handle_change(world.network.now, overlay::Change::signed_in);
@@ -219,7 +225,8 @@ struct CallClient final : CallNode,
 
   void request_permit(TimePoint now, const link::SessionId& caller,
                       overlay::Callback<overlay::RingPermit> callback) override {
-    Result<overlay::RingPermit> result = overlay::RingPermit{now + permit_lifetime};
+    Result<overlay::RingPermit> result =
+        overlay::RingPermit{now + permit_lifetime, now.time_since_epoch()};
     if (!world.is_directory_up) {
       result = make_error(ErrorCode::unavailable, {});
     } else if (world.directory_locations[user].epoch != session->ticket.claims.epoch ||
@@ -237,6 +244,7 @@ struct CallClient final : CallNode,
     Result<overlay::Location> result = make_error(ErrorCode::unknown_user, {});
     if (world.directory_locations.contains(target)) {
       result = world.directory_locations[target];
+      result->log_time = world.network.now.time_since_epoch();
     }
     world.complete_later(callback, result);
   }
@@ -245,6 +253,8 @@ struct CallClient final : CallNode,
     world.complete_later(callback, world.index_locations[target]);
   }
   void set_call_party(TimePoint, std::optional<UserId> party) override { call_party = party; }
+
+  overlay::AddressList get_cached_attachments(UserId) const override { return cached_attachments; }
 
   const overlay::AddressList& get_attachments() const override { return attachments; }
   std::vector<Address> sample_supernodes(std::size_t) override { return world.supernode_addresses; }
@@ -267,6 +277,7 @@ struct CallClient final : CallNode,
   std::optional<overlay::SessionInfo> session;
   bool has_started_sign_in = false;
   overlay::AddressList attachments;
+  overlay::AddressList cached_attachments;
   std::optional<UserId> call_party;
   std::uint64_t command_count = 0;
   link::Port port{links, link::Channel::attachment_client, *this};

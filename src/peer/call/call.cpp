@@ -34,16 +34,18 @@ Call::Call(CallContext& context, TimePoint now, CallId id, std::string remote_na
       creation_time(now),
       id_(id) {}
 
-void Call::open_connection(TimePoint now, const call::CallKeys& keys,
-                           const FirstRelay& first_relay) {
+void Call::open_connection(TimePoint now, const Handshake& handshake) {
   const auto deliver_audio = [this](TimePoint time, const AudioFrame& frame) {
     apply_remote_phase(time);
     if (stage_ == Stage::connected) {
       context.peer.observer.handle_audio(id_, frame.sequence, frame.payload);
     }
   };
-  connection = std::make_unique<CallConnection>(context, now, keys, remote_session.user,
-                                                first_relay, deliver_audio);
+  connection =
+      std::make_unique<CallConnection>(context, now, remote_session.user, handshake, deliver_audio);
+  if (stage_ == Stage::ended) {
+    connection->start_closing(now, end_cause_);
+  }
 }
 
 bool Call::handle_datagram(TimePoint now, const Endpoint& source,
@@ -83,6 +85,7 @@ void Call::update_call(Schedule& schedule) {
     end_call(now, call::EndState::NO_ANSWER);
   }
   if (connection == nullptr) {
+    linger_deadline = schedule.is_due(linger_deadline) ? never : linger_deadline;
     return;
   }
   if (stage_ != Stage::ended && connection->is_lost(schedule)) {
@@ -135,6 +138,7 @@ void Call::finish_call(TimePoint now, EndCause cause, CallEndReason reason) {
   if (last_stage == Stage::ended) {
     return;
   }
+  end_cause_ = cause;
   if (connection != nullptr) {
     connection->start_closing(now, cause);
   }
@@ -154,7 +158,8 @@ bool Call::is_settled() const {
 }
 
 bool Call::is_closed() const {
-  return stage_ == Stage::ended && (connection == nullptr || connection->is_closed());
+  return stage_ == Stage::ended &&
+         (connection == nullptr ? linger_deadline == never : connection->is_closed());
 }
 
 }  // namespace cedarline::peer

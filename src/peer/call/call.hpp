@@ -28,12 +28,6 @@ class Call {
                                const call::MediaDatagram& datagram);
   bool handle_routed_packet(TimePoint now, ByteView payload, const ReturnRoute& route);
 
-  /// Returns false unless the call began with `invite`.
-  virtual bool handle_repeated_invite(TimePoint /*now*/, ByteView /*invite*/,
-                                      const ReturnRoute& /*route*/) {
-    return false;
-  }
-
   void handle_session_seen(TimePoint now, const link::SessionId& session);
   void send_audio(TimePoint now, ByteView frame);
   void update_call(Schedule& schedule);
@@ -69,7 +63,8 @@ class Call {
   /// The call has ended before it rang.
   virtual void handle_setup_failure(EndCause /*cause*/) {}
 
-  void open_connection(TimePoint now, const call::CallKeys& keys, const FirstRelay& first_relay);
+  /// If the call has ended, the connection only tells the other end so.
+  void open_connection(TimePoint now, const Handshake& handshake);
   void start_ringing(TimePoint now);
 
   CallContext& context;
@@ -80,6 +75,8 @@ class Call {
   const TimePoint creation_time;
   /// Null at the caller until the callee has replied.
   std::unique_ptr<CallConnection> connection;
+  /// A call that has ended without a connection is kept until then, to open one.
+  TimePoint linger_deadline = never;
 
  private:
   void finish_call(TimePoint now, EndCause cause, CallEndReason reason);
@@ -87,6 +84,7 @@ class Call {
 
   CallId id_;
   Stage stage_ = Stage::setup;
+  EndCause end_cause_ = call::EndState::NONE;
   TimePoint ring_deadline_ = no_deadline;
   std::optional<overlay::MediaPathChanged> traced_path_;
 };

@@ -5,6 +5,22 @@
 
 namespace cedarline::peer {
 
+void CallContext::update_attachment_rtt(TimePoint now) {
+  absl::InlinedVector<RttEstimator, attachments_max> estimators;
+  for (const Address& attachment : attachments.get_attachments()) {
+    estimators.push_back(port.get_rtt_estimator(port.connect(now, attachment)));
+  }
+  std::ranges::sort(estimators, {}, &RttEstimator::get_rtt);
+  attachment_rtt = estimators.empty() ? RttEstimator{} : estimators[estimators.size() / 2];
+}
+
+Bytes CallContext::sign_invite_reply(const crypto::PublicKey& invite_key, call::InviteReply reply) {
+  reply.ticket = directory.get_session()->ticket;
+  reply.serial = ++invite_reply_count;
+  reply.rtt = get_typical_rtt().get_rtt();
+  return call::sign_invite_reply(peer.suite, peer.keys.signing, invite_key, reply);
+}
+
 void CallContext::send_reply(TimePoint now, const ReturnRoute& route, ByteView payload,
                              ByteView relay_secret) const {
   call::RoutedSignal reply;

@@ -7,11 +7,13 @@
 
 #include "link/link_table.hpp"
 #include "overlay/services.hpp"
+#include "peer/call/call_timers.hpp"
+#include "protocol/call/handshake.hpp"
 
 namespace cedarline::peer {
 
-/// The time of an event that has not happened. Add to it and compare; subtracting overflows.
-inline constexpr TimePoint never = TimePoint::min();
+/// The longest time from a dial to its ring that either end plans for. Users allow 3 s.
+inline constexpr Duration ring_delay_max = 2500ms;
 
 /// Collects the earliest future deadline during one update.
 class Schedule {
@@ -57,7 +59,19 @@ struct CallContext {
   /// The one call that is being dialled, is ringing or is connected; or null.
   Call* active_call = nullptr;
   TimePoint update_time = no_deadline;
+  /// Of the median attachment, when the last call began.
+  RttEstimator attachment_rtt;
+  std::uint32_t invite_reply_count = 0;
 
+  /// Returns the estimate of this peer's round trip to any supernode.
+  const RttEstimator& get_typical_rtt() const {
+    return attachment_rtt.has_sample() ? attachment_rtt : peer.links.get_typical_rtt();
+  }
+  void update_attachment_rtt(TimePoint now);
+  bool uses_tcp() const { return peer.links.get_preferred_protocol() != Protocol::udp; }
+
+  /// Adds this session's ticket, serial and round trip to `reply`, and signs it.
+  Bytes sign_invite_reply(const crypto::PublicKey& invite_key, call::InviteReply reply);
   /// A `relay_secret` makes a provisional reservation at the route's supernode.
   void send_reply(TimePoint now, const ReturnRoute& route, ByteView payload,
                   ByteView relay_secret = {}) const;

@@ -8,10 +8,11 @@ namespace {
 enum class FrameType : std::uint8_t {
   audio,  ///< sequence, payload
   state,  ///< size, call::EndState, padding
+  audio_after_pause,
 };
 
 /// Holds a state frame with every field at its largest.
-constexpr std::size_t padded_frame_size = 136;
+constexpr std::size_t padded_frame_size = 240;
 
 void write_probe(const Probe& probe, call::EndState::Probe& message) {
   message.set_token(probe.token);
@@ -22,7 +23,7 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
   const auto message = wire::parse_message<call::EndState>(bytes);
   if (!message || !call::EndState::Phase_IsValid(message->phase()) ||
       !call::EndState::EndCause_IsValid(message->end_cause()) ||
-      std::cmp_greater(message->relays_size(), relays_per_end_max) ||
+      std::cmp_greater(message->relays_size(), offers_per_end_max) ||
       std::cmp_greater(message->attachments_size(), attachments_max)) {
     return std::nullopt;
   }
@@ -33,12 +34,14 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
                              .direct_address = wire::to_address(message->direct_address())},
                    .acknowledged_version = message->acknowledged_version(),
                    .is_streaming = message->is_streaming(),
-                   .uses_tcp = message->uses_tcp()};
+                   .uses_tcp = message->uses_tcp(),
+                   .audio_frame_count = message->audio_frame_count()};
   if (message->requested_path_id() != 0) {
     frame.state.requested_path = PathId{message->requested_path_id()};
   }
   for (const auto& relay : message->relays()) {
-    frame.state.relays.push_back({PathId{relay.path_id()}, wire::to_address(relay.address())});
+    frame.state.relays.push_back(
+        {PathId{relay.path_id()}, wire::to_address(relay.address()), relay.is_spare()});
   }
   for (const std::uint64_t attachment : message->attachments()) {
     frame.attachments.push_back(wire::to_address(attachment));
@@ -56,7 +59,9 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
 
 wire::Writer encode_frame(const AudioFrame& frame) {
   wire::Writer writer;
-  writer.write(FrameType::audio, frame.sequence).write_bytes(frame.payload);
+  writer
+      .write(frame.follows_pause ? FrameType::audio_after_pause : FrameType::audio, frame.sequence)
+      .write_bytes(frame.payload);
   return writer;
 }
 
@@ -70,6 +75,7 @@ wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
     call::EndState::Relay& relay = *message.add_relays();
     relay.set_path_id(to_underlying(offer.id));
     relay.set_address(offer.address.to_integer());
+    relay.set_is_spare(offer.is_spare);
   }
   message.set_direct_address(frame.state.direct_address.to_integer());
   message.set_acknowledged_version(frame.acknowledged_version);
@@ -77,6 +83,7 @@ wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
     message.add_attachments(attachment.to_integer());
   }
   message.set_is_streaming(frame.is_streaming);
+  message.set_audio_frame_count(frame.audio_frame_count);
   message.set_uses_tcp(frame.uses_tcp);
   if (frame.probe) {
     write_probe(*frame.probe, *message.mutable_probe());
@@ -96,8 +103,9 @@ std::optional<CallFrame> parse_call_frame(ByteView plaintext) {
   wire::Reader reader(plaintext);
   const auto type = reader.read<FrameType>();
   std::optional<CallFrame> frame;
-  if (type == FrameType::audio) {
-    frame = AudioFrame{reader.read<std::uint32_t>(), reader.read_remaining()};
+  if (type == FrameType::audio || type == FrameType::audio_after_pause) {
+    frame = AudioFrame{reader.read<std::uint32_t>(), reader.read_remaining(),
+                       type == FrameType::audio_after_pause};
   } else if (type == FrameType::state) {
     frame = parse_state_frame(reader.read_bytes(reader.read<std::uint8_t>()));
   }

@@ -11,19 +11,13 @@ namespace cedarline::peer {
 using CallPhase = call::EndState::Phase;
 using EndCause = call::EndState::EndCause;
 
-struct RelayOffer {
-  PathId id{};
-  Address address;
-  bool operator==(const RelayOffer&) const = default;
-};
-
 /// The part of an end's state that is retransmitted until the other end acknowledges its version.
 struct VersionedState {
   CallPhase phase = call::EndState::CONFIRMED;
   EndCause end_cause = call::EndState::NONE;
   /// Nothing requests all paths.
   std::optional<PathId> requested_path = PathId::first_relay;
-  absl::InlinedVector<RelayOffer, relays_per_end_max> relays;
+  RelayOffers relays;
   Address direct_address;
   bool operator==(const VersionedState&) const = default;
 };
@@ -42,11 +36,14 @@ struct StateFrame {
   std::optional<Probe> probe;
   std::optional<Probe> echo;
   bool uses_tcp = false;
+  std::uint32_t audio_frame_count = 0;
 };
 
 struct AudioFrame {
   std::uint32_t sequence = 0;
   ByteView payload;
+  /// It follows a pause, as comfort noise does, so the receiver expects no next frame.
+  bool follows_pause = false;
 };
 
 using CallFrame = std::variant<AudioFrame, StateFrame>;

@@ -87,6 +87,7 @@ Result<> CallManager::place_call(TimePoint now, CommandId id, const Command& com
   const CallId call_id = command.call_id != CallId{}
                              ? command.call_id
                              : CallId{1 + context_.peer.random.draw_below(call_id_limit - 1)};
+  context_.update_attachment_rtt(now);
   calls_.push_back(std::make_unique<OutgoingCall>(context_, now, id, call_id, command.user));
   context_.active_call = calls_.back().get();
   return {};
@@ -118,6 +119,7 @@ void CallManager::send_audio(TimePoint now, CallId call_id, ByteView frame) {
   Call* active = context_.active_call;
   if (active != nullptr && active->get_id() == call_id && frame.size() <= audio_frame_size_max) {
     active->send_audio(now, frame);
+    context_.update_time = std::min(context_.update_time, now + audio_pause_timeout);
   }
 }
 
@@ -139,15 +141,22 @@ void CallManager::handle_message(TimePoint now, const link::Message& message) {
   run_due_timers(now);
   const auto signal = wire::parse_message<call::RoutedSignal>(message.payload);
   // Signals come over links that this peer has initiated, and those carry no session.
-  if (!signal || signal->payload().empty() || message.session) {
+  if (!signal || signal->payload().empty() != signal->has_forwarded() || message.session) {
     ++context_.peer.drops.malformed;
+    return;
+  }
+  if (signal->has_forwarded()) {
+    handle_datagram(now, {wire::to_address(signal->forwarded().router())},
+                    as_byte_view(signal->forwarded().notice()));
     return;
   }
   const ByteView payload = as_byte_view(signal->payload());
   const ReturnRoute route{message.link, message.source, signal->return_id(),
                           wire::to_address(signal->observed_address()), signal->can_relay()};
   if (payload.front() == to_underlying(call::SignalType::invite)) {
-    handle_invite(now, payload, route);
+    call::InviteCopy copy = call::parse_invite_copy(payload);
+    copy.age += std::chrono::milliseconds(signal->hold_duration_ms());
+    handle_invite(now, copy, route);
   } else if (std::ranges::none_of(calls_, [&](const auto& call) {
                return call->handle_routed_packet(now, payload, route);
              })) {
@@ -156,36 +165,65 @@ void CallManager::handle_message(TimePoint now, const link::Message& message) {
   update_calls(now);
 }
 
-void CallManager::handle_invite(TimePoint now, ByteView payload, const ReturnRoute& route) {
-  const overlay::Context& peer = context_.peer;
-  const overlay::SessionInfo* session = context_.directory.get_session();
-  if (session == nullptr || is_shutting_down_ ||
-      std::ranges::any_of(
-          calls_,
-          [&](const auto& call) { return call->handle_repeated_invite(now, payload, route); }) ||
-      !admit_invite(now, route.supernode.address)) {
+IncomingCall* CallManager::find_incoming_call(
+    absl::FunctionRef<bool(const IncomingCall&)> predicate) const {
+  for (const auto& call : calls_) {
+    if (call->is_incoming() && predicate(static_cast<const IncomingCall&>(*call))) {
+      return static_cast<IncomingCall*>(call.get());
+    }
+  }
+  return nullptr;
+}
+
+void CallManager::handle_invite(TimePoint now, const call::InviteCopy& copy,
+                                const ReturnRoute& route) {
+  if (context_.directory.get_session() == nullptr || is_shutting_down_) {
     return;
   }
+  IncomingCall* incoming = find_incoming_call(
+      [&](const IncomingCall& call) { return call.has_invite(copy.signed_invite); });
+  if (incoming == nullptr && admit_invite(now, route.supernode.address)) {
+    incoming = accept_invite(now, copy.signed_invite, route);
+  }
+  if (incoming != nullptr) {
+    incoming->handle_invite(now, copy.age, route);
+  }
+}
+
+IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
+                                         const ReturnRoute& route) {
+  const overlay::Context& peer = context_.peer;
+  const overlay::SessionInfo* session = context_.directory.get_session();
   const auto invite = call::verify_invite(peer.suite, peer.config.network.ticket_keys, payload);
   const UserId local_user = session->ticket.claims.user;
   if (!invite || invite->callee != local_user || invite->ticket.claims.user == local_user ||
       to_underlying(invite->call_id) >= call_id_limit) {
     ++peer.drops.unauthenticated;
-    return;
+    return nullptr;
   }
   // This ends a call with an older session of the caller, who would otherwise find the line busy.
   peer.broadcast.handle_session_seen(now,
                                      {invite->ticket.claims.user, invite->ticket.claims.epoch});
-  if (context_.active_call != find_dial(context_, invite->ticket.claims.user)) {
-    context_.send_reply(
-        now, route,
-        call::sign_invite_reply(
-            peer.suite, peer.keys.signing, invite->ephemeral_key,
-            {.ticket = session->ticket, .serial = ++invite_reply_count_, .is_busy = true}));
-  } else if (admit_incoming_call(now, route.supernode.address)) {
-    calls_.push_back(std::make_unique<IncomingCall>(context_, now, *invite, payload, route,
-                                                    ++invite_reply_count_));
+  OutgoingCall* dial = find_dial(context_, invite->ticket.claims.user);
+  if (dial != nullptr) {
+    dial->set_callee_supernodes(invite->attachments);
   }
+  const bool is_new = invite_filter_.get_mutable().add_invite(*invite);
+  IncomingCall* incoming =
+      find_incoming_call([&](const IncomingCall& call) { return call.has_same_dial(*invite); });
+  if (incoming == nullptr && context_.active_call != dial) {
+    context_.send_reply(now, route,
+                        context_.sign_invite_reply(invite->ephemeral_key, {.is_busy = true}));
+  } else if (incoming == nullptr && admit_incoming_call(now, route.supernode.address)) {
+    context_.update_attachment_rtt(now);
+    auto call = std::make_unique<IncomingCall>(context_, now, *invite, is_new, route);
+    incoming = call.get();
+    calls_.push_back(std::move(call));
+  }
+  if (incoming != nullptr) {
+    incoming->set_invite(*invite, payload);
+  }
+  return incoming;
 }
 
 bool CallManager::admit_invite(TimePoint now, const Address& router) {

@@ -3,11 +3,16 @@
 #include <memory>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/lazy.hpp"
 #include "base/rate_limiter.hpp"
 #include "peer/call/call_context.hpp"
+#include "peer/call/invite_filter.hpp"
 
 namespace cedarline::peer {
+
+class IncomingCall;
 
 /// The client side of calls. It routes each input to its call, and keeps at most one call active.
 class CallManager final : public overlay::Component, private link::Handler {
@@ -35,7 +40,10 @@ class CallManager final : public overlay::Component, private link::Handler {
 
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
-  void handle_invite(TimePoint now, ByteView payload, const ReturnRoute& route);
+  void handle_invite(TimePoint now, const call::InviteCopy& copy, const ReturnRoute& route);
+  /// Verifies the signed invite in `payload`, and returns its call, or null if it gets none.
+  IncomingCall* accept_invite(TimePoint now, ByteView payload, const ReturnRoute& route);
+  IncomingCall* find_incoming_call(absl::FunctionRef<bool(const IncomingCall&)> predicate) const;
   bool admit_incoming_call(TimePoint now, const Address& router);
   Result<> place_call(TimePoint now, CommandId id, const Command& command);
   void control_call(TimePoint now, CommandId id, const Command& command);
@@ -51,7 +59,7 @@ class CallManager final : public overlay::Component, private link::Handler {
   std::optional<UserId> call_party_;
   /// Indexed by the attachment that delivers; the last is for every other supernode.
   Lazy<std::array<RateLimiter, attachments_max + 1>> invite_limiters_;
-  std::uint32_t invite_reply_count_ = 0;
+  Lazy<InviteFilter> invite_filter_;
   bool is_shutting_down_ = false;
 };
 

@@ -3,8 +3,6 @@
 namespace cedarline::peer {
 namespace {
 
-constexpr Duration punch_duration = 1500ms;
-constexpr Duration punch_interval = 150ms;
 /// For a direct path that has worked and is now unused or silent.
 constexpr Duration idle_probe_interval = 4s;
 static_assert(idle_probe_interval < nat_timeout_min);
@@ -32,11 +30,13 @@ HolePuncher::TargetList HolePuncher::poll_targets(Schedule& schedule) {
   if (path_.receive_time + confirmation_lifetime <= now) {
     path_.confirm_time = never;
   }
+  // One timeout for the other end to learn this end's address, and one for the punch itself.
+  const Duration punch_duration = 2 * get_loss_timeout(relayed_rtt_);
   const bool is_punching = path_.confirm_time < start_time_ && now < start_time_ + punch_duration;
   if (!is_punching && path_.receive_time == never) {
     return {};
   }
-  const Duration interval = is_punching ? punch_interval : idle_probe_interval;
+  const Duration interval = is_punching ? get_hedge_interval(relayed_rtt_) : idle_probe_interval;
   if (!schedule.is_due(std::max(probe_time_, is_punching ? never : path_.receive_time) +
                        interval)) {
     return {};

@@ -10,10 +10,12 @@ class HolePuncher {
  public:
   using TargetList = absl::InlinedVector<Address, 2>;
 
-  explicit HolePuncher(Path& direct_path) : path_(direct_path) {}
+  explicit HolePuncher(PathSet& paths)
+      : path_(*paths.find_path(PathId::direct)), relayed_rtt_(paths.get_typical_rtt()) {}
 
   /// Probes for a short time, or until a probe is answered.
   void start_punch(TimePoint now) { start_time_ = now; }
+  TimePoint get_start_time() const { return start_time_; }
 
   /// Sets the address that the other end advertises.
   void set_advertised_address(TimePoint now, const Address& address);
@@ -25,6 +27,7 @@ class HolePuncher {
 
  private:
   Path& path_;
+  const RttEstimator& relayed_rtt_;
   Address advertised_address_;
   Address source_address_;
   TimePoint start_time_ = never;

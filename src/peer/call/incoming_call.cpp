@@ -5,12 +5,6 @@
 namespace cedarline::peer {
 namespace {
 
-/// Leaves a renewal time to outlast the election of a new directory leader.
-constexpr Duration permit_renewal_interval = 600ms;
-static_assert(3 * permit_renewal_interval < permit_lifetime);
-/// A permit that arrives with less time left would ring and fall silent at once.
-constexpr Duration permit_remainder_min = 300ms;
-
 /// The supernode that delivered first is alive, forwards, and has the shortest path.
 FirstRelay choose_first_relay(const ReturnRoute& route, const overlay::AddressList& attachments) {
   const Address& router = route.supernode.address;
@@ -22,23 +16,21 @@ FirstRelay choose_first_relay(const ReturnRoute& route, const overlay::AddressLi
 }  // namespace
 
 IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invite& invite,
-                           ByteView payload, const ReturnRoute& route, std::uint32_t serial)
+                           bool is_new, const ReturnRoute& route)
     : Call(context, now, invite.call_id, invite.caller_name,
            {invite.ticket.claims.user, invite.ticket.claims.epoch}),
-      callbacks_(context),
+      permits_(context, remote_session),
       router_(route.supernode.address),
-      invite_(to_bytes(payload)) {
+      caller_key_(invite.ephemeral_key),
+      is_new_(is_new),
+      caller_rtt_(invite.rtt) {
   const overlay::Context& peer = context.peer;
-  const crypto::Ticket& ticket = context.directory.get_session()->ticket;
-  local_epoch = ticket.claims.epoch;
+  local_epoch = context.directory.get_session()->ticket.claims.epoch;
   const crypto::ExchangeKeyPair ephemeral_keys =
       peer.suite.derive_exchange_keys(peer.random.draw_bytes<sizeof(crypto::Key)>());
   const FirstRelay relay = choose_first_relay(route, context.attachments.get_attachments());
-  reply_ = call::sign_invite_reply(peer.suite, peer.keys.signing, invite.ephemeral_key,
-                                   {.ticket = ticket,
-                                    .serial = serial,
-                                    .ephemeral_key = ephemeral_keys.public_key,
-                                    .relay = relay.address});
+  reply_ = context.sign_invite_reply(
+      caller_key_, {.ephemeral_key = ephemeral_keys.public_key, .relay = relay.address});
   const auto keys =
       call::derive_call_keys(peer.suite, ephemeral_keys, invite.ephemeral_key, reply_, false);
   if (!keys) {
@@ -46,36 +38,59 @@ IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invi
     end_call(now, call::EndState::CONNECTION_LOST);
     return;
   }
-  open_connection(now, *keys, relay);
-  connection->send_invite_reply(now, route, reply_);
+  open_connection(now, {*keys, relay, invite.rtt});
+  connection->set_remote_supernodes(invite.attachments);
 }
 
-bool IncomingCall::handle_repeated_invite(TimePoint now, ByteView invite,
-                                          const ReturnRoute& route) {
-  if (!std::ranges::equal(invite, invite_) ||
-      local_epoch != context.directory.get_session()->ticket.claims.epoch) {
-    return false;
+bool IncomingCall::is_of_current_session() const {
+  return local_epoch == context.directory.get_session()->ticket.claims.epoch;
+}
+
+bool IncomingCall::has_invite(ByteView signed_invite) const {
+  return is_of_current_session() && std::ranges::equal(signed_invite, signed_invite_);
+}
+
+bool IncomingCall::has_same_dial(const call::Invite& invite) const {
+  return is_of_current_session() && invite.ephemeral_key == caller_key_ &&
+         remote_session == link::SessionId{invite.ticket.claims.user, invite.ticket.claims.epoch};
+}
+
+void IncomingCall::set_invite(const call::Invite& invite, ByteView signed_invite) {
+  signed_invite_ = to_bytes(signed_invite);
+  if (invite.date.callee_epoch == local_epoch) {
+    invite_log_time_ = invite.date.log_time;
   }
+}
+
+void IncomingCall::handle_invite(TimePoint now, Duration age, const ReturnRoute& route) {
+  const Duration transit_time = (caller_rtt_ + context.port.get_rtt(route.link)) / 2;
+  dial_time_ = std::min(dial_time_, now - transit_time - age);
   if (connection != nullptr) {
     connection->send_invite_reply(now, route, reply_);
   }
-  return true;
 }
 
 void IncomingCall::update_stage(Schedule& schedule) {
-  if (get_stage() == Stage::connected) {
+  const TimePoint now = schedule.now;
+  if ((get_stage() == Stage::setup || !connection->is_confirmed()) &&
+      schedule.is_due(creation_time + command_timeout)) {
+    end_call(now, call::EndState::CONNECTION_LOST);
+  }
+  if (get_stage() >= Stage::connected) {
     return;
   }
-  if (permit_refusal_) {
-    end_call(schedule.now, *permit_refusal_);
+  if (const auto refusal = permits_.get_refusal()) {
+    end_call(now, *refusal);
   } else if (get_stage() == Stage::setup) {
     update_setup(schedule);
   }
-  if (get_stage() == Stage::ringing && schedule.is_due(permit_expiry_)) {
-    end_call(schedule.now, call::EndState::PERMIT_EXPIRED);
+  if (schedule.is_due(get_ring_expiry())) {
+    end_call(now, call::EndState::PERMIT_EXPIRED);
   }
-  if (get_stage() != Stage::ended) {
-    renew_permit(schedule);
+  // A replayed invite costs the directory one request.
+  if (get_stage() != Stage::ended &&
+      (is_new_ || connection->is_confirmed() || !permits_.has_requested())) {
+    permits_.renew_permit(schedule);
   }
 }
 
@@ -84,19 +99,39 @@ void IncomingCall::update_stage(Schedule& schedule) {
 void IncomingCall::update_setup(Schedule& schedule) {
   const TimePoint now = schedule.now;
   OutgoingCall* dial = find_dial(context, remote_session.user);
-  const bool may_ring = connection->is_confirmed() && now + permit_remainder_min < permit_expiry_;
-  if (schedule.is_due(creation_time + command_timeout)) {
-    end_call(now, call::EndState::CONNECTION_LOST);
-  } else if (context.active_call != dial) {
+  if (context.active_call != dial) {
     end_call(now, call::EndState::BUSY);
-  } else if (may_ring && dial == nullptr) {
+  } else if (dial == nullptr && is_ring_due(schedule)) {
     announce_ring(now);
-  } else if (may_ring &&
+  } else if (dial != nullptr && connection->is_confirmed() && is_ring_due(schedule) &&
              remote_session.user < context.directory.get_session()->ticket.claims.user) {
     merged_dial_id_ = dial->get_id();
     dial->merge_into(now, get_id());
     announce_ring(now);
     connect_call(now);
+  }
+}
+
+// No replay can produce the caller's first packet. Without it, the date proves that the invite is
+// recent and for this session, and is_new_ that the session has not seen it (models/invites.pml).
+bool IncomingCall::is_fresh() const {
+  const Duration log_time = permits_.get_permit().log_time;
+  const bool is_recent = invite_log_time_ && *invite_log_time_ >= log_time - call::invite_age_max &&
+                         *invite_log_time_ <= log_time + call::invite_age_max;
+  return connection->is_confirmed() || (is_new_ && is_recent);
+}
+
+// The user may answer at once and must then be heard, so the ring waits for a media path for as
+// long as its own deadline allows.
+bool IncomingCall::is_ring_due(Schedule& schedule) const {
+  return permits_.can_start_ring(schedule.now) && is_fresh() &&
+         (connection->is_ready_for_audio() || schedule.is_due(dial_time_ + ring_delay_max));
+}
+
+// The caller may not have the first reply yet, and would need another round trip to learn the end.
+void IncomingCall::handle_setup_failure(EndCause cause) {
+  if (cause == call::EndState::BUSY) {
+    reply_ = context.sign_invite_reply(caller_key_, {.is_busy = true});
   }
 }
 
@@ -107,29 +142,6 @@ void IncomingCall::announce_ring(TimePoint now) {
                                 .user = remote_name,
                                 .epoch = *local_epoch,
                                 .call_id = get_id()});
-}
-
-// The first request runs beside the handshake. A replayed invite gets no second one.
-void IncomingCall::renew_permit(Schedule& schedule) {
-  if ((permit_request_time_ != never && !connection->is_confirmed()) ||
-      !schedule.is_due(permit_request_time_ + permit_renewal_interval)) {
-    return;
-  }
-  permit_request_time_ = schedule.now;
-  schedule.add_deadline(schedule.now + permit_renewal_interval);
-  context.directory.request_permit(
-      schedule.now, remote_session,
-      callbacks_.wrap_callback(std::bind_front(&IncomingCall::handle_permit, this)));
-}
-
-void IncomingCall::handle_permit(TimePoint /*now*/, const Result<overlay::RingPermit>& permit) {
-  if (permit) {
-    permit_expiry_ = std::max(permit_expiry_, permit->expiry);
-  } else if (permit.error().code == ErrorCode::blocked) {
-    permit_refusal_ = call::EndState::BLOCKED;
-  } else if (permit.error().code == ErrorCode::superseded) {
-    permit_refusal_ = call::EndState::SUPERSEDED;
-  }
 }
 
 }  // namespace cedarline::peer

@@ -1,22 +1,31 @@
 #pragma once
 
 #include "peer/call/call.hpp"
+#include "peer/call/permit_renewer.hpp"
 
 namespace cedarline::peer {
 
-/// Rings once the caller has confirmed the handshake, and only while it holds a ring permit.
+/// Rings once the invite is proven fresh, and only while it holds a ring permit.
 class IncomingCall final : public Call {
  public:
-  /// `invite` is the verified content of `payload`. Sends the reply, numbered `serial`.
-  IncomingCall(CallContext& context, TimePoint now, const call::Invite& invite, ByteView payload,
-               const ReturnRoute& route, std::uint32_t serial);
+  /// `is_new` says that no invite of this dial has reached this process before.
+  IncomingCall(CallContext& context, TimePoint now, const call::Invite& invite, bool is_new,
+               const ReturnRoute& route);
 
-  bool handle_repeated_invite(TimePoint now, ByteView invite, const ReturnRoute& route) override;
+  /// Returns whether `signed_invite` is the one that set_invite last took.
+  bool has_invite(ByteView signed_invite) const;
+  /// Returns whether `invite` is of the dial that this call began with.
+  bool has_same_dial(const call::Invite& invite) const;
+  /// `invite` is the verified content of `signed_invite`, and has_same_dial.
+  void set_invite(const call::Invite& invite, ByteView signed_invite);
+  /// Replies to a copy of the invite that the caller sent `age` after its dial.
+  void handle_invite(TimePoint now, Duration age, const ReturnRoute& route);
+
   bool is_answerable() const override { return get_stage() == Stage::ringing || merged_dial_id_; }
   bool has_id(CallId id) const override { return Call::has_id(id) || id == merged_dial_id_; }
   bool is_incoming() const override { return true; }
   TimePoint get_ring_expiry() const override {
-    return get_stage() == Stage::ringing ? permit_expiry_ : no_deadline;
+    return get_stage() == Stage::ringing ? permits_.get_permit().expiry : no_deadline;
   }
 
   /// Returns the supernode that first delivered the invite.
@@ -25,18 +34,24 @@ class IncomingCall final : public Call {
 
  private:
   void update_stage(Schedule& schedule) override;
+  void handle_setup_failure(EndCause cause) override;
   void update_setup(Schedule& schedule);
+  bool is_of_current_session() const;
+  bool is_fresh() const;
+  bool is_ring_due(Schedule& schedule) const;
   void announce_ring(TimePoint now);
-  void renew_permit(Schedule& schedule);
-  void handle_permit(TimePoint now, const Result<overlay::RingPermit>& permit);
 
-  CallbackScope callbacks_;
+  PermitRenewer permits_;
   Address router_;
-  Bytes invite_;
+  Bytes signed_invite_;
+  crypto::PublicKey caller_key_;
+  bool is_new_;
+  /// The log time in an invite that was dated for this session.
+  std::optional<Duration> invite_log_time_;
+  /// An estimate, which a supernode can shift and on which no promise depends.
+  TimePoint dial_time_ = no_deadline;
+  Duration caller_rtt_;
   Bytes reply_;
-  TimePoint permit_request_time_ = never;
-  TimePoint permit_expiry_ = never;
-  std::optional<EndCause> permit_refusal_;
   /// The id of this user's own dial to the caller, which this call has replaced.
   std::optional<CallId> merged_dial_id_;
 };

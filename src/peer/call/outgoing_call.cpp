@@ -5,10 +5,8 @@
 namespace cedarline::peer {
 namespace {
 
-/// Shorter than most round trips: it is also the delay after a starting callee has attached.
-constexpr Duration invite_interval = 200ms;
-/// A session that has replied and has not rung after this time may be a replaced one.
-constexpr Duration ring_wait = 700ms;
+/// A failed sign-in is not broadcast.
+constexpr Duration sign_in_poll_interval = 200ms;
 constexpr Duration failure_retry_after = 1s;
 
 }  // namespace
@@ -27,31 +25,49 @@ void OutgoingCall::update_stage(Schedule& schedule) {
     return;
   }
   const overlay::SessionInfo* session = context.directory.get_session();
-  if (schedule.is_due(reply_deadline_) || (signals_.is_user_unknown() && connection == nullptr)) {
+  if (schedule.is_due(reply_deadline_) ||
+      (signals_.get_locator().is_user_unknown() && connection == nullptr)) {
     end_call(schedule.now, call::EndState::CONNECTION_LOST);
   } else if (session != nullptr) {
     send_invites(schedule, *session);
   } else if (context.directory.is_signing_in()) {
-    schedule.add_deadline(schedule.now + invite_interval);  // A failed sign-in is not broadcast.
+    schedule.add_deadline(schedule.now + sign_in_poll_interval);
   } else {
     end_call(schedule.now, call::EndState::SIGNED_OUT);
   }
 }
 
 void OutgoingCall::send_invites(Schedule& schedule, const overlay::SessionInfo& session) {
-  if (!locate_start_time_) {
-    locate_start_time_ = schedule.now;
-    local_epoch = session.ticket.claims.epoch;
-    invite_ = call::sign_invite(context.peer.suite, context.peer.keys.signing,
-                                {session.ticket, get_id(), remote_session.user,
-                                 ephemeral_keys_.public_key, session.user_name});
-  }
-  handle_session_seen(schedule.now, {remote_session.user, signals_.get_directory_epoch()});
-  if (connection != nullptr && !schedule.is_due(reply_time_ + ring_wait)) {
+  const TimePoint now = schedule.now;
+  const TimePoint start_time = locate_start_time_.emplace(locate_start_time_.value_or(now));
+  local_epoch = session.ticket.claims.epoch;
+  const overlay::Location& hint = signals_.get_locator().get_hint();
+  handle_session_seen(now, {remote_session.user, hint.epoch});
+  // A session that has replied and does not ring may be a replaced one.
+  if (connection != nullptr && !schedule.is_due(ring_overdue_time_)) {
     return;
   }
-  signals_.locate_user(schedule, *locate_start_time_);
-  signals_.send_signal(schedule, invite_interval, [this] { return invite_; });
+  if (invite_.empty() || hint.epoch > dated_epoch_) {
+    dated_epoch_ = hint.epoch;
+    invite_ = call::sign_invite(context.peer.suite, context.peer.keys.signing,
+                                {.ticket = session.ticket,
+                                 .call_id = get_id(),
+                                 .callee = remote_session.user,
+                                 .ephemeral_key = ephemeral_keys_.public_key,
+                                 .caller_name = session.user_name,
+                                 .date = {hint.epoch, hint.log_time},
+                                 .rtt = context.get_typical_rtt().get_rtt(),
+                                 .attachments = context.attachments.get_attachments()});
+    signals_.restart_signal();
+  }
+  if (dated_epoch_ != Epoch{}) {
+    // A dated invite can ring by itself, so a reply that follows the end of the call needs an
+    // answer.
+    linger_deadline = now + command_timeout;
+  }
+  signals_.locate_user(schedule, start_time);
+  signals_.send_signal(schedule, connection != nullptr ? heartbeat_interval : Duration{},
+                       [&] { return call::encode_invite_copy({invite_, now - creation_time}); });
 }
 
 bool OutgoingCall::handle_datagram(TimePoint now, const Endpoint& source,
@@ -60,7 +76,8 @@ bool OutgoingCall::handle_datagram(TimePoint now, const Endpoint& source,
     return Call::handle_datagram(now, source, datagram);
   }
   signals_.handle_notice(source, datagram);
-  if (datagram.type != call::MediaType::signal_reply || get_stage() != Stage::setup) {
+  if (datagram.type != call::MediaType::signal_reply ||
+      (get_stage() != Stage::setup && connection != nullptr)) {
     return true;
   }
   if (!std::ranges::equal(datagram.payload, reply_)) {
@@ -68,6 +85,7 @@ bool OutgoingCall::handle_datagram(TimePoint now, const Endpoint& source,
   }
   if (connection != nullptr && std::ranges::equal(datagram.payload, reply_)) {
     connection->handle_invite_notice(now, source, datagram);
+    connection->set_remote_supernodes(signals_.list_replying_supernodes());
   }
   return true;
 }
@@ -81,7 +99,7 @@ void OutgoingCall::handle_invite_reply(TimePoint now, ByteView payload) {
     return;
   }
   const Epoch epoch = reply->ticket.claims.epoch;
-  if (epoch < signals_.get_directory_epoch() ||
+  if (epoch < signals_.get_locator().get_hint().epoch ||
       std::pair(epoch, reply->serial) <= std::pair(remote_session.epoch, reply_serial_)) {
     return;
   }
@@ -98,12 +116,8 @@ void OutgoingCall::handle_invite_reply(TimePoint now, ByteView payload) {
   remote_session.epoch = epoch;
   reply_serial_ = reply->serial;
   reply_ = to_bytes(payload);
-  reply_time_ = now;
-  open_connection(now, *keys, {reply->relay});
-  // A starting callee chooses the relay that it reached first, which may be far from the caller.
-  if (const overlay::AddressList* supernodes = signals_.find_unindexed_hint()) {
-    connection->hedge_first_packet(now, *supernodes);
-  }
+  open_connection(now, {*keys, {reply->relay}, reply->rtt});
+  ring_overdue_time_ = now + get_loss_timeout(connection->get_typical_rtt());
 }
 
 void OutgoingCall::apply_remote_phase(TimePoint now) {
@@ -125,7 +139,7 @@ void OutgoingCall::handle_remote_end(TimePoint now, EndCause cause) {
   }
   // Another session of the callee may still ring.
   connection.reset();
-  signals_.distrust_index();
+  signals_.get_locator().distrust_index();
   context.update_time = now;
 }
 
@@ -159,7 +173,7 @@ Error OutgoingCall::describe_failure(EndCause cause) const {
     default:
       break;
   }
-  if (signals_.is_user_unknown()) {
+  if (signals_.get_locator().is_user_unknown()) {
     return {ErrorCode::unknown_user, user + " does not exist"};
   }
   if (!locate_start_time_) {

@@ -13,6 +13,10 @@ class OutgoingCall final : public Call {
   bool handle_datagram(TimePoint now, const Endpoint& source,
                        const call::MediaDatagram& datagram) override;
   bool is_incoming() const override { return false; }
+  /// Takes the attachments that the callee names in an invite of its own.
+  void set_callee_supernodes(const overlay::AddressList& supernodes) {
+    signals_.set_reported_supernodes(supernodes);
+  }
   /// Ends this dial, and answers its command with `id`, the callee's own call to this user.
   void merge_into(TimePoint now, CallId id);
 
@@ -31,10 +35,12 @@ class OutgoingCall final : public Call {
   SignalSender signals_;
   crypto::ExchangeKeyPair ephemeral_keys_;
   Bytes invite_;
+  /// The callee's epoch in the date of invite_; 0 if it has no date.
+  Epoch dated_epoch_{};
   /// The reply that the connection was opened from.
   Bytes reply_;
   std::uint32_t reply_serial_ = 0;
-  TimePoint reply_time_ = never;
+  TimePoint ring_overdue_time_ = never;
   std::optional<TimePoint> locate_start_time_;
   std::optional<CallId> merged_id_;
 };

@@ -5,55 +5,49 @@
 namespace cedarline::peer {
 namespace {
 
-/// The most by which two paths differ in one-way delay.
-constexpr Duration delay_spread = 250ms;
-/// A live standby usually delivers within this time. A false alarm costs one reservation.
-constexpr Duration isolation_delay = 180ms;
-/// The time for a request to reach the other end, and for its audio to come back.
-constexpr Duration switch_timeout = 700ms;
-/// Doubles with each failure of the path.
-constexpr Duration hold_down_min = 2s;
-constexpr int hold_down_exponent_max = 5;
+/// How long a search measures the paths that deliver: 20 frames.
+constexpr Duration measurement_duration = 400ms;
+/// Among the paths whose cost is this close to the lowest, the rank decides.
+constexpr Duration cost_tolerance = 120ms;
+/// Subtracted from the cost of the selected path.
+constexpr Duration cost_hysteresis = 40ms;
+/// How long a path that lost a search starts no other, by the number that it has lost.
+constexpr Backoff hold_down{2s, 64s};
+/// Grows while comparisons find no lasting improvement, as on a poor access link.
+constexpr Backoff comparison_pause{500ms, 16s};
+/// A path whose cost has risen this much since the last comparison does not wait for the pause.
+constexpr Duration urgent_cost_increase = 300ms;
 
 /// Lower is better. Both ends use one order, so they normally share a path and both see it fail.
 auto get_rank(TimePoint now, const Path& path) {
-  return std::tuple(path.is_draining, now < path.hold_down_expiry, path.id);
-}
-
-template <typename Predicate>
-Path* find_best_path(TimePoint now, PathSet& paths, Predicate is_candidate) {
-  Path* best = nullptr;
-  for (Path& path : paths) {
-    if (path.is_usable() && is_candidate(path) &&
-        (best == nullptr || get_rank(now, path) < get_rank(now, *best))) {
-      best = &path;
-    }
-  }
-  return best;
+  return std::tuple(path.quality.is_degraded(), now < path.hold_down_expiry, path.id);
 }
 
 }  // namespace
 
-void PathSelector::handle_audio(TimePoint now) {
-  start_stream(now);
+void PathSelector::handle_audio(TimePoint now, const AudioFrame& frame) {
+  set_streaming(now, frame.sequence + 1, !frame.follows_pause);
   audio_time_ = now;
 }
 
-void PathSelector::handle_streaming_state(TimePoint now, bool is_streaming) {
-  if (is_streaming) {
-    start_stream(now);
-  } else if (audio_time_ + audio_silence_timeout <= now) {
-    is_remote_streaming_ = false;  // With recent audio, the statement is a delayed one.
-  }
+void PathSelector::handle_streaming_state(TimePoint now, const StateFrame& frame) {
+  set_streaming(now, frame.audio_frame_count, frame.is_streaming);
 }
 
-void PathSelector::start_stream(TimePoint now) {
-  if (!std::exchange(is_remote_streaming_, true)) {
-    stream_start_time_ = now;
+// Paths differ in delay, so `frame_count` orders the statements. At one count, the pause is later.
+void PathSelector::set_streaming(TimePoint now, std::uint32_t frame_count, bool is_streaming) {
+  if (std::pair(frame_count, !is_streaming) >
+      std::pair(remote_frame_count_, !is_remote_streaming_)) {
+    remote_frame_count_ = frame_count;
+    stream_start_time_ = is_remote_streaming_ ? stream_start_time_ : now;
+    is_remote_streaming_ = is_streaming;
   }
 }
 
 TimePoint PathSelector::get_silence_deadline(const Path& path, const RemoteSender& sender) const {
+  const RttEstimator& rtt = paths_.get_rtt(path);
+  // The time for a request to reach the other end, and for its packets to come back.
+  const Duration switch_timeout = get_loss_timeout(rtt);
   if (!is_remote_streaming_) {
     // Tolerates one lost heartbeat, and jitter.
     const Duration timeout = sender.heartbeat_interval * 23 / 10;
@@ -61,61 +55,141 @@ TimePoint PathSelector::get_silence_deadline(const Path& path, const RemoteSende
         path.receive_time + timeout,
         change_time_ + std::max(switch_timeout, path.receive_time == never ? Duration{} : timeout));
   }
+  if (audio_time_ + audio_silence_timeout <= change_time_ && stream_start_time_ < change_time_) {
+    return change_time_ + switch_timeout;  // The path was selected while none delivered audio.
+  }
   const Duration path_timeout = sender.is_redundant ? switch_timeout : audio_silence_timeout;
   const TimePoint path_deadline =
       std::max(path.audio_time + path_timeout, change_time_ + switch_timeout);
-  return std::max(stream_start_time_ + delay_spread,
+  // A faster path may have announced the stream.
+  return std::max(stream_start_time_ + rtt.get_rtt() / 2 + audio_silence_timeout,
                   std::min(audio_time_ + audio_silence_timeout, path_deadline));
 }
 
-void PathSelector::update_selection(Schedule& schedule, const RemoteSender& sender) {
-  const TimePoint now = schedule.now;
-  if (is_searching_) {
-    continue_search(schedule);
+// The other end hears the same silence and sends on all paths unasked, so a live standby delivers
+// after one one-way delay. A false alarm costs a few reservations.
+Duration PathSelector::get_isolation_delay() const {
+  Duration delay = hedge_interval_min;
+  for (const Path& path : paths_) {
+    if (path.is_usable() && path.is_confirmed()) {
+      delay = std::max(delay, path.rtt.get_rtt() / 2 + get_hedge_interval(path.rtt));
+    }
   }
-  if (is_searching_) {
-    return;
+  return delay;
+}
+
+Path* PathSelector::find_best_path(TimePoint now,
+                                   absl::FunctionRef<bool(const Path&)> is_candidate) const {
+  absl::InlinedVector<Path*, 4> candidates;
+  for (Path& path : paths_) {
+    if (path.is_usable() && path.receive_time != never && is_candidate(path)) {
+      candidates.push_back(&path);
+    }
   }
-  const Path* path = find_best_path(now, paths_, [&](const Path& candidate) {
-    return candidate.id == selected_ || now < candidate.receive_time + audio_silence_timeout / 2;
+  if (candidates.empty()) {
+    return nullptr;
+  }
+  const auto get_cost = [this](const Path* path) {
+    return std::pair(path->is_draining, path->quality.get_cost() -
+                                            (path->id == selected_ ? cost_hysteresis : Duration{}));
+  };
+  auto cost_max = get_cost(std::ranges::min(candidates, {}, get_cost));
+  cost_max.second += cost_tolerance;
+  return std::ranges::min(candidates, {}, [&](const Path* path) {
+    return std::pair(get_cost(path) > cost_max, get_rank(now, *path));
   });
-  if (path != nullptr && path->id != selected_) {
-    select_path(now, path->id);
+}
+
+void PathSelector::update_selection(Schedule& schedule, const RemoteSender& sender) {
+  if (search_) {
+    continue_search(schedule, *search_);
   }
-  if (path == nullptr || schedule.is_due(get_silence_deadline(*path, sender))) {
-    is_searching_ = true;
-    change_time_ = now;
-    search_deadline_ = no_deadline;
-    continue_search(schedule);
+  if (!search_) {
+    check_selected_path(schedule, sender);
+    if (search_) {
+      continue_search(schedule, *search_);
+    }
   }
 }
 
-void PathSelector::continue_search(Schedule& schedule) {
+void PathSelector::check_selected_path(Schedule& schedule, const RemoteSender& sender) {
   const TimePoint now = schedule.now;
-  // A relay may forward probes and drop audio, so only audio counts while there is some.
-  const Path* best = find_best_path(now, paths_, [this](const Path& path) {
-    return (is_remote_streaming_ ? path.audio_time : path.receive_time) > change_time_;
+  const Path* previous = paths_.find_path(selected_);
+  const bool is_draining = previous != nullptr && previous->is_draining;
+  const Path* best = find_best_path(now, [&](const Path& path) {
+    return path.id == selected_ || (now < path.receive_time + audio_silence_timeout / 2 &&
+                                    (is_draining || path.hold_down_expiry <= now));
   });
-  is_isolated_ = best == nullptr && schedule.is_due(change_time_ + isolation_delay);
-  if (best == nullptr) {
-    return;
+  if (best != nullptr && best->id != selected_ && !is_remote_streaming_) {
+    select_path(now, best->id);  // There is no audio to lose, and none to measure.
   }
-  if (best->id != selected_) {
-    search_deadline_ = std::min(search_deadline_, now + delay_spread);
-    if (!schedule.is_due(search_deadline_)) {
+  const Path* path = paths_.find_path(selected_);
+  if (path == nullptr || !path->is_usable() ||
+      schedule.is_due(get_silence_deadline(*path, sender))) {
+    start_search(now, {.follows_silence = true});
+  } else if (is_remote_streaming_ && best != nullptr &&
+             (best != path || path->quality.is_degraded()) &&
+             schedule.is_due(change_time_ + get_comparison_pause(*path))) {
+    // A path that has served well beyond the pause shows that comparisons succeed.
+    const bool has_settled = now - change_time_ > 4 * comparison_pause.get_limit(comparison_count_);
+    comparison_count_ = has_settled ? 1 : comparison_count_ + 1;
+    start_search(now, {.deadline = now + paths_.get_typical_rtt().get_retransmit_timeout() +
+                                   measurement_duration});
+  }
+}
+
+Duration PathSelector::get_comparison_pause(const Path& selected) const {
+  const bool is_urgent =
+      selected.is_draining || selected.quality.get_cost() > compared_cost_ + urgent_cost_increase;
+  return comparison_pause.get_limit(is_urgent ? 0 : comparison_count_);
+}
+
+void PathSelector::start_search(TimePoint now, const Search& search) {
+  search_ = search;
+  change_time_ = now;
+}
+
+void PathSelector::continue_search(Schedule& schedule, Search& search) {
+  const TimePoint now = schedule.now;
+  const auto has_answered = [this](const Path& path) { return path.receive_time > change_time_; };
+  // A relay may forward probes and drop audio, so only audio counts while there is some.
+  const Path* best = find_best_path(now, [&](const Path& path) {
+    return is_remote_streaming_ ? path.audio_time > change_time_ : has_answered(path);
+  });
+  search.is_isolated = best == nullptr && schedule.is_due(change_time_ + get_isolation_delay());
+  if (best == nullptr) {
+    // A relay that is short of uplink forwards audio only on a requested path, or revokes it then.
+    best = find_best_path(now, has_answered);
+    if (best == nullptr) {
       return;
     }
-    if (Path* failed = paths_.find_path(selected_)) {
-      failed->hold_down_expiry = now + hold_down_min * (1 << failed->failure_count);
-      failed->failure_count = std::min(failed->failure_count + 1, hold_down_exponent_max);
+    search.deadline = std::min(search.deadline, now + get_loss_timeout(paths_.get_rtt(*best)));
+  } else if (search.follows_silence && best->id == selected_) {
+    select_path(now, selected_);
+    return;
+  } else if (search.follows_silence) {
+    search.deadline = std::min(search.deadline, now + measurement_duration);
+  }
+  if (schedule.is_due(search.deadline)) {
+    finish_search(now, *best);
+  }
+}
+
+void PathSelector::finish_search(TimePoint now, const Path& best) {
+  for (Path& path : paths_) {
+    path.is_degraded = path.quality.is_degraded();
+    if (&path != &best && path.is_usable() && path.is_confirmed() &&
+        path.creation_time < change_time_) {
+      path.hold_down_expiry = now + hold_down.get_limit(path.lost_search_count++);
     }
   }
-  select_path(now, best->id);
+  compared_cost_ = best.quality.get_cost();
+  select_path(now, best.id);
 }
 
 void PathSelector::select_path(TimePoint now, PathId id) {
   selected_ = id;
-  is_searching_ = false;
+  search_.reset();
   change_time_ = now;
 }
 

@@ -14,8 +14,10 @@ std::uint64_t compute_nonce(const Path& path, std::uint32_t packet_number) {
 
 }  // namespace
 
-PathSet::PathSet(CallContext& context, const call::CallKeys& keys, TimePoint now)
-    : context_(context), keys_(keys) {
+PathSet::PathSet(CallContext& context, const call::CallKeys& keys, TimePoint now,
+                 Duration remote_rtt)
+    : context_(context), keys_(keys), creation_time_(now) {
+  typical_rtt_.add_sample(context.get_typical_rtt().get_rtt() + remote_rtt);
   add_path(now, PathId::router, {});
   add_path(now, PathId::direct, {});
 }
@@ -53,29 +55,85 @@ Path* PathSet::find_path(call::Token token) {
   return path == paths_.end() ? nullptr : &*path;
 }
 
-wire::Writer PathSet::encrypt_packet(Path& path, ByteView frame) const {
+RelayOffers PathSet::list_own_offers() const {
+  RelayOffers offers;
+  for (const Path& path : paths_) {
+    if (path.is_own) {
+      offers.push_back({path.id, path.remote.address, path.is_spare});
+    }
+  }
+  return offers;
+}
+
+void PathSet::apply_remote_offers(TimePoint now, const RelayOffers& offers) {
+  for (const RelayOffer& offer : offers) {
+    // A path id that came back would reuse nonces.
+    if (offer.id > highest_remote_relay_ && !is_own_relay(offer.id)) {
+      highest_remote_relay_ = offer.id;
+      add_path(now, offer.id, offer.address).is_dormant = offer.is_spare;
+    }
+  }
+  paths_.remove_if([&](Path& path) {
+    if (!path.is_relay() || path.is_own) {
+      return false;
+    }
+    const auto* offer = std::ranges::find(offers, path.id, &RelayOffer::id);
+    path.is_spare = offer != offers.end() && offer->is_spare;
+    return offer == offers.end();
+  });
+}
+
+void PathSet::update_remote_spares(TimePoint now, bool is_isolated) {
+  for (Path& path : paths_) {
+    if (!path.is_own) {
+      path.creation_time = path.is_dormant ? now : path.creation_time;
+      path.is_dormant = path.is_spare && !is_isolated && path.receive_time == never;
+      path.probe_timer = path.is_dormant ? RetryTimer{} : path.probe_timer;
+    }
+  }
+}
+
+wire::Writer PathSet::encrypt_packet(TimePoint now, Path& path, ByteView frame) const {
   wire::Writer packet;
-  packet.write(++path.sent_packet_count);
+  packet.write(++path.sent_packet_count, static_cast<std::uint16_t>(get_time_ms(now)));
+  const ByteView header = packet.get_view();
   context_.peer.suite.encrypt_message(keys_.send_key, compute_nonce(path, path.sent_packet_count),
-                                      {}, frame,
+                                      header, frame,
                                       packet.extend(frame.size() + crypto::aead_tag_size));
   return packet;
 }
 
-bool PathSet::decrypt_packet(Path& path, ByteView packet, wire::Writer& frame) const {
+bool PathSet::receive_packet(TimePoint now, Path& path, const Endpoint& source, ByteView packet,
+                             wire::Writer& frame) {
   if (packet.size() < call::packet_size_min || packet.size() > call::packet_size_max) {
     ++context_.peer.drops.malformed;
     return false;
   }
   wire::Reader reader(packet);
   const auto packet_number = reader.read<std::uint32_t>();
+  const auto send_time_ms = reader.read<std::uint16_t>();
   const ByteView ciphertext = reader.read_remaining();
   if (!context_.peer.suite.decrypt_message(
-          keys_.receive_key, compute_nonce(path, packet_number), {}, ciphertext,
+          keys_.receive_key, compute_nonce(path, packet_number),
+          packet.first(call::packet_header_size), ciphertext,
           frame.extend(ciphertext.size() - crypto::aead_tag_size)) ||
       !path.replay_window.try_accept(packet_number)) {
     ++context_.peer.drops.unauthenticated;
     return false;
+  }
+  last_delay_ += std::chrono::milliseconds(
+      static_cast<std::int16_t>(get_time_ms(now) - send_time_ms - last_delay_.count()));
+  path.quality.add_packet(now, packet_number, last_delay_);
+  path.receive_time = now;
+  if (path.is_relay()) {
+    path.remote = source;
+    path.cookie.reset();
+    path.is_revoked = false;
+    path.has_relay_answered = true;
+    if (path.is_provisional && !path.is_confirmed()) {
+      path.confirm_time = now;  // The packet answers the invite reply, which took the same route.
+      path.probe_timer.record_answer();
+    }
   }
   return true;
 }
@@ -87,7 +145,7 @@ void PathSet::send_frame(TimePoint now, Path& path, const Endpoint& destination,
       !unconfirmed_relay_limiter_.try_consume(now, unconfirmed_relay_rate)) {
     return;
   }
-  const wire::Writer packet = encrypt_packet(path, frame);
+  const wire::Writer packet = encrypt_packet(now, path, frame);
   if (!path.is_relay()) {
     const call::MediaDatagram datagram{
         .type = call::MediaType::packet, .token = path.token, .payload = packet.get_view()};

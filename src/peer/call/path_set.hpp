@@ -4,9 +4,9 @@
 #include <list>
 
 #include "base/rate_limiter.hpp"
-#include "base/rtt_estimator.hpp"
 #include "crypto/replay_window.hpp"
 #include "peer/call/call_context.hpp"
+#include "peer/call/path_quality.hpp"
 #include "protocol/call/handshake.hpp"
 
 namespace cedarline::peer {
@@ -21,6 +21,17 @@ enum class PathId : std::uint32_t {
 
 /// Each end has one relay, and a second while it replaces the first.
 inline constexpr std::size_t relays_per_end_max = 2;
+/// Supernodes that an end names in advance, and reserves only when the call has lost every path.
+inline constexpr std::size_t spares_per_end_max = 5;
+inline constexpr std::size_t offers_per_end_max = relays_per_end_max + spares_per_end_max;
+
+struct RelayOffer {
+  PathId id{};
+  Address address;
+  bool is_spare = false;
+  bool operator==(const RelayOffer&) const = default;
+};
+using RelayOffers = absl::InlinedVector<RelayOffer, offers_per_end_max>;
 
 struct Path {
   PathId id{};
@@ -42,34 +53,51 @@ struct Path {
   bool is_draining = false;
   /// The relay has said that it no longer holds the reservation.
   bool is_revoked = false;
+  /// Its owner offers it as a spare.
+  bool is_spare = false;
+  /// It is a spare that this end does not try now.
+  bool is_dormant = false;
 
+  /// For a spare, when it last ceased to be dormant.
   TimePoint creation_time;
   TimePoint receive_time = never;
   TimePoint audio_time = never;
-  TimePoint probe_time = never;
   /// When a probe was last answered, which shows that the path works in both directions.
   TimePoint confirm_time = never;
-  std::optional<TimePoint> first_unanswered_probe_time;
+  RetryTimer probe_timer;
+  /// The version of the state in the last probe.
+  std::uint32_t probed_version = 0;
   RttEstimator rtt;
+  PathQuality quality;
 
-  /// A path that has failed in use is avoided until then.
+  /// The last search found it degraded, so its owner replaces it.
+  bool is_degraded = false;
+  /// A path that has lost a search is avoided until then.
   TimePoint hold_down_expiry = never;
-  int failure_count = 0;
+  int lost_search_count = 0;
 
   bool is_relay() const { return id >= PathId::first_relay; }
   bool is_confirmed() const { return confirm_time != never; }
   /// The other end names the direct address, so audio goes there only after a probe's echo.
   bool is_usable() const {
-    return is_relay() ? !is_revoked : id == PathId::direct && is_confirmed();
+    return is_relay() ? !is_revoked && !is_dormant : id == PathId::direct && is_confirmed();
+  }
+  /// Returns whether the path is usable and, if it is a relay's, is known to be reserved.
+  bool may_deliver() const {
+    return is_usable() &&
+           (receive_time != never || (has_relay_answered && (is_own || id == PathId::first_relay)));
   }
 };
 
 class PathSet {
  public:
-  PathSet(CallContext& context, const call::CallKeys& keys, TimePoint now);
+  /// `remote_rtt` is the other end's typical round trip to a supernode.
+  PathSet(CallContext& context, const call::CallKeys& keys, TimePoint now, Duration remote_rtt);
 
   auto begin() { return paths_.begin(); }
   auto end() { return paths_.end(); }
+  auto begin() const { return paths_.begin(); }
+  auto end() const { return paths_.end(); }
 
   bool is_caller() const { return keys_.is_caller; }
   bool is_own_relay(PathId id) const;
@@ -80,19 +108,27 @@ class PathSet {
   Path* find_path(PathId id);
   Path* find_path(call::Token token);
 
-  /// Calls `visitor` with `only_path`, or with every usable path if that is null.
-  template <typename Visitor>
-  void visit_paths(const Path* only_path, Visitor visitor) {
-    for (Path& path : paths_) {
-      if (only_path == nullptr ? path.is_usable() : &path == only_path) {
-        visitor(path);
-      }
-    }
+  RelayOffers list_own_offers() const;
+  /// Makes the other end's relays those of `offers`.
+  void apply_remote_offers(TimePoint now, const RelayOffers& offers);
+  /// The other end's spares are tried only while this end `is_isolated`, or once they deliver.
+  void update_remote_spares(TimePoint now, bool is_isolated);
+
+  /// Returns the estimate for a path through any supernode, from both ends' typical round trips.
+  const RttEstimator& get_typical_rtt() const { return typical_rtt_; }
+  const RttEstimator& get_rtt(const Path& path) const {
+    return path.rtt.has_sample() ? path.rtt : typical_rtt_;
+  }
+  /// Returns the clock of this end's timestamps.
+  std::uint32_t get_time_ms(TimePoint now) const {
+    return static_cast<std::uint32_t>(to_milliseconds(now - creation_time_).count());
   }
 
-  wire::Writer encrypt_packet(Path& path, ByteView frame) const;
-  /// Counts a forged or replayed packet, and returns false for it.
-  bool decrypt_packet(Path& path, ByteView packet, wire::Writer& frame) const;
+  wire::Writer encrypt_packet(TimePoint now, Path& path, ByteView frame) const;
+  /// Decrypts `packet` into `frame`, and records its arrival on `path`. Counts a forged or replayed
+  /// packet, and returns false for it.
+  bool receive_packet(TimePoint now, Path& path, const Endpoint& source, ByteView packet,
+                      wire::Writer& frame);
 
   /// `type` tells a relay how the path is used. A pending bind replaces it.
   void send_frame(TimePoint now, Path& path, const Endpoint& destination, ByteView frame,
@@ -102,6 +138,11 @@ class PathSet {
   CallContext& context_;
   call::CallKeys keys_;
   std::list<Path> paths_;
+  PathId highest_remote_relay_ = PathId::direct;
+  TimePoint creation_time_;
+  RttEstimator typical_rtt_;
+  /// Of the last packet, on any path. It resolves the wrap-around of the next timestamp.
+  std::chrono::milliseconds last_delay_{};
   RateLimiter unconfirmed_relay_limiter_;
 };
 

@@ -7,15 +7,8 @@
 namespace cedarline::peer {
 namespace {
 
-/// For the other end to learn of a new relay, join it and answer a probe. It grows with each
-/// attempt, in case the network is slow or the other end is gone.
-constexpr Duration join_timeout_min = 1s;
-constexpr Duration join_timeout_step = 300ms;
-constexpr Duration join_timeout_max = 4s;
-/// Beyond two retransmission timeouts, so that at least three probes are lost.
-constexpr Duration probe_loss_margin = 150ms;
-/// How long a replaced relay is kept after its last audio.
-constexpr Duration release_delay = 1s;
+/// Spares are chosen again this often, because supernodes and attachments change.
+constexpr Duration spare_lifetime = 60s;
 /// The pause after every known supernode has been tried.
 constexpr Duration exhaustion_pause = 1s;
 constexpr std::size_t sample_size = 32;
@@ -23,10 +16,10 @@ constexpr std::size_t tried_supernodes_max = 24;
 
 /// Pacing keeps a pool that is short of uplink from being flooded with requests.
 Duration compute_attempt_interval(call::Reservation::Purpose purpose, int attempt_count) {
-  if (purpose == call::Reservation::STANDBY) {
-    return std::clamp<Duration>((attempt_count - 2) * 2s, 0s, 20s);
-  }
-  return std::clamp<Duration>((attempt_count - 7) * 50ms, 0s, 1s);
+  const bool is_standby = purpose == call::Reservation::STANDBY;
+  const int paced_count = attempt_count - (is_standby ? 3 : 8);
+  const Backoff backoff = is_standby ? Backoff{2s, 20s} : Backoff{50ms, 1s};
+  return paced_count < 0 ? Duration{} : backoff.get_limit(paced_count / 2);
 }
 
 Bytes encode_reservation(const Path& path, call::Reservation::Purpose purpose = {}) {
@@ -44,10 +37,10 @@ RelayReserver::RelayReserver(CallContext& context, PathSet& paths, AddressCallba
       callbacks_(context),
       address_callback_(std::move(address_callback)) {}
 
-RelayReserver::PathList RelayReserver::get_own_paths() {
+RelayReserver::PathList RelayReserver::list_own_paths(bool is_spare) {
   PathList own_paths;
   for (Path& path : paths_) {
-    if (path.is_own) {
+    if (path.is_own && path.is_spare == is_spare) {
       own_paths.push_back(&path);
     }
   }
@@ -57,13 +50,17 @@ RelayReserver::PathList RelayReserver::get_own_paths() {
 Path& RelayReserver::add_own_path(TimePoint now, const Address& supernode) {
   const PathId id{to_underlying(PathId::first_relay) + 2 * reservation_count_++ +
                   (paths_.is_caller() ? 1 : 0)};
+  return paths_.add_path(now, id, supernode);
+}
+
+void RelayReserver::record_attempt(TimePoint now, const Address& supernode) {
   if (tried_supernodes_.size() == tried_supernodes_max) {
     tried_supernodes_.erase(tried_supernodes_.begin());
   }
   tried_supernodes_.push_back(supernode);
   ++attempt_count_;
   attempt_time_ = now;
-  return paths_.add_path(now, id, supernode);
+  spare_choice_time_ = never;
 }
 
 void RelayReserver::reserve_relay(TimePoint now, const Address& supernode) {
@@ -71,15 +68,23 @@ void RelayReserver::reserve_relay(TimePoint now, const Address& supernode) {
 }
 
 void RelayReserver::add_provisional_relay(TimePoint now, const Address& supernode) {
+  record_attempt(now, supernode);
   Path& path = add_own_path(now, supernode);
   path.is_provisional = path.has_relay_answered = true;
 }
 
 void RelayReserver::request_reservation(TimePoint now, Path& path) {
-  path.is_provisional = false;
+  record_attempt(now, path.remote.address);
+  path.is_provisional = path.is_spare = path.is_dormant = false;
+  path.creation_time = now;
+  // A new link takes one round trip, and a new TCP connection up to two more.
+  const int handshake_count = context_.uses_tcp() ? 3 : 1;
+  const bool has_link = context_.peer.links.has_link_to(path.remote.address);
   const link::LinkId link = context_.port.connect(now, path.remote.address);
-  // Allows for one retransmission, or for the handshake of a new link.
-  const Duration timeout = 3 * context_.port.get_rtt(link) + probe_loss_margin;
+  const RttEstimator& rtt = context_.port.get_rtt_estimator(link);
+  // Allows for one retransmission.
+  const Duration timeout = (has_link ? 0 : handshake_count) * rtt.get_rtt() +
+                           2 * rtt.get_retransmit_timeout() + get_hedge_interval(rtt);
   context_.port.send_request(
       now, link, link::Channel::relay_server, encode_reservation(path, purpose_), timeout,
       callbacks_.wrap_callback(std::bind_front(&RelayReserver::handle_result, this, path.id)));
@@ -118,54 +123,93 @@ void RelayReserver::release_relay(TimePoint now, const Path& path) {
 }
 
 void RelayReserver::release_relays(TimePoint now) {
-  for (const Path* path : get_own_paths()) {
+  for (const Path* path : list_own_paths(false)) {
     release_relay(now, *path);
   }
 }
 
-bool RelayReserver::is_working_remote_relay(const CallState& state, const Address& address) {
-  return !state.is_isolated && std::ranges::any_of(paths_, [&](const Path& path) {
-    return path.is_relay() && !path.is_own && path.remote.address == address;
+bool RelayReserver::is_working_remote_relay(const Demand& demand, const Address& address) {
+  return !demand.is_isolated && std::ranges::any_of(paths_, [&](const Path& path) {
+    return path.is_relay() && !path.is_own && path.may_deliver() && path.remote.address == address;
   });
 }
 
-bool RelayReserver::is_healthy(Schedule& schedule, const CallState& state, const Path& path) {
+bool RelayReserver::is_healthy(Schedule& schedule, const Demand& demand, const Path& path) {
   // If both ends have chosen one supernode, the caller moves.
-  if (path.is_draining || path.is_revoked ||
+  if (path.is_draining || path.is_revoked || path.is_degraded ||
       (paths_.is_caller() && path.is_confirmed() &&
-       is_working_remote_relay(state, path.remote.address))) {
+       is_working_remote_relay(demand, path.remote.address))) {
     return false;
   }
   if (!path.is_confirmed()) {
-    const Duration timeout =
-        std::min(join_timeout_min + attempt_count_ * join_timeout_step, join_timeout_max);
-    return state.start_time == no_deadline ||
-           !schedule.is_due(std::max(path.creation_time, state.start_time) + timeout);
+    return demand.start_time == no_deadline ||
+           !schedule.is_due(std::max(path.creation_time, demand.start_time) + get_join_timeout());
   }
-  return !path.first_unanswered_probe_time ||
-         (!state.is_isolated &&
-          !schedule.is_due(*path.first_unanswered_probe_time +
-                           2 * path.rtt.get_retransmit_timeout() + probe_loss_margin));
+  // The first probe is repeated after one retransmission timeout.
+  const RttEstimator& rtt = paths_.get_rtt(path);
+  return !path.probe_timer.is_unanswered() ||
+         (!demand.is_isolated &&
+          !schedule.is_due(path.probe_timer.get_first_send_time() + rtt.get_retransmit_timeout() +
+                           get_loss_timeout(rtt)));
 }
 
-void RelayReserver::update_reservations(Schedule& schedule, const CallState& state) {
-  if (std::exchange(purpose_, state.purpose) < state.purpose) {
+// The other end needs one timeout to learn of a relay and join it, and a probe needs another. The
+// result grows with the attempts, in case the estimate is low or the other end is gone.
+Duration RelayReserver::get_join_timeout() const {
+  const Duration timeout = 2 * get_loss_timeout(paths_.get_typical_rtt());
+  return Backoff{timeout, 4 * timeout}.get_limit(attempt_count_ / int{offers_per_end_max});
+}
+
+void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
+  const TimePoint now = schedule.now;
+  if (demand.is_isolated) {
+    for (Path* spare : list_own_paths(true)) {
+      request_reservation(now, *spare);
+    }
+    return;
+  }
+  // A direct path survives any supernode. Whether the call gets one is known after the punch.
+  if (!context_.peer.config.policy.dual_relays || demand.start_time == no_deadline ||
+      demand.receive_path.value_or(PathId::direct) == PathId::direct ||
+      !schedule.is_due(std::max(demand.start_time, attempt_time_) +
+                       get_loss_timeout(paths_.get_typical_rtt())) ||
+      !schedule.is_due(spare_choice_time_ + spare_lifetime) ||
+      list_own_paths(false).size() > relays_per_end_max) {
+    return;
+  }
+  spare_choice_time_ = now;
+  for (const Path* spare : list_own_paths(true)) {
+    paths_.erase_path(spare->id);
+  }
+  std::size_t spare_count = 0;
+  for (const Address& address : list_supernodes()) {
+    const auto has_address = [&](const Path& path) { return path.remote.address == address; };
+    if (std::ranges::none_of(paths_, has_address) && ++spare_count <= spares_per_end_max) {
+      Path& spare = add_own_path(now, address);
+      spare.is_spare = spare.is_dormant = true;
+    }
+  }
+}
+
+void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand) {
+  if (std::exchange(purpose_, demand.purpose) < demand.purpose) {
     attempt_count_ = 0;
   }
-  const PathList own_paths = get_own_paths();
+  update_spares(schedule, demand);
+  const PathList own_paths = list_own_paths(false);
   const Path* working_path = nullptr;
   bool has_healthy_path = false;
   for (const Path* path : own_paths) {
-    if (!is_healthy(schedule, state, *path)) {
+    if (!is_healthy(schedule, demand, *path)) {
       continue;
     }
     has_healthy_path = true;
-    if (path->is_confirmed() && (working_path == nullptr || path->id == state.receive_path)) {
+    if (path->is_confirmed() && (working_path == nullptr || path->id == demand.receive_path)) {
       working_path = path;
     }
   }
   if (!has_healthy_path) {
-    replace_relay(schedule, state);
+    replace_relay(schedule, demand);
   }
   if (working_path == nullptr) {
     return;
@@ -173,60 +217,67 @@ void RelayReserver::update_reservations(Schedule& schedule, const CallState& sta
   attempt_count_ = 0;
   has_had_relay_ = true;
   for (const Path* path : own_paths) {
-    if (path != working_path && state.receive_path.value_or(path->id) != path->id &&
-        state.send_path.value_or(path->id) != path->id &&
-        schedule.is_due(path->audio_time + release_delay)) {
+    if (path != working_path && demand.receive_path.value_or(path->id) != path->id &&
+        demand.send_path.value_or(path->id) != path->id &&
+        schedule.is_due(path->audio_time + get_loss_timeout(paths_.get_typical_rtt()))) {
       release_relay(schedule.now, *path);
     }
   }
 }
 
-void RelayReserver::replace_relay(Schedule& schedule, const CallState& state) {
+void RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
   if ((!context_.peer.config.policy.dual_relays && (paths_.is_caller() || has_had_relay_)) ||
       !schedule.is_due(
           std::max(exhaustion_time_ + exhaustion_pause,
                    attempt_time_ + compute_attempt_interval(purpose_, attempt_count_)))) {
     return;
   }
-  const auto supernode = choose_supernode(state);
+  const auto supernode = choose_supernode(demand);
   if (!supernode) {
     tried_supernodes_.clear();
     exhaustion_time_ = schedule.now;
     schedule.add_deadline(exhaustion_time_ + exhaustion_pause);
     return;
   }
-  const PathList own_paths = get_own_paths();
-  if (attempt_count_ == 0 && !own_paths.empty() && own_paths.back()->first_unanswered_probe_time) {
+  const PathList own_paths = list_own_paths(false);
+  if (attempt_count_ == 0 && !own_paths.empty() && own_paths.back()->probe_timer.is_unanswered()) {
     context_.attachments.report_unresponsive(schedule.now, own_paths.back()->remote.address);
   }
   // The relay that worked last stays, because the silence may be the other end's and may pass.
-  if (own_paths.size() == relays_per_end_max) {
-    release_relay(schedule.now, *std::ranges::min(own_paths, {}, &Path::receive_time));
+  if (own_paths.size() >= relays_per_end_max) {
+    release_relay(schedule.now, *std::ranges::min(own_paths, {}, [&](const Path* path) {
+                    return std::tuple(path->id == demand.receive_path, path->id == demand.send_path,
+                                      path->receive_time);
+                  }));
   }
   reserve_relay(schedule.now, *supernode);
-  schedule.add_deadline(schedule.now + join_timeout_min);
+  schedule.add_deadline(schedule.now + get_join_timeout());
 }
 
-std::optional<Address> RelayReserver::choose_supernode(const CallState& state) {
+std::optional<Address> RelayReserver::choose_supernode(const Demand& demand) {
   const auto is_candidate = [&](const Address& address) {
     return !absl::c_linear_search(tried_supernodes_, address) &&
            std::ranges::none_of(paths_, [&](const Path& path) {
              // A silent relay may have restarted, so it is a candidate once all others have failed.
-             return path.is_relay() && path.remote.address == address &&
-                    !(state.is_isolated && exhaustion_time_ != never);
+             return path.is_relay() && !path.is_dormant && path.remote.address == address &&
+                    !(demand.is_isolated && exhaustion_time_ != never);
            });
   };
-  // An attachment already has a link, which saves a round trip and public-key work.
+  const std::vector<Address> supernodes = list_supernodes();
+  const auto match = absl::c_find_if(supernodes, is_candidate);
+  return match == supernodes.end() ? std::nullopt : std::optional(*match);
+}
+
+// An attachment already has a link, which saves a round trip and public-key work.
+std::vector<Address> RelayReserver::list_supernodes() const {
   const overlay::AddressList& attachments = context_.attachments.get_attachments();
-  if (const auto match = absl::c_find_if(attachments, is_candidate); match != attachments.end()) {
-    return *match;
+  std::vector<Address> supernodes(attachments.begin(), attachments.end());
+  if (alternative_ != Address{}) {
+    supernodes.push_back(alternative_);
   }
-  if (alternative_ != Address{} && is_candidate(alternative_)) {
-    return std::exchange(alternative_, {});
-  }
-  const std::vector<Address> sample = context_.attachments.sample_supernodes(sample_size);
-  const auto match = absl::c_find_if(sample, is_candidate);
-  return match == sample.end() ? std::nullopt : std::optional(*match);
+  std::ranges::copy(context_.attachments.sample_supernodes(sample_size),
+                    std::back_inserter(supernodes));
+  return supernodes;
 }
 
 }  // namespace cedarline::peer

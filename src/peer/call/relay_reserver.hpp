@@ -9,9 +9,10 @@ namespace cedarline::peer {
 
 /// Keeps one working relay reserved for a call. The other end does the same, so a call has two and
 /// neither waits for the other. A replacement is reserved before its predecessor is released.
+/// Each end also names spares, at which the ends meet without a signal if they lose both relays.
 class RelayReserver {
  public:
-  struct CallState {
+  struct Demand {
     /// When the other end first had the keys; no_deadline before.
     TimePoint start_time;
     bool is_isolated = false;
@@ -31,17 +32,22 @@ class RelayReserver {
   void add_provisional_relay(TimePoint now, const Address& supernode);
   void request_reservation(TimePoint now, Path& path);
   void release_relays(TimePoint now);
-  void update_reservations(Schedule& schedule, const CallState& state);
+  void update_reservations(Schedule& schedule, const Demand& demand);
 
  private:
-  using PathList = absl::InlinedVector<Path*, relays_per_end_max>;
+  using PathList = absl::InlinedVector<Path*, offers_per_end_max>;
 
   Path& add_own_path(TimePoint now, const Address& supernode);
-  PathList get_own_paths();
-  bool is_healthy(Schedule& schedule, const CallState& state, const Path& path);
-  bool is_working_remote_relay(const CallState& state, const Address& address);
-  std::optional<Address> choose_supernode(const CallState& state);
-  void replace_relay(Schedule& schedule, const CallState& state);
+  void record_attempt(TimePoint now, const Address& supernode);
+  PathList list_own_paths(bool is_spare);
+  void update_spares(Schedule& schedule, const Demand& demand);
+  Duration get_join_timeout() const;
+  bool is_healthy(Schedule& schedule, const Demand& demand, const Path& path);
+  bool is_working_remote_relay(const Demand& demand, const Address& address);
+  /// Returns the supernodes that this end knows, the most suitable first.
+  std::vector<Address> list_supernodes() const;
+  std::optional<Address> choose_supernode(const Demand& demand);
+  void replace_relay(Schedule& schedule, const Demand& demand);
   void release_relay(TimePoint now, const Path& path);
   void handle_result(PathId id, TimePoint now, std::optional<ByteView> response);
 
@@ -57,6 +63,8 @@ class RelayReserver {
   TimePoint attempt_time_ = never;
   /// When there was last no supernode left to try.
   TimePoint exhaustion_time_ = never;
+  /// When the spares were chosen; `never` if the relays have changed since.
+  TimePoint spare_choice_time_ = never;
   std::vector<Address> tried_supernodes_;
   /// Named by the last refusal.
   Address alternative_;

@@ -40,8 +40,10 @@ inline constexpr std::size_t prefix_size = wire::header_size + sizeof(Token);
 inline constexpr std::size_t notice_size = prefix_size + sizeof(Cookie) + wire::address_size;
 inline constexpr std::size_t signal_prefix_size = prefix_size + sizeof(Cookie) + sizeof(UserId);
 inline constexpr std::size_t signal_payload_size_max = 512;
-/// A packet number, a frame type and an authentication tag.
-inline constexpr std::size_t packet_size_min = sizeof(std::uint32_t) + 1 + crypto::aead_tag_size;
+/// A packet number and a timestamp.
+inline constexpr std::size_t packet_header_size = sizeof(std::uint32_t) + sizeof(std::uint16_t);
+/// The header, a frame type and an authentication tag.
+inline constexpr std::size_t packet_size_min = packet_header_size + 1 + crypto::aead_tag_size;
 inline constexpr std::size_t packet_size_max =
     packet_size_min + sizeof(std::uint32_t) + audio_frame_size_max;
 // A notice may go to an unvalidated address, so it is no larger than the datagram that causes it.
@@ -88,6 +90,10 @@ struct MediaDatagram {
   Cookie cookie{};
   Address observed_address;
   ByteView payload;
+
+  /// Returns whether a notice answers a ForwardedSignal, whose sender's address the router has not
+  /// seen. It then has no cookie.
+  bool is_forwarded() const { return observed_address == Address{}; }
 };
 
 wire::Writer encode_datagram(const RelayDatagram& datagram);

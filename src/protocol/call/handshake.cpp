@@ -5,14 +5,31 @@
 namespace cedarline::call {
 namespace {
 
-constexpr std::size_t reply_size_max = sizeof(SignalType) + crypto::ticket_size_max +
-                                       sizeof(std::uint32_t) + 1 + sizeof(crypto::PublicKey) +
-                                       wire::address_size + sizeof(crypto::Signature);
-static_assert(reply_size_max + sizeof(CallId) + sizeof(UserId) + user_name_size_max <=
-              signal_payload_size_max);
+/// A duration on the wire, in milliseconds.
+using ShortDuration = std::uint16_t;
+
+/// The fields that an invite and its reply both have.
+constexpr std::size_t common_size_max = sizeof(SignalType) + crypto::ticket_size_max +
+                                        sizeof(crypto::PublicKey) + sizeof(ShortDuration) +
+                                        sizeof(crypto::Signature);
+constexpr std::size_t reply_size_max =
+    common_size_max + sizeof(std::uint32_t) + 1 + wire::address_size;
 /// A call router that holds an invite answers it with a notice, and later with the reply.
 constexpr std::size_t invite_size_min = notice_size + reply_size_max;
-static_assert(invite_size_min <= signal_payload_size_max);
+constexpr std::size_t invite_size_max = common_size_max + sizeof(CallId) + sizeof(UserId) + 1 +
+                                        user_name_size_max + sizeof(InviteDate) +
+                                        attachments_max * wire::address_size;
+static_assert(std::max(invite_size_min, invite_size_max) + sizeof(ShortDuration) <=
+              signal_payload_size_max);
+
+ShortDuration encode_duration(Duration duration) {
+  return static_cast<ShortDuration>(
+      std::clamp<std::int64_t>(to_milliseconds(duration).count(), 0, UINT16_MAX));
+}
+
+Duration read_duration(wire::Reader& reader) {
+  return std::chrono::milliseconds(reader.read<ShortDuration>());
+}
 
 wire::Writer encode_signed_data(const crypto::PublicKey& invite_key, ByteView body) {
   wire::Writer data;
@@ -61,8 +78,25 @@ Bytes sign_invite(const crypto::Suite& suite, const crypto::SigningKeyPair& keys
   body.write(invite.call_id, invite.callee, invite.ephemeral_key,
              static_cast<std::uint8_t>(invite.caller_name.size()))
       .write_bytes(as_byte_view(invite.caller_name))
-      .pad_to(invite_size_min - sizeof(crypto::Signature));
+      .write(invite.date.callee_epoch, static_cast<std::uint64_t>(invite.date.log_time.count()),
+             encode_duration(invite.rtt));
+  for (std::size_t index = 0; index < attachments_max; ++index) {
+    body.write(index < invite.attachments.size() ? invite.attachments[index] : Address{});
+  }
+  body.pad_to(invite_size_min - sizeof(crypto::Signature));
   return append_signature(suite, keys, {}, body);
+}
+
+Bytes encode_invite_copy(const InviteCopy& copy) {
+  wire::Writer payload;
+  return to_bytes(
+      payload.write_bytes(copy.signed_invite).write(encode_duration(copy.age)).get_view());
+}
+
+InviteCopy parse_invite_copy(ByteView payload) {
+  wire::Reader reader(payload);
+  return {reader.read_bytes(payload.size() - std::min(payload.size(), sizeof(ShortDuration))),
+          read_duration(reader)};
 }
 
 std::optional<Invite> verify_invite(const crypto::Suite& suite,
@@ -76,6 +110,14 @@ std::optional<Invite> verify_invite(const crypto::Suite& suite,
   Invite invite{signal->ticket, fields.read<CallId>(), fields.read<UserId>(),
                 fields.read<crypto::PublicKey>(),
                 std::string(as_string_view(fields.read_bytes(fields.read<std::uint8_t>())))};
+  invite.date = {fields.read<Epoch>(),
+                 Duration(static_cast<Duration::rep>(fields.read<std::uint64_t>()))};
+  invite.rtt = read_duration(fields);
+  for (std::size_t index = 0; index < attachments_max; ++index) {
+    if (const Address address = fields.read_address(); address != Address{}) {
+      invite.attachments.push_back(address);
+    }
+  }
   if (!fields.is_valid() || crypto::normalize_user_name(invite.caller_name) != invite.caller_name ||
       crypto::derive_user_id(invite.caller_name) != invite.ticket.claims.user) {
     return std::nullopt;
@@ -88,7 +130,7 @@ Bytes sign_invite_reply(const crypto::Suite& suite, const crypto::SigningKeyPair
   wire::Writer body;
   crypto::write_ticket(body.write(SignalType::invite_reply), reply.ticket);
   body.write(reply.serial, static_cast<std::uint8_t>(reply.is_busy), reply.ephemeral_key,
-             reply.relay);
+             reply.relay, encode_duration(reply.rtt));
   return append_signature(suite, keys, invite_key, body);
 }
 
@@ -101,9 +143,12 @@ std::optional<InviteReply> verify_invite_reply(const crypto::Suite& suite,
     return std::nullopt;
   }
   wire::Reader& fields = signal->fields;
-  const InviteReply reply{signal->ticket, fields.read<std::uint32_t>(),
-                          fields.read<std::uint8_t>() != 0, fields.read<crypto::PublicKey>(),
-                          fields.read_address()};
+  const InviteReply reply{signal->ticket,
+                          fields.read<std::uint32_t>(),
+                          fields.read<std::uint8_t>() != 0,
+                          fields.read<crypto::PublicKey>(),
+                          fields.read_address(),
+                          read_duration(fields)};
   return fields.is_complete() ? std::optional(reply) : std::nullopt;
 }
 

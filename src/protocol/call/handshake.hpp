@@ -1,8 +1,10 @@
 // The signed ephemeral key exchange that starts a call. The caller's first encrypted packet
-// completes it: a replayed invite cannot produce one, so it never rings.
+// completes it.
 #pragma once
 
 #include <string>
+
+#include <absl/container/inlined_vector.h>
 
 #include "crypto/ticket.hpp"
 #include "protocol/call/datagrams.hpp"
@@ -16,12 +18,32 @@ enum class SignalType : std::uint8_t {
   packet,  ///< token, packet
 };
 
+/// From the location hint that the caller obtained for this dial; zero if it has none.
+struct InviteDate {
+  Epoch callee_epoch{};
+  Duration log_time{};
+};
+
+/// A dated invite rings without the caller's first packet if a permit is dated this close to it.
+inline constexpr Duration invite_age_max = 3s;
+
 struct Invite {
   crypto::Ticket ticket;
   CallId call_id{};
   UserId callee{};
   crypto::PublicKey ephemeral_key{};
   std::string caller_name;
+  InviteDate date;
+  /// The sender's typical round trip to a supernode, here and in the reply.
+  Duration rtt{};
+  absl::InlinedVector<Address, attachments_max> attachments;
+};
+
+/// One transmission of an invite, and the payload of its signal.
+struct InviteCopy {
+  ByteView signed_invite;
+  /// The time since the dial. It is not signed.
+  Duration age{};
 };
 
 struct InviteReply {
@@ -31,6 +53,7 @@ struct InviteReply {
   bool is_busy = false;
   crypto::PublicKey ephemeral_key{};
   Address relay;
+  Duration rtt{};
 };
 
 struct CallKeys {
@@ -44,6 +67,9 @@ struct CallKeys {
 /// The result is padded to the size of a notice and the largest reply.
 Bytes sign_invite(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
                   const Invite& invite);
+
+Bytes encode_invite_copy(const InviteCopy& copy);
+InviteCopy parse_invite_copy(ByteView payload);
 
 /// Checks the ticket, the signature, and that the name is the ticket's user's.
 std::optional<Invite> verify_invite(const crypto::Suite& suite,

@@ -1,5 +1,6 @@
 #include "supernode/relay/call_router.hpp"
 
+#include "link/link_table.hpp"
 #include "protocol/call/messages.pb.h"
 #include "wire/protobuf.hpp"
 
@@ -13,6 +14,11 @@ constexpr Rate unvalidated_user_rate{.units_per_second = 10, .burst_units = 20};
 constexpr Rate endpoint_rate{.units_per_second = 10, .burst_units = 10};
 constexpr Rate ip_rate{.units_per_second = 50, .burst_units = 50};
 constexpr Rate user_rate{.units_per_second = 120, .burst_units = 80};
+/// Signals that are forwarded for one client, and the notices that return to it.
+constexpr Rate forwarding_rate{.units_per_second = 40, .burst_units = 200};
+/// The charge for a signal that needs a new link. The client chooses the address, so this bounds
+/// the hellos that it can aim at a third party, which is sent nothing else.
+constexpr double new_link_cost = 20;
 /// The shares of the uplink for all signals without and with a cookie. With their replies they fit
 /// the share of TrafficClass::call_setup.
 constexpr double unvalidated_uplink_share = 0.07;
@@ -42,9 +48,14 @@ CallRouter::CallRouter(overlay::Context& context, overlay::SupernodeHost& host, 
           context.config.supernode.capacity, limiter_table_size_min, limiter_table_size_max)),
       endpoint_limiters_(unvalidated_user_limiters_),
       ip_limiters_(unvalidated_user_limiters_),
-      user_limiters_(unvalidated_user_limiters_) {}
+      user_limiters_(unvalidated_user_limiters_),
+      forwarding_limiters_(unvalidated_user_limiters_) {}
 
 void CallRouter::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  handle_signal(now, {source}, datagram);
+}
+
+void CallRouter::handle_signal(TimePoint now, const Origin& origin, ByteView datagram) {
   const auto signal = call::parse_relay_datagram(datagram);
   if (!signal || signal->type != call::RelayType::signal) {
     ++context_.drops.malformed;
@@ -54,21 +65,20 @@ void CallRouter::handle_datagram(TimePoint now, const Endpoint& source, ByteView
     return;
   }
   if (const overlay::AttachedClient* client = host_.find_client(signal->user)) {
-    route_signal(now, source, *signal, *client, signal->payload.size());
+    route_signal(now, origin, *signal, *client, std::nullopt);
     return;
   }
   if (signal->payload.size() >= call::notice_size) {
-    hold_signal(now, source, signal->user, datagram);
+    hold_signal(now, origin, signal->user, datagram);
   }
   if (try_consume_uplink(now, not_attached_limiter_, not_attached_uplink_share, 0)) {
-    validator_.send_notice(now, source, call::MediaType::not_attached, signal->token);
+    send_notice(now, origin, call::MediaType::not_attached, signal->token);
   }
 }
 
-void CallRouter::hold_signal(TimePoint now, const Endpoint& source, UserId user,
-                             ByteView datagram) {
+void CallRouter::hold_signal(TimePoint now, const Origin& origin, UserId user, ByteView datagram) {
   const auto previous = std::ranges::find_if(held_signals_, [&](const HeldSignal& held) {
-    return held.user == user && held.source == source;
+    return held.user == user && held.origin == origin;
   });
   if (previous != held_signals_.end()) {
     held_signals_.erase(previous);
@@ -77,52 +87,58 @@ void CallRouter::hold_signal(TimePoint now, const Endpoint& source, UserId user,
          (held_signals_.front().expiry <= now || held_signals_.size() >= held_signals_max)) {
     held_signals_.pop_front();
   }
-  held_signals_.push_back({user, source, now + call::signal_hold_duration, to_bytes(datagram)});
+  held_signals_.push_back({user, origin, now + call::signal_hold_duration, to_bytes(datagram)});
 }
 
 void CallRouter::handle_client_attached(TimePoint now, const overlay::AttachedClient& client) {
   std::erase_if(held_signals_, [&](const HeldSignal& held) {
     const bool is_deliverable = held.user == client.session.user && now < held.expiry;
     if (is_deliverable) {
-      // The source may be forged, and has already been sent a not_attached notice.
-      const call::RelayDatagram signal = *call::parse_relay_datagram(held.datagram);
-      route_signal(now, held.source, signal, client, signal.payload.size() - call::notice_size);
+      route_signal(now, held.origin, *call::parse_relay_datagram(held.datagram), client,
+                   now + call::signal_hold_duration - held.expiry);
     }
     return is_deliverable || held.expiry <= now;
   });
 }
 
-void CallRouter::route_signal(TimePoint now, const Endpoint& source,
+void CallRouter::route_signal(TimePoint now, const Origin& origin,
                               const call::RelayDatagram& signal,
-                              const overlay::AttachedClient& client, std::size_t reply_size_max) {
-  if (!admit_signal(now, source, signal)) {
+                              const overlay::AttachedClient& client,
+                              std::optional<Duration> hold_duration) {
+  if (!admit_signal(now, origin, signal)) {
     return;
   }
+  // The source may be forged, and a held signal has already drawn a not_attached notice.
+  const std::size_t reply_size_max =
+      signal.payload.size() - (hold_duration ? call::notice_size : 0);
   call::RoutedSignal routed;
   routed.set_return_id(add_return_route(
-      now, {source, signal.token, signal.user, reply_size_max, now + return_route_lifetime}));
+      now, {origin, signal.token, signal.user, reply_size_max, now + return_route_lifetime}));
   routed.set_payload(signal.payload.data(), signal.payload.size());
   routed.set_observed_address(client.address.to_integer());
+  routed.set_hold_duration_ms(to_milliseconds(hold_duration.value_or(Duration{})).count());
   routed.set_can_relay(relay_.can_admit(call::Reservation::FIRST_PATH));
   port_.send_message(now, client.link, link::Channel::call_client, wire::serialize_message(routed));
 }
 
 bool CallRouter::try_consume_uplink(TimePoint now, RateLimiter& limiter, double share,
                                     std::size_t payload_size) const {
-  const double bytes_per_second = std::max<double>(
-      context_.config.supernode.uplink_kbps * 1000.0 / 8 * share, datagram_size_max);
+  const double bytes_per_second =
+      std::max<double>(context_.get_uplink_kbps() * 1000.0 / 8 * share, datagram_size_max);
   return limiter.try_consume(now, {bytes_per_second, bytes_per_second},
                              static_cast<double>(datagram_overhead_size + payload_size));
 }
 
-bool CallRouter::admit_signal(TimePoint now, const Endpoint& source,
+bool CallRouter::admit_signal(TimePoint now, const Origin& origin,
                               const call::RelayDatagram& signal) {
   const auto try_consume = [&](LimiterTable& table, std::uint64_t key, const Rate& rate) {
     return table[hash_integers(hash_seed_, signal.user, key) % table.size()].try_consume(now, rate);
   };
   const std::size_t size = signal.payload.size();
-  if (validator_.is_cookie_valid(now, source, signal.cookie)) {
-    return try_consume(endpoint_limiters_, source.to_integer(), endpoint_rate) &&
+  const Endpoint& source = origin.endpoint;
+  if (origin.is_forwarded() || validator_.is_cookie_valid(now, source, signal.cookie)) {
+    return try_consume(endpoint_limiters_, source.to_integer() ^ to_underlying(origin.sender),
+                       endpoint_rate) &&
            try_consume(ip_limiters_, source.address.ip, ip_rate) &&
            try_consume(user_limiters_, 0, user_rate) &&
            try_consume_uplink(now, validated_limiter_, validated_uplink_share, size);
@@ -131,7 +147,7 @@ bool CallRouter::admit_signal(TimePoint now, const Endpoint& source,
       try_consume_uplink(now, unvalidated_limiter_, unvalidated_uplink_share, size)) {
     return true;
   }
-  validator_.send_notice(now, source, call::MediaType::challenge, signal.token);
+  send_notice(now, origin, call::MediaType::challenge, signal.token);
   return false;
 }
 
@@ -145,28 +161,86 @@ std::uint64_t CallRouter::add_return_route(TimePoint now, const ReturnRoute& rou
   return first_return_id_ + return_routes_.size() - 1;
 }
 
-void CallRouter::handle_message(TimePoint now, const link::Message& message) {
-  const auto reply = wire::parse_message<call::RoutedSignal>(message.payload);
-  if (!reply || reply->payload().empty()) {
-    ++context_.drops.malformed;
+void CallRouter::send_notice(TimePoint now, const Origin& origin, call::MediaType type,
+                             call::Token token, ByteView payload) {
+  if (!origin.is_forwarded()) {
+    validator_.send_notice(now, origin.endpoint, type, token, payload);
     return;
   }
-  const std::uint64_t index = reply->return_id() - first_return_id_;
+  const wire::Writer notice =
+      call::encode_datagram(call::MediaDatagram{.type = type, .token = token, .payload = payload});
+  call::RoutedSignal routed;
+  routed.mutable_forwarded()->set_sender(to_underlying(origin.sender));
+  routed.mutable_forwarded()->set_notice(notice.get_view().data(), notice.size());
+  port_.send_message(now, origin.link, link::Channel::call_router, wire::serialize_message(routed));
+}
+
+void CallRouter::handle_message(TimePoint now, const link::Message& message) {
+  auto routed = wire::parse_message<call::RoutedSignal>(message.payload);
+  if (!routed || routed->payload().empty() != routed->has_forwarded()) {
+    ++context_.drops.malformed;
+  } else if (routed->has_forwarded()) {
+    handle_forwarded_signal(now, message, std::move(*routed));
+  } else {
+    handle_reply(now, message, *routed);
+  }
+}
+
+void CallRouter::handle_reply(TimePoint now, const link::Message& message,
+                              const call::RoutedSignal& reply) {
+  const std::uint64_t index = reply.return_id() - first_return_id_;
   if (index >= return_routes_.size() || return_routes_[index].expiry <= now) {
     return;
   }
   ReturnRoute& route = return_routes_[index];
   if (!message.session || message.session->user != route.user ||
-      reply->payload().size() > route.reply_size_max) {
+      reply.payload().size() > route.reply_size_max) {
     ++context_.drops.unauthenticated;
     return;
   }
   route.reply_size_max = 0;
-  if (const auto secret = wire::parse_fixed_field<crypto::ShortKey>(reply->relay_secret())) {
+  if (const auto secret = wire::parse_fixed_field<crypto::ShortKey>(reply.relay_secret())) {
     relay_.reserve_provisionally(now, message, *secret);
   }
-  validator_.send_notice(now, route.endpoint, call::MediaType::signal_reply, route.token,
-                         as_byte_view(reply->payload()));
+  send_notice(now, route.origin, call::MediaType::signal_reply, route.token,
+              as_byte_view(reply.payload()));
+}
+
+// The forwarding supernode keeps no state: a notice names the client that it returns to.
+void CallRouter::handle_forwarded_signal(TimePoint now, const link::Message& message,
+                                         call::RoutedSignal routed) {
+  call::ForwardedSignal& forwarded = *routed.mutable_forwarded();
+  const UserId sender{forwarded.sender()};
+  const Address router = wire::to_address(forwarded.router());
+  // A signal comes from the initiator of a link, and a notice from its responder.
+  if (forwarded.has_signal() != message.session.has_value()) {
+    ++context_.drops.unauthenticated;
+  } else if (!message.session) {
+    const overlay::AttachedClient* client = host_.find_client(sender);
+    if (client != nullptr && admit_forwarding(now, sender, message.payload.size(), 1)) {
+      forwarded.clear_sender();
+      forwarded.set_router(message.source.address.to_integer());
+      port_.send_message(now, client->link, link::Channel::call_client,
+                         wire::serialize_message(routed));
+    }
+  } else if (router == Address{}) {
+    handle_signal(now, {message.source, message.link, sender}, as_byte_view(forwarded.signal()));
+  } else if (host_.find_client(message.session->user) != nullptr &&
+             admit_forwarding(now, message.session->user, message.payload.size(),
+                              context_.links.has_link_to(router) ? 1 : new_link_cost)) {
+    forwarded.clear_router();
+    forwarded.set_sender(to_underlying(message.session->user));
+    port_.send_message(now, port_.connect(now, router), link::Channel::call_router,
+                       wire::serialize_message(routed));
+  }
+}
+
+bool CallRouter::admit_forwarding(TimePoint now, UserId user, std::size_t size, double cost) {
+  RateLimiter& limiter =
+      forwarding_limiters_[hash_integers(hash_seed_, user) % forwarding_limiters_.size()];
+  return size <= call::signal_payload_size_max + datagram_overhead_size &&
+         limiter.try_consume(now, forwarding_rate, cost) &&
+         try_consume_uplink(now, validated_limiter_, validated_uplink_share, size);
 }
 
 }  // namespace cedarline::supernode

@@ -1,5 +1,6 @@
 // Passes signals from anyone to attached clients, and one reply to each back. The ends authenticate
-// signals, so the sender needs no link and the router does no public-key work.
+// signals, so the sender needs no link and the router does no public-key work. A sender that
+// cannot reach the router has one of its own attachments forward the signal over a link.
 #pragma once
 
 #include <deque>
@@ -28,9 +29,20 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   TimePoint poll_timeout() const override { return no_deadline; }
 
  private:
+  /// Where a signal came from, and where its notices go.
+  struct Origin {
+    Endpoint endpoint;
+    /// For a forwarded signal: the link of the forwarding supernode, and its client.
+    link::LinkId link{};
+    UserId sender{};
+
+    bool operator==(const Origin&) const = default;
+    bool is_forwarded() const { return link != link::LinkId{}; }
+  };
+
   /// Entitles `user` to one reply. The endpoint may be spoofed, hence the limit on its size.
   struct ReturnRoute {
-    Endpoint endpoint;
+    Origin origin;
     call::Token token{};
     UserId user{};
     std::size_t reply_size_max = 0;
@@ -40,7 +52,7 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   /// A signal for a user who is not attached.
   struct HeldSignal {
     UserId user{};
-    Endpoint source;
+    Origin origin;
     TimePoint expiry;
     Bytes datagram;
   };
@@ -49,12 +61,21 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   using LimiterTable = std::vector<RateLimiter>;
 
   void handle_message(TimePoint now, const link::Message& message) override;
-  void hold_signal(TimePoint now, const Endpoint& source, UserId user, ByteView datagram);
-  void route_signal(TimePoint now, const Endpoint& source, const call::RelayDatagram& signal,
-                    const overlay::AttachedClient& client, std::size_t reply_size_max);
+  void handle_reply(TimePoint now, const link::Message& message, const call::RoutedSignal& reply);
+  void handle_forwarded_signal(TimePoint now, const link::Message& message,
+                               call::RoutedSignal routed);
+  /// Charges `cost` messages of `size` bytes to the limit of the attached client `user`.
+  bool admit_forwarding(TimePoint now, UserId user, std::size_t size, double cost);
+  void handle_signal(TimePoint now, const Origin& origin, ByteView datagram);
+  void hold_signal(TimePoint now, const Origin& origin, UserId user, ByteView datagram);
+  /// `hold_duration` is set for a signal that was held.
+  void route_signal(TimePoint now, const Origin& origin, const call::RelayDatagram& signal,
+                    const overlay::AttachedClient& client, std::optional<Duration> hold_duration);
+  void send_notice(TimePoint now, const Origin& origin, call::MediaType type, call::Token token,
+                   ByteView payload = {});
   bool try_consume_uplink(TimePoint now, RateLimiter& limiter, double share,
                           std::size_t payload_size) const;
-  bool admit_signal(TimePoint now, const Endpoint& source, const call::RelayDatagram& signal);
+  bool admit_signal(TimePoint now, const Origin& origin, const call::RelayDatagram& signal);
   std::uint64_t add_return_route(TimePoint now, const ReturnRoute& route);
 
   overlay::Context& context_;
@@ -67,6 +88,7 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   LimiterTable endpoint_limiters_;
   LimiterTable ip_limiters_;
   LimiterTable user_limiters_;
+  LimiterTable forwarding_limiters_;
   RateLimiter unvalidated_limiter_;
   RateLimiter validated_limiter_;
   RateLimiter not_attached_limiter_;

@@ -295,9 +295,9 @@ TEST_F(CallCostTest, PunchedCallOnALocalNetworkSendsSupernodesFourDatagrams) {
   EXPECT_EQ(count_supernode_datagrams(100us), 4);
 }
 
-TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsOnlyHedges) {
+TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsHedgesAndTheStandbyRelay) {
   can_punch = true;
-  EXPECT_EQ(count_supernode_datagrams(50ms), 14);
+  EXPECT_EQ(count_supernode_datagrams(50ms), 34);
 }
 
 TEST_F(CallCostTest, RelayOnlyCallAcknowledgesEachChangeOnce) {
@@ -305,8 +305,8 @@ TEST_F(CallCostTest, RelayOnlyCallAcknowledgesEachChangeOnce) {
   EXPECT_EQ(count_supernode_datagrams(100us), 13);
 }
 
-TEST_F(CallCostTest, FailedPunchAddsTheStandbyRelay) {
-  EXPECT_EQ(count_supernode_datagrams(100us), 13);
+TEST_F(CallCostTest, FailedPunchLeavesTheStatesToTheRelay) {
+  EXPECT_EQ(count_supernode_datagrams(100us), 8);
 }
 
 TEST_F(CallCostTest, CalleeStopsItsFastHeartbeatsWhenTheCallerIsGone) {
@@ -335,12 +335,11 @@ TEST_F(CallCostTest, CallerBacksOffWhileItsRelayDropsEverything) {
                             packet.destination.address == get_supernode_address(3)
                         ? 1
                         : 0;
-    return !is_bind &&
-           (packet_count == 0 || !has_type(packet, wire::Family::relay, call::RelayType::signal));
+    return !is_bind && (packet_count == 0 || packet.source != caller.host.address);
   };
   EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::unreachable);
   EXPECT_LT(packet_count, 20);
-  EXPECT_EQ(count_reservations(), 1);
+  EXPECT_EQ(count_reservations(), 2);
 }
 
 TEST_F(CallSetupTest, HeldInviteRingsAsSoonAsTheCalleeAttaches) {
@@ -356,7 +355,7 @@ TEST_F(CallSetupTest, HeldInviteRingsAsSoonAsTheCalleeAttaches) {
   EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 8 * network.one_way_delay));
 }
 
-TEST_F(CallSetupTest, LossOnTheRelayDoesNotDelayTheRingOfAnUnindexedCallee) {
+TEST_F(CallSetupTest, RingsInTimeWhenOnlySignalsLeaveTheCaller) {
   sign_in_both();
   world.index_locations[callee.user] = {};
   filter = [&](const Packet& packet) {
@@ -364,8 +363,7 @@ TEST_F(CallSetupTest, LossOnTheRelayDoesNotDelayTheRingOfAnUnindexedCallee) {
            has_type(packet, wire::Family::relay, call::RelayType::signal);
   };
   dial_callee(caller);
-  // The lookup and the hint take two hops each, as do the invite, its reply and the first packet.
-  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 10 * network.one_way_delay + 1ms));
+  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, peer::ring_delay_max + 1ms));
 }
 
 TEST_F(CallSetupTest, HintFollowsSoonWhenTheIndexedSupernodesAreSilent) {

@@ -26,7 +26,7 @@ struct HostileSupernodeTest : CallTest {
   }
 
   void send_invite(const crypto::SigningKeyPair& keys, const call::Invite& invite) {
-    const Bytes payload = call::sign_invite(world.suite, keys, invite);
+    const Bytes payload = call::encode_invite_copy({call::sign_invite(world.suite, keys, invite)});
     const call::RelayDatagram signal{
         .type = call::RelayType::signal, .user = callee.user, .payload = payload};
     network.send_packet(
@@ -128,8 +128,8 @@ TEST_F(HostileSupernodeTest, CannotForgeABusyReply) {
       return true;
     }
     const auto signal = call::parse_relay_datagram(packet.datagram);
-    const auto invite =
-        call::verify_invite(world.suite, world.config.network.ticket_keys, signal->payload);
+    const auto invite = call::verify_invite(world.suite, world.config.network.ticket_keys,
+                                            call::parse_invite_copy(signal->payload).signed_invite);
     for (const CallClient* holder : {&owner, &callee}) {
       const Bytes reply = call::sign_invite_reply(world.suite, owner.keys.signing,
                                                   invite.value_or(call::Invite{}).ephemeral_key,

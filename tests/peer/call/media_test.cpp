@@ -86,6 +86,17 @@ TEST_F(MediaTest, SurvivesTheLossOfEverySupernodeOfBothEnds) {
   expect_gaps_below(3s);
 }
 
+TEST_F(MediaTest, EndsMeetAtASpareWhenNeitherHasAnAttachmentLeft) {
+  std::ranges::reverse(world.supernode_addresses);
+  connect_call();
+  for (std::uint32_t index = 0; index < 6; ++index) {
+    supernodes.erase(get_supernode_address(index));
+  }
+  stream_audio(5s);
+  expect_gaps_below(650ms);
+  EXPECT_EQ(count_reservations(), 2);
+}
+
 TEST_F(MediaTest, SurvivesTheRestartOfTheOnlySupernode) {
   const Address address = get_supernode_address(0);
   world.supernode_addresses = {address};
@@ -150,6 +161,18 @@ TEST_F(MediaTest, UsesTcpWhereUdpIsBlocked) {
   supernodes.erase(caller.path.relays.front());
   stream_audio(2s);
   expect_gaps_below(30ms);
+}
+
+TEST_F(MediaTest, CallerThatReachesOnlyItsOwnAttachmentsPlacesACall) {
+  caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+  filter = [&](const Packet& packet) {
+    return packet.source != caller.host.address ||
+           (packet.destination.protocol == Protocol::tcp &&
+            packet.destination.address < get_supernode_address(3));
+  };
+  connect_call();
+  stream_audio(30s);
+  expect_gaps_below(50ms);
 }
 
 TEST_F(MediaTest, FallsBackToTcpWhenThePreferredProtocolIsWrong) {
@@ -256,10 +279,8 @@ TEST(CallFrameTest, LargestStateHasThePaddedSize) {
   constexpr Address address{UINT32_MAX, UINT16_MAX};
   constexpr peer::PathId id{UINT32_MAX};
   constexpr peer::Probe probe{UINT64_MAX, UINT32_MAX};
-  const peer::VersionedState state{call::EndState::ANSWERED,
-                                   call::EndState::BLOCKED,
-                                   id,
-                                   {{id, address}, {id, address}},
+  const peer::VersionedState state{call::EndState::ANSWERED, call::EndState::BLOCKED, id,
+                                   peer::RelayOffers(peer::offers_per_end_max, {id, address, true}),
                                    address};
   const wire::Writer encoded = peer::encode_frame(
       {UINT32_MAX, state, UINT32_MAX, {address, address, address}, true, probe, probe, true}, true);

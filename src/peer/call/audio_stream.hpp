@@ -1,0 +1,38 @@
+#pragma once
+
+#include "peer/call/call_state.hpp"
+
+namespace cedarline::peer {
+
+/// An application that sends no frame for this long has paused.
+inline constexpr Duration audio_pause_timeout = 3 * audio_frame_interval;
+
+/// Numbers and sends the audio frames of one end, and passes on those of the other once each.
+class AudioStream {
+ public:
+  using Callback = std::function<void(TimePoint now, const AudioFrame& frame)>;
+
+  AudioStream(PathSet& paths, const CallState& state, Callback callback)
+      : paths_(paths), state_(state), callback_(std::move(callback)) {}
+
+  /// With `is_redundant`, the frame goes on all paths, whichever the other end asks for.
+  void send_frame(TimePoint now, ByteView payload, bool is_redundant);
+  void handle_frame(TimePoint now, const AudioFrame& frame);
+
+  bool is_streaming(TimePoint now) const { return now < pause_time_; }
+  /// Returns when the last run of continuous frames has ended, or will unless a frame is sent.
+  TimePoint get_pause_time() const { return pause_time_; }
+  std::uint32_t get_sent_frame_count() const { return sent_frame_count_; }
+
+ private:
+  PathSet& paths_;
+  const CallState& state_;
+  Callback callback_;
+  std::uint32_t sent_frame_count_ = 0;
+  TimePoint send_time_ = never;
+  TimePoint pause_time_ = never;
+  TimePoint redundancy_expiry_ = never;
+  crypto::ReplayWindow received_frames_;
+};
+
+}  // namespace cedarline::peer

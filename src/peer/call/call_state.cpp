@@ -1,0 +1,60 @@
+#include "peer/call/call_state.hpp"
+
+namespace cedarline::peer {
+
+void CallState::publish_state(TimePoint now, PathSet& paths) {
+  VersionedState state = local;
+  state.relays = paths.list_own_offers();
+  if (paths.is_caller()) {
+    state.phase = call::EndState::CONFIRMED;  // It only follows the callee's.
+  }
+  if (version_ != 0 && state == published_) {
+    return;
+  }
+  if (is_acknowledged()) {
+    unacknowledged_time_ = now;
+  }
+  published_ = std::move(state);
+  ++version_;
+  publish_time_ = now;
+}
+
+StateFrame CallState::create_frame() const {
+  return {.version = version_,
+          .state = is_acknowledged() ? VersionedState{} : published_,
+          .acknowledged_version = remote_version_};
+}
+
+bool CallState::handle_frame(TimePoint now, const StateFrame& frame, PathSet& paths) {
+  if (frame.version > remote_version_) {
+    remote_version_ = frame.version;
+    const CallPhase phase = std::max(remote_.phase, frame.state.phase);
+    remote_ = frame.state;
+    remote_.phase = phase;
+    paths.apply_remote_offers(now, remote_.relays);
+  }
+  if (frame.acknowledged_version > acknowledged_version_) {
+    acknowledged_version_ = std::min(frame.acknowledged_version, version_);
+    unacknowledged_time_ = publish_time_;
+  }
+  return frame.version == remote_version_;
+}
+
+// A path usually fails in both directions, so an end that searches does not wait to be asked.
+Path* CallState::find_send_path(PathSet& paths) const {
+  Path* path = local.requested_path && remote_.requested_path
+                   ? paths.find_path(*remote_.requested_path)
+                   : nullptr;
+  return path != nullptr && path->is_usable() ? path : nullptr;
+}
+
+call::RelayType CallState::get_relay_type(const Path& path) const {
+  if (is_closing()) {
+    return call::RelayType::closing_data;
+  }
+  return local.phase == call::EndState::ANSWERED && remote_.requested_path == path.id
+             ? call::RelayType::data
+             : call::RelayType::standby_data;
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "peer/call/call_frames.hpp"
+
+namespace cedarline::peer {
+
+/// The interval of a muted end's packets.
+inline constexpr Duration heartbeat_interval = 1s;
+
+/// Audio is due within 1 s of the answer, so the caller must notice a dead path sooner while the
+/// callee rings.
+constexpr Duration get_heartbeat_interval(bool is_caller, CallPhase phase) {
+  return !is_caller && phase == call::EndState::RINGING ? 100ms : heartbeat_interval;
+}
+
+/// The states of both ends of a call. Each end repeats its whole state under a version number until
+/// the other acknowledges that version.
+class CallState {
+ public:
+  /// Starts a new version if `local` or the relays of this end have changed.
+  void publish_state(TimePoint now, PathSet& paths);
+  /// Returns a frame with the versions, and with the state unless that is acknowledged.
+  StateFrame create_frame() const;
+  /// Returns false if `frame` is of an outdated version.
+  bool handle_frame(TimePoint now, const StateFrame& frame, PathSet& paths);
+  /// For when audio arrives before the state that announces the answer.
+  void set_remote_answered() { remote_.phase = call::EndState::ANSWERED; }
+
+  const VersionedState& get_remote() const { return remote_; }
+  bool has_remote_state() const { return remote_version_ != 0; }
+  bool is_acknowledged() const { return acknowledged_version_ == version_; }
+  bool is_closing() const { return local.end_cause != call::EndState::NONE; }
+  bool has_remote_ended() const { return remote_.end_cause != call::EndState::NONE; }
+  /// Returns whether the other end knows that the call has ended.
+  bool is_end_known() const {
+    return has_remote_ended() ||
+           (published_.end_cause != call::EndState::NONE && is_acknowledged());
+  }
+  std::uint32_t get_version() const { return version_; }
+  TimePoint get_publish_time() const { return publish_time_; }
+  /// Returns since when some version has been unacknowledged.
+  TimePoint get_unacknowledged_time() const { return unacknowledged_time_; }
+
+  /// Returns the path that the other end asks for, or null if packets go on all.
+  Path* find_send_path(PathSet& paths) const;
+  /// Returns the type that tells the relay of `path` how this end uses it.
+  call::RelayType get_relay_type(const Path& path) const;
+
+  /// Its `relays` are ignored.
+  VersionedState local;
+
+ private:
+  VersionedState published_;
+  std::uint32_t version_ = 0;
+  std::uint32_t acknowledged_version_ = 0;
+  TimePoint publish_time_;
+  TimePoint unacknowledged_time_;
+  VersionedState remote_;
+  std::uint32_t remote_version_ = 0;
+};
+
+}  // namespace cedarline::peer

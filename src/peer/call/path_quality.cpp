@@ -1,0 +1,57 @@
+#include "peer/call/path_quality.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace cedarline::peer {
+namespace {
+
+/// The weight of one packet: the loss is an average over about one second of audio.
+constexpr double loss_gain = 1.0 / 50;
+/// The loss before a pause this long says nothing of the path after it.
+constexpr Duration loss_lifetime = 900ms;
+constexpr Duration delay_window = 400ms;
+/// The base delay rises by this share of the elapsed time, to follow clock drift and new routes.
+constexpr double base_delay_drift = 0.005;
+
+constexpr Duration cost_of_total_loss = 2s;
+constexpr double degraded_loss = 0.1;
+constexpr Duration degraded_queue_delay = 250ms;
+
+}  // namespace
+
+void PathQuality::add_packet(TimePoint now, std::uint32_t packet_number, Duration delay) {
+  if (window_start_ == never) {
+    window_start_ = now;
+    base_delay_ = previous_delay_min_ = delay_min_ = delay;
+  } else if (window_start_ + delay_window <= now) {
+    base_delay_ += from_seconds(base_delay_drift * to_seconds(now - window_start_));
+    window_start_ = now;
+    previous_delay_min_ = std::exchange(delay_min_, delay);
+  }
+  delay_min_ = std::min(delay_min_, delay);
+  base_delay_ = std::min(base_delay_, delay);
+
+  if (std::exchange(packet_time_, now) + loss_lifetime <= now) {
+    loss_ = 0;
+  } else if (packet_number < highest_packet_number_) {
+    loss_ = std::max(loss_ - loss_gain, 0.0);  // It was counted as lost.
+  } else {
+    const std::uint32_t lost_count = packet_number - highest_packet_number_ - 1;
+    if (lost_count > 0) {
+      loss_ = 1 - (1 - loss_) * std::pow(1 - loss_gain, lost_count);
+    }
+    loss_ *= 1 - loss_gain;
+  }
+  highest_packet_number_ = std::max(highest_packet_number_, packet_number);
+}
+
+Duration PathQuality::get_cost() const {
+  return get_delay() + from_seconds(loss_ * to_seconds(cost_of_total_loss));
+}
+
+bool PathQuality::is_degraded() const {
+  return loss_ > degraded_loss || get_delay() - base_delay_ > degraded_queue_delay;
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+#include "peer/call/call_timers.hpp"
+
+namespace cedarline::peer {
+
+/// The loss and one-way delay of the packets that arrive on one path. A delay includes the offset
+/// between the two ends' clocks, which is the same for every path of a call.
+class PathQuality {
+ public:
+  /// `packet_number` has not been added before.
+  void add_packet(TimePoint now, std::uint32_t packet_number, Duration delay);
+
+  /// Returns the delay plus the delay that harms speech about as much as the loss does.
+  Duration get_cost() const;
+  /// Returns whether loss or a standing queue makes the path worth leaving.
+  bool is_degraded() const;
+
+ private:
+  Duration get_delay() const { return std::min(delay_min_, previous_delay_min_); }
+
+  TimePoint packet_time_ = never;
+  std::uint32_t highest_packet_number_ = 0;
+  double loss_ = 0;
+  /// The minimum over two windows shows a standing queue, and ignores jitter and TCP stalls.
+  TimePoint window_start_ = never;
+  Duration delay_min_{};
+  Duration previous_delay_min_{};
+  /// The delay without a queue.
+  Duration base_delay_{};
+};
+
+}  // namespace cedarline::peer

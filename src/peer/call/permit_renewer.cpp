@@ -1,0 +1,39 @@
+#include "peer/call/permit_renewer.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+/// The requests that are sent while one permit is held. The ring outlasts the loss of all but one,
+/// as during the election of a new directory leader.
+constexpr int renewals_per_permit = 4;
+
+}  // namespace
+
+Duration PermitRenewer::get_interval() const {
+  const RttEstimator& rtt = rtt_.has_sample() ? rtt_ : context_.get_typical_rtt();
+  return std::max((permit_lifetime - rtt.get_rtt()) / renewals_per_permit, hedge_interval_min);
+}
+
+void PermitRenewer::renew_permit(Schedule& schedule) {
+  if (!schedule.is_due(request_time_ + get_interval())) {
+    return;
+  }
+  request_time_ = schedule.now;
+  schedule.add_deadline(request_time_ + get_interval());
+  context_.directory.request_permit(
+      schedule.now, caller_,
+      callbacks_.wrap_callback(std::bind_front(&PermitRenewer::handle_permit, this)));
+}
+
+void PermitRenewer::handle_permit(TimePoint now, const Result<overlay::RingPermit>& permit) {
+  if (permit && permit->expiry > permit_.expiry) {
+    rtt_.add_sample(now + permit_lifetime - permit->expiry);
+    permit_ = *permit;
+  } else if (!permit && permit.error().code == ErrorCode::blocked) {
+    refusal_ = call::EndState::BLOCKED;
+  } else if (!permit && permit.error().code == ErrorCode::superseded) {
+    refusal_ = call::EndState::SUPERSEDED;
+  }
+}
+
+}  // namespace cedarline::peer

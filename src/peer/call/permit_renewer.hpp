@@ -1,0 +1,38 @@
+#pragma once
+
+#include "peer/call/call_frames.hpp"
+
+namespace cedarline::peer {
+
+/// Requests the ring permits of one incoming call. Requests are pipelined: none waits for the
+/// answer to the one before, because a permit's lifetime runs from its request.
+class PermitRenewer {
+ public:
+  PermitRenewer(CallContext& context, const link::SessionId& caller)
+      : context_(context), callbacks_(context), caller_(caller) {}
+
+  /// Sends the first request at once, and the later ones when they are due.
+  void renew_permit(Schedule& schedule);
+
+  bool has_requested() const { return request_time_ != never; }
+  /// Returns the permit that expires last; its expiry is `never` before the first.
+  const overlay::RingPermit& get_permit() const { return permit_; }
+  /// Returns whether the permit lasts until the next one is expected.
+  bool can_start_ring(TimePoint now) const { return now + get_interval() < permit_.expiry; }
+  std::optional<EndCause> get_refusal() const { return refusal_; }
+
+ private:
+  Duration get_interval() const;
+  void handle_permit(TimePoint now, const Result<overlay::RingPermit>& permit);
+
+  CallContext& context_;
+  CallbackScope callbacks_;
+  link::SessionId caller_;
+  /// From a request to its permit, which includes the directory's commit.
+  RttEstimator rtt_;
+  TimePoint request_time_ = never;
+  overlay::RingPermit permit_{never};
+  std::optional<EndCause> refusal_;
+};
+
+}  // namespace cedarline::peer

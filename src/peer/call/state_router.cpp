@@ -1,0 +1,36 @@
+#include "peer/call/state_router.hpp"
+
+namespace cedarline::peer {
+
+// An end without attachments can be reached only by replies, so an isolated end sends even a state
+// that is acknowledged.
+void StateRouter::route_state(Schedule& schedule, bool is_isolated) {
+  const RttEstimator& rtt = paths_.get_typical_rtt();
+  const bool is_needed =
+      state_.is_acknowledged()
+          ? is_isolated && !state_.is_closing()
+          : is_isolated || schedule.is_due(state_.get_unacknowledged_time() +
+                                           rtt.get_retransmit_timeout() + get_hedge_interval(rtt));
+  if (!is_needed) {
+    start_time_.reset();
+    return;
+  }
+  const TimePoint now = schedule.now;
+  if (std::exchange(routed_version_, state_.get_version()) != state_.get_version()) {
+    signals_.restart_signal();
+  }
+  const TimePoint start_time = start_time_.emplace(start_time_.value_or(now));
+  const bool is_reachable =
+      state_.is_acknowledged() && !context_.attachments.get_attachments().empty();
+  const Duration interval_min = is_reachable ? heartbeat_interval : Duration{};
+  const TimePoint reply_time = paths_.find_path(PathId::router)->receive_time;
+  const Duration timeout = get_loss_timeout(rtt);
+  if (!state_.is_closing() &&
+      schedule.is_due(std::max(start_time, reply_time + interval_min) + timeout)) {
+    signals_.locate_user(schedule, start_time + timeout);
+  }
+  signals_.send_signal(schedule, interval_min,
+                       [&] { return sender_.encode_routed_state(now, true); });
+}
+
+}  // namespace cedarline::peer

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "peer/call/audio_stream.hpp"
+
+namespace cedarline::peer {
+
+/// The interval at which the owner probes a relay on which no audio depends.
+inline constexpr Duration slow_probe_interval = 5s;
+
+/// Sends this end's state on the media paths, as probes, their echoes and heartbeats.
+class StateSender {
+ public:
+  StateSender(CallContext& context, PathSet& paths, const CallState& state,
+              const AudioStream& audio, TimePoint now);
+
+  /// Probes each path that must be checked, or must carry an unacknowledged state. With
+  /// `defers_state`, the state waits for a packet that is due anyway.
+  void send_due_probes(Schedule& schedule, bool defers_state);
+  void send_probe(TimePoint now, Path& path, const Endpoint& destination);
+  void send_heartbeat(Schedule& schedule, Duration interval);
+  /// Sets when a packet last went out that stands in for a heartbeat.
+  void set_send_time(TimePoint time) { send_time_ = time; }
+
+  /// Takes the probe and the echo of a frame that arrived on `path` from `source`.
+  void handle_frame(TimePoint now, Path& path, const Endpoint& source, const StateFrame& frame);
+  /// Answers the last probe, unless a state sent since has carried its echo.
+  void send_pending_echo(TimePoint now);
+
+  /// Returns the state as the payload of a signal. `requests_reply` makes it a probe.
+  Bytes encode_routed_state(TimePoint now, bool requests_reply);
+
+ private:
+  struct PendingEcho {
+    PathId path{};
+    Endpoint destination;
+    Probe probe;
+    bool needs_probe = false;
+  };
+
+  TimePoint get_state_deadline(const Path& path) const;
+  TimePoint get_relay_probe_deadline(TimePoint now, const Path& path) const;
+  Probe create_probe(TimePoint now, const Path& path, const Address& destination) const;
+  wire::Writer encode_state(TimePoint now, const Path& path, std::optional<Probe> probe,
+                            std::optional<Probe> echo) const;
+  void send_state(TimePoint now, Path& path, const Endpoint& destination,
+                  std::optional<Probe> probe = {});
+
+  CallContext& context_;
+  PathSet& paths_;
+  const CallState& state_;
+  const AudioStream& audio_;
+  crypto::ShortKey probe_key_;
+  std::optional<PendingEcho> pending_echo_;
+  /// When audio or a state last went out on the paths that the other end asks for.
+  TimePoint send_time_;
+};
+
+}  // namespace cedarline::peer

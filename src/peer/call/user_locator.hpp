@@ -1,0 +1,51 @@
+#pragma once
+
+#include "peer/call/call_context.hpp"
+
+namespace cedarline::peer {
+
+/// Finds the supernodes of one user, from the presence index and the directory's location hint.
+class UserLocator {
+ public:
+  UserLocator(CallContext& context, UserId user)
+      : context_(context), callbacks_(context), user_(user) {}
+
+  /// Queries the index and the directory when each is due. Call it in every update for as long as
+  /// the location is in doubt; `start_time` is when that began. `may_be_starting` says that the
+  /// user could be signing in right now.
+  void locate_user(Schedule& schedule, TimePoint start_time, bool may_be_starting);
+
+  /// Makes locate_user ask the directory without waiting for the index.
+  void distrust_index() { is_index_stale_ = true; }
+
+  const overlay::Location& get_indexed_location() const { return index_.location; }
+  /// Returns the latest hint with the highest epoch; its epoch is 0 before the first.
+  const overlay::Location& get_hint() const { return hint_.location; }
+  bool is_user_unknown() const { return is_user_unknown_; }
+
+ private:
+  struct Source {
+    overlay::Location location;
+    TimePoint request_time = never;
+    int open_count = 0;
+  };
+
+  bool try_start_lookup(Schedule& schedule, Source& source, TimePoint start_time,
+                        Duration interval_min) const;
+  TimePoint get_hint_time(TimePoint start_time) const;
+  void handle_index_result(TimePoint now, const Result<overlay::Location>& location);
+  void handle_hint_result(TimePoint now, const Result<overlay::Location>& location);
+
+  CallContext& context_;
+  CallbackScope callbacks_;
+  UserId user_;
+  Source index_;
+  Source hint_;
+  /// When the index last named supernodes; `never` if its last answer named none.
+  TimePoint index_answer_time_ = never;
+  TimePoint hint_retry_time_ = never;
+  bool is_index_stale_ = false;
+  bool is_user_unknown_ = false;
+};
+
+}  // namespace cedarline::peer

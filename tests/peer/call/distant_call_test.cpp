@@ -1,0 +1,78 @@
+#include "peer/call/call_fixture.hpp"
+
+namespace cedarline::test {
+namespace {
+
+/// Every pair of hosts has the round trip of the parameter, in milliseconds.
+struct DistantCallTest : CallTest, testing::WithParamInterface<int> {
+  DistantCallTest() {
+    network.one_way_delay = rtt / 2;
+    caller.cached_attachments = list_supernodes(3);
+    sign_in_both();
+    network.run_for(3s);
+  }
+
+  void connect_distant_call() {
+    ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+    ASSERT_EQ(wait_for_end(callee, 10s), std::nullopt);
+    ASSERT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
+    stream_audio(2 * rtt + 50ms);
+    ASSERT_FALSE(callee.audio_frames.empty());
+    stream_audio(10s);
+  }
+
+  const std::chrono::milliseconds rtt{GetParam()};
+};
+
+TEST_P(DistantCallTest, RelayedCallRingsConnectsAndKeepsItsRelays) {
+  connect_distant_call();
+  stream_audio(30s);
+  expect_gaps_below(50ms);
+  EXPECT_EQ(caller.path.relays,
+            (overlay::AddressList{get_supernode_address(3), get_supernode_address(0)}));
+}
+
+TEST_P(DistantCallTest, HoleIsPunched) {
+  can_punch = true;
+  connect_distant_call();
+  EXPECT_TRUE(caller.path.is_direct);
+  EXPECT_TRUE(callee.path.is_direct);
+}
+
+TEST_P(DistantCallTest, SurvivesTheLossOfOneRelayAfterAnother) {
+  connect_distant_call();
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_EQ(caller.path.relays.size(), 2);
+    supernodes.erase(caller.path.relays.front());
+    stream_audio(15s);
+  }
+  expect_gaps_below(rtt + 200ms);
+}
+
+TEST_P(DistantCallTest, RingOutlastsALostPermit) {
+  ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+  for (int index = 0; index < 10; ++index) {
+    world.is_directory_up = false;
+    network.run_for((permit_lifetime - rtt) / 2);
+    world.is_directory_up = true;
+    ASSERT_EQ(wait_for_end(callee, 2030ms), std::nullopt);
+  }
+}
+
+TEST_P(DistantCallTest, RingsByItsDeadlineOrAfterTwoRoundTrips) {
+  dial_callee(caller);
+  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing,
+                             std::max<Duration>(peer::ring_delay_max, 2 * rtt) + 1ms));
+}
+
+TEST_P(DistantCallTest, CalleeWhoIsNotCachedRingsOneRoundTripLater) {
+  caller.cached_attachments.clear();
+  dial_callee(caller);
+  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing,
+                             std::max<Duration>(peer::ring_delay_max, 3 * rtt) + 1ms));
+}
+
+INSTANTIATE_TEST_SUITE_P(RoundTrips, DistantCallTest, testing::Values(300, 700, 1000, 1200, 1400));
+
+}  // namespace
+}  // namespace cedarline::test
