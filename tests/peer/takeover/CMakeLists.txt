@@ -1,0 +1,1 @@
+cedarline_add_test(takeover_test cedarline_directory_core cedarline_peer cedarline_engine)

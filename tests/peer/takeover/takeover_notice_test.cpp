@@ -1,0 +1,194 @@
+// In every test the new device is a SessionDevice, which tells the overlay nothing.
+#include <gtest/gtest.h>
+
+#include "directory/protocol/takeover_notice.hpp"
+#include "support/directory_world.hpp"
+#include "support/peer_device.hpp"
+
+namespace cedarline::test {
+namespace {
+
+constexpr Duration takeover_deadline = 5s;
+
+std::optional<directory::NoticeDatagram> parse_notice(const Packet& packet) {
+  return directory::parse_notice_datagram(packet.datagram);
+}
+
+class TakeoverNoticeTest : public testing::Test, public DirectoryWorld {
+ protected:
+  TakeoverNoticeTest() {
+    for (int index = 0; index < 6; ++index) {
+      const std::string name = "supernode" + std::to_string(index);
+      cluster.import_account({.name = name}, password);
+      add_peer(name, SupernodeMode::always);
+    }
+    network.run_for(30s);
+    old_device = &add_peer("ann", SupernodeMode::never);
+    party = &add_peer("bob", SupernodeMode::never);
+    network.run_for(15s);
+  }
+
+  PeerDevice& add_peer(const std::string& user, SupernodeMode mode) {
+    const auto index = static_cast<std::uint32_t>(peers.size());
+    PeerDevice& peer = peers.emplace_back(cluster, Address{0x0c000001 + (index << 16), 5000}, mode);
+    CEDARLINE_CHECK(!peer.run_command(make_sign_in(user)).error);
+    return peer;
+  }
+
+  void connect_call() {
+    const CallId call_id = party->run_command({CommandKind::call, "ann"}).call_id;
+    CEDARLINE_CHECK(
+        !old_device->run_command({.kind = CommandKind::answer, .call_id = call_id}).error);
+    network.run_for(permit_wait);
+  }
+
+  void resume_cloned_state() {
+    SessionDevice& clone = add_device();
+    clone.session_record = old_device->records.at(overlay::StateKey::session);
+    clone.restart_process();
+    CEDARLINE_CHECK(clone.wait_until_signed_in(reply_deadline));
+  }
+
+  void drop_notices() {
+    network.filter = [](const Packet& packet) { return !parse_notice(packet); };
+  }
+
+  /// As if no hint named an attachment.
+  void drop_notices_to_attachments(const PeerDevice& peer) {
+    network.filter = [supernodes = peer.get_status().supernodes](const Packet& packet) {
+      const auto notice = parse_notice(packet);
+      return !notice || std::ranges::count(supernodes, to_string(packet.destination.address)) == 0;
+    };
+  }
+
+  bool wait_for_event(const PeerDevice& peer, EventKind kind,
+                      Duration timeout = takeover_deadline) {
+    return network.run_until([&] { return peer.has_event(kind); }, timeout);
+  }
+
+  std::deque<PeerDevice> peers;
+  PeerDevice* old_device = nullptr;
+  PeerDevice* party = nullptr;
+};
+
+TEST_F(TakeoverNoticeTest, EndsCallAndPresenceAndStopsOnceAcknowledged) {
+  ASSERT_FALSE(old_device->run_command({CommandKind::add_contact, "bob"}).error);
+  ASSERT_FALSE(party->run_command({CommandKind::add_contact, "ann"}).error);
+  ASSERT_TRUE(wait_for_event(*party, EventKind::presence_changed, presence_lag_max));
+  connect_call();
+  add_signed_in_device("ann");
+  network.run_for(takeover_deadline);
+  EXPECT_TRUE(old_device->has_event(EventKind::call_ended));
+  EXPECT_TRUE(party->has_event(EventKind::call_ended));
+  EXPECT_EQ(get_error_code(old_device->run_command(
+                {.kind = CommandKind::set_presence, .presence = Presence::away})),
+            ErrorCode::not_signed_in);
+
+  std::size_t notice_count = 0;
+  network.filter = [&](const Packet& packet) {
+    notice_count += parse_notice(packet) ? 1 : 0;
+    return true;
+  };
+  network.run_for(presence_lag_max - takeover_deadline);
+  EXPECT_EQ(notice_count, 0);
+  EXPECT_EQ(party->run_command({CommandKind::list_contacts}).contacts.at(0).presence,
+            Presence::offline);
+}
+
+TEST_F(TakeoverNoticeTest, ReachesPartyOfLongCallThroughTheIndex) {
+  connect_call();
+  network.run_for(5min);
+  ASSERT_FALSE(party->has_event(EventKind::call_ended));
+  old_device->host.node = nullptr;
+  drop_notices_to_attachments(*party);
+  add_signed_in_device("ann");
+  ASSERT_TRUE(wait_for_event(*party, EventKind::call_ended));
+  EXPECT_EQ(party->events.back().reason, CallEndReason::superseded);
+}
+
+TEST_F(TakeoverNoticeTest, SurvivesRestartsOfAllReplicasBeforeAndAfterTheSignIn) {
+  connect_call();
+  old_device->host.node = nullptr;
+  drop_notices();
+  cluster.restart_replicas();
+  add_signed_in_device("ann");
+  cluster.restart_replicas();
+  network.run_for(2s);
+  network.filter = nullptr;
+  EXPECT_TRUE(wait_for_event(*party, EventKind::call_ended, takeover_deadline - 2s));
+}
+
+TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedAlthoughItsReplicaDiesAtTheGrant) {
+  use_only_replica(0);
+  resume_cloned_state();
+  cluster.kill_replica(0);
+  network.filter = nullptr;
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedThroughTheIndex) {
+  network.filter = [](const Packet& packet) {
+    const auto notice = parse_notice(packet);
+    return !notice || notice->lookup_mask != 0;
+  };
+  resume_cloned_state();
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(TakeoverNoticeTest, ValidationEndsCallWhenEveryNoticeIsLost) {
+  connect_call();
+  drop_notices();
+  add_signed_in_device("ann");
+  EXPECT_TRUE(
+      wait_for_event(*party, EventKind::call_ended, directory::call_validation_interval_max));
+}
+
+TEST_F(TakeoverNoticeTest, UnansweredValidationEndsNothing) {
+  connect_call();
+  for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
+    cluster.kill_replica(index);
+  }
+  EXPECT_FALSE(wait_for_event(*party, EventKind::call_ended, 3min));
+  EXPECT_TRUE(old_device->get_status().is_signed_in);
+}
+
+TEST_F(TakeoverNoticeTest, DeviceThatOutsleepsTheNoticeValidatesItsSession) {
+  old_device->host.node = nullptr;
+  network.run_for(30s);
+  add_signed_in_device("ann");
+  network.run_for(2 * directory::notice_lifetime);
+  old_device->host.node = old_device;
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(TakeoverNoticeTest, NoticeWithAnotherKeyEndsNothing) {
+  const auto send_notices = [&](const crypto::SigningKeyPair& keys) {
+    const Bytes notice =
+        directory::sign_notice(cluster.suite, keys, {{}, {{crypto::derive_user_id("ann"), 2}}});
+    for (PeerDevice& peer : peers) {
+      cluster.replicas[0].host.send({peer.host.address},
+                                    directory::encode_notice_datagram({1, 1, notice}).get_view());
+    }
+  };
+  send_notices(cluster.suite.derive_signing_keys({2}));
+  EXPECT_FALSE(wait_for_event(*old_device, EventKind::superseded));
+  send_notices(cluster.keys.generations.front().ticket_keys);
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(TakeoverNoticeTest, HintCannotDirectNoticesAtAHostThatIsNoSupernode) {
+  const Address third_party{0x0d000001, 53};
+  ASSERT_TRUE(add_signed_in_device("eve").run_request<overlay::PoolSample>(
+      &peer::Session::fetch_supernodes, overlay::AddressList{third_party}));
+  std::size_t packet_count = 0;
+  network.filter = [&](const Packet& packet) {
+    packet_count += packet.destination.address == third_party ? 1 : 0;
+    return true;
+  };
+  add_signed_in_device("eve");
+  network.run_for(takeover_deadline);
+  EXPECT_EQ(packet_count, 0);
+}
+
+}  // namespace
+}  // namespace cedarline::test
