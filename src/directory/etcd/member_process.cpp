@@ -16,9 +16,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr auto heartbeat_interval = 30ms;
-/// A follower campaigns after one to two times this.
-constexpr auto election_timeout = 300ms;
+/// A follower campaigns after one to two election timeouts. With a round trip added, that outlasts
+/// one TCP retransmission.
+constexpr Duration election_timeout_min = 300ms;
+/// A candidate needs one round trip for each of its two rounds of votes.
+constexpr int round_trips_per_election_timeout = 3;
+constexpr int heartbeats_per_election_timeout = 10;
 /// etcd keeps this many entries in memory, plus 5,000 for slow followers.
 constexpr int snapshot_interval_entries = 2000;
 /// A commit of the database costs two syncs, and the WAL already makes its entries durable.
@@ -26,7 +29,7 @@ constexpr auto backend_commit_interval = 500ms;
 /// How late the kernel may end etcd's sleeps. Go's monitor thread asks to wake every 20 us while
 /// the process is busy, which takes a fifth of etcd's CPU time (journal/log-cost.md).
 constexpr Duration timer_slack = 2ms;
-static_assert(10 * timer_slack < heartbeat_interval);
+static_assert(10 * timer_slack < election_timeout_min / heartbeats_per_election_timeout);
 /// Each thread adds wake-ups, but with only one, entries wait for Go's garbage collector.
 constexpr std::uint32_t thread_count_max = 4;
 constexpr Duration socket_creation_timeout = 1s;
@@ -34,16 +37,16 @@ constexpr Duration socket_creation_timeout = 1s;
 std::vector<std::string> make_common_command(const Host& host, const fs::path& data_directory,
                                              const std::string& client_socket_name) {
   const rpc::TlsFiles& tls_files = host.get_tls_files();
-  return {"etcd", "--data-dir=" + data_directory.string(),
+  // etcd 3.5 has this freelist by default. It rejects 3.4's flag, but ignores the variable.
+  return {"ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE=map", "etcd",
+          "--data-dir=" + data_directory.string(),
           // Like the private key, the socket is protected by its directory's mode.
           fmt::format("--listen-client-urls=unix://{}", client_socket_name),
           fmt::format("--advertise-client-urls=unix://{}", client_socket_name),
-          fmt::format("--heartbeat-interval={}", heartbeat_interval.count()),
-          fmt::format("--election-timeout={}", election_timeout.count()),
           fmt::format("--snapshot-count={}", snapshot_interval_entries),
           fmt::format("--backend-batch-interval={}ms", backend_commit_interval.count()),
           fmt::format("--quota-backend-bytes={}", quota_size), "--pre-vote=true", "--max-wals=2",
-          "--max-snapshots=2", "--experimental-backend-bbolt-freelist-type=map",
+          "--max-snapshots=2",
           // The check refuses a learner while any voter is down. plan_admission_step replaces it.
           "--strict-reconfig-check=false",
           // Certificates name replicas, not addresses. The chain of trust is still verified.
@@ -107,8 +110,13 @@ std::vector<std::string> make_identity_flags(const recovery::MemberAddress& own_
 
 std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
     const Host& host, const fs::path& data_directory, const Address& peer_address,
-    std::uint32_t slot, std::span<const recovery::MemberAddress> members) {
+    std::uint32_t slot, std::span<const recovery::MemberAddress> members, Duration rtt_max) {
   std::vector<std::string> flags = make_identity_flags({host.get_replica_index(), slot}, members);
+  const Duration election_timeout =
+      std::max(election_timeout_min + rtt_max, round_trips_per_election_timeout * rtt_max);
+  flags.push_back(fmt::format("--election-timeout={}", election_timeout / 1ms));
+  flags.push_back(fmt::format("--heartbeat-interval={}",
+                              election_timeout / heartbeats_per_election_timeout / 1ms));
   flags.emplace_back("--initial-cluster-state=existing");
   flags.push_back("--listen-peer-urls=https://" +
                   to_string(get_member_address(peer_address, slot)));

@@ -26,8 +26,9 @@ class Host {
   /// Client that reconnected to the isolated member would read entries that are not committed.
   std::string replace_client_socket() const;
 
-  /// Runs `command` in the socket directory, without the ETCD_* and proxy variables of this
-  /// process. The child stays in the process group, and dies with the calling thread.
+  /// Runs `command`, which may start with NAME=VALUE, in the socket directory, without the ETCD_*
+  /// and proxy variables of this process. The child stays in the process group, and dies with the
+  /// calling thread.
   runtime::ProcessOptions make_process_options(const std::vector<std::string>& command) const;
 
  private:
@@ -52,9 +53,10 @@ std::vector<std::string> make_identity_flags(const recovery::MemberAddress& own_
 class MemberProcess {
  public:
   /// Starts an initial voter, from a restored seed, or a learner, from an empty `data_directory`.
+  /// Its timeouts follow `rtt_max`, the round trip to the most distant replica.
   static std::unique_ptr<MemberProcess> start_clustered(
       const Host& host, const std::filesystem::path& data_directory, const Address& peer_address,
-      std::uint32_t slot, std::span<const recovery::MemberAddress> members);
+      std::uint32_t slot, std::span<const recovery::MemberAddress> members, Duration rtt_max = {});
 
   MemberProcess(const Host& host, const std::filesystem::path& data_directory,
                 const std::vector<std::string>& flags);

@@ -30,7 +30,8 @@ bool has_missed_own_proposal(const SupervisorState& state, MemberIo& io, Running
   const TimePoint deadline = state.read_clock() + proposal_retry_interval / 2;
   while (state.read_clock() < deadline && !learner.wait_for_exit(state_poll_interval)) {
     if (io.read_log_position().value_or(etcd::RaftPosition()).index > 0) {
-      return !learner.get_client()->query_status(status_timeout);
+      // The proposal takes a round trip to the leader, and one to its quorum.
+      return !learner.get_client()->query_status(status_timeout + 2 * state.get_view().rtt_max);
     }
   }
   return false;
@@ -88,7 +89,8 @@ void MemberSupervisor::run_member(const std::stop_token& stop_token) {
     *status.mutable_generation() = start->generation;
   });
   log_event("member_started", {{"generation", start->generation.number()},
-                               {"is_learner", start->learner_id.has_value()}});
+                               {"is_learner", start->learner_id.has_value()},
+                               {"rtt_max_ms", state_.get_view().rtt_max / 1ms}});
   auto process = io_.start_member(*start);
   if (start->learner_id && has_missed_own_proposal(state_, io_, *process)) {
     // Its promotion has not been requested, so no vote or commit depends on its disk.
