@@ -31,6 +31,7 @@ void add_status_command(CLI::App& app);
 
 // Operators
 void add_directory_commands(CLI::App& app);
+void add_resize_commands(CLI::App& app);
 
 // Harness
 void add_simulate_command(CLI::App& app);

@@ -20,6 +20,7 @@ int run_command_line(int argument_count, char** arguments) {
 
   // Operators
   add_directory_commands(app);
+  add_resize_commands(app);
 
   // Harness
   add_simulate_command(app);

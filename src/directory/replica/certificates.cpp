@@ -7,6 +7,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/bytes.hpp"
+#include "base/result.hpp"
 #include "crypto/secure_random.hpp"
 #include "directory/rpc/tls_files.hpp"
 #include "runtime/files.hpp"
@@ -73,6 +74,40 @@ void write_certificate(const std::filesystem::path& path, const Identity& identi
       path, [&](BIO* output) { return PEM_write_bio_X509(output, identity.certificate.get()); });
 }
 
+void write_private_key(const std::filesystem::path& path, const Identity& identity) {
+  write_pem_file(path, [&](BIO* output) {
+    return PEM_write_bio_PrivateKey(output, identity.key.get(), nullptr, nullptr, 0, nullptr,
+                                    nullptr);
+  });
+}
+
+template <typename Object>
+Object* read_pem_object(const std::filesystem::path& path,
+                        Object* (*decode)(BIO*, Object**, pem_password_cb*, void*)) {
+  const Owned<BIO> file(BIO_new_file(path.c_str(), "r"), BIO_free_all);
+  Object* const object = file ? decode(file.get(), nullptr, nullptr, nullptr) : nullptr;
+  if (object == nullptr) {
+    throw InputError(path.string() + " is not a readable PEM file");
+  }
+  return object;
+}
+
+void write_replica_files(const Identity& authority, const std::filesystem::path& key_directory,
+                         std::uint32_t replica_index) {
+  const std::string name = rpc::get_replica_name(replica_index);
+  const Identity replica = issue_identity(name, &authority,
+                                          {{NID_basic_constraints, "critical,CA:FALSE"},
+                                           {NID_key_usage, "critical,digitalSignature"},
+                                           {NID_ext_key_usage, "serverAuth,clientAuth"},
+                                           {NID_authority_key_identifier, "keyid"},
+                                           {NID_subject_alt_name, "DNS:" + name}});
+  const rpc::TlsFiles files(key_directory);
+  write_certificate(files.authority, authority);
+  write_private_key(files.authority_key, authority);
+  write_certificate(files.certificate, replica);
+  write_private_key(files.private_key, replica);
+}
+
 }  // namespace
 
 void create_certificates(std::span<const std::filesystem::path> key_directories) {
@@ -81,21 +116,18 @@ void create_certificates(std::span<const std::filesystem::path> key_directories)
                                              {NID_key_usage, "critical,keyCertSign"},
                                              {NID_subject_key_identifier, "hash"}});
   for (std::uint32_t index = 0; index < key_directories.size(); ++index) {
-    const std::string name = rpc::get_replica_name(index);
-    const Identity replica = issue_identity(name, &authority,
-                                            {{NID_basic_constraints, "critical,CA:FALSE"},
-                                             {NID_key_usage, "critical,digitalSignature"},
-                                             {NID_ext_key_usage, "serverAuth,clientAuth"},
-                                             {NID_authority_key_identifier, "keyid"},
-                                             {NID_subject_alt_name, "DNS:" + name}});
-    const rpc::TlsFiles files(key_directories[index]);
-    write_certificate(files.authority, authority);
-    write_certificate(files.certificate, replica);
-    write_pem_file(files.private_key, [&](BIO* output) {
-      return PEM_write_bio_PrivateKey(output, replica.key.get(), nullptr, nullptr, 0, nullptr,
-                                      nullptr);
-    });
+    write_replica_files(authority, key_directories[index], index);
   }
+}
+
+void add_certificate(const std::filesystem::path& existing_key_directory,
+                     const std::filesystem::path& key_directory, std::uint32_t replica_index) {
+  const rpc::TlsFiles files(existing_key_directory);
+  Identity authority;
+  authority.key.reset(read_pem_object(files.authority_key, PEM_read_bio_PrivateKey));
+  authority.certificate.reset(read_pem_object(files.authority, PEM_read_bio_X509));
+  check_success(X509_check_private_key(authority.certificate.get(), authority.key.get()) == 1);
+  write_replica_files(authority, key_directory, replica_index);
 }
 
 }  // namespace cedarline::directory

@@ -59,24 +59,22 @@ Address add_port_offset(const Address& address, int offset) {
   return {address.ip, static_cast<std::uint16_t>(address.port + offset)};
 }
 
-ReplicaConfig make_config(const ClusterOptions& options, std::uint32_t index,
-                          const fs::path& directory) {
-  const Address& address = options.replica_addresses[index];
+/// Returns `config` with the paths and addresses of replica `index`.
+ReplicaConfig make_config(ReplicaConfig config, const std::vector<Address>& replica_addresses,
+                          std::uint32_t index, const fs::path& directory) {
+  const Address& address = replica_addresses[index];
   const bool is_loopback = address.ip >> 24 == loopback_ip >> 24;
-  ReplicaConfig config{
-      .index = index,
-      .data_directory = directory / "data",
-      .key_directory = directory / "keys",
-      .runtime_directory = directory / "run",
-      .network_file = directory / "network.toml",
-      .client_listen_address = address,
-      .peer_listen_address = add_port_offset(address, 1),
-      .health_listen_address = add_port_offset(
-          {is_loopback ? address.ip : loopback_ip, address.port}, 1 + peer_port_count),
-      .thread_count = options.thread_count,
-      .sign_in_capacity = options.sign_in_capacity,
-      .policy = options.policy};
-  for (const Address& replica_address : options.replica_addresses) {
+  config.index = index;
+  config.data_directory = directory / "data";
+  config.key_directory = directory / "keys";
+  config.runtime_directory = directory / "run";
+  config.network_file = directory / "network.toml";
+  config.client_listen_address = address;
+  config.peer_listen_address = add_port_offset(address, 1);
+  config.health_listen_address =
+      add_port_offset({is_loopback ? address.ip : loopback_ip, address.port}, 1 + peer_port_count);
+  config.peer_addresses.clear();
+  for (const Address& replica_address : replica_addresses) {
     config.peer_addresses.push_back(add_port_offset(replica_address, 1));
   }
   return config;
@@ -104,11 +102,14 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
       .signing_key = create_signing_key_file(root / signing_key_file_name)};
   set_public_keys(key_file, network);
 
+  const ReplicaConfig settings{.thread_count = options.thread_count,
+                               .sign_in_capacity = options.sign_in_capacity,
+                               .policy = options.policy};
   std::vector<ReplicaConfig> configs;
   std::vector<fs::path> key_directories;
   for (const fs::path& config_file : files.config_files) {
-    const ReplicaConfig& config =
-        configs.emplace_back(make_config(options, configs.size(), config_file.parent_path()));
+    const ReplicaConfig& config = configs.emplace_back(make_config(
+        settings, options.replica_addresses, configs.size(), config_file.parent_path()));
     write_key_file(config.key_directory, key_file);
     config::write_network_file(config.network_file, network);
     create_data_directory(DataDirectory(config.data_directory));
@@ -120,6 +121,42 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
   }
   config::write_network_file(files.network_file, network);
   return files;
+}
+
+std::vector<ReplicaConfig> plan_added_replicas(const fs::path& root, const ReplicaConfig& existing,
+                                               const std::vector<Address>& addresses) {
+  std::vector<Address> all_addresses;
+  all_addresses.reserve(existing.peer_addresses.size() + addresses.size());
+  for (const Address& peer_address : existing.peer_addresses) {
+    all_addresses.push_back(add_port_offset(peer_address, -1));
+  }
+  all_addresses.insert(all_addresses.end(), addresses.begin(), addresses.end());
+  check_addresses(all_addresses);
+  const ClusterFiles files = get_paths(root, all_addresses.size());
+  std::vector<ReplicaConfig> configs;
+  for (std::size_t index = existing.peer_addresses.size(); index < all_addresses.size(); ++index) {
+    if (fs::exists(files.config_files[index])) {
+      throw InputError(files.config_files[index].string() + " exists already");
+    }
+    configs.push_back(
+        make_config(existing, all_addresses, index, files.config_files[index].parent_path()));
+  }
+  return configs;
+}
+
+std::vector<fs::path> create_added_replica_files(const ReplicaConfig& existing,
+                                                 const std::vector<ReplicaConfig>& added) {
+  for (const ReplicaConfig& config : added) {
+    write_key_file(config.key_directory, load_key_file(existing.key_directory));
+    add_certificate(existing.key_directory, config.key_directory, config.index);
+    fs::copy_file(existing.network_file, config.network_file, fs::copy_options::overwrite_existing);
+  }
+  std::vector<fs::path> config_files;
+  for (const ReplicaConfig& config : added) {
+    config_files.push_back(config.network_file.parent_path() / "replica.toml");
+    write_replica_config(config_files.back(), config);
+  }
+  return config_files;
 }
 
 ClusterFiles list_cluster_files(const fs::path& root) {

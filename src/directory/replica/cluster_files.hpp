@@ -37,6 +37,16 @@ struct ClusterFiles {
 /// Throws InputError if `root` holds a cluster already. ROOT/network.toml is written last.
 ClusterFiles create_cluster_files(const std::filesystem::path& root, const ClusterOptions& options);
 
+/// Returns the configuration, in `root`, of a replica for each of the client `addresses`. They
+/// follow the peers of `existing`, and have its settings. Throws InputError.
+std::vector<ReplicaConfig> plan_added_replicas(const std::filesystem::path& root,
+                                               const ReplicaConfig& existing,
+                                               const std::vector<Address>& addresses);
+
+/// Returns each one's replica.toml. They have no data, and download it when they start.
+std::vector<std::filesystem::path> create_added_replica_files(
+    const ReplicaConfig& existing, const std::vector<ReplicaConfig>& added);
+
 /// Returns the files that create_cluster_files made in `root`.
 ClusterFiles list_cluster_files(const std::filesystem::path& root);
 

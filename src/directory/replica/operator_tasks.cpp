@@ -1,55 +1,20 @@
 #include "directory/replica/operator_tasks.hpp"
 
-#include <future>
-
 #include <fmt/format.h>
 
 #include "base/random.hpp"
 #include "base/result.hpp"
 #include "directory/recovery/formation.hpp"
 #include "directory/replica/origin.hpp"
-#include "directory/replica/replica_config.hpp"
+#include "directory/replica/replica_queries.hpp"
 #include "directory/store/rocks_store.hpp"
 #include "directory/supervisor/loss_time.hpp"
-#include "directory/transfer/control_client.hpp"
-#include "runtime/clock.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr Duration status_timeout = 1s;
-constexpr Duration recovery_timeout = 2min;
-constexpr Duration recovery_poll_interval = 200ms;
-
-ControlClient connect_to_replica(const ReplicaConfig& config, std::uint32_t index) {
-  return {config.peer_addresses[index], rpc::TlsFiles(config.key_directory), index};
-}
-
-std::optional<recovery::ReplicaStatus> query_status(const ReplicaConfig& config,
-                                                    std::uint32_t index) {
-  try {
-    return connect_to_replica(config, index)
-        .call_method(&ControlClient::Stub::GetStatus, rpc::Empty(), status_timeout);
-  } catch (const rpc::RpcError&) {
-    return std::nullopt;
-  }
-}
-
-recovery::ClusterView query_view(const ReplicaConfig& config) {
-  std::vector<std::future<std::optional<recovery::ReplicaStatus>>> queries(
-      config.peer_addresses.size());
-  for (std::uint32_t index = 0; index < queries.size(); ++index) {
-    queries[index] = std::async(std::launch::async, query_status, std::cref(config), index);
-  }
-  recovery::ClusterView view{.own_index = config.index};
-  for (auto& query : queries) {
-    view.statuses.push_back(query.get());
-  }
-  return view;
-}
 
 void check_override(const recovery::ClusterView& view, const recovery::Override& request) {
   for (const std::uint32_t index : request.excluded_replicas()) {
@@ -93,7 +58,8 @@ void describe_risk(const recovery::ClusterView& view, std::ostream& output) {
   output << fmt::format(
       "Changes acknowledged after revision {} may be lost. Each is on at least {} disks, so none "
       "is lost if fewer than {} replicas are excluded, empty, damaged or rolled back.\n"
-      "Excluded replicas must be stopped, not merely unreachable.\n",
+      "Excluded replicas must be stopped, not merely unreachable. Delete their data_dir before "
+      "they start again.\n",
       safe_revision, view.get_majority_size(), view.get_majority_size());
 }
 
@@ -198,13 +164,9 @@ void force_recovery(const fs::path& config_file, std::vector<std::uint32_t> excl
       connect_to_replica(config, index).call_method(&ControlClient::Stub::SetOverride, request);
     }
   }
-  const TimePoint deadline = runtime::read_boot_clock() + recovery_timeout;
-  while (recovery::list_active_voters(query_view(config)).empty()) {
-    if (runtime::read_boot_clock() > deadline) {
-      throw std::runtime_error("the replicas have no leader yet: see their logs");
-    }
-    std::this_thread::sleep_for(recovery_poll_interval);
-  }
+  wait_for_view(
+      config, [](const auto& current) { return !recovery::list_active_voters(current).empty(); },
+      "the replicas have no leader yet: see their logs");
   output << "The directory has a leader again.\n";
 }
 

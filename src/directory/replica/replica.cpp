@@ -20,6 +20,8 @@
 namespace cedarline::directory {
 namespace {
 
+static_assert(replica_count_max == peer_address_count_max);
+
 constexpr Duration maintenance_interval = 100ms;
 
 SupervisorOptions make_supervisor_options(const ReplicaConfig& config) {
@@ -46,11 +48,11 @@ void check_programs_installed() {
 
 class Replica {
  public:
-  Replica(runtime::EventLoop& loop, const ReplicaConfig& config)
+  Replica(runtime::EventLoop& loop, std::filesystem::path config_file, const ReplicaConfig& config)
       : loop_(loop),
+        config_file_(std::move(config_file)),
         lock_(config.runtime_directory),
         state_(make_supervisor_options(config)),
-        control_server_(state_),
         forwarder_(state_),
         monitoring_server_(config.health_listen_address, state_, service_),
         member_io_(create_system_member_io(state_)),
@@ -61,6 +63,7 @@ class Replica {
     service_.keys.store(load_keys(config));
     service_.config.store(config);
     state_.data_directory.clean_up();
+    control_server_.emplace(state_, std::bind_front(&Replica::handle_resize, this));
     log_event("replica_started", {{"replica", config.index}});
     maintenance_timer_.set_deadline(runtime::read_boot_clock());
     store_thread_ = start_repeating_thread(
@@ -72,32 +75,55 @@ class Replica {
   ~Replica() { store_thread_.request_stop(); }
 
   /// A bad file leaves the previous configuration in force.
-  void reload_config(const std::filesystem::path& config_file) try {
-    const ReplicaConfig config = load_replica_config(config_file);
-    if (config.peer_addresses.size() != state_.options.peer_addresses.size()) {
-      throw InputError("the number of peer_addresses cannot change");
+  void reload_config() try {
+    const std::scoped_lock lock(config_mutex_);
+    apply_config_file();
+  } catch (const std::exception& error) {
+    log_failure("config_rejected", error.what());
+  }
+
+ private:
+  void handle_resize(const rpc::ResizeRequest& request) {
+    const std::scoped_lock lock(config_mutex_);
+    const auto& added = request.added_peer_addresses();
+    rpc::require_condition(is_valid_replica_count(request.replica_count()) &&
+                               std::cmp_less(added.size(), request.replica_count()),
+                           "replica_count is not 1, 3 or 5, or not above the added replicas");
+    if (!request.keeps_peer_addresses()) {
+      check_address_count(request.replica_count());
+      rewrite_peer_addresses(config_file_, request.replica_count() - added.size(),
+                             {added.begin(), added.end()});
+      apply_config_file();
     }
+    state_.target_replica_count = request.replica_count();
+    log_event("resize_requested", {{"replica_count", request.replica_count()}});
+  }
+
+  void check_address_count(std::uint32_t address_count) const {
+    recovery::ReplicaSet needed(
+        state_.member_status.load().generation().configuration().participants());
+    if ((needed.set(state_.options.replica_index) >> address_count).any()) {
+      throw InputError("peer_addresses lacks a member: use `cedarline remove-replicas`");
+    }
+  }
+
+  void apply_config_file() {
+    const ReplicaConfig config = load_replica_config(config_file_);
+    check_address_count(config.peer_addresses.size());
     const auto keys = load_keys(config);
     if (keys->root_secret != service_.keys.load()->root_secret) {
       throw InputError("the root_secret of the key file cannot change");
     }
     service_.keys.store(keys);
-    for (std::uint32_t index = 0; index < config.peer_addresses.size(); ++index) {
-      if (index != state_.options.replica_index) {
-        state_.get_peer(index).set_address(config.peer_addresses[index]);
-      }
-    }
+    state_.set_peer_addresses(config.peer_addresses);
     forwarder_.close_outdated_connections();
     service_.config.modify([&](ReplicaConfig& current) {
       current.policy = config.policy;
       current.sign_in_capacity = config.sign_in_capacity;
     });
     log_event("config_reloaded", {{"network_serial", keys->network_serial}});
-  } catch (const std::exception& error) {
-    log_failure("config_rejected", error.what());
   }
 
- private:
   static std::shared_ptr<const DirectoryKeys> load_keys(const ReplicaConfig& config) {
     return std::make_shared<DirectoryKeys>(
         load_directory_keys(config.key_directory, config.network_file));
@@ -129,10 +155,12 @@ class Replica {
   }
 
   runtime::EventLoop& loop_;
+  const std::filesystem::path config_file_;
+  /// Held while config_file_ is rewritten or applied.
+  std::mutex config_mutex_;
   ServiceState service_;
   runtime::DirectoryLock lock_;
   ReplicaState state_;
-  ControlServer control_server_;
   PeerForwarder forwarder_;
   MonitoringServer monitoring_server_;
   std::unique_ptr<MemberIo> member_io_;
@@ -141,6 +169,7 @@ class Replica {
   StoreSupervisor store_supervisor_;
   ReplicaHealth logged_health_;
   runtime::Timer maintenance_timer_;
+  std::optional<ControlServer> control_server_;
   std::jthread store_thread_;
   std::jthread member_thread_;
 };
@@ -154,10 +183,10 @@ void run_replica(const std::filesystem::path& config_file) {
   runtime::EventLoop loop;
   std::optional<Replica> replica;
   loop.watch_signals({SIGINT, SIGTERM}, [&](int) { loop.stop(); });
-  loop.watch_signals({SIGHUP}, [&](int) { replica->reload_config(config_file); });
+  loop.watch_signals({SIGHUP}, [&](int) { replica->reload_config(); });
   const ReplicaConfig config = load_replica_config(config_file);
   check_programs_installed();
-  replica.emplace(loop, config);
+  replica.emplace(loop, config_file, config);
   loop.run();
 }
 

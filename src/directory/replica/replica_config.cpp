@@ -1,5 +1,7 @@
 #include "directory/replica/replica_config.hpp"
 
+#include <regex>
+
 #include <fmt/format.h>
 
 #include "config/policy_table.hpp"
@@ -37,6 +39,7 @@ data_dir = {data_dir}
 runtime_dir = {runtime_dir}
 
 # Where this replica dials each replica: the port given, and the next two.
+# `cedarline add-replicas` and `remove-replicas` change their number.
 peer_addresses = [{peer_addresses}]
 
 # Caps the sign-ins per second of the whole tier. With 0, only measured capacity does.
@@ -152,6 +155,29 @@ void write_replica_config(const fs::path& path, const ReplicaConfig& config) {
                   arg("health", to_string(config.health_listen_address)),
                   arg("policy", config::format_policy(config.policy))),
       {.mode = 0644});
+}
+
+void rewrite_peer_addresses(const fs::path& path, std::size_t kept_count,
+                            const std::vector<std::string>& added) {
+  const auto document = config::Document::load_file(path);
+  const std::vector<config::Value> values =
+      document.get_root().get_value("peer_addresses").to_array(kept_count, replica_count_max);
+  std::vector<std::string> addresses;
+  for (std::size_t index = 0; index < kept_count + added.size(); ++index) {
+    addresses.push_back(config::quote_string(index < kept_count ? values[index].to_text()
+                                                                : added[index - kept_count]));
+  }
+  // The array may span lines, and hold comments.
+  const std::regex assignment(
+      R"((?:^|\n)[^#\n]*peer_addresses["']?\s*=\s*(\[(?:[^\]#]|#[^\n]*\n)*\]))");
+  std::string text = runtime::read_file(path).value_or("");
+  std::smatch match;
+  if (!std::regex_search(text, match, assignment)) {
+    throw InputError(path.string() + ": expected `peer_addresses = [...]` in UTF-8");
+  }
+  text.replace(match.position(1), match.length(1), fmt::format("[{}]", fmt::join(addresses, ", ")));
+  runtime::write_file_atomically(fs::canonical(path), text,
+                                 {.mode = static_cast<mode_t>(fs::status(path).permissions())});
 }
 
 }  // namespace cedarline::directory

@@ -61,4 +61,9 @@ struct ReplicaConfig {
 ReplicaConfig load_replica_config(const std::filesystem::path& path);
 void write_replica_config(const std::filesystem::path& path, const ReplicaConfig& config);
 
+/// Keeps the first `kept_count` of the file's peer_addresses, and appends `added`. The rest of the
+/// file stays as it was typed. Throws InputError.
+void rewrite_peer_addresses(const std::filesystem::path& path, std::size_t kept_count,
+                            const std::vector<std::string>& added);
+
 }  // namespace cedarline::directory

@@ -10,10 +10,13 @@ namespace cedarline::directory::rpc {
 struct TlsFiles {
   explicit TlsFiles(const std::filesystem::path& key_directory)
       : authority(key_directory / "authority.crt"),
+        authority_key(key_directory / "authority.key"),
         certificate(key_directory / "replica.crt"),
         private_key(key_directory / "replica.key") {}
 
   std::filesystem::path authority;
+  /// Needed only to add replicas.
+  std::filesystem::path authority_key;
   std::filesystem::path certificate;
   std::filesystem::path private_key;
 };

@@ -31,7 +31,8 @@ Status run_handler(const Handler& handler) {
 
 class ControlService final : public rpc::ControlV1::Service {
  public:
-  explicit ControlService(ReplicaState& state) : state_(state) {}
+  ControlService(ReplicaState& state, ControlServer::ResizeHandler handle_resize)
+      : state_(state), handle_resize_(std::move(handle_resize)) {}
 
   Status GetStatus(ServerContext*, const rpc::Empty*, recovery::ReplicaStatus* response) override {
     *response = state_.get_own_status();
@@ -96,6 +97,10 @@ class ControlService final : public rpc::ControlV1::Service {
     });
   }
 
+  Status Resize(ServerContext*, const rpc::ResizeRequest* request, rpc::Empty*) override {
+    return run_handler([&] { handle_resize_(*request); });
+  }
+
   Status AppendBatches(ServerContext*, grpc::ServerReader<rpc::ScheduledBatch>* stream,
                        rpc::Empty*) override {
     for (rpc::ScheduledBatch batch; stream->Read(&batch);) {
@@ -106,12 +111,13 @@ class ControlService final : public rpc::ControlV1::Service {
 
  private:
   ReplicaState& state_;
+  ControlServer::ResizeHandler handle_resize_;
 };
 
 }  // namespace
 
-ControlServer::ControlServer(ReplicaState& state)
-    : service_(std::make_unique<ControlService>(state)) {
+ControlServer::ControlServer(ReplicaState& state, ResizeHandler handle_resize)
+    : service_(std::make_unique<ControlService>(state, std::move(handle_resize))) {
   const std::string address = to_string(state.options.peer_listen_address);
   grpc::ServerBuilder builder;
   builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);

@@ -11,8 +11,11 @@ namespace cedarline::directory {
 /// Serves rpc/control.proto on the peer address, to holders of a replica certificate.
 class ControlServer {
  public:
+  /// Called on any thread. It may throw.
+  using ResizeHandler = std::function<void(const rpc::ResizeRequest&)>;
+
   /// Throws InputError if the address cannot be bound.
-  explicit ControlServer(ReplicaState& state);
+  ControlServer(ReplicaState& state, ResizeHandler handle_resize);
   ~ControlServer();
 
  private:

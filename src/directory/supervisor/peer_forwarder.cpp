@@ -85,7 +85,7 @@ void start_connection(const std::shared_ptr<Connection>& connection, std::uint32
 class PeerForwarder::Worker {
  public:
   explicit Worker(ReplicaState& state) {
-    for (std::uint32_t index = 0; index < state.options.peer_addresses.size(); ++index) {
+    for (std::uint32_t index = 0; index < peer_address_count_max; ++index) {
       if (index == state.options.replica_index) {
         continue;
       }

@@ -12,25 +12,23 @@ constexpr int failures_per_connection_max = 3;
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(std::uint32_t replica_index, const Address& address,
-                         rpc::TlsFiles tls_files)
+PeerMonitor::PeerMonitor(std::uint32_t replica_index, rpc::TlsFiles tls_files)
     : replica_index_(replica_index), tls_files_(std::move(tls_files)) {
-  address_.store(address);
-  reconnect_client();
   thread_ = std::jthread([this](const std::stop_token& stop_token) { poll_status(stop_token); });
 }
 
 void PeerMonitor::set_address(const Address& address) {
   if (address != address_.load()) {
-    address_.store(address);
-    reconnect_client();
+    // The polling thread uses the client as soon as there is an address.
+    address_.modify([&](Address& current) {
+      connect_client(address);
+      current = address;
+    });
   }
 }
 
-void PeerMonitor::reconnect_client() {
-  client_.modify([&](std::shared_ptr<ControlClient>& client) {
-    client = std::make_shared<ControlClient>(address_.load(), tls_files_, replica_index_);
-  });
+void PeerMonitor::connect_client(const Address& address) {
+  client_.store(std::make_shared<ControlClient>(address, tls_files_, replica_index_));
 }
 
 std::optional<recovery::ReplicaStatus> PeerMonitor::get_status() const {
@@ -44,10 +42,14 @@ std::optional<recovery::ReplicaStatus> PeerMonitor::get_status() const {
 void PeerMonitor::poll_status(const std::stop_token& stop_token) {
   int failure_count = 0;
   do {
+    if (address_.load() == Address()) {
+      sample_.store(std::nullopt);
+      continue;
+    }
     try {
       if (failure_count >= failures_per_connection_max) {
         failure_count = 0;
-        reconnect_client();
+        address_.modify([this](const Address& address) { connect_client(address); });
       }
       // After a failure, the call also waits for the peer and for the handshakes.
       const bool is_connected = sample_.load().has_value();

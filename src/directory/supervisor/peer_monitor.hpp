@@ -19,9 +19,10 @@ class PeerMonitor {
   static constexpr Duration sample_lifetime = 3s;
   static_assert(2 * poll_timeout + poll_interval < sample_lifetime);
 
-  PeerMonitor(std::uint32_t replica_index, const Address& address, rpc::TlsFiles tls_files);
+  PeerMonitor(std::uint32_t replica_index, rpc::TlsFiles tls_files);
 
   Address get_address() const { return address_.load(); }
+  /// A replica with the default Address is not polled.
   void set_address(const Address& address);
 
   /// While recovery waits for the peer, it is polled much more often.
@@ -39,7 +40,7 @@ class PeerMonitor {
     TimePoint request_time;
   };
 
-  void reconnect_client();
+  void connect_client(const Address& address);
   void poll_status(const std::stop_token& stop_token);
 
   std::uint32_t replica_index_;

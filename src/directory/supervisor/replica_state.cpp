@@ -10,12 +10,20 @@ ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
       data_directory(options.data_directory),
       host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory),
            options.thread_count) {
-  target_replica_count = options.peer_addresses.size();
-  for (std::uint32_t index = 0; index < options.peer_addresses.size(); ++index) {
+  for (std::uint32_t index = 0; index < peer_address_count_max; ++index) {
     if (index != options.replica_index) {
-      peers_[index] =
-          std::make_unique<PeerMonitor>(index, options.peer_addresses[index], host.get_tls_files());
+      peers_[index] = std::make_unique<PeerMonitor>(index, host.get_tls_files());
     }
+  }
+  set_peer_addresses(options.peer_addresses);
+}
+
+void ReplicaState::set_peer_addresses(const std::vector<Address>& addresses) {
+  for (const auto& [index, peer] : peers_) {
+    peer->set_address(index < addresses.size() ? addresses[index] : Address());
+  }
+  if (address_count_.exchange(addresses.size()) != addresses.size()) {
+    target_replica_count = addresses.size();
   }
 }
 
@@ -27,9 +35,12 @@ bool ReplicaState::sleep_unless_stopped(const std::stop_token& stop_token, Durat
 
 recovery::ClusterView ReplicaState::get_peer_view() const {
   recovery::ClusterView view{.own_index = options.replica_index};
-  view.statuses.resize(options.peer_addresses.size());
+  view.statuses.resize(address_count_);
   for (const auto& [index, peer] : peers_) {
-    view.statuses[index] = peer->get_status();
+    if (index < view.statuses.size()) {
+      view.statuses[index] = peer->get_status();
+      view.rtt_max = std::max(view.rtt_max, peer->get_rtt());
+    }
   }
   return view;
 }

@@ -10,12 +10,15 @@
 
 namespace cedarline::directory {
 
+inline constexpr std::uint32_t peer_address_count_max = 5;
+
 struct SupervisorOptions {
   std::uint32_t replica_index = 0;
   std::filesystem::path data_directory;
   std::filesystem::path key_directory;
   std::filesystem::path runtime_directory;
   Address peer_listen_address;
+  /// At the start.
   std::vector<Address> peer_addresses;
   std::uint64_t log_retention_size = 0;
   std::uint32_t thread_count = 1;
@@ -32,6 +35,9 @@ class ReplicaState final : public SupervisorState {
   bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) override;
   void set_polling_urgent(bool is_urgent) override;
 
+  /// Another number of addresses also becomes the target_replica_count.
+  void set_peer_addresses(const std::vector<Address>& addresses);
+
   /// `replica_index` is not the own index.
   PeerMonitor& get_peer(std::uint32_t replica_index) const { return *peers_.at(replica_index); }
 
@@ -46,13 +52,14 @@ class ReplicaState final : public SupervisorState {
   /// Written by the owner of the store.
   Guarded<std::weak_ptr<RocksStore>> store;
 
-  BatchCombiner batch_combiner{options.peer_addresses.size(),
+  BatchCombiner batch_combiner{peer_address_count_max,
                                [this](ByteView entry) { append_entry(entry); }};
 
  private:
   recovery::ClusterView get_peer_view() const override;
 
   std::map<std::uint32_t, std::unique_ptr<PeerMonitor>> peers_;
+  std::atomic<std::uint32_t> address_count_ = 0;
 };
 
 }  // namespace cedarline::directory

@@ -1,0 +1,73 @@
+// The commands that change the number of replicas.
+#include <memory>
+
+#include <fmt/format.h>
+
+#include "cli/commands.hpp"
+#include "config/values.hpp"
+#include "directory/replica/resizing.hpp"
+
+namespace cedarline::cli {
+namespace {
+
+struct ResizeArguments {
+  std::filesystem::path config_file;
+  std::filesystem::path output_directory;
+  std::vector<std::string> addresses;
+  std::uint32_t remaining_count = 0;
+};
+
+void run_addition(const ResizeArguments& arguments) {
+  std::vector<Address> addresses;
+  for (const std::string& text : arguments.addresses) {
+    const auto address = config::resolve_address(text);
+    if (!address) {
+      throw InputError("--replica: " + address.error().message);
+    }
+    addresses.push_back(*address);
+  }
+  const auto config_files =
+      directory::add_replicas(arguments.config_file, addresses, arguments.output_directory);
+  fmt::print("Move each new replica's directory to its host, and run:\n");
+  for (const std::filesystem::path& config_file : config_files) {
+    fmt::print("  cedarline directory --config {}\n", config_file.string());
+  }
+  fmt::print("Once they serve, announce them to clients with `cedarline sign-network`.\n");
+}
+
+void run_removal(const ResizeArguments& arguments) {
+  directory::remove_replicas(arguments.config_file, arguments.remaining_count);
+  fmt::print(
+      "The replicas from index {} on are removed, and only redirect clients. Stop them once\n"
+      "clients have the new list of replicas from `cedarline sign-network`.\n",
+      arguments.remaining_count);
+}
+
+}  // namespace
+
+void add_resize_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<ResizeArguments>();
+  CLI::App& addition = *app.add_subcommand("add-replicas", "Add replicas to a serving directory");
+  CLI::App& removal =
+      *app.add_subcommand("remove-replicas", "Remove the last replicas of a serving directory");
+  for (CLI::App* command : {&addition, &removal}) {
+    command->add_option("--config", arguments->config_file, "A running replica's replica.toml")
+        ->type_name("PATH")
+        ->required();
+  }
+  addition.add_option("--dir", arguments->output_directory, "Where to create their files")
+      ->type_name("PATH")
+      ->required();
+  addition
+      .add_option("--replica", arguments->addresses,
+                  "The client address of each new replica; it uses the next 4 ports too")
+      ->type_name("HOST:PORT")
+      ->required();
+  addition.callback([arguments] { run_addition(*arguments); });
+  removal.add_option("--keep", arguments->remaining_count, "The number of replicas that remain")
+      ->check(CLI::IsMember({1, 3}))
+      ->required();
+  removal.callback([arguments] { run_removal(*arguments); });
+}
+
+}  // namespace cedarline::cli

@@ -1,0 +1,24 @@
+// How the operator's commands reach the replicas that a replica.toml names.
+#pragma once
+
+#include "directory/recovery/cluster_view.hpp"
+#include "directory/replica/replica_config.hpp"
+#include "directory/transfer/control_client.hpp"
+
+namespace cedarline::directory {
+
+ControlClient connect_to_replica(const ReplicaConfig& config, std::uint32_t index);
+
+/// Returns nothing if the replica does not answer.
+std::optional<recovery::ReplicaStatus> query_status(const ReplicaConfig& config,
+                                                    std::uint32_t index);
+
+/// The own status may be absent too.
+recovery::ClusterView query_view(const ReplicaConfig& config);
+
+/// Throws std::runtime_error with `timeout_message` unless `predicate` holds within two minutes.
+void wait_for_view(const ReplicaConfig& config,
+                   const std::function<bool(const recovery::ClusterView&)>& predicate,
+                   const char* timeout_message);
+
+}  // namespace cedarline::directory

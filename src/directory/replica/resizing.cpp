@@ -1,0 +1,101 @@
+#include "directory/replica/resizing.hpp"
+
+#include <fmt/format.h>
+
+#include "base/result.hpp"
+#include "directory/recovery/configuration.hpp"
+#include "directory/replica/cluster_files.hpp"
+#include "directory/replica/replica_queries.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Returns the committed number of replicas.
+std::uint32_t get_replica_count(const recovery::ClusterView& view) {
+  if (recovery::list_active_voters(view).empty()) {
+    throw InputError("the directory has no quorum");
+  }
+  const std::uint32_t replica_count = recovery::find_newest_configuration(view).replica_count();
+  if (replica_count > view.get_replica_count()) {
+    throw InputError(fmt::format("the directory has {} replicas, but peer_addresses lists {}",
+                                 replica_count, view.get_replica_count()));
+  }
+  return replica_count;
+}
+
+void check_reachable(const recovery::ClusterView& view, std::uint32_t replica_count) {
+  for (std::uint32_t index = 0; index < replica_count; ++index) {
+    if (!view.statuses[index]) {
+      throw InputError(fmt::format("replica {} does not answer: start or replace it first", index));
+    }
+  }
+}
+
+void send_request(const ReplicaConfig& config, recovery::ReplicaSet replicas,
+                  const rpc::ResizeRequest& request) {
+  for (const std::uint32_t index : recovery::list_indexes(replicas)) {
+    try {
+      connect_to_replica(config, index).call_method(&ControlClient::Stub::Resize, request);
+    } catch (const rpc::RpcError& error) {
+      throw std::runtime_error(
+          fmt::format("replica {}: {}; repair that and repeat the command", index, error.what()));
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<fs::path> add_replicas(const fs::path& config_file,
+                                   const std::vector<Address>& addresses,
+                                   const fs::path& output_directory) {
+  ReplicaConfig config = load_replica_config(config_file);
+  if (const fs::path key = rpc::TlsFiles(config.key_directory).authority_key; !fs::exists(key)) {
+    throw InputError(key.string() + " is missing: replace the certificates first (replica.md)");
+  }
+  const recovery::ClusterView view = query_view(config);
+  const std::uint32_t previous_count = get_replica_count(view);
+  check_reachable(view, previous_count);
+  config.peer_addresses.resize(previous_count);
+  const std::vector<ReplicaConfig> added = plan_added_replicas(output_directory, config, addresses);
+
+  rpc::ResizeRequest request;
+  request.set_replica_count(previous_count + added.size());
+  for (const ReplicaConfig& replica : added) {
+    request.add_added_peer_addresses(to_string(replica.peer_addresses[replica.index]));
+  }
+  send_request(config, recovery::make_replica_range(previous_count), request);
+  return create_added_replica_files(config, added);
+}
+
+void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count) {
+  const ReplicaConfig config = load_replica_config(config_file);
+  const recovery::ClusterView view = query_view(config);
+  if (const std::uint32_t count = get_replica_count(view); count < remaining_count) {
+    throw InputError(
+        fmt::format("--keep {}: the directory's replica count is {}", remaining_count, count));
+  }
+  check_reachable(view, remaining_count);
+  const recovery::ReplicaSet remaining = recovery::make_replica_range(remaining_count);
+
+  // A formation needs the leaving replicas, and so their addresses, until the change is stored.
+  rpc::ResizeRequest request;
+  request.set_replica_count(remaining_count);
+  request.set_keeps_peer_addresses(true);
+  send_request(config, view.get_reachable_replicas(), request);
+  const auto is_stored = [&](const recovery::ClusterView& current) {
+    return std::ranges::all_of(recovery::list_indexes(remaining), [&](std::uint32_t index) {
+      const auto status = current.statuses[index].value_or(recovery::ReplicaStatus());
+      const recovery::Configuration& stored = status.member().generation().configuration();
+      return stored.replica_count() == remaining_count && stored.participants() == remaining;
+    });
+  };
+  wait_for_view(config, is_stored,
+                "the removal waits until each remaining replica serves from a verified store: stop "
+                "no replica, and repeat the command");
+  request.set_keeps_peer_addresses(false);
+  send_request(config, remaining, request);
+}
+
+}  // namespace cedarline::directory
