@@ -24,6 +24,8 @@ struct Policy {
   bool draining = true;
   /// On: clients test that their supernodes forward, and leave those that do not.
   bool forwarding_checks = true;
+  /// On: a client pings its primary between keepalives, and so notices a total loss sooner.
+  bool liveness_pings = true;
   /// On: a caller asks the directory for a location when the index has none or a stale one.
   bool location_hints = true;
   /// On: a call reserves a standby relay and replaces lost ones. Off: it has one relay.
@@ -41,6 +43,7 @@ inline constexpr Policy naive_policy{.jittered_backoff = false,
                                      .history_election = false,
                                      .draining = false,
                                      .forwarding_checks = false,
+                                     .liveness_pings = false,
                                      .location_hints = false,
                                      .dual_relays = false};
 

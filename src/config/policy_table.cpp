@@ -18,6 +18,7 @@ constexpr auto switches = std::to_array<std::pair<std::string_view, bool Policy:
     {"history_election", &Policy::history_election},
     {"draining", &Policy::draining},
     {"forwarding_checks", &Policy::forwarding_checks},
+    {"liveness_pings", &Policy::liveness_pings},
     {"location_hints", &Policy::location_hints},
     {"dual_relays", &Policy::dual_relays},
 });

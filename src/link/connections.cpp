@@ -202,10 +202,10 @@ void Connections::handle_datagram(TimePoint now, const Endpoint& source, ByteVie
   reader.read_bytes(wire::header_size - sizeof(DatagramType));
   const auto type = reader.read<DatagramType>();
   const auto connection_id = reader.read<ConnectionId>();
-  if (!reader.is_valid() || type > DatagramType::cookie_rejected) {
+  if (!reader.is_valid() || type > DatagramType::pong) {
     ++dependencies_.drops.malformed;
   } else if (type == DatagramType::hello || type == DatagramType::open ||
-             type == DatagramType::to_responder) {
+             type == DatagramType::to_responder || type == DatagramType::ping) {
     handle_responder_datagram(now, source, type, connection_id, reader);
   } else {
     handle_initiator_datagram(now, source, type, connection_id, reader);
@@ -219,6 +219,11 @@ void Connections::handle_responder_datagram(TimePoint now, const Endpoint& sourc
     ++dependencies_.drops.unauthenticated;
   } else if (type == DatagramType::open) {
     handle_open(now, source, connection_id, reader);
+  } else if (type == DatagramType::ping) {
+    if (const Link* link = links_.find_accepted_link(connection_id);
+        link != nullptr && link->remote == source) {
+      send_notice(source, DatagramType::pong, connection_id);
+    }
   } else if (type == DatagramType::to_responder) {
     Link* link = links_.find_accepted_link(connection_id);
     wire::Writer frame;
@@ -255,6 +260,8 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
     if (wire::Writer frame; decrypt_packet(*link, reader, frame)) {
       handle_frame(now, source, *link, frame.get_view());
     }
+  } else if (type == DatagramType::pong && link->state == established) {
+    link->receive_time = now;
   } else if ((type == DatagramType::unknown_link && link->state == established) ||
              (type == DatagramType::cookie_rejected && link->state == opening)) {
     links_.reset_link(*link);

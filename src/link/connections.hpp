@@ -85,6 +85,12 @@ class Connections {
   void send_frame(TimePoint now, Link& link, ByteView frame,
                   TrafficClass traffic_class = TrafficClass::attachment);
 
+  void send_ping(const Link& link) {
+    if (link.is_initiator && link.state == Link::State::established) {
+      send_notice(link.remote, DatagramType::ping, link.connection_id);
+    }
+  }
+
   /// Makes a long-silent link choose its protocol and keys again.
   void handle_unanswered_request(TimePoint now, Link& link);
 

@@ -18,6 +18,8 @@ enum class DatagramType : std::uint8_t {
   to_initiator,     ///< Packet.
   unknown_link,     ///< Empty. The responder has no such connection id.
   cookie_rejected,  ///< Empty. The cookie has expired or belongs to another address.
+  ping,             ///< Empty. Answered only from the link's validated endpoint.
+  pong,             ///< Empty.
 };
 
 enum class FrameType : std::uint8_t {

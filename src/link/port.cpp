@@ -76,6 +76,17 @@ void Port::send_response(TimePoint now, const RequestHandle& request, ByteView p
   table_.connections_.send_frame(now, *link, frame.get_view(), get_traffic_class(channel_));
 }
 
+void Port::send_ping(LinkId link) {
+  if (const Link* state = table_.connections_.find_link(link)) {
+    table_.connections_.send_ping(*state);
+  }
+}
+
+TimePoint Port::get_receive_time(LinkId link) const {
+  const Link* state = table_.connections_.find_link(link);
+  return state != nullptr ? state->receive_time : TimePoint::min();
+}
+
 TimePoint Port::get_send_time(LinkId link) const {
   const Link* state = table_.connections_.find_link(link);
   return state != nullptr && state->is_initiator ? state->initiator.send_time : TimePoint::min();

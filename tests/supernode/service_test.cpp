@@ -60,6 +60,7 @@ TEST_F(ServiceTest, SlowSupernodeRefusesNewPrimaryClientsAndKeepsItsOwn) {
 }
 
 TEST_F(ServiceTest, CopyOfAKeepaliveThatWaitedBehindItsOriginalIsNotAnswered) {
+  config.policy.liveness_pings = false;
   config.policy.forwarding_checks = false;
   Machine& supernode = *add_supernodes(1).front();
   const Machine& client = *add_clients(1).front();

@@ -5,13 +5,11 @@
 namespace cedarline::peer {
 namespace {
 
-/// Two round trips of a distant supernode with slack. Another is then tried in parallel.
-constexpr Duration attach_overdue_delay = 600ms;
-/// A keepalive is overdue once about three transmissions are unanswered.
-constexpr int keepalive_overdue_round_trips = 4;
-constexpr Duration keepalive_overdue_delay_min = 500ms;
-/// Applies when a second source has found the supernode unresponsive.
-constexpr Duration suspect_timeout_min = 2s;
+/// A supernode's own queues may delay an answer by this much, however near it is.
+constexpr Duration liveness_timeout_min = 170ms;
+/// A request fails only after this many timeouts, or half as many if a second source has found the
+/// supernode unresponsive.
+constexpr int failure_timeout_count = 6;
 constexpr Duration unanswered_retry_delay = 5s;
 constexpr Duration retry_after_min = 1s;
 /// Keeps the cache younger than the first minutes of a storm.
@@ -19,20 +17,24 @@ constexpr Duration referral_interval = 60s;
 
 }  // namespace
 
+Duration Attachments::get_liveness_timeout(TimePoint now, const Attachment& entry) {
+  return std::max(
+      port_.get_rtt_estimator(port_.connect(now, entry.address)).get_retransmit_timeout(),
+      liveness_timeout_min);
+}
+
 void Attachments::send_attach(TimePoint now, Attachment& entry) {
   attachment::ServerMessage message;
   fill_request(now, entry, *message.mutable_attach());
   const link::LinkId link = port_.connect(now, entry.address);
-  const Duration overdue_delay =
-      entry.is_confirmed()
-          ? std::clamp(keepalive_overdue_round_trips * port_.get_rtt(link),
-                       keepalive_overdue_delay_min, attachment::request_timeout / 2)
-          : attach_overdue_delay;
-  const Duration timeout = entry.is_suspected ? std::max(suspect_timeout_min, 2 * overdue_delay)
-                                              : attachment::request_timeout;
+  const Duration liveness_timeout = get_liveness_timeout(now, entry);
+  const Duration timeout =
+      std::max(attachment::request_timeout, failure_timeout_count * liveness_timeout) /
+      (entry.is_suspected ? 2 : 1);
   entry.request_number = ++request_count_;
   entry.keepalive_time = no_deadline;
-  entry.overdue_time = now + overdue_delay;
+  entry.timeout_count = 0;
+  entry.overdue_time = now + liveness_timeout;
   port_.send_request(now, link, link::Channel::attachment_server, wire::serialize_message(message),
                      timeout,
                      [this, address = entry.address, request_number = entry.request_number](
@@ -64,8 +66,10 @@ void Attachments::fill_request(TimePoint now, const Attachment& entry,
       }
     }
   }
-  if (now >= next_referral_time_ || !has_primary_ || !cache_.is_full() ||
-      entries_.count_entries(&Attachment::is_healthy) < get_target_count()) {
+  // Referrals nearly double a response, and the first replacements of a mass failure are many.
+  const bool is_searching = !has_primary_ || !cache_.is_full() ||
+                            entries_.count_entries(&Attachment::is_healthy) < get_target_count();
+  if (!entries_.are_all_silent() && (now >= next_referral_time_ || is_searching)) {
     request.set_needs_referrals(true);
     next_referral_time_ = now + referral_interval;
   }
@@ -95,6 +99,7 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     return;
   }
   entry->request_number = 0;
+  entry->timeout_count = 0;
   entry->overdue_time = no_deadline;
   if (!payload && !entry->is_overdue) {
     entry->keepalive_time = now;  // Both timers fired together: the client was suspended.
@@ -103,6 +108,9 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
   if (!response) {
     handle_loss(now, *entry, unanswered_retry_delay);
     return;
+  }
+  if (response->network_serial() > context_.config.network.serial) {
+    context_.broadcast.handle_network_serial(now, response->network_serial(), address);
   }
   add_referrals(now, *response);
   directory_fallback_.handle_overlay_response(now);
@@ -153,7 +161,8 @@ void Attachments::handle_admission(TimePoint now, Attachment& entry,
   entry.id = response.attachment_id();
   entry.is_primary = entry.is_primary_requested = is_primary;
   entry.is_overdue = entry.is_suspected = false;
-  entry.is_asked_to_leave = response.should_leave();
+  entry.is_asked_to_leave =
+      response.should_leave() || (response.is_surplus_standby() && entries_.can_spare(entry));
   entry.load_permille = std::min<std::uint32_t>(response.load_permille(), UINT16_MAX);
   if (!is_new) {
     keepalives_.handle_response(now, entry.address);

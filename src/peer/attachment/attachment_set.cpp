@@ -52,6 +52,13 @@ std::size_t AttachmentSet::count_usable_entries() const {
   return count_entries([this](const Attachment& entry) { return is_usable(entry); });
 }
 
+bool AttachmentSet::are_all_silent() const {
+  return count_entries(&Attachment::is_confirmed) > 1 &&
+         std::ranges::all_of(entries_, [](const Attachment& entry) {
+           return !entry.is_confirmed() || entry.is_overdue || entry.timeout_count > 0;
+         });
+}
+
 bool AttachmentSet::needs_primary() const {
   return std::ranges::none_of(entries_, [this](const Attachment& entry) {
     return entry.is_primary_requested && is_usable(entry) &&
@@ -92,6 +99,14 @@ const Attachment* AttachmentSet::select_surplus(TimePoint now, std::size_t targe
     }
   }
   return worst;
+}
+
+bool AttachmentSet::can_spare(const Attachment& entry) const {
+  const auto is_hinted = [this](const Attachment& candidate) {
+    return absl::c_linear_search(location_hint, candidate.address);
+  };
+  return count_entries(&Attachment::is_healthy) >= attachments_max &&
+         (!is_hinted(entry) || count_entries(is_hinted) > 1);
 }
 
 bool AttachmentSet::is_locatable(TimePoint now, const Attachment& entry) const {

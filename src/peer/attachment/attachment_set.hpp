@@ -21,7 +21,9 @@ struct Attachment {
   bool is_primary = false;
   bool is_primary_requested = false;
   bool has_primary_slot = false;
-  /// The open request has been unanswered for several round trips.
+  /// The retransmission timeouts for which the open request has been unanswered.
+  std::uint8_t timeout_count = 0;
+  /// The supernode is probably dead, and the client acts without waiting for the request to fail.
   bool is_overdue = false;
   /// Another supernode has found this one unresponsive.
   bool is_suspected = false;
@@ -30,6 +32,7 @@ struct Attachment {
   bool is_forwarding_verified = false;
   std::uint8_t failed_check_count = 0;
   TimePoint attach_time;
+  /// When timeout_count next rises, unless is_overdue.
   TimePoint overdue_time = no_deadline;
   TimePoint keepalive_time = no_deadline;
   TimePoint check_time = no_deadline;
@@ -72,6 +75,9 @@ class AttachmentSet {
   /// is healthy, so one late keepalive changes nothing.
   std::size_t count_usable_entries() const;
 
+  /// Returns whether there are several confirmed entries, and each has missed an answer.
+  bool are_all_silent() const;
+
   /// Returns whether no usable entry is the primary or has been asked to be.
   bool needs_primary() const;
 
@@ -82,6 +88,9 @@ class AttachmentSet {
   /// `published`, and the last one by which callers can find the client.
   const Attachment* select_surplus(TimePoint now, std::size_t target_count,
                                    const overlay::AddressList& published) const;
+
+  /// Returns whether the set is complete, and `entry` is not its only one in the location hint.
+  bool can_spare(const Attachment& entry) const;
 
   /// Returns whether `entry` is usable, and a caller learns it from the index or the location hint.
   bool is_locatable(TimePoint now, const Attachment& entry) const;

@@ -1,6 +1,7 @@
 // The session's life cycle, and the steps that bring the attachments to their target.
 #include "peer/attachment/attachments.hpp"
 
+#include "base/backoff.hpp"
 #include "protocol/attachment/protocol.hpp"
 
 namespace cedarline::peer {
@@ -12,21 +13,25 @@ constexpr Duration upgrade_delay = 150ms;
 constexpr int immediate_attempts_max = 2 * attachments_max;
 constexpr Duration search_delay_min = 250ms;
 constexpr Duration fixed_search_delay = 1s;
-/// The back-off stops at 4 s for a client that cannot be called, 8 s for one with only standbys,
-/// and 32 s for one that lacks only a standby.
-constexpr int detached_backoff_exponent_max = 4;
-constexpr int no_primary_backoff_exponent_max = 5;
-constexpr int backoff_exponent_max = 7;
+/// The limits of the back-off for a client that cannot be called, one with only standbys, and one
+/// that lacks only a standby.
+constexpr Duration detached_search_delay_max = 4s;
+constexpr Duration no_primary_search_delay_max = 8s;
+constexpr Duration search_delay_max = 32s;
 /// A standby normally replaces a lost primary within a round trip, so a longer wait means that the
 /// pool is short. The broadcast repeats once the supernodes that it promoted have had time to fill.
 constexpr Duration shortage_delay = 2s;
 constexpr Duration shortage_interval = 4s;
 /// After this many unanswered attempts in a row, the client's own network is the likely cause. Its
-/// attempts then load nobody, and the back-off stops at 2 s.
+/// attempts then load nobody, and the back-off stops early.
 constexpr std::uint8_t disconnected_attempt_count = 12;
-constexpr int disconnected_backoff_exponent_max = 3;
+constexpr Duration disconnected_search_delay_max = 2s;
+/// A handshake and the attach request with one retransmission, or three keepalives.
+constexpr int overdue_timeout_count = 3;
+/// Bounds how long a client that has lost every supernode is unaware of it.
+constexpr Duration ping_interval = 1500ms;
 /// Probes load the other supernodes, which may make their answers overdue in turn.
-constexpr Duration probe_interval_min = 4s;
+constexpr Rate probe_rate{.units_per_second = 0.25, .burst_units = 3};
 constexpr Duration leaving_retry_delay = 30s;
 constexpr Duration dropping_retry_delay = 30min;
 
@@ -139,7 +144,7 @@ void Attachments::update_attachments(TimePoint now) {
   if (!is_active_) {
     return;
   }
-  mark_overdue_requests(now);
+  count_timeouts(now);
   forwarding_check_.handle_timeout(now);
   deadline_ = upgrade_standby(now);
   while (const Attachment* surplus = entries_.select_surplus(now, get_target_count(), published_)) {
@@ -148,7 +153,7 @@ void Attachments::update_attachments(TimePoint now) {
     remove_entry(now, surplus->address,
                  surplus->is_dropping_traffic ? dropping_retry_delay : retry_delay);
   }
-  deadline_ = std::min(deadline_, search_supernodes(now));
+  deadline_ = std::min({deadline_, search_supernodes(now), ping_primary(now)});
   for (Attachment& entry : entries_) {
     if (entry.keepalive_time <= now) {
       send_attach(now, entry);
@@ -180,7 +185,35 @@ void Attachments::publish_silence(TimePoint now) {
   deadline_ = std::min(deadline_, shortage_time_);
 }
 
-void Attachments::mark_overdue_requests(TimePoint now) {
+// Any datagram of any attachment shows that the client can be called, and postpones the ping.
+TimePoint Attachments::ping_primary(TimePoint now) {
+  const Attachment* primary =
+      published_.empty() ? nullptr : entries_.find_entry(published_.front());
+  if (primary == nullptr || primary->request_number != 0 ||
+      !context_.config.policy.liveness_pings) {
+    return no_deadline;
+  }
+  TimePoint receive_time = TimePoint::min();
+  for (const Address& address : published_) {
+    receive_time = std::max(receive_time, port_.get_receive_time(port_.connect(now, address)));
+  }
+  if (ping_time_ <= receive_time) {
+    if (now < receive_time + ping_interval) {
+      return receive_time + ping_interval;
+    }
+    ping_time_ = now;
+    port_.send_ping(port_.connect(now, primary->address));
+  }
+  if (const TimePoint deadline = ping_time_ + get_liveness_timeout(now, *primary); now < deadline) {
+    return deadline;
+  }
+  if (probe_limiter_.try_consume(now, probe_rate)) {
+    probe_attachments(now);
+  }
+  return no_deadline;
+}
+
+void Attachments::count_timeouts(TimePoint now) {
   for (Attachment& entry : entries_) {
     if (entry.overdue_time > now) {
       continue;
@@ -189,22 +222,44 @@ void Attachments::mark_overdue_requests(TimePoint now) {
       entry.keepalive_time = now;  // The client was suspended, so the silence proves nothing.
       continue;
     }
-    entry.overdue_time = no_deadline;
-    entry.is_overdue = true;
-    silent_request_count_ += is_disconnected() ? 0 : 1;
-    if (entry.is_confirmed()) {
-      if (now >= next_probe_time_) {
-        next_probe_time_ = now + probe_interval_min;
-        probe_attachments(now);
-      }
-    } else if (context_.config.policy.jittered_backoff &&
-               entries_.count_entries(&Attachment::is_healthy) == 0 &&
-               unanswered_attempt_count_ < SupernodeCache::entries_max) {
-      // An attempt at a dead supernode loads nobody, so the first pass over the cache is not paced.
-      ++unanswered_attempt_count_;
-      search_attempt_count_ -= search_attempt_count_ > 0 ? 1 : 0;
-      next_search_time_ = now;
+    entry.overdue_time = now + get_liveness_timeout(now, entry);
+    ++entry.timeout_count;
+    // The first timeout asks whether the others live. The last reports the suspect to them.
+    if (entry.is_confirmed() &&
+        (entry.timeout_count == 1 || entry.timeout_count == overdue_timeout_count) &&
+        probe_limiter_.try_consume(now, probe_rate)) {
+      probe_attachments(now);
     }
+    if (entry.timeout_count >= overdue_timeout_count) {
+      mark_overdue(now, entry);
+    }
+  }
+  // Losses on different paths are independent, so one on each is as strong evidence as a series.
+  if (entries_.are_all_silent()) {
+    for (Attachment& entry : entries_) {
+      if (entry.is_confirmed() && !entry.is_overdue) {
+        mark_overdue(now, entry);
+      }
+    }
+  }
+}
+
+void Attachments::mark_overdue(TimePoint now, Attachment& entry) {
+  entry.overdue_time = no_deadline;
+  entry.is_overdue = true;
+  silent_request_count_ += is_disconnected() ? 0 : 1;
+  // Every cache starts with the supernodes that were lately the least loaded. After a mass failure
+  // those few would be sent all the orphans.
+  if (entry.is_confirmed()) {
+    cache_.shuffle_entries(context_.random);
+  }
+  // An attempt at a dead supernode loads nobody, so the first pass over the cache is not paced.
+  if (!entry.is_confirmed() && context_.config.policy.jittered_backoff &&
+      entries_.count_entries(&Attachment::is_healthy) == 0 &&
+      unanswered_attempt_count_ < SupernodeCache::entries_max) {
+    ++unanswered_attempt_count_;
+    search_attempt_count_ -= search_attempt_count_ > 0 ? 1 : 0;
+    next_search_time_ = now;
   }
 }
 
@@ -285,23 +340,22 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
 }
 
 Duration Attachments::draw_search_delay() {
-  search_attempt_count_ =
-      std::min(search_attempt_count_ + 1, immediate_attempts_max + backoff_exponent_max);
-  int exponent = search_attempt_count_ - immediate_attempts_max;
-  if (exponent < 0) {
+  search_attempt_count_ += search_attempt_count_ < UINT8_MAX ? 1 : 0;
+  if (search_attempt_count_ < immediate_attempts_max) {
     return {};
   }
   if (!context_.config.policy.jittered_backoff) {
     return fixed_search_delay;
   }
+  Backoff backoff{search_delay_min, search_delay_max};
   if (is_disconnected()) {
-    exponent = std::min(exponent, disconnected_backoff_exponent_max);
+    backoff.maximum = disconnected_search_delay_max;
   } else if (entries_.count_entries(&Attachment::is_healthy) == 0) {
-    exponent = std::min(exponent, detached_backoff_exponent_max);
+    backoff.maximum = detached_search_delay_max;
   } else if (!has_primary_) {
-    exponent = std::min(exponent, no_primary_backoff_exponent_max);
+    backoff.maximum = no_primary_search_delay_max;
   }
-  return context_.random.draw_duration({}, search_delay_min * (1 << exponent));
+  return backoff.draw_delay(context_.random, search_attempt_count_ - immediate_attempts_max);
 }
 
 void Attachments::remove_entry(TimePoint now, Address address, Duration retry_delay) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/prefetch.hpp"
+#include "base/rate_limiter.hpp"
 #include "overlay/services.hpp"
 #include "peer/attachment/attachment_set.hpp"
 #include "peer/attachment/directory_fallback.hpp"
@@ -41,10 +42,12 @@ class Attachments final : public overlay::Component,
   void end_session(TimePoint now, bool is_signing_out);
 
   void update_attachments(TimePoint now);
-  void mark_overdue_requests(TimePoint now);
+  void count_timeouts(TimePoint now);
+  void mark_overdue(TimePoint now, Attachment& entry);
   bool is_disconnected() const;
   void handle_reconnection(TimePoint now);
   /// Each returns when it must be called again.
+  TimePoint ping_primary(TimePoint now);
   TimePoint upgrade_standby(TimePoint now);
   TimePoint search_supernodes(TimePoint now);
   Duration draw_search_delay();
@@ -53,6 +56,7 @@ class Attachments final : public overlay::Component,
   void publish_silence(TimePoint now);
   std::size_t get_target_count() const;
 
+  Duration get_liveness_timeout(TimePoint now, const Attachment& entry);
   void send_attach(TimePoint now, Attachment& entry);
   void fill_request(TimePoint now, const Attachment& entry, attachment::AttachRequest& request);
   void send_detach(TimePoint now, const Address& address, bool is_signing_out);
@@ -78,7 +82,8 @@ class Attachments final : public overlay::Component,
   TimePoint deadline_ = no_deadline;
   KeepaliveSchedule keepalives_;
   TimePoint next_search_time_;
-  TimePoint next_probe_time_ = TimePoint::min();
+  RateLimiter probe_limiter_;
+  TimePoint ping_time_ = TimePoint::min();
   TimePoint next_referral_time_;
   /// Up to here, the client had a primary or has reported that it had none.
   TimePoint waiting_report_time_;

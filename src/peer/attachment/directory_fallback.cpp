@@ -2,12 +2,14 @@
 
 #include <absl/algorithm/container.h>
 
+#include "base/backoff.hpp"
+
 namespace cedarline::peer {
 namespace {
 
 /// Long enough to try the whole cache, and for a cold start to elect its first supernodes.
 constexpr Duration first_fetch_delay = 3s;
-constexpr int fetch_backoff_exponent_max = 3;
+constexpr Backoff fetch_backoff{2 * first_fetch_delay, 48s};
 /// Bounds how long useless referrals can keep a client from the directory.
 constexpr Duration fetch_postponement_max = 30s;
 /// Lets attaches that began together finish, so that one update names them all.
@@ -49,8 +51,7 @@ Duration DirectoryFallback::draw_fetch_delay() const {
   if (!context_.config.policy.jittered_backoff) {
     return first_fetch_delay;
   }
-  const Duration delay = first_fetch_delay * (1 << fetch_count_);
-  return context_.random.draw_duration(delay, 2 * delay);
+  return fetch_backoff.draw_delay(context_.random, fetch_count_, 0.5);
 }
 
 void DirectoryFallback::handle_overlay_response(TimePoint now) {
@@ -92,7 +93,7 @@ void DirectoryFallback::send_request(TimePoint now) {
   }
   is_request_open_ = true;
   fetch_time_ = hint_update_time_ = no_deadline;
-  fetch_count_ = std::min(fetch_count_ + 1, fetch_backoff_exponent_max);
+  fetch_count_ += fetch_count_ < UINT8_MAX ? 1 : 0;
   directory_.fetch_supernodes(
       now, held,
       [this, held, session_count = session_count_](TimePoint now,

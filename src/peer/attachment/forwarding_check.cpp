@@ -1,5 +1,6 @@
 #include "peer/attachment/forwarding_check.hpp"
 
+#include "link/link_table.hpp"
 #include "protocol/attachment/protocol.hpp"
 
 namespace cedarline::peer {
@@ -8,11 +9,10 @@ namespace {
 /// A check with a second hop costs a handshake between two supernodes, so these are spread out.
 constexpr Duration first_check_delay_max = 2min;
 constexpr Duration recheck_interval = 10min;
-constexpr Duration probe_timeout_min = 1500ms;
 /// A probe takes 2.5 round trips with the handshake; the rest allows for retransmissions.
-constexpr int probe_timeout_round_trips = 8;
+constexpr int probe_timeout_count = 7;
 constexpr Duration loopback_timeout_min = 300ms;
-constexpr int loopback_timeout_round_trips = 3;
+constexpr int loopback_timeout_count = 2;
 /// After a probe that was not even acknowledged, which suggests a congested supernode.
 constexpr Duration loopback_pause = 3s;
 constexpr std::uint8_t failed_checks_max = 3;
@@ -89,10 +89,11 @@ void ForwardingCheck::send_probe(TimePoint now, const Attachment& target,
   second_hop_ = second_hop;
   is_acknowledged_ = false;
   const link::LinkId link = port_.connect(now, first_hop_);
-  const Duration rtt = port_.get_rtt(link);
+  const Duration timeout = port_.get_rtt_estimator(link).get_retransmit_timeout();
+  const Duration typical_timeout = context_.links.get_typical_rtt().get_retransmit_timeout();
   probe_deadline_ = now + (second_hop == Address{}
-                               ? std::max(loopback_timeout_min, loopback_timeout_round_trips * rtt)
-                               : std::max(probe_timeout_min, probe_timeout_round_trips * rtt));
+                               ? std::max(loopback_timeout_min, loopback_timeout_count * timeout)
+                               : probe_timeout_count * std::max(timeout, typical_timeout));
 
   attachment::ServerMessage message;
   message.mutable_probe()->set_nonce(nonce_);

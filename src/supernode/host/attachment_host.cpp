@@ -1,5 +1,7 @@
 #include "supernode/host/attachment_host.hpp"
 
+#include "link/link_table.hpp"
+#include "link/uplink_scheduler.hpp"
 #include "supernode/host/quota.hpp"
 
 namespace cedarline::supernode {
@@ -10,10 +12,15 @@ constexpr Duration refusal_retry_delay_max = 9s;
 /// The uplink that is set aside for each admission: the handshake, the presence record and the
 /// subscription take about a third of it. 5 Mbit/s admit 125 clients a second.
 constexpr double admission_kbits = 40;
+/// The uplink that is set aside for each ping or announcement of a suspect. They then take a
+/// twentieth of it, however many supernodes die.
+constexpr double suspect_datagram_kbits = 12;
+/// While keepalives wait longer for the uplink, forwarding probes and suspects are ignored.
+constexpr Duration optional_queue_delay_max = 20ms;
 /// Standbys for each unit of capacity. Their keepalives take at most a tenth of the uplink.
 constexpr std::size_t overflow_standby_factor = 4;
-/// Covers a round trip through an uplink queue of one second.
-constexpr Duration suspect_ping_timeout = 1500ms;
+/// The transmissions that a suspect must leave unanswered.
+constexpr int suspect_ping_count = 6;
 /// A longer gap between ticks means that the process was suspended.
 constexpr Duration tick_gap_max = 3s;
 /// Reports of one suspect within this time are acted on once.
@@ -25,6 +32,8 @@ constexpr Rate probe_rate{.units_per_second = 200, .burst_units = 1000};
 /// target. Each move costs a presence record and a subscription, so moves are slow.
 constexpr double rebalance_margin = 0.12;
 constexpr Rate rebalance_rate{.units_per_second = 2, .burst_units = 2};
+/// The same for standbys, as a factor.
+constexpr double standby_margin = 1.2;
 /// Rebalancing pauses for this long after clients have waited for a slot or an admission, so that
 /// the free slots and the uplink go to those that have no primary at all.
 constexpr Duration rebalance_pause = 15s;
@@ -82,7 +91,7 @@ void AttachmentHost::handle_request(TimePoint now, const link::Message& message,
     port_.send_response(now, *message.request, {});
   } else if (!body.has_probe()) {
     ++context_.drops.malformed;
-  } else if (probe_limiter_.try_consume(now, probe_rate)) {
+  } else if (!is_uplink_congested() && probe_limiter_.try_consume(now, probe_rate)) {
     port_.send_response(now, *message.request, {});
     forward_probe(now, message.session->user, body.probe());
   }
@@ -135,11 +144,14 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   response.set_attachment_id(entry->attachment_id);
   response.set_has_address_changed(previous != nullptr &&
                                    previous->client.address != entry->client.address);
+  response.set_network_serial(context_.config.network.serial);
   response.set_is_primary(entry->client.is_primary);
   response.set_load_permille(static_cast<std::uint32_t>(1000 * get_slot_load()));
   response.set_has_primary_slot(has_primary_slot());
   response.set_should_leave(is_draining_ || is_isolated_);
-  if (request.needs_referrals() || response.should_leave() ||
+  response.set_is_surplus_standby(previous != nullptr && !request.is_primary() &&
+                                  draw_is_surplus_standby(now));
+  if (request.needs_referrals() || response.should_leave() || response.is_surplus_standby() ||
       request.is_primary() != response.is_primary()) {
     add_referrals(context_.random, gossip_.get_view(), response);
   }
@@ -157,8 +169,9 @@ std::optional<ClientTable::Entry> AttachmentHost::admit_client(
   const ClientTable::Entry* previous = clients_.find_entry(message.session->user);
   const bool was_primary = previous != nullptr && previous->client.is_primary;
   const bool is_primary = request.is_primary() && (was_primary || has_primary_slot());
-  if (previous == nullptr &&
-      !(request.is_primary() ? is_primary : has_standby_slot(request.is_callable()))) {
+  if (previous == nullptr && !is_primary &&
+      ((request.is_primary() && request.is_callable()) ||
+       !has_standby_slot(request.is_callable()))) {
     return std::nullopt;
   }
   if (previous == nullptr && !try_pace_admission(now, !request.is_callable())) {
@@ -221,18 +234,26 @@ void AttachmentHost::forward_probe(TimePoint now, UserId sender,
                      attachment::notice_timeout, {});
 }
 
+bool AttachmentHost::try_charge_suspect_traffic(TimePoint now, int datagram_count) {
+  const double rate = context_.get_uplink_kbps() / suspect_datagram_kbits;
+  return !is_uplink_congested() && suspect_limiter_.try_consume(now, {rate, rate}, datagram_count);
+}
+
 // A congested supernode is reported too, and probes from all of its clients would make it worse. So
 // the report is verified first.
 void AttachmentHost::handle_suspect(TimePoint now, const Address& suspect) {
   if (suspect == get_public_address() || queue_delay_meter_.is_recently_late() ||
-      suspects_.size() >= suspects_max || !suspects_.try_emplace(suspect, now).second) {
+      suspects_.size() >= suspects_max || suspects_.contains(suspect) ||
+      !try_charge_suspect_traffic(now, suspect_ping_count)) {
     return;
   }
+  suspects_.emplace(suspect, now);
   attachment::ServerMessage ping;
   ping.mutable_ping();
   port_.send_request(
       now, port_.connect(now, suspect), link::Channel::attachment_server,
-      wire::serialize_message(ping), suspect_ping_timeout,
+      wire::serialize_message(ping),
+      suspect_ping_count * context_.links.get_typical_rtt().get_retransmit_timeout(),
       [host = std::weak_ptr(self_), suspect](TimePoint now, std::optional<ByteView> response) {
         if (const auto self = host.lock(); self && !response) {
           (*self)->announce_suspect(now, suspect);
@@ -253,7 +274,9 @@ void AttachmentHost::announce_suspect(TimePoint now, const Address& suspect) {
   };
   // A lost announcement only leaves the client to its next keepalive, so none is retransmitted.
   for (const overlay::AttachedClient& client : clients_.select_clients(holds_suspect)) {
-    port_.send_message(now, client.link, link::Channel::attachment_client, payload);
+    if (try_charge_suspect_traffic(now, 1)) {
+      port_.send_message(now, client.link, link::Channel::attachment_client, payload);
+    }
   }
 }
 
@@ -284,6 +307,23 @@ std::optional<Address> AttachmentHost::select_rebalance_target(TimePoint now) {
     return std::nullopt;
   }
   return referrals.front().address;
+}
+
+// The first supernodes of a cold start, and the survivors of a mass failure, admit standbys far
+// beyond their share. Half of the excess moves in each keepalive interval.
+bool AttachmentHost::draw_is_surplus_standby(TimePoint now) {
+  const auto standby_count =
+      static_cast<double>(clients_.get_client_count() - clients_.get_primary_count());
+  const double share = (attachments_max - 1) * std::max(mean_slot_load_, 1.0) *
+                       compute_target_count(get_current_limits(context_));
+  return standby_count > standby_margin * share && now >= rebalance_start_time_ &&
+         gossip_.get_view().count_live_entries() >= attachments_max &&
+         context_.random.draw_bernoulli((1 - share / standby_count) / 2);
+}
+
+bool AttachmentHost::is_uplink_congested() const {
+  return context_.uplink != nullptr &&
+         context_.uplink->get_queue_delay(TrafficClass::attachment) > optional_queue_delay_max;
 }
 
 void AttachmentHost::handle_tick(TimePoint now) {

@@ -79,9 +79,12 @@ class AttachmentHost final : public overlay::SupernodeHost {
   bool try_pace_admission(TimePoint now, bool is_detached);
   void handle_detach(TimePoint now, const link::Message& message, const attachment::Detach& detach);
   void forward_probe(TimePoint now, UserId sender, const attachment::ForwardingProbe& probe);
+  bool is_uplink_congested() const;
+  bool try_charge_suspect_traffic(TimePoint now, int datagram_count);
   void handle_suspect(TimePoint now, const Address& suspect);
   void announce_suspect(TimePoint now, const Address& suspect);
   std::optional<Address> select_rebalance_target(TimePoint now);
+  bool draw_is_surplus_standby(TimePoint now);
   void send_mapping_tests(TimePoint now);
   bool has_standby_slot(bool is_callable) const;
   void update_quota();
@@ -109,6 +112,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   std::shared_ptr<AttachmentHost*> self_ = std::make_shared<AttachmentHost*>(this);
   TimePoint rebalance_start_time_ = TimePoint::min();
   RateLimiter admission_limiter_;
+  RateLimiter suspect_limiter_;
   RateLimiter probe_limiter_;
   RateLimiter rebalance_limiter_;
   bool is_draining_ = false;

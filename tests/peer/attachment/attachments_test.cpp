@@ -132,7 +132,8 @@ TEST_F(AttachmentsTest, OneLostOrLateKeepaliveChangesNothing) {
   // Every datagram of the client is held for 3 s from its next keepalive, then delivered.
   std::vector<Packet> held;
   network.filter = [&](Packet& packet) {
-    if (packet.source == client.host.address &&
+    const bool is_ping = packet.datagram.size() == link::prefix_size;
+    if (packet.source == client.host.address && !is_ping &&
         packet.destination.address == client.get_attachments()[0]) {
       held.push_back(packet);
       return false;
@@ -218,17 +219,55 @@ TEST_F(AttachmentsTest, EveryAttachmentFollowsANatPortChangeWithinOneKeepalive) 
   EXPECT_THAT(senders, testing::UnorderedElementsAreArray(client.get_attachments()));
 }
 
-TEST_F(AttachmentsTest, ReplacesAllThreeSupernodesAndUpdatesTheHintWithin6Seconds) {
+TEST_F(AttachmentsTest, ReplacesAllThreeSupernodesAndUpdatesTheHintWithin2500Milliseconds) {
   add_supernodes(9);
   Machine& client = add_attached_client();
   const overlay::AddressList dead = client.get_attachments();
+  // The supernodes die just after an answer, when the next request is furthest away.
+  bool has_answer = false;
+  network.filter = [&](Packet& packet) {
+    has_answer |= packet.destination.address == client.host.address;
+    return true;
+  };
+  ASSERT_TRUE(network.run_until([&] { return has_answer; }, 5s));
   for (const Address& address : dead) {
     get_machine(address).peer.reset();
   }
-  network.run_for(6s);
+  network.run_for(2500ms);
   EXPECT_THAT(client.get_attachments(), SizeIs(3));
   EXPECT_THAT(client.get_attachments(), testing::Each(testing::Not(testing::AnyOfArray(dead))));
   EXPECT_GE(fetch_count, 1);
+}
+
+TEST_F(AttachmentsTest, DistantClientKeepsItsAttachmentsAndRepeatsNothing) {
+  add_supernodes(6);
+  Machine& client = add_attached_client();
+  int datagram_count = 0;
+  network.filter = [&](Packet& packet) {
+    if (packet.source == client.host.address) {
+      packet.extra_delay = 1200ms;
+      ++datagram_count;
+    }
+    return true;
+  };
+  network.run_for(2min);
+  fetch_count = client.peer->attachment_change_count = datagram_count = 0;
+  network.run_for(10min);
+  EXPECT_THAT(client.get_attachments(), SizeIs(3));
+  EXPECT_EQ(client.peer->attachment_change_count + fetch_count, 0);
+  EXPECT_LT(datagram_count, 400);
+}
+
+TEST_F(AttachmentsTest, StandbysLeaveTheFirstSupernodesOfAGrowingPool) {
+  config.supernode.capacity = 20;
+  const Machines first = add_supernodes(3);
+  add_clients(57);
+  network.run_for(30s);
+  ASSERT_GT(get_clients_of(*first[0]).size(), 55U);
+  add_supernodes(6);
+  network.run_for(3min);
+  // Its share of the primaries, and 1.2 times the standbys of a target of 16.
+  EXPECT_LE(get_clients_of(*first[0]).size(), 11U + 39U);
 }
 
 TEST_F(AttachmentsTest, KeepalivesAdaptToAShortNatTimeout) {
@@ -349,7 +388,7 @@ TEST_F(AttachmentsTest, NaiveClientHasOneAttachmentAndSignsInAfterLosingIt) {
   EXPECT_THAT(client.get_attachments(), SizeIs(1));
 }
 
-TEST_F(AttachmentsTest, IdleClientSendsUnder300BitsPerSecond) {
+TEST_F(AttachmentsTest, IdleClientSendsUnder450BitsPerSecond) {
   add_supernodes(4);
   Machine& client = add_attached_client();
   constexpr std::size_t ip_and_udp_header_size = 28;
@@ -361,7 +400,7 @@ TEST_F(AttachmentsTest, IdleClientSendsUnder300BitsPerSecond) {
     return true;
   };
   network.run_for(600s);
-  EXPECT_LT(byte_count * 8 / 600, 300U);
+  EXPECT_LT(byte_count * 8 / 600, 450U);
 }
 
 }  // namespace
