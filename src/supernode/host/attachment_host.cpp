@@ -113,9 +113,10 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
     attachment::AttachResponse refusal;
     refusal.set_retry_after_ms(attachment::retry_after_max / 1ms);
     port_.send_response(now, *message.request, wire::serialize_message(refusal));
+    request_validation(now, message.link);
     return;
   }
-  clients_.detach_superseded(now, *message.session);
+  detach_superseded(now, *message.session);
   const ClientTable::Entry* previous = clients_.find_entry(message.session->user);
   if (previous != nullptr && is_answered(now, *message.request, *previous)) {
     return;
@@ -412,7 +413,15 @@ const overlay::AttachedClient* AttachmentHost::find_client(UserId user) const {
 }
 
 void AttachmentHost::detach_superseded(TimePoint now, const link::SessionId& current) {
+  if (const overlay::AttachedClient* client = find_client(current.user);
+      client != nullptr && client->session.epoch < current.epoch) {
+    request_validation(now, client->link);
+  }
   clients_.detach_superseded(now, current);
+}
+
+void AttachmentHost::request_validation(TimePoint now, link::LinkId link) {
+  port_.send_request(now, link, link::Channel::takeover, {}, attachment::request_timeout, {});
 }
 
 std::vector<Address> AttachmentHost::sample_supernodes(std::size_t count) {

@@ -78,6 +78,8 @@ class AttachmentHost final : public overlay::SupernodeHost {
                                                  const attachment::AttachRequest& request);
   bool try_pace_admission(TimePoint now, bool is_detached);
   void handle_detach(TimePoint now, const link::Message& message, const attachment::Detach& detach);
+  /// Makes a replaced client ask the directory whether its session is current.
+  void request_validation(TimePoint now, link::LinkId link);
   void forward_probe(TimePoint now, UserId sender, const attachment::ForwardingProbe& probe);
   bool is_uplink_congested() const;
   bool try_charge_suspect_traffic(TimePoint now, int datagram_count);
