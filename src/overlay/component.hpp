@@ -39,6 +39,9 @@ class Listener {
   /// user with a lower epoch has been replaced.
   virtual void handle_session_seen(TimePoint /*now*/, const link::SessionId& /*session*/) {}
 
+  /// Another peer claims, without proof, that this peer's session has been replaced.
+  virtual void handle_takeover_claimed(TimePoint /*now*/) {}
+
   /// `user` is the other end of this peer's ringing or connected call, if it has one.
   virtual void handle_call_party_changed(TimePoint /*now*/, std::optional<UserId> /*user*/) {}
 

@@ -93,6 +93,8 @@ struct Peer::Components final : overlay::Listener {
         [&](overlay::Component& component) { component.handle_call_party_changed(now, user); });
   }
 
+  void handle_takeover_claimed(TimePoint now) override { takeovers.handle_takeover_claimed(now); }
+
   void handle_session_seen(TimePoint now, const link::SessionId& seen_session) override {
     visit_components(
         [&](overlay::Component& component) { component.handle_session_seen(now, seen_session); });

@@ -14,6 +14,8 @@ constexpr Duration silence_min = attachment::primary_client_timeout;
 static_assert(silence_min < directory::notice_lifetime);
 /// The first delay spreads the devices of a site that reconnects.
 constexpr Backoff silence_backoff{2s, 60s};
+/// Bounds the directory requests that a lying peer can cause.
+constexpr Rate claim_rate{.units_per_second = 1.0 / 30, .burst_units = 3};
 
 }  // namespace
 
@@ -44,7 +46,14 @@ void SessionValidator::handle_link_datagram(TimePoint now) {
   if (now - std::exchange(last_link_datagram_time_, now) > silence_min &&
       validation_time_ != no_deadline) {
     failure_count_ = 0;
-    validation_time_ = now + silence_backoff.draw_delay(random_, 0);
+    validation_time_ = std::min(validation_time_, now + silence_backoff.draw_delay(random_, 0));
+  }
+}
+
+void SessionValidator::handle_claim(TimePoint now) {
+  if (validation_time_ != no_deadline && claim_limiter_.try_consume(now, claim_rate)) {
+    failure_count_ = 0;
+    validation_time_ = now;
   }
 }
 

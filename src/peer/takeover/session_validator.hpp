@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/rate_limiter.hpp"
 #include "peer/session/session.hpp"
 
 namespace cedarline::peer {
@@ -14,6 +15,8 @@ class SessionValidator {
   void handle_change(TimePoint now, overlay::Change change);
   void set_call_party(TimePoint now, std::optional<UserId> user);
   void handle_link_datagram(TimePoint now);
+  /// See Listener::handle_takeover_claimed.
+  void handle_claim(TimePoint now);
 
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const { return validation_time_; }
@@ -27,8 +30,10 @@ class SessionValidator {
   /// no_deadline without a session.
   TimePoint validation_time_ = no_deadline;
   TimePoint last_link_datagram_time_;
+  RateLimiter claim_limiter_;
   std::optional<UserId> call_party_;
-  /// Set from a silence until the directory has answered: the number of requests that failed.
+  /// Set from a silence or claim until the directory has answered: the number of requests that
+  /// failed.
   std::optional<std::uint16_t> failure_count_;
 };
 

@@ -37,6 +37,12 @@ void TakeoverMonitor::handle_message(TimePoint now, const link::Message& message
     relay_->handle_request(now, *message.request, message.payload);
     return;
   }
+  if (message.payload.empty()) {
+    // The supernode has seen a newer ticket.
+    port_.send_response(now, *message.request, {});
+    validator_.handle_claim(now);
+    return;
+  }
   if (!notice_limiter_.try_consume(now, notice_rate)) {
     return;
   }

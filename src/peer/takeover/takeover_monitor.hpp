@@ -22,6 +22,7 @@ class TakeoverMonitor final : public overlay::Component, private link::Handler {
   void handle_call_party_changed(TimePoint now, std::optional<UserId> user) override {
     validator_.set_call_party(now, user);
   }
+  void handle_takeover_claimed(TimePoint now) override { validator_.handle_claim(now); }
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override {
     return std::min(validator_.poll_timeout(), relay_ ? relay_->poll_timeout() : no_deadline);
