@@ -66,6 +66,8 @@ class KeyRenewalTest : public testing::Test, public DirectoryWorld {
             {cluster.suite.derive_exchange_keys(key_seed_).public_key})};
     *challenge.mutable_tag() = as_string_view(old_authority_.derive_challenge_tag(
         old_authority_.get_keys().generations[0], device, challenge.generation(),
+        {static_cast<directory::ClockEra>(challenge.clock_era()),
+         Duration(challenge.command_time_ns())},
         directory::derive_password_verifier(cluster.suite, {}), false));
     sign_in.mutable_proof()->resize(sizeof(directory::PasswordProof));
     sign_in.mutable_public_keys()->resize(sizeof(directory::SessionPublicKeys));
