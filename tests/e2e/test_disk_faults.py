@@ -2,13 +2,15 @@
 
 import os
 import re
+import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from cluster import RECOVERY_TIMEOUT, Cluster, Replica, start_replicas
+from cluster import RECOVERY_TIMEOUT, Cluster, Replica, kill_replicas, start_replicas
 from driver import REPOSITORY, run_successfully, wait_until
 from mock_disk import TEST_PROGRAMS, MockDisk, cut_power
 
@@ -42,21 +44,30 @@ def wait_for_counter(replica: Replica, name: str) -> None:
 
 @pytest.mark.parametrize("fault", ["consistent_index", "read", "write", "sync"])
 def test_power_loss_with_a_faulty_seed_source(stopped_cluster: Cluster, fault: str) -> None:
-    """Replica 0 is the source, since its log is as long as any."""
-    replicas = stopped_cluster.replicas
-    disks = [MockDisk(replica) for replica in replicas]
-    start_replicas(replicas)
-    stopped_cluster.write_contacts(replicas[0])
-    cut_power(disks)
-    database_file = disks[0].data_directory / ETCD_DATABASE
+    disks = {replica: MockDisk(replica) for replica in stopped_cluster.replicas}
+    start_replicas(stopped_cluster.replicas)
+    leader, *followers = stopped_cluster.list_leader_first()
+    disk = disks[leader]
+    database_file = disk.data_directory / ETCD_DATABASE
+    writer = stopped_cluster.start_writer(leader)
+    # Right after a commit of etcd's database, the next writes are only in the WALs.
+    writer.run_command("update_profile", display_name="committed")
+    wait_until(lambda: b"committed" in database_file.read_bytes())
+    assert all(stopped_cluster.try_write(writer) for _ in range(3))
+    # An entry that reaches no follower makes the leader's log the longest.
+    for follower in followers:
+        follower.signal_group(signal.SIGSTOP)
+    writer.send_request("update_profile", display_name="uncommitted")
+    time.sleep(0.1)
+    cut_power(list(disks.values()))
+    writer.process.kill()
     if fault == "consistent_index":
         flip_bit_after(database_file, b"consistent_index", 4)
     else:
-        path = database_file if fault == "read" else disks[0].data_directory
-        disks[0].fail_operation(fault, path)
-    replicas[0].start_process()
-    start_replicas(replicas[1:])
-    disks[0].clear_fault()
+        disk.fail_operation(fault, database_file if fault == "read" else disk.data_directory)
+    leader.start_process()
+    start_replicas(followers)
+    disk.clear_fault()
     stopped_cluster.check_durability()
 
 
@@ -140,8 +151,20 @@ def test_backup_passes_over_a_damaged_source(cluster: Cluster, tmp_path: Path) -
     start_replicas(cluster.replicas)
     cluster.check_durability()
     cluster.start_peer(faulty).sign_in("user1999")
-    # Each store passes a loss marker, as after `recover`. That is no reason to replace it.
-    assert not any(replica.count_events("transfer_started") for replica in cluster.replicas)
+
+
+def test_recover_replaces_no_store(cluster: Cluster) -> None:
+    """One store reaches the loss marker, and is reopened, while the other is still behind it."""
+    newer, lagging, lost = cluster.replicas
+    lagging.stop_process()
+    cluster.write_contacts(newer, 40)
+    kill_replicas([newer, lost])
+    for replica in (newer, lagging):
+        replica.start_process()
+        replica.wait_for_state("waiting for replica")
+    run_successfully("recover", "--config", newer.config_file, "--without", 2, "--accept-data-loss")
+    cluster.check_durability()
+    assert not any(replica.count_events("transfer_started") for replica in (newer, lagging))
 
 
 def test_sweep(tmp_path: Path) -> None:
