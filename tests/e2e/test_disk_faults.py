@@ -126,6 +126,16 @@ def test_learner_does_not_keep_a_copy_of_a_damaged_database(cluster: Cluster) ->
     assert absent.get_metric("damaged_logs_total") == 0
 
 
+def test_etcd_that_hangs_on_a_damaged_database_is_replaced(cluster: Cluster) -> None:
+    faulty = cluster.list_leader_first()[1]
+    cluster.write_contacts(faulty)
+    os.kill(faulty.list_child_pids()[0], signal.SIGSTOP)
+    os.truncate(faulty.data_directory / ETCD_DATABASE, 8192)
+    wait_until(lambda: faulty.count_events("member_stopped"))
+    assert faulty.list_events("member_stopped")[0]["reason"] == "its log is damaged"
+    cluster.check_durability()
+
+
 def test_store_that_differs_from_the_majority_is_replaced(cluster: Cluster) -> None:
     faulty, *others = cluster.replicas
     cluster.write_contacts(faulty)

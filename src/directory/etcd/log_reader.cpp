@@ -180,4 +180,10 @@ std::optional<recovery::LogSummary> read_log(const fs::path& data_directory,
   return replay.replay_wal(wal);
 }
 
+std::uintmax_t get_database_size(const fs::path& data_directory) {
+  std::error_code error;
+  const std::uintmax_t size = fs::file_size(data_directory / "member/snap/db", error);
+  return error ? 0 : size;
+}
+
 }  // namespace cedarline::directory::etcd

@@ -13,64 +13,72 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// etcd may delete a WAL segment or receive a snapshot during an attempt.
-constexpr int attempt_count_max = 3;
 constexpr Duration poll_interval = 250ms;
-/// A join that takes longer may be failing on a copy of the leader's database.
-constexpr Duration join_duration_max = 2s;
-/// Scrubs on behalf of a joining replica take at most the inverse of this share of the time.
+/// How long has_damage_symptom must hold before it starts a scrub.
+constexpr Duration symptom_duration_min = 2s;
+/// Such scrubs take at most the inverse of this share of the time.
 constexpr int pause_ratio_min = 10;
-constexpr Duration copy_timeout = 3h;
+/// Added to twice the time that the paced copy of the database should take.
+constexpr Duration copy_timeout_min = 3s;
 
-bool is_leading_a_join(const recovery::ClusterView& view) {
-  return view.get_own_status().member().is_leader() &&
-         std::ranges::any_of(view.statuses, [](const auto& status) {
+/// A damaged database can make etcd hang, and makes each learner that gets a copy of it fail.
+bool has_damage_symptom(const recovery::ClusterView& view) {
+  const recovery::MemberStatus& own = view.get_own_status().member();
+  if (!own.has_leader()) {
+    return !recovery::list_active_voters(view).empty();
+  }
+  return own.is_leader() && std::ranges::any_of(view.statuses, [](const auto& status) {
            return status && status->member().role() != recovery::ROLE_VOTER &&
                   !status->store().is_downloading();
          });
 }
 
+void verify_files(const fs::path& log_path, const etcd::ReadOptions& options) {
+  etcd::check_log(read_generation(log_path).has_value(), "the generation file is damaged");
+  etcd::check_log(etcd::read_log(log_path, options).has_value(), "etcd's files are missing");
+}
+
 }  // namespace
 
-LogScrubber::LogScrubber(ReplicaState& state, etcd::Client& client)
+void verify_paused_member(etcd::MemberProcess& process, const fs::path& log_path) {
+  process.pause_process();
+  const absl::Cleanup resume_process = [&] { process.resume_process(); };
+  verify_files(log_path, {});
+}
+
+LogScrubber::LogScrubber(ReplicaState& state, etcd::MemberProcess& process)
     : state_(state),
-      client_(client),
+      process_(process),
       thread_(std::bind_front(&LogScrubber::scrub_periodically, this)) {}
 
 void LogScrubber::scrub_periodically(const std::stop_token& stop_token) {
-  Duration scrub_duration{};
-  int failure_count = 0;
-  while (failure_count > 0 ? state_.sleep_unless_stopped(stop_token, poll_interval)
-                           : wait_for_next_scrub(scrub_duration, stop_token)) {
+  for (Duration duration{}; !has_found_damage_ && wait_for_next_scrub(duration, stop_token);) {
     const TimePoint start_time = state_.read_clock();
     try {
-      scrub_log(stop_token);
-      ++state_.integrity_counters.log_scrub_count;
-      failure_count = 0;
-    } catch (const etcd::DamagedLogError& error) {
-      if (++failure_count == attempt_count_max) {
-        state_.report_log_damage(error.what());
-        has_found_damage_ = true;
-        return;
+      if (!verify_copy(stop_token) && !stop_token.stop_requested()) {
+        verify_paused_member(process_, state_.data_directory.get_log_path());
       }
+      state_.integrity_counters.log_scrub_count += stop_token.stop_requested() ? 0 : 1;
+    } catch (const etcd::DamagedLogError& error) {
+      state_.report_log_damage(error.what());
+      has_found_damage_ = true;
     } catch (const std::exception& error) {
       log_failure("log_scrub_failed", error.what());
-      failure_count = 0;
     }
-    scrub_duration = state_.read_clock() - start_time;
+    duration = state_.read_clock() - start_time;
   }
 }
 
 bool LogScrubber::wait_for_next_scrub(Duration previous_scrub_duration,
                                       const std::stop_token& stop_token) {
   const TimePoint regular_time = state_.read_clock() + state_.options.scrub_interval;
-  const Duration join_delay =
-      std::max(join_duration_max, pause_ratio_min * previous_scrub_duration);
+  const Duration early_delay =
+      std::max(symptom_duration_min, pause_ratio_min * previous_scrub_duration);
   TimePoint early_time = no_deadline;
   while (state_.sleep_unless_stopped(stop_token, poll_interval)) {
     const TimePoint now = state_.read_clock();
-    early_time =
-        is_leading_a_join(state_.get_view()) ? std::min(early_time, now + join_delay) : no_deadline;
+    early_time = has_damage_symptom(state_.get_view()) ? std::min(early_time, now + early_delay)
+                                                       : no_deadline;
     if (now >= std::min(regular_time, early_time) && state_.voting_member.load()) {
       return true;
     }
@@ -78,29 +86,38 @@ bool LogScrubber::wait_for_next_scrub(Duration previous_scrub_duration,
   return false;
 }
 
-void LogScrubber::scrub_log(const std::stop_token& stop_token) {
-  const fs::path log_path = state_.data_directory.get_log_path();
-  etcd::check_log(read_generation(log_path).has_value(), "the generation file is damaged");
+bool LogScrubber::verify_copy(const std::stop_token& stop_token) try {
   const fs::path copy_path = state_.data_directory.reset_scratch_path("scrub.db");
   const absl::Cleanup remove_copy = [&] {
     std::error_code ignored;
     fs::remove(copy_path, ignored);
   };
   copy_database(copy_path, stop_token);
-  etcd::check_log(etcd::read_log(log_path, {.database_copy = copy_path}).has_value(),
-                  "etcd's files are missing");
+  verify_files(state_.data_directory.get_log_path(), {.database_copy = copy_path});
+  return true;
+} catch (const etcd::DamagedLogError&) {
+  return false;  // etcd may also have deleted a WAL segment or received a snapshot meanwhile.
+} catch (const rpc::RpcError&) {
+  return false;
 }
 
-// etcd reads the copy from its file, and just ends it early after a read error.
 void LogScrubber::copy_database(const fs::path& path, const std::stop_token& stop_token) {
+  const auto get_paced_duration = [this](std::uintmax_t size) {
+    return from_seconds(static_cast<double>(size) /
+                        static_cast<double>(state_.options.scrub_bytes_per_second));
+  };
+  const Duration timeout =
+      copy_timeout_min +
+      2 * get_paced_duration(etcd::get_database_size(state_.data_directory.get_log_path()));
   std::ofstream output(path, std::ios::binary);
-  client_.read_database(copy_timeout, stop_token, [&](std::string_view chunk) {
+  process_.get_client()->read_database(timeout, stop_token, [&](std::string_view chunk) {
+    // After a read error, etcd sends empty chunks without end.
+    etcd::check_log(!chunk.empty(), "etcd cannot read its database");
     if (state_.data_directory.is_full()) {
       throw std::runtime_error("the disk is too full for a copy of etcd's database");
     }
     output << chunk;
-    state_.sleep_unless_stopped(
-        stop_token, Duration(1s) * std::ssize(chunk) / state_.options.scrub_bytes_per_second);
+    state_.sleep_unless_stopped(stop_token, get_paced_duration(chunk.size()));
   });
   if (!output.flush()) {
     throw std::runtime_error("cannot write " + path.string());

@@ -1,6 +1,5 @@
 #include "directory/supervisor/system_member_io.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include "crypto/secure_random.hpp"
@@ -27,7 +26,7 @@ class SystemMember final : public RunningMember {
   SystemMember(ReplicaState& state, std::unique_ptr<etcd::MemberProcess> process)
       : log_path_(state.data_directory.get_log_path()),
         process_(std::move(process)),
-        scrubber_(state, *process_->get_client()) {}
+        scrubber_(state, *process_) {}
 
   std::shared_ptr<etcd::MemberClient> get_client() const override { return process_->get_client(); }
   std::optional<int> wait_for_exit(Duration timeout) override {
@@ -35,12 +34,8 @@ class SystemMember final : public RunningMember {
   }
 
   void verify_received_log() override {
-    {
-      // A learner refuses to copy its database, so it is paused while its files are read.
-      process_->pause_process();
-      const absl::Cleanup resume_process = [this] { process_->resume_process(); };
-      etcd::check_log(etcd::read_log(log_path_).has_value(), "etcd's files are missing");
-    }
+    // A learner refuses to copy its database.
+    verify_paused_member(*process_, log_path_);
     fs::remove(log_path_ / unverified_marker_name);
     runtime::sync_directory(log_path_);
   }

@@ -37,8 +37,9 @@ struct SystemCall {
   bool has_offset_argument = false;
 };
 
-constexpr std::array<SystemCall, 8> system_calls{{{SYS_read, "read"},
+constexpr std::array<SystemCall, 9> system_calls{{{SYS_read, "read"},
                                                   {SYS_pread64, "read", true},
+                                                  {SYS_sendfile, "read"},
                                                   {SYS_write, "write"},
                                                   {SYS_writev, "write"},
                                                   {SYS_pwrite64, "write", true},
@@ -47,6 +48,9 @@ constexpr std::array<SystemCall, 8> system_calls{{{SYS_read, "read"},
                                                   {SYS_sync_file_range, "sync"}}};
 
 bool covers_offset(const seccomp_notif& request, const SystemCall& call, std::uint64_t offset) {
+  if (call.number == SYS_sendfile) {
+    return true;  // It copies whole files.
+  }
   std::uint64_t start = request.data.args[3];
   if (std::string label; !call.has_offset_argument) {
     std::ifstream(fs::path("/proc") / std::to_string(request.pid) / "fdinfo" /
@@ -60,8 +64,8 @@ bool covers_offset(const seccomp_notif& request, const SystemCall& call, std::ui
 int handle_request(const seccomp_notif& request, const fs::path& rule_file,
                    std::ostream& sync_record) {
   const SystemCall& call = *std::ranges::find(system_calls, request.data.nr, &SystemCall::number);
-  const fs::path link =
-      fs::path("/proc") / std::to_string(request.pid) / "fd" / std::to_string(request.data.args[0]);
+  const fs::path link = fs::path("/proc") / std::to_string(request.pid) / "fd" /
+                        std::to_string(request.data.args[call.number == SYS_sendfile ? 1 : 0]);
   struct stat file{};
   // Without flags, sync_file_range does no I/O. RocksDB calls it so to detect support.
   const bool is_probe = call.number == SYS_sync_file_range && request.data.args[3] == 0;
