@@ -38,6 +38,27 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: No majority of stores is checkpointing. Writes stop at 4 GiB.}
+      - alert: DiskDamageFound
+        # The second term covers damage that a replica found before its first scrape.
+        expr: >-
+          increase(cedarline_directory_damaged_logs_total[1h])
+          + increase(cedarline_directory_damaged_stores_total[1h]) > 0
+          or cedarline_directory_damaged_logs_total + cedarline_directory_damaged_stores_total > 0
+          and cedarline_directory_store_scrubs_total == 0
+        labels: {severity: warning}
+        annotations: {summary: A replica found damage in data_dir. It repairs itself.}
+      - alert: ScrubNotCompleting
+        expr: >-
+          increase(cedarline_directory_store_scrubs_total[1d]) == 0
+          or increase(cedarline_directory_log_scrubs_total[1d]) == 0
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: A replica has not passed a scrub for over a day.}
+      - alert: ReplicasDisagree
+        expr: increase(cedarline_directory_digest_mismatches_total[2m]) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: The stores of the replicas differ. No digest has a majority.}
       - alert: SignInBacklog
         expr: cedarline_directory_backlog_seconds > 10
         for: 2m
