@@ -50,6 +50,9 @@ A resume would have needed no new request, but it replaces the session: it ends 
 keeps the claims and replaces only the signature. Its window is 20 ms for each supernode, at least 5 s: 13 minutes
 and 10,000 renewals/s at 8M clients, against a tier that is sized for 200,000 sign-ins/s.
 
+The first test under call load failed all the same: the call manager ended its calls on every broadcast change but
+three, and so on the two new ones. It now lists the changes that do end a call.
+
 ## Distribution
 
 Polling would cost every client a request a minute for an event that comes once in months. The serial instead rides on

@@ -260,14 +260,16 @@ bool CallManager::admit_incoming_call(TimePoint now, const Address& router) {
 // Broadcasts can arrive from within an update, so they only end calls; the next update sends.
 void CallManager::handle_change(TimePoint now, overlay::Change change) {
   using enum overlay::Change;
-  if (change == started || change == attachments_silent) {
+  const bool ends_session = change == signed_in || change == session_ending ||
+                            change == signed_out || change == superseded;
+  if (!ends_session && change != shutdown_requested && change != attachments_changed) {
     return;
   }
   is_shutting_down_ |= change == shutdown_requested;
   for (const auto& call : calls_) {
     context_.update_time = now;
     // A call that still waits for its sign-in belongs to no session.
-    if (change == shutdown_requested || (change != attachments_changed && call->has_session())) {
+    if (change == shutdown_requested || (ends_session && call->has_session())) {
       call->end_call(now, change == superseded || change == signed_in ? call::EndState::SUPERSEDED
                                                                       : call::EndState::SIGNED_OUT);
     }
