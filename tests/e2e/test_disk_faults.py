@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import RECOVERY_TIMEOUT, Cluster, Replica, kill_replicas, start_replicas
-from driver import REPOSITORY, run_successfully, wait_until
+from driver import REPOSITORY, run_cedarline, run_successfully, wait_until
 from mock_disk import TEST_PROGRAMS, MockDisk, cut_power
 
 ETCD_DATABASE = "log/member/snap/db"
@@ -175,6 +175,15 @@ def test_recover_replaces_no_store(cluster: Cluster) -> None:
     run_successfully("recover", "--config", newer.config_file, "--without", 2, "--accept-data-loss")
     cluster.check_durability()
     assert not any(replica.count_events("transfer_started") for replica in (newer, lagging))
+
+
+def test_replica_refuses_a_damaged_root_secret(stopped_cluster: Cluster) -> None:
+    replica = stopped_cluster.replicas[0]
+    key_file = replica.directory / "keys/directory.toml"
+    key_file.write_text(re.sub('(?<=root_secret = ").', lambda digit: "01"[digit[0] == "0"],
+                               key_file.read_text()))
+    result = run_cedarline("directory", "--config", replica.config_file)
+    assert result.returncode == 2 and "root_secret is damaged" in result.stderr
 
 
 def test_sweep(tmp_path: Path) -> None:

@@ -5,6 +5,7 @@
 #include "config/network_file.hpp"
 #include "config/values.hpp"
 #include "crypto/secure_random.hpp"
+#include "directory/disk/checksum.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
@@ -42,6 +43,12 @@ KeyFile load_key_file(const fs::path& key_directory) {
   const config::Table root = document.get_root();
   root.get_value("version").to_integer(key_format_version, key_format_version);
   KeyFile key_file{root.get_value("root_secret").to_key(), root.get_value("seed").to_key()};
+  // No public key confirms root_secret. The files of version 0.1 have no checksum.
+  if (const auto checksum = root.find_value("root_secret_crc32c");
+      checksum &&
+      checksum->to_integer(0, UINT32_MAX) != compute_crc32c(as_string_view(key_file.root_secret))) {
+    checksum->throw_error("root_secret is damaged; copy this file from another replica");
+  }
   if (const auto next_seed = root.find_value("next_seed")) {
     key_file.next_seed = next_seed->to_key();
   } else if (const auto previous_seed = root.find_value("previous_seed")) {
@@ -56,6 +63,8 @@ void write_key_file(const fs::path& key_directory, const KeyFile& key_file) {
       "# Secret, and equal on all replicas.\nversion = {}\nroot_secret = \"{}\"\nseed = \"{}\"\n",
       key_format_version, config::format_hex(key_file.root_secret),
       config::format_hex(key_file.seed));
+  text += fmt::format("root_secret_crc32c = {}\n",
+                      compute_crc32c(as_string_view(key_file.root_secret)));
   if (key_file.next_seed) {
     text += fmt::format("next_seed = \"{}\"\n", config::format_hex(*key_file.next_seed));
   } else if (key_file.previous_seed) {
