@@ -122,6 +122,10 @@ class DirectoryService {
                            Callback<PoolSample> callback) = 0;
 
   virtual void fetch_contact_list(TimePoint now, Callback<ContactList> callback) = 0;
+  /// It may outlast command_timeout while pages arrive, as a long list on a slow path must.
+  virtual void fetch_contact_list_in_background(TimePoint now, Callback<ContactList> callback) {
+    fetch_contact_list(now, std::move(callback));
+  }
   virtual void fetch_contact_access(TimePoint now, UserId contact,
                                     Callback<ContactAccess> callback) = 0;
 

@@ -55,14 +55,9 @@ void Service::handle_session_seen(TimePoint now, const link::SessionId& session)
 void Service::prefetch_state(int depth, std::optional<UserId> sender, PrefetchBatch& batch) const {
   if (depth == 0) {
     batch.add_object(components_.get());
-  } else if (depth == 1) {
-    components_->presence_index.prefetch_state(batch);
   }
   if (sender) {
     host_.prefetch_client(depth - 1, *sender, batch);
-  } else if (depth > 0) {
-    // Nearly every timeout and response of a supernode belongs to the index.
-    components_->presence_index.prefetch_queues(depth - 1, batch);
   }
 }
 

@@ -42,10 +42,11 @@ struct PresenceNode : Node,
         host(world.network.add_host(address)),
         keys(crypto::generate_session_keys(*world.suite, world.random)),
         ticket(world.issue_ticket(name, keys)),
+        config(world.config),
         links({host, world.random, *world.suite, keys.exchange, world.config.network.ticket_keys,
                drops}),
         context{{host, world.random, *world.suite, *this, *this, *this},
-                world.config,
+                config,
                 keys,
                 links,
                 *this,
@@ -89,6 +90,7 @@ struct PresenceNode : Node,
   TestNetwork::Host& host;
   crypto::SessionKeys keys;
   crypto::Ticket ticket;
+  overlay::PeerConfig config;
   DropCounters drops;
   link::LinkTable links;
   overlay::Context context;
@@ -265,6 +267,25 @@ struct PresenceNetwork : PresenceWorld {
       device.repair_attachments();
     }
     return device;
+  }
+
+  /// Adds devices that each have the next three as mutual contacts.
+  void add_users(int user_count) {
+    for (int index = 0; index < 3 * user_count; ++index) {
+      link_accounts("user" + std::to_string(index / 3),
+                    "user" + std::to_string((index / 3 + 1 + index % 3) % user_count));
+    }
+    for (int index = 0; index < user_count; ++index) {
+      add_device("user" + std::to_string(index));
+    }
+  }
+
+  void repair_attachments() {
+    for (PresenceDevice& device : devices) {
+      if (device.is_running()) {
+        device.repair_attachments();
+      }
+    }
   }
 
   void detach_everywhere(const PresenceDevice& device, overlay::DetachReason reason) {

@@ -20,17 +20,17 @@ constexpr Duration untagged_read_delay_max = 4s;
 
 }  // namespace
 
-ContactBook::Timers ContactBook::get_timers(UserId user) const {
-  const auto entry = timers_->find(user);
-  return entry != timers_->end() ? entry->second : Timers{};
+TimePoint ContactBook::get_access_read_time(UserId user) const {
+  const auto entry = access_read_times_->find(user);
+  return entry != access_read_times_->end() ? entry->second : no_deadline;
 }
 
-void ContactBook::set_timers(UserId user, const Timers& timers) {
-  if (std::min(timers.absence_deadline, timers.access_read_time) != no_deadline) {
-    timers_.get_mutable()[user] = timers;
-  } else if (timers_.is_allocated()) {
-    timers_.get_mutable().erase(user);
-    timers_.reset_if_empty();
+void ContactBook::set_access_read_time(UserId user, TimePoint time) {
+  if (time != no_deadline) {
+    access_read_times_.get_mutable()[user] = time;
+  } else if (access_read_times_.is_allocated()) {
+    access_read_times_.get_mutable().erase(user);
+    access_read_times_.reset_if_empty();
   }
 }
 
@@ -40,7 +40,7 @@ void ContactBook::reset_contacts(TimePoint now, UserId owner) {
                   Presence::offline);
   }
   observations_ = std::vector<Observation>();
-  timers_.reset();
+  access_read_times_.reset();
   contacts_ = {};
   owner_ = owner;
   timeout_ = no_deadline;
@@ -110,7 +110,7 @@ void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
     } else {
       show_presence(now, old_contacts->find_contact(observation.get_user())->user_name, observation,
                     Presence::offline);
-      set_timers(observation.get_user(), {});
+      set_access_read_time(observation.get_user(), no_deadline);
     }
   }
   std::erase_if(observations_, [this](const Observation& observation) {
@@ -130,7 +130,7 @@ void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::strin
     contact.reset();
     if (Observation* observation = find_observation(user)) {
       show_presence(now, user_name, *observation, Presence::offline);
-      set_timers(user, {});
+      set_access_read_time(user, no_deadline);
       observations_.erase(observations_.begin() + (observation - observations_.data()));
     }
   }
@@ -148,58 +148,43 @@ ContactTable::Header ContactBook::advance_header(std::uint32_t list_version,
 
 std::optional<Version> ContactBook::get_held_version(UserId user) const {
   if (const Observation* observation = find_observation(user)) {
-    return get_timers(user).absence_deadline == no_deadline ? observation->get_version()
-                                                            : Version{};
+    return observation->get_version();
   }
   return get_contacts().find_contact(user) ? std::optional(Version{}) : std::nullopt;
 }
 
+Digest ContactBook::compute_subscription_digest() const {
+  Digest digest = get_contacts().get_user_digest();
+  for (const Observation& observation : observations_) {
+    digest ^=
+        compute_digest(observation.get_user(), observation.get_version(), Granularity::content);
+  }
+  return digest;
+}
+
 bool ContactBook::handle_update(TimePoint now, const Update& update) {
+  using enum Granularity;
   std::optional<overlay::ContactEntry> contact = get_contacts().find_contact(update.user);
   Observation* observation = find_observation(update.user);
+  const Version& version = update.record.version;
   const Version held = observation != nullptr ? observation->get_version() : Version{};
-  if (!contact || update.record.version < held || (update.is_absence() && observation == nullptr)) {
+  // The server decides whether a contact is attached, but cannot show an older presence.
+  const bool is_obsolete =
+      version.is_live() ? version < held.round_down(content) : observation == nullptr;
+  if (!contact || is_obsolete) {
     return true;
   }
-  TimePoint absence_deadline = no_deadline;
-  if (update.is_absence()) {
-    const Duration timeout =
-        update.kind == UpdateKind::lapsed ? lapsed_record_timeout : missing_record_timeout;
-    absence_deadline = std::min(get_timers(update.user).absence_deadline, now + timeout);
-  } else if (observation != nullptr && is_redundant(update, contact->access, *observation)) {
-    // The unverified version is not kept, so it cannot hide a later record.
-    observation->is_detached |= update.record.version.is_detached();
-    observation->has_ignored_record |= !update.record.version.has_same_body(held);
-  } else if (!is_applicable(update, held)) {
+  if (observation != nullptr &&
+      (!version.is_live() || version.round_down(content) == held.round_down(content))) {
+    observation->is_detached = !version.is_live();
+  } else if (!is_applicable(update, held, content)) {
     return false;
   } else if (observation = accept_record(update, observation); observation == nullptr) {
     ++context_.drops.unauthenticated;
     return true;
   }
-  set_timers(update.user, {absence_deadline, get_timers(update.user).access_read_time});
   evaluate_contact(now, std::move(*contact), *observation);
   return true;
-}
-
-bool ContactBook::is_redundant(const Update& update, const overlay::ContactAccess& access,
-                               const Observation& observation) const {
-  const Version& version = update.record.version;
-  const Version held = observation.get_version();
-  if (version.has_same_body(held)) {
-    return true;
-  }
-  if (version.epoch != held.epoch || (held.is_detached() && !version.is_detached())) {
-    return false;
-  }
-  if (update.kind == UpdateKind::status) {
-    return observation.has_ignored_record || version.has_same_content(held);
-  }
-  const RecordContent& content = update.record.body;
-  const std::optional<overlay::PresenceKey>& key = access.presence_key;
-  return key && content.key_version == key->version &&
-         observation.record->content.key_version == key->version &&
-         decrypt_presence(context_.suite, *key, version, content) ==
-             decrypt_presence(context_.suite, *key, held, observation.record->content);
 }
 
 ContactBook::Observation* ContactBook::accept_record(Update update, Observation* held) {
@@ -216,7 +201,6 @@ ContactBook::Observation* ContactBook::accept_record(Update update, Observation*
   observation.record = share_record(context_.record_pool,
                                     VerifiedRecord{update.user, signed_version, record.body, key});
   observation.is_detached = record.version.is_detached();
-  observation.has_ignored_record = false;
   return &observation;
 }
 
@@ -224,20 +208,20 @@ std::vector<UserId> ContactBook::handle_timeout(TimePoint now) {
   timeout_ = no_deadline;
   std::vector<UserId> due_users;
   // A copy, because evaluate_contact erases timers.
-  for (const auto& [user, timers] : std::vector(timers_->begin(), timers_->end())) {
+  for (const auto& [user, time] :
+       std::vector(access_read_times_->begin(), access_read_times_->end())) {
     evaluate_contact(now, *get_contacts().find_contact(user), *find_observation(user));
-    if (get_timers(user).access_read_time <= now) {
+    if (get_access_read_time(user) <= now) {
       due_users.push_back(user);
     }
   }
-  std::ranges::sort(due_users, {}, [this](UserId user) {
-    return std::pair(get_timers(user).access_read_time, user);
-  });
+  std::ranges::sort(due_users, {},
+                    [this](UserId user) { return std::pair(get_access_read_time(user), user); });
   return due_users;
 }
 
 std::uint32_t ContactBook::postpone_access_read(UserId user, TimePoint read_time) {
-  set_timers(user, {get_timers(user).absence_deadline, read_time});
+  set_access_read_time(user, read_time);
   timeout_ = std::min(timeout_, read_time);
   return find_observation(user)->record->content.list_version;
 }
@@ -259,8 +243,8 @@ void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
   const Version version = observation.get_version();
   const RecordContent& content = observation.record->content;
   const std::optional<overlay::PresenceKey>& key = contact.access.presence_key;
-  Timers timers = get_timers(observation.get_user());
-  const bool is_offline = version.is_detached() || timers.absence_deadline <= now;
+  TimePoint read_time = get_access_read_time(observation.get_user());
+  const bool is_offline = version.is_detached();
   const std::optional<Duration> read_delay_max = get_access_read_delay(contact.access, content);
   // The change tags cover only the last few versions of a list.
   if (!read_delay_max && !key && content.list_version > contact.access.list_version) {
@@ -268,14 +252,12 @@ void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
     update_contact(get_contacts().get_header(), observation.get_user(), contact);
   }
   if (!read_delay_max || is_offline) {
-    timers.access_read_time = no_deadline;
-  } else if (timers.access_read_time == no_deadline) {
-    timers.access_read_time = now + context_.random.draw_duration(1ms, *read_delay_max);
+    read_time = no_deadline;
+  } else if (read_time == no_deadline) {
+    read_time = now + context_.random.draw_duration(1ms, *read_delay_max);
   }
-  set_timers(observation.get_user(), timers);
-  for (const TimePoint time : {timers.access_read_time, timers.absence_deadline}) {
-    timeout_ = time > now ? std::min(timeout_, time) : timeout_;
-  }
+  set_access_read_time(observation.get_user(), read_time);
+  timeout_ = read_time > now ? std::min(timeout_, read_time) : timeout_;
   // While the key versions differ, the new key or the new record is on its way.
   if (is_offline || !key) {
     show_presence(now, contact.user_name, observation, Presence::offline);

@@ -34,11 +34,12 @@ class ContactBook {
 
   /// Returns the version of the contact's record to subscribe with; nothing for another user.
   std::optional<Version> get_held_version(UserId user) const;
+  /// Of the contacts and of their held versions.
+  Digest compute_subscription_digest() const;
   /// Returns false if the subscription of `update.user` must be sent again.
   bool handle_update(TimePoint now, const Update& update);
 
-  /// Shows as offline the contacts whose records have been absent for too long, and returns
-  /// those whose access must be read from the directory now, the longest waiting first.
+  /// Returns the contacts whose access must be read now, the longest waiting first.
   std::vector<UserId> handle_timeout(TimePoint now);
   TimePoint poll_timeout() const { return timeout_; }
 
@@ -55,19 +56,12 @@ class ContactBook {
   Presence get_shown_presence(UserId user) const;
 
  private:
-  struct Timers {
-    TimePoint absence_deadline = no_deadline;
-    TimePoint access_read_time = no_deadline;
-  };
-
   static constexpr int prefix_bit_count = 11;
 
   struct Observation {
     Shared<VerifiedRecord> record;
     Presence shown_presence : 3 = Presence::offline;
     bool is_detached : 1 = false;
-    /// The server has sent a later record, which was ignored because it changes nothing.
-    bool has_ignored_record : 1 = false;
     /// The first bits of the user, so that a search reads only about one record.
     std::uint16_t prefix : prefix_bit_count = 0;
 
@@ -83,8 +77,8 @@ class ContactBook {
   }
   /// Returns null if no list of `owner` is held or cached.
   std::shared_ptr<const ContactTable> load_table(UserId owner) const;
-  Timers get_timers(UserId user) const;
-  void set_timers(UserId user, const Timers& timers);
+  TimePoint get_access_read_time(UserId user) const;
+  void set_access_read_time(UserId user, TimePoint time);
   /// Returns an empty table without a list.
   const ContactTable& get_contacts() const;
   void update_contact(const ContactTable::Header& header, UserId user,
@@ -98,12 +92,9 @@ class ContactBook {
   /// Returns the header of the list at `list_version`, with unknown tags for the new changes.
   ContactTable::Header advance_header(std::uint32_t list_version,
                                       const overlay::PresenceKey& own_key) const;
-  /// Returns whether `update` changes at most the detached bit, which no signature covers.
-  bool is_redundant(const Update& update, const overlay::ContactAccess& access,
-                    const Observation& observation) const;
   /// Verifies `update`, and returns null if it is forged.
   Observation* accept_record(Update update, Observation* held);
-  /// Brings the shown presence and the timers into line with the record and the access.
+  /// Brings the shown presence and the timer into line with the record and the access.
   void evaluate_contact(TimePoint now, overlay::ContactEntry contact, Observation& observation);
   /// Returns the longest delay before the access is read, or nothing if it cannot have changed.
   std::optional<Duration> get_access_read_delay(const overlay::ContactAccess& access,
@@ -117,8 +108,7 @@ class ContactBook {
   std::shared_ptr<const ContactTable> contacts_;
   /// Sorted by user. Only contacts have one, and most offline contacts have none.
   std::vector<Observation> observations_;
-  /// Only of the observations that have a timer set.
-  Lazy<absl::btree_map<UserId, Timers>> timers_;
+  Lazy<absl::btree_map<UserId, TimePoint>> access_read_times_;
   TimePoint timeout_ = no_deadline;
 };
 

@@ -59,6 +59,7 @@ ContactTable::ContactTable(RecordPool* pool, const Header& header,
   entries_.reserve(contacts.size());
   for (const overlay::ContactEntry& contact : contacts) {
     entries_.push_back({compute_prefix(contact.access.user), encode_row(pool, contact)});
+    user_digest_ ^= compute_digest(contact.access.user);
   }
 }
 
@@ -128,6 +129,8 @@ ContactTable ContactTable::copy_with_contact(
     entries.insert(std::ranges::lower_bound(entries, prefix, {}, &Entry::prefix),
                    {prefix, encode_row(pool, *contact)});
   }
+  const bool is_set_changed = contact.has_value() != find_contact(user).has_value();
+  table.user_digest_ = user_digest_ ^ (is_set_changed ? compute_digest(user) : 0);
   table.header_.contact_count = static_cast<std::uint32_t>(entries.size());
   return table;
 }

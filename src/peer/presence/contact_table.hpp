@@ -25,6 +25,7 @@ class ContactTable final : public overlay::EncodableRecord {
 
   const Header& get_header() const { return header_; }
   std::optional<overlay::ContactEntry> find_contact(UserId user) const;
+  Digest get_user_digest() const { return user_digest_; }
   /// In ascending order.
   std::vector<UserId> list_users() const;
 
@@ -40,6 +41,7 @@ class ContactTable final : public overlay::EncodableRecord {
   };
 
   Header header_;
+  Digest user_digest_ = 0;
   /// Sorted by prefix.
   std::vector<Entry> entries_;
 };

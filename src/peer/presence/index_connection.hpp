@@ -5,8 +5,8 @@
 namespace cedarline::presence {
 
 /// A client's use of the index, through one of its attachments: it keeps its own record published
-/// and its subscription in place. The server is the primary or, if that does not answer, the next
-/// attachment.
+/// and its subscription in place, and compares both with each Check of the server. The server is
+/// the primary or, if that does not answer or lacks uplink, the next attachment.
 class IndexConnection {
  public:
   class Owner {
@@ -18,6 +18,8 @@ class IndexConnection {
     virtual std::vector<UserId> list_watched_users() const = 0;
     /// Returns nothing if `user` is not watched.
     virtual std::optional<Version> get_held_version(UserId user) const = 0;
+    /// Of the watched users and of their held versions.
+    virtual Digest compute_subscription_digest() const = 0;
   };
 
   IndexConnection(overlay::Context& context, overlay::DirectoryService& directory,
@@ -31,59 +33,60 @@ class IndexConnection {
   void start_session(TimePoint now);
   void end_session() { state_ = {}; }
 
-  void handle_attachments_changed(TimePoint now);
-  void handle_greeting(TimePoint now, const Address& supernode, const pb::Greeting& greeting);
-  /// Reads the index's copy of the own record, and publishes again if that is lost or detached.
-  void handle_own_update(TimePoint now, const Update& update);
+  void handle_attachments_changed(TimePoint now) { schedule_send(now); }
+  void handle_check(TimePoint now, const Address& supernode, const pb::Check& check);
+  void handle_stream_closed(TimePoint now, const Address& supernode, StreamId stream);
 
-  void mark_record_changed(TimePoint now);
+  void mark_record_changed(TimePoint now, Granularity change = Granularity::content);
   void mark_subscription_changed(TimePoint now, UserId user);
-  bool is_current_stream(StreamId stream) const;
-  bool try_accept_round(std::uint64_t round) { return state_.subscription.try_accept_round(round); }
+  bool is_current_stream(const Address& supernode, StreamId stream) const;
+  bool try_accept_round(std::uint32_t round) { return state_.subscription.try_accept_round(round); }
 
   /// Returns the attachments, the server first.
   overlay::AddressList list_servers() const;
 
   void handle_timeout(TimePoint now);
-  TimePoint poll_timeout() const {
-    return std::min(state_.send_time, state_.confirmation_deadline);
-  }
+  TimePoint poll_timeout() const { return std::min(state_.send_time, state_.poll_time); }
 
  private:
   using Leases = std::array<Lease, attachments_max>;
-
-  struct Grant {
-    Lease lease{};
-    std::uint32_t registration = 0;
-  };
 
   struct State {
     /// That of the last record signed. Its epoch is 0 without a session.
     Version version;
     Leases published_leases{};
-    /// Oldest first. A greeting may arrive before its attachment is confirmed.
-    std::vector<Grant> grants;
-    Lease server{};
-    Lease failed_server{};
+    Address server;
+    Address failed_server;
     /// The first attachment when the server was selected.
-    Lease primary{};
+    Address primary;
+    /// 0 until the server's first Check.
+    Lease server_lease{};
     Subscription subscription;
-    bool is_content_changed = false;
-    bool is_record_changed = false;
-    std::uint8_t unconfirmed_count = 0;
+    /// What has changed since the last record, and since when.
+    std::optional<Granularity> change;
+    std::uint8_t publications_in_flight_count = 0;
+    std::uint8_t failure_count = 0;
+    /// While set, changes that can wait cause neither a record nor a new subscription.
+    bool is_index_backlogged = false;
+    TimePoint change_time = no_deadline;
     TimePoint publication_time = TimePoint::min();
-    TimePoint confirmation_deadline = no_deadline;
+    TimePoint selection_time;
+    TimePoint poll_time = no_deadline;
     TimePoint send_time = no_deadline;
   };
 
-  /// Returns the leases of the attachments, in their order, followed by zeros.
-  Leases list_leases() const;
-  void schedule_send(TimePoint time);
-  void select_server(const Leases& leases, UserId own_user);
+  void schedule_send(TimePoint time) { state_.send_time = std::min(state_.send_time, time); }
+  void mark_changed(TimePoint now, Granularity change);
+  void select_server(TimePoint now);
+  void open_stream(TimePoint now);
+  /// Publishes a record if the last one is outdated, or schedules that.
+  void update_record(TimePoint now, const crypto::Ticket& ticket);
   void publish_record(TimePoint now, const crypto::Ticket& ticket, const Leases& leases);
-  void send_subscription(TimePoint now, UserId own_user);
   void send_request(TimePoint now, const pb::Request& request);
-  void handle_failure(TimePoint now);
+  void handle_response(TimePoint now, bool is_subscription,
+                       const std::optional<pb::Response>& response);
+  void send_stream_closure(TimePoint now, const Address& supernode, StreamId stream);
+  void leave_server(TimePoint now);
 
   overlay::Context& context_;
   overlay::DirectoryService& directory_;

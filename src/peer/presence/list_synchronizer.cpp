@@ -155,25 +155,26 @@ void ListSynchronizer::handle_timeout(TimePoint now) {
 
 void ListSynchronizer::read_list(TimePoint now) {
   is_reading_list_ = true;
-  directory_.fetch_contact_list(now, [this, now, generation = generation_](
-                                         TimePoint time, Result<overlay::ContactList> list) {
-    if (generation != generation_) {
-      return;
-    }
-    is_reading_list_ = false;
-    if (!list) {
-      const Duration backoff = read_backoff_base * (1 << read_failure_count_);
-      read_failure_count_ += read_failure_count_ < read_backoff_exponent_max ? 1 : 0;
-      schedule_list_read(time + list.error().retry_after +
-                         context_.random.draw_duration({}, backoff));
-      return;
-    }
-    read_failure_count_ = 0;
-    handle_list(time, std::move(*list));
-    if (now < uncertainty_end_time_) {
-      schedule_list_read(uncertainty_end_time_);
-    }
-  });
+  directory_.fetch_contact_list_in_background(
+      now,
+      [this, now, generation = generation_](TimePoint time, Result<overlay::ContactList> list) {
+        if (generation != generation_) {
+          return;
+        }
+        is_reading_list_ = false;
+        if (!list) {
+          const Duration backoff = read_backoff_base * (1 << read_failure_count_);
+          read_failure_count_ += read_failure_count_ < read_backoff_exponent_max ? 1 : 0;
+          schedule_list_read(time + list.error().retry_after +
+                             context_.random.draw_duration({}, backoff));
+          return;
+        }
+        read_failure_count_ = 0;
+        handle_list(time, std::move(*list));
+        if (now < uncertainty_end_time_) {
+          schedule_list_read(uncertainty_end_time_);
+        }
+      });
 }
 
 void ListSynchronizer::read_access(TimePoint now, const std::vector<UserId>& users) {

@@ -3,26 +3,30 @@
 #include "protocol/presence/messages.hpp"
 
 namespace cedarline::presence {
-namespace {
 
-/// Just above two of the longest expected round trips: to the supernode, and on to the group.
-constexpr Duration hedge_delay = 450ms;
-constexpr Duration lookup_deadline = lookup_timeout + hedge_delay;
-
-}  // namespace
-
-LocationLookup::LocationLookup(TimePoint now, link::Port& port, overlay::AddressList supernodes,
-                               UserId user, overlay::Callback<overlay::Location> callback)
+LocationLookup::LocationLookup(TimePoint now, link::Port& port, const RttEstimator& typical_rtt,
+                               overlay::AddressList supernodes, UserId user,
+                               overlay::Callback<overlay::Location> callback)
     : port_(port),
+      member_timeout_(typical_rtt.get_retransmit_timeout()),
       supernodes_(std::move(supernodes)),
       user_(user),
       callback_(std::move(callback)),
-      deadline_(supernodes_.empty() ? now : now + lookup_deadline),
+      deadline_(now),
       timeout_(now) {
   // Any attachment resolves a lookup, so the nearest is asked first.
   std::ranges::stable_sort(supernodes_, {}, [&](const Address& supernode) {
     return port_.get_rtt(port_.connect(now, supernode));
   });
+  if (!supernodes_.empty()) {
+    // Each attachment gets its turn, and the last has time to ask a second member.
+    deadline_ += std::clamp<Duration>((attachments_max + 1) * compute_hedge_delay(now), 1500ms,
+                                      command_timeout);
+  }
+}
+
+Duration LocationLookup::compute_hedge_delay(TimePoint now) {
+  return port_.get_rtt(port_.connect(now, supernodes_.front())) + member_timeout_;
 }
 
 void LocationLookup::handle_timeout(TimePoint now) {
@@ -30,10 +34,11 @@ void LocationLookup::handle_timeout(TimePoint now) {
     finish_lookup(now, make_error(ErrorCode::unavailable, "no supernode answered the lookup"));
     return;
   }
-  timeout_ = std::min(deadline_, now + hedge_delay);
   if (supernodes_.empty()) {
+    timeout_ = deadline_;
     return;
   }
+  timeout_ = std::min(deadline_, now + compute_hedge_delay(now));
   pb::Request request;
   request.set_lookup(to_underlying(user_));
   port_.send_request(now, port_.connect(now, supernodes_.front()), link::Channel::presence_server,

@@ -1,5 +1,6 @@
 #include "peer/presence/presence_client.hpp"
 
+#include "link/link_table.hpp"
 #include "peer/presence/state.pb.h"
 
 namespace cedarline::peer {
@@ -97,7 +98,8 @@ Presence PresenceClient::load_presence() const {
 void PresenceClient::find_user(TimePoint now, UserId user,
                                overlay::Callback<overlay::Location> callback) {
   lookups_.push_back(std::make_shared<presence::LocationLookup>(
-      now, port_, connection_.list_servers(), user, std::move(callback)));
+      now, port_, context_.links.get_typical_rtt(), connection_.list_servers(), user,
+      std::move(callback)));
 }
 
 void PresenceClient::set_call_party(TimePoint now, std::optional<UserId> user) {
@@ -109,6 +111,7 @@ void PresenceClient::set_call_party(TimePoint now, std::optional<UserId> user) {
       !book_.get_held_version(*previous_party)) {
     connection_.mark_subscription_changed(now, *previous_party);
   }
+  call_party_version_ = {};
   call_party_time_ = user ? now + call_party_delay : no_deadline;
 }
 
@@ -123,6 +126,8 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
     connection_.start_session(now);
   } else if (change == attachments_changed) {
     connection_.handle_attachments_changed(now);
+  } else if (change == ticket_renewed) {
+    connection_.mark_record_changed(now, presence::Granularity::ticket);
   } else if (change == session_ending) {
     connection_.end_session();
   } else if (change == signed_out || change == superseded) {
@@ -171,25 +176,31 @@ void PresenceClient::handle_message(TimePoint now, const link::Message& message)
   const auto request = wire::parse_message<pb::Request>(message.payload);
   const auto updates =
       request ? presence::parse_updates(as_byte_view(request->updates().batch())) : std::nullopt;
-  if (!updates || !message.request) {
+  if (!updates) {
     ++context_.drops.malformed;
     return;
   }
+  const Address& sender = message.source.address;
   pb::Response response;
   std::vector<link::SessionId> seen_sessions;
-  if (request->has_greeting()) {
-    connection_.handle_greeting(now, message.source.address, request->greeting());
+  if (request->has_check()) {
+    connection_.handle_check(now, sender, request->check());
+  } else if (request->has_closed_stream_id()) {
+    connection_.handle_stream_closed(now, sender, presence::StreamId{request->closed_stream_id()});
   } else if (request->has_newer_ticket()) {
     if (const auto session =
             presence::verify_encoded_ticket(context_, as_byte_view(request->newer_ticket()))) {
       seen_sessions.push_back(*session);
     }
-  } else if (!connection_.is_current_stream(presence::StreamId{request->updates().stream_id()})) {
+  } else if (!connection_.is_current_stream(sender,
+                                            presence::StreamId{request->updates().stream_id()})) {
     response.set_is_refused(true);
   } else if (connection_.try_accept_round(request->updates().round())) {
     seen_sessions = handle_updates(now, *updates);
   }
-  port_.send_response(now, *message.request, wire::serialize_message(response));
+  if (message.request) {
+    port_.send_response(now, *message.request, wire::serialize_message(response));
+  }
   // Last, because the broadcast may end this session.
   for (const link::SessionId& session : seen_sessions) {
     context_.broadcast.handle_session_seen(now, session);
@@ -200,14 +211,13 @@ std::vector<link::SessionId> PresenceClient::handle_updates(
     TimePoint now, const std::vector<presence::Update>& updates) {
   std::vector<link::SessionId> seen_sessions;
   for (const presence::Update& update : updates) {
-    if (update.kind == presence::UpdateKind::complete &&
-        (update.user == own_user_ || update.user == call_party_) &&
+    if (update.kind == presence::UpdateKind::complete && update.user == call_party_ &&
         crypto::verify_ticket(context_.suite, context_.config.network.ticket_keys,
                               update.record.ticket)) {
       seen_sessions.push_back({update.user, update.record.version.epoch});
     }
-    if (update.user == own_user_) {
-      connection_.handle_own_update(now, update);
+    if (update.user == call_party_ && is_call_party_watched()) {
+      call_party_version_ = update.record.version;
     } else if (!book_.handle_update(now, update)) {
       connection_.mark_subscription_changed(now, update.user);
     }
@@ -236,15 +246,28 @@ void PresenceClient::fill_record_body(const presence::Version& version,
 
 std::vector<UserId> PresenceClient::list_watched_users() const {
   std::vector<UserId> users = book_.list_users();
-  if (call_party_ && call_party_time_ == no_deadline && !book_.get_held_version(*call_party_)) {
+  if (is_call_party_watched()) {
     users.push_back(*call_party_);
   }
   return users;
 }
 
 std::optional<presence::Version> PresenceClient::get_held_version(UserId user) const {
-  const auto version = book_.get_held_version(user);
-  return !version && user == call_party_ ? presence::Version{} : version;
+  return user == call_party_ && is_call_party_watched() ? call_party_version_
+                                                        : book_.get_held_version(user);
+}
+
+presence::Digest PresenceClient::compute_subscription_digest() const {
+  presence::Digest digest = book_.compute_subscription_digest();
+  if (is_call_party_watched()) {
+    digest ^= presence::compute_digest(*call_party_) ^
+              compute_digest(*call_party_, call_party_version_, presence::Granularity::content);
+  }
+  return digest;
+}
+
+bool PresenceClient::is_call_party_watched() const {
+  return call_party_ && call_party_time_ == no_deadline && !book_.get_held_version(*call_party_);
 }
 
 }  // namespace cedarline::peer

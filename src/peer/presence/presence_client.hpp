@@ -46,8 +46,11 @@ class PresenceClient final : public overlay::Component,
                         presence::RecordBody& body) const override;
   std::vector<UserId> list_watched_users() const override;
   std::optional<presence::Version> get_held_version(UserId user) const override;
+  presence::Digest compute_subscription_digest() const override;
 
-  /// Returns the verified sessions, of the own user or the call party, that `updates` shows.
+  /// Returns whether the subscription includes a call party that is not a contact.
+  bool is_call_party_watched() const;
+  /// Returns the verified sessions of the call party that `updates` shows.
   std::vector<link::SessionId> handle_updates(TimePoint now,
                                               const std::vector<presence::Update>& updates);
   void set_presence(TimePoint now, CommandId id, Presence presence);
@@ -64,6 +67,7 @@ class PresenceClient final : public overlay::Component,
   Presence presence_ = Presence::online;
   std::unique_ptr<UnstoredPresence> unstored_presence_;
   std::optional<UserId> call_party_;
+  presence::Version call_party_version_;
   /// When the subscription of call_party_ is due; no_deadline once it has been made.
   TimePoint call_party_time_ = no_deadline;
   std::vector<std::shared_ptr<presence::LocationLookup>> lookups_;

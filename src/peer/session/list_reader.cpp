@@ -24,7 +24,7 @@ class ListReader : public std::enable_shared_from_this<ListReader> {
       proto::SessionRequest request;
       *request.mutable_get_page() = pages_[index].request;
       channel_.send_request(
-          now, std::move(request), deadline_,
+          now, std::move(request), std::min(deadline_, now + command_timeout),
           [reader = shared_from_this(), index](TimePoint now, Result<proto::Response> result) {
             reader->handle_page(now, index, std::move(result));
           });

@@ -55,6 +55,8 @@ class Session final : public overlay::Component,
   void report_role(TimePoint now, const overlay::RoleReport& report,
                    overlay::Callback<overlay::PoolSample> callback) override;
   void fetch_contact_list(TimePoint now, overlay::Callback<overlay::ContactList> callback) override;
+  void fetch_contact_list_in_background(TimePoint now,
+                                        overlay::Callback<overlay::ContactList> callback) override;
   void fetch_contact_access(TimePoint now, UserId contact,
                             overlay::Callback<overlay::ContactAccess> callback) override;
   void change_list(TimePoint now, CommandKind kind, const std::string& user_name,

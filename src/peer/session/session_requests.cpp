@@ -236,6 +236,14 @@ void Session::fetch_contact_list(TimePoint now, overlay::Callback<overlay::Conta
                      adapt_callback(std::move(callback), convert_lists));
 }
 
+void Session::fetch_contact_list_in_background(TimePoint now,
+                                               overlay::Callback<overlay::ContactList> callback) {
+  proto::SessionRequest request;
+  request.mutable_get_page();
+  queue_.add_request(now, std::move(request), now + presence_lag_max,
+                     adapt_callback(std::move(callback), convert_lists));
+}
+
 void Session::fetch_contact_access(TimePoint now, UserId contact,
                                    overlay::Callback<overlay::ContactAccess> callback) {
   proto::SessionRequest request;

@@ -1,4 +1,5 @@
-// The timing of presence, on which clients and supernodes must agree.
+// The timing of presence, on which clients and supernodes must agree. lag_bound.hpp derives the
+// worst lag from it.
 #pragma once
 
 #include "base/constants.hpp"
@@ -6,41 +7,41 @@
 
 namespace cedarline::presence {
 
-/// The longest that a supernode may take to detach a silent client.
-inline constexpr Duration client_detection_max = 26s;
-/// The members of a group ping each other at this interval, which renews their leases.
+/// Periodic work, and the start of each round of updates, share one wake-up at this interval.
+inline constexpr Duration maintenance_interval = 250ms;
+/// A member that has been silent for this long is pinged by the others of its group.
 inline constexpr Duration ping_interval = 4s;
-/// Allows five transmissions at a round-trip time of 200 ms.
-inline constexpr Duration request_timeout = 3s;
-inline constexpr Duration gossip_delay_max = 5s;
-inline constexpr Duration poll_cycle_max = 10s;
-/// How often a supernode checks the leases that its watched records name.
-inline constexpr Duration lease_check_interval = 2s;
-/// A detachment is reported again, in case the first report is lost with a member.
-inline constexpr Duration detachment_repeat_interval = 10s;
-/// How long a client still shows a contact whose record has lapsed, so that a contact that has lost
-/// every supernode can attach again.
-inline constexpr Duration lapsed_record_timeout = 10s;
-/// The same for a missing record, so that a busy supernode or a new member can load it.
-inline constexpr Duration missing_record_timeout = 25s;
-
-// A client crashes, and one of its supernodes survives.
-static_assert(client_detection_max + detachment_repeat_interval + gossip_delay_max +
-                  poll_cycle_max + request_timeout <
-              presence_lag_max);
-// Its last supernode crashes just before it would have reported the client.
-static_assert(client_detection_max + ping_interval + 2 * request_timeout + poll_cycle_max +
-                  lease_check_interval + lapsed_record_timeout <
-              presence_lag_max);
-
+/// How often a member compares its table with that of another.
+inline constexpr Duration comparison_interval = 1500ms;
+/// How often a member recomputes its digests and checks the leases of its records. The digests of
+/// subscriptions are recomputed at every second sweep.
+inline constexpr Duration sweep_interval = 5s;
+/// A record lapses at this many consecutive sweeps that find its server's lease ended.
+inline constexpr int lapse_sweep_count = 4;
+/// How long a server waits for a client that has moved or been replaced to publish elsewhere,
+/// before it reports the session detached; twice that under a backlog. A standby repeats its report
+/// after the same time.
+inline constexpr Duration handover_duration = 15s;
+/// How often a member sends each poller a Check, and a server each client.
+inline constexpr Duration member_check_interval_max = 9s;
+inline constexpr Duration client_check_interval = 15s;
+/// A subscriber polls once a Check is this late.
+inline constexpr Duration check_delay_max = 1500ms;
+/// A supernode sends at the rate that clears its backlog in this time, if its uplink allows.
+inline constexpr Duration queue_deadline = 2s;
+/// A subscriber looks for another supernode when its own reports a longer delay.
+inline constexpr Duration service_delay_max = 5s;
 /// A client coalesces faster changes of its record.
 inline constexpr Duration publication_interval_min = 500ms;
-/// A supernode answers a location lookup within this time.
-inline constexpr Duration lookup_timeout = 1s;
 
-/// The contacts, the client's own user and the call party, with room for removals in transit.
-inline constexpr std::size_t client_subscriptions_max = contacts_max + 200;
+/// Allows five transmissions.
+constexpr Duration compute_request_timeout(Duration retransmit_timeout) {
+  return std::clamp<Duration>(5 * retransmit_timeout, 3s, 10s);
+}
+
+/// The contacts and the call party, with room for removals in transit.
+inline constexpr std::size_t client_subscriptions_max = contacts_max + 1000;
 /// The most bytes of updates or versions in one message. The rest is for the enclosing fields.
-inline constexpr std::size_t batch_size_max = link::payload_size_max - 40;
+inline constexpr std::size_t batch_size_max = link::payload_size_max - 48;
 
 }  // namespace cedarline::presence

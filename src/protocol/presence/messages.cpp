@@ -6,13 +6,17 @@
 
 namespace cedarline::presence {
 
-void VersionListWriter::append_version(UserId user, const Version& version) {
+bool VersionListWriter::try_append_version(UserId user, const Version& version) {
   using google::protobuf::io::CodedOutputStream;
+  if (!has_room()) {
+    return false;
+  }
   list_.add_users(to_underlying(user));
   list_.add_epochs(to_underlying(version.epoch));
   list_.add_revisions(version.revision);
   size_ += sizeof(user) + CodedOutputStream::VarintSize64(to_underlying(version.epoch)) +
            CodedOutputStream::VarintSize32(version.revision);
+  return true;
 }
 
 std::vector<UserVersion> read_versions(const pb::VersionList& list) {
@@ -36,12 +40,24 @@ std::optional<pb::Response> parse_response(std::optional<ByteView> payload) {
   return payload ? wire::parse_message<pb::Response>(*payload) : std::nullopt;
 }
 
+Subscription::Subscription(StreamId id, std::vector<UserId> users) : id_(id) {
+  if (!users.empty()) {
+    changed_users_.get_mutable() = std::move(users);
+  }
+}
+
+bool Subscription::can_send() const {
+  // About 800 users for each round trip.
+  constexpr std::uint32_t requests_in_flight_max = 8;
+  return in_flight_count_ < (is_open() && has_changes() ? requests_in_flight_max : 1);
+}
+
 pb::Request Subscription::take_request(VersionGetter get_held_version) {
   pb::Request request;
   pb::Subscribe& subscribe = *request.mutable_subscribe();
   subscribe.set_stream_id(to_underlying(id_));
   subscribe.set_sequence(sequence_++);
-  is_request_in_flight_ = true;
+  ++in_flight_count_;
   if (!has_changes()) {
     return request;
   }
@@ -50,7 +66,7 @@ pb::Request Subscription::take_request(VersionGetter get_held_version) {
   auto user = users.begin();
   for (; user != users.end() && added.has_room(); ++user) {
     if (const std::optional<Version> version = get_held_version(*user)) {
-      added.append_version(*user, *version);
+      added.try_append_version(*user, *version);
     } else {
       subscribe.add_removed(to_underlying(*user));
       added.reserve_user();

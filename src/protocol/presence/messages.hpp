@@ -13,8 +13,8 @@
 
 namespace cedarline::presence {
 
-/// Identifies one subscription. Only its two ends know it.
-enum class StreamId : std::uint64_t {};
+/// Distinguishes the successive subscriptions of one subscriber. Never 0.
+enum class StreamId : std::uint32_t {};
 
 struct UserVersion {
   UserId user{};
@@ -27,7 +27,8 @@ class VersionListWriter {
   explicit VersionListWriter(pb::VersionList& list) : list_(list) {}
 
   bool has_room() const { return size_ + entry_size_max <= batch_size_max; }
-  void append_version(UserId user, const Version& version);
+  /// Returns false, and appends nothing, unless has_room.
+  bool try_append_version(UserId user, const Version& version);
   /// Accounts for a user in another field of the same message.
   void reserve_user() { size_ += sizeof(UserId); }
 
@@ -47,37 +48,46 @@ pb::Response make_refusal();
 /// Returns nothing after a timeout or for a malformed response.
 std::optional<pb::Response> parse_response(std::optional<ByteView> payload);
 
-/// The subscriber's end of a subscription. It has one request in flight at a time.
+/// The subscriber's end of a subscription.
 class Subscription {
  public:
   /// Returns the version that the subscriber holds, or nothing if it no longer watches the user.
   using VersionGetter = absl::FunctionRef<std::optional<Version>(UserId)>;
 
   Subscription() = default;
-  explicit Subscription(Random& random) : id_(StreamId{random() | 1U}) {}
+  Subscription(StreamId id, std::vector<UserId> users);
 
   /// Returns 0 for a default-constructed subscription.
   StreamId get_id() const { return id_; }
-  bool is_request_in_flight() const { return is_request_in_flight_; }
+  /// Returns whether the provider has acknowledged the first request.
+  bool is_open() const { return sequence_ > in_flight_count_; }
+  bool is_request_in_flight() const { return in_flight_count_ > 0; }
   bool has_changes() const { return changed_users_.is_allocated(); }
+  /// Changes are pipelined; the first request and a poll are sent alone.
+  bool can_send() const;
 
   /// Schedules the addition or the removal of `user`, whichever holds when the request is built.
   void mark_changed(UserId user) { changed_users_.get_mutable().push_back(user); }
   pb::Request take_request(VersionGetter get_held_version);
-  void acknowledge_request() { is_request_in_flight_ = false; }
+  void acknowledge_request() { --in_flight_count_; }
 
-  /// Returns false for a late retransmission of an acknowledged batch. Applying it again could
-  /// report a record as absent after the record has arrived.
-  bool try_accept_round(std::uint64_t round) {
+  /// Returns false for a late copy of an acknowledged batch, which could undo a later update.
+  bool try_accept_round(std::uint32_t round) {
     round_ = std::max(round_, round);
     return round == round_;
   }
 
+  /// Returns whether the digest in `check` describes the subscriber's present state.
+  bool is_comparable(const pb::Check& check) const {
+    return check.has_digest() && !has_changes() && !is_request_in_flight() &&
+           check.next_sequence() >= sequence_ && check.round() >= round_;
+  }
+
  private:
   StreamId id_{};
-  std::uint64_t round_ = 0;
+  std::uint32_t round_ = 0;
   std::uint32_t sequence_ = 0;
-  bool is_request_in_flight_ = false;
+  std::uint32_t in_flight_count_ = 0;
   Lazy<std::vector<UserId>> changed_users_;
 };
 

@@ -18,31 +18,52 @@ constexpr Lease make_lease(const Address& address, std::uint32_t incarnation) {
 constexpr std::uint16_t get_incarnation(Lease lease) { return static_cast<std::uint16_t>(lease); }
 Address get_address(Lease lease);
 
+/// What a change of a record concerns. It advances the revision to the next multiple of this value,
+/// so a receiver that needs only some changes compares versions at that granularity.
+enum class Granularity : std::uint32_t {
+  leases = 2,         ///< Needed only by the members of the user's group.
+  content = 32,       ///< Needed by the watchers too.
+  ticket = 1U << 20,  ///< A renewed ticket, which an update must not omit.
+};
+
 /// Orders the states of one user's record. The default is lower than that of any record.
 struct Version {
   Epoch epoch{};
   /// Twice the signed sequence number, plus 1 once a supernode has reported the session detached.
-  /// The session refutes a false report by publishing the next sequence number.
+  /// The session refutes a false report by publishing a higher sequence number.
   std::uint32_t revision = 0;
 
   auto operator<=>(const Version&) const = default;
   std::uint32_t get_sequence() const { return revision / 2; }
   bool is_detached() const { return revision % 2 != 0; }
+  bool is_live() const { return epoch != Epoch{} && !is_detached(); }
   Version to_detached() const { return {epoch, revision | 1U}; }
-  bool has_same_body(const Version& other) const { return to_detached() == other.to_detached(); }
-
-  /// A new RecordContent starts a new block of this many revisions, so the records of one block
-  /// differ only in their leases.
-  static constexpr std::uint32_t content_block_size = 32;
-  bool has_same_content(const Version& other) const {
-    return epoch == other.epoch &&
-           revision / content_block_size == other.revision / content_block_size;
+  /// Also clears the detached bit.
+  Version round_down(Granularity granularity) const {
+    return {epoch, revision & ~(to_underlying(granularity) - 1U)};
   }
-  Version to_next(bool is_content_changed) const {
-    const std::uint32_t step = is_content_changed ? content_block_size : 2;
-    return {epoch, revision - revision % step + step};
+  Version to_next(Granularity granularity) const {
+    return {epoch, round_down(granularity).revision + to_underlying(granularity)};
   }
 };
+
+/// Returns whether a receiver that holds one of the versions has no use for the other.
+inline bool is_equivalent(const Version& left, const Version& right, Granularity granularity) {
+  return left.is_live() == right.is_live() &&
+         (!left.is_live() || left.round_down(granularity) == right.round_down(granularity));
+}
+
+/// The digest of a set is the exclusive or of the digests of its elements.
+using Digest = std::uint32_t;
+
+inline Digest compute_digest(UserId user) { return static_cast<Digest>(hash_integers(user)); }
+
+/// Returns 0 unless `version` is live, so a detached record equals none.
+inline Digest compute_digest(UserId user, const Version& version, Granularity granularity) {
+  return version.is_live() ? static_cast<Digest>(hash_integers(
+                                 user, version.epoch, version.round_down(granularity).revision))
+                           : 0;
+}
 
 /// Element i is the tag of the user whom the change to `list_version - i` concerned; 0 if unknown.
 using ChangeTags = ByteArray<4>;
@@ -66,7 +87,8 @@ struct RecordContent {
 };
 
 struct RecordBody : RecordContent {
-  std::array<Lease, attachments_max> leases{};  ///< Unused elements are 0.
+  /// The server's lease, then the other attachments with incarnation 0. Unused elements are 0.
+  std::array<Lease, attachments_max> leases{};
 
   bool operator==(const RecordBody&) const = default;
 };

@@ -13,11 +13,12 @@ bool append_bytes(Bytes& batch, ByteView bytes) {
   return true;
 }
 
-UpdateKind select_kind(const Version& version, const Version& base) {
-  if (version.epoch != base.epoch) {
+UpdateKind select_kind(const Version& version, const Version& base, Granularity granularity) {
+  if (version.round_down(Granularity::ticket) != base.round_down(Granularity::ticket)) {
     return UpdateKind::complete;
   }
-  return version.has_same_body(base) ? UpdateKind::status : UpdateKind::body;
+  return version.round_down(granularity) == base.round_down(granularity) ? UpdateKind::status
+                                                                         : UpdateKind::body;
 }
 
 bool read_update(wire::Reader& reader, Update& update) {
@@ -26,7 +27,7 @@ bool read_update(wire::Reader& reader, Update& update) {
   update.user = reader.read<UserId>();
   record.version = {reader.read<Epoch>(), reader.read<std::uint32_t>()};
   if (update.kind > UpdateKind::complete ||
-      (!update.is_absence() && record.version.epoch == Epoch{})) {
+      (update.kind >= UpdateKind::body && record.version.epoch == Epoch{})) {
     return false;
   }
   if (update.kind >= UpdateKind::body) {
@@ -46,11 +47,9 @@ bool read_update(wire::Reader& reader, Update& update) {
 
 }  // namespace
 
-bool append_update(Bytes& batch, const Record& record, const Version& base) {
-  return append_record(batch, record, select_kind(record.version, base));
-}
-
-bool append_record(Bytes& batch, const Record& record, UpdateKind kind) {
+bool append_update(Bytes& batch, const Record& record, const Version& base,
+                   Granularity granularity) {
+  const UpdateKind kind = select_kind(record.version, base, granularity);
   wire::Writer writer;
   writer.write(kind, record.get_user(), record.version.epoch, record.version.revision);
   if (kind >= UpdateKind::body) {
@@ -62,9 +61,9 @@ bool append_record(Bytes& batch, const Record& record, UpdateKind kind) {
   return append_bytes(batch, writer.get_view());
 }
 
-bool append_header(Bytes& batch, UpdateKind kind, UserId user, const Version& base) {
+bool append_header(Bytes& batch, UpdateKind kind, UserId user, const Version& version) {
   wire::Writer writer;
-  writer.write(kind, user, base.epoch, base.revision);
+  writer.write(kind, user, version.epoch, version.revision);
   return append_bytes(batch, writer.get_view());
 }
 
@@ -78,17 +77,17 @@ std::optional<std::vector<Update>> parse_updates(ByteView batch) {
   return updates;
 }
 
-bool is_applicable(const Update& update, const Version& held) {
-  return update.kind >= select_kind(update.record.version, held);
+bool is_applicable(const Update& update, const Version& held, Granularity granularity) {
+  return update.kind >= select_kind(update.record.version, held, granularity);
 }
 
 Record apply_update(const Update& update, const Record* held) {
   if (update.kind == UpdateKind::complete) {
     return update.record;
   }
-  CEDARLINE_CHECK(held != nullptr && is_applicable(update, held->version));
-  Record record = update.kind == UpdateKind::status ? *held : update.record;
-  record.version = update.record.version;
+  CEDARLINE_CHECK(held != nullptr && update.kind == UpdateKind::body &&
+                  held->version.epoch == update.record.version.epoch);
+  Record record = update.record;
   record.ticket = held->ticket;
   return record;
 }

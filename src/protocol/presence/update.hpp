@@ -8,9 +8,9 @@
 namespace cedarline::presence {
 
 enum class UpdateKind : std::uint8_t {
-  missing,   ///< The sender has no record as new as `version`, which the receiver holds.
-  lapsed,    ///< Every lease of the sender's record has ended; `version` is the receiver's.
-  status,    ///< The version alone: the receiver holds this body.
+  /// The sender has nothing newer than `version`, which is not the receiver's live version.
+  missing,
+  status,    ///< The version alone: the receiver's record is detached, or live again.
   body,      ///< Version, body and signature: the receiver holds this epoch's ticket.
   complete,  ///< The whole record.
 };
@@ -19,23 +19,21 @@ struct Update {
   UpdateKind kind{};
   UserId user{};
   Record record;  ///< Only the parts that `kind` names are set.
-
-  bool is_absence() const { return kind < UpdateKind::status; }
 };
 
-/// Appends `record` for a receiver that holds `base`. Returns false, and appends nothing, if
-/// `batch` would exceed batch_size_max.
-bool append_update(Bytes& batch, const Record& record, const Version& base);
-bool append_record(Bytes& batch, const Record& record, UpdateKind kind);
-bool append_header(Bytes& batch, UpdateKind kind, UserId user, const Version& base);
+/// Appends `record` for a receiver that holds `base`. Returns false, and appends nothing,
+/// if `batch` would exceed batch_size_max.
+bool append_update(Bytes& batch, const Record& record, const Version& base,
+                   Granularity granularity = Granularity::leases);
+bool append_header(Bytes& batch, UpdateKind kind, UserId user, const Version& version);
 
 /// Returns nothing if any update is malformed.
 std::optional<std::vector<Update>> parse_updates(ByteView batch);
 
 /// Returns whether a receiver that holds `held` has the parts that `update` omits.
-bool is_applicable(const Update& update, const Version& held);
+bool is_applicable(const Update& update, const Version& held, Granularity granularity);
 
-/// Fills in the omitted parts from `held`, which may be null. Requires is_applicable.
+/// Fills in the omitted parts from `held`, which may be null. Requires a body, and is_applicable.
 Record apply_update(const Update& update, const Record* held);
 
 /// Verifies the signatures that `update` carries. `held_signing_key` is read for UpdateKind::body.

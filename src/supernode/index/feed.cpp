@@ -3,275 +3,318 @@
 namespace cedarline::presence {
 namespace {
 
-/// A member expects one stream for each group, and a supernode one for each client.
+/// A member expects one stream for each group, and a server one for each client.
 constexpr std::size_t streams_max = 16'384;
 static_assert(2 * streams_max <= UINT16_MAX);
 /// Thirty times the mean, in about 4 MiB.
 constexpr std::size_t subscriptions_max = 300'000;
-constexpr Duration stream_idle_timeout = 3 * poll_cycle_max;
-/// With more closed streams, their memory is worth a scan of all subscriptions.
-constexpr std::size_t open_streams_per_closed_min = 8;
-/// A shorter queue costs less to send than a new subscription, so it is no backlog.
-constexpr std::size_t backlog_size_min = 8;
-constexpr std::size_t subscribed_users_per_update = 16;
 
 }  // namespace
 
-pb::Response Feed::handle_subscribe(TimePoint now, link::LinkId link, const pb::Subscribe& request,
-                                    UserId client) {
-  const StreamId stream{request.stream_id()};
-  if (request.sequence() == 0 && stream != StreamId{} && !indexes_.contains(stream) &&
-      indexes_.size() < streams_max) {
-    open_stream(now, stream);
+bool Feed::Subscriber::try_accept_sequence(std::uint32_t sequence) {
+  if (sequence >= next_sequence) {
+    const std::uint32_t distance = sequence - std::exchange(next_sequence, sequence + 1);
+    applied_requests = distance < 31 ? applied_requests << (distance + 1) : 0;
   }
-  const auto entry = indexes_.find(stream);
-  const bool is_new_request =
-      entry != indexes_.end() && request.sequence() == subscribers_[entry->second]->next_sequence;
-  if (entry == indexes_.end() || !apply_changes(now, entry->second, request)) {
-    close_stream(stream);
+  const std::uint32_t age = next_sequence - 1 - sequence;
+  const std::uint32_t bit = age < 32 ? 1U << age : 0;
+  return (std::exchange(applied_requests, applied_requests | bit) & bit) == 0;
+}
+
+pb::Response Feed::handle_subscribe(TimePoint now, SubscriberKey key, link::LinkId link,
+                                    const pb::Subscribe& request) {
+  const StreamId stream{request.stream_id()};
+  if (request.sequence() == 0 && stream != StreamId{} && stream != get_stream(key)) {
+    open_stream(now, key, stream);
+  }
+  Subscriber* subscriber = find_subscriber(key);
+  if (subscriber == nullptr || subscriber->stream != stream) {
     return make_refusal();
   }
-  Subscriber& subscriber = *subscribers_[entry->second];
-  subscriber.link = link;
-  subscriber.request_time = now;
-  subscriber.updates.set_client(client);
-  subscriber.is_leaving = false;
-  subscriber.is_request_repeated = !is_new_request;
-  pb::Response response;
-  if (is_new_request) {
-    if (!subscriber.is_released ||
-        subscriber.updates.get_pending_count() <
-            std::max(backlog_size_min, subscriber.user_count / subscribed_users_per_update)) {
-      subscriber.backlog_start_time = now;
-    }
-    if (std::exchange(subscriber.returned_updates, nullptr)) {
-      subscriber.updates.acknowledge_batch();
-    }
-    if (!owner_.is_incomplete()) {
-      subscriber.updates.queue_unreported_absences();
-    }
-    if (pb::Updates updates; options_.is_polled && subscriber.updates.has_only_small_batch() &&
-                             take_updates(subscriber, updates)) {
-      subscriber.returned_updates = std::make_unique<ReturnedUpdates>(updates, owner_);
-      *response.mutable_updates() = std::move(updates);
-    }
-    subscriber.is_released = !subscriber.updates.is_empty();
-    schedule_subscriber(entry->second);
-  } else if (subscriber.returned_updates) {
-    *response.mutable_updates() = subscriber.returned_updates->build_message(stream);
+  if (subscriber->try_accept_sequence(request.sequence()) &&
+      !apply_changes(now, *subscriber, request)) {
+    close_stream(key);
+    return make_refusal();
   }
+  subscriber->link = link;
+  subscriber->request_time = now;
+  pb::Response response;
+  for (int index = 0; index < request.added().users_size(); ++index) {
+    if (is_awaited(UserId{request.added().users(index)})) {
+      response.add_awaited(index);
+    }
+  }
+  write_check(now, *subscriber, *response.mutable_check());
   return response;
 }
 
-bool Feed::take_updates(Subscriber& subscriber, pb::Updates& updates) {
-  const Bytes batch = subscriber.updates.take_batch(owner_);
-  updates.set_stream_id(to_underlying(subscriber.stream));
-  updates.set_round(subscriber.updates.get_round());
-  updates.mutable_batch()->assign(as_string_view(batch));
-  return !batch.empty();
+void Feed::open_stream(TimePoint now, SubscriberKey key, StreamId stream) {
+  close_stream(key);
+  if (indexes_.size() >= streams_max) {
+    return;
+  }
+  if (subscribers_.size() >= 2 * streams_max) {
+    erase_closed_subscriptions(now, {});
+  }
+  auto subscriber = std::ranges::find_if(subscribers_, [](const Subscriber& candidate) {
+    return candidate.stream == StreamId{} && candidate.user_count == 0;
+  });
+  if (subscriber == subscribers_.end()) {
+    reserve_next_element(subscribers_);
+    subscriber = subscribers_.insert(subscribers_.end(), Subscriber{});
+  }
+  *subscriber = {.key = key,
+                 .stream = stream,
+                 .generation = subscriber->generation,
+                 .is_queued = subscriber->is_queued};
+  indexes_[key] = get_index(*subscriber);
 }
 
-void Feed::open_stream(TimePoint now, StreamId stream) {
-  if (closed_indexes_.size() >= streams_max) {
-    collect_garbage(now);
-  }
-  if (free_indexes_.empty()) {
-    free_indexes_.push_back(static_cast<SubscriberIndex>(subscribers_.size()));
-    subscribers_.emplace_back();
-  }
-  indexes_[stream] = free_indexes_.back();
-  subscribers_[free_indexes_.back()] =
-      std::make_unique<Subscriber>(Subscriber{.stream = stream, .generation = ++last_generation_});
-  free_indexes_.pop_back();
-}
-
-bool Feed::apply_changes(TimePoint now, SubscriberIndex index, const pb::Subscribe& request) {
-  Subscriber& subscriber = *subscribers_[index];
-  if (request.sequence() != subscriber.next_sequence) {
-    return request.sequence() < subscriber.next_sequence;  // A retransmission.
-  }
-  ++subscriber.next_sequence;
+bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscribe& request) {
+  const SubscriberIndex index = get_index(subscriber);
   const auto is_own = [index](const SubscriptionEntry& entry) { return entry.subscriber == index; };
   for (const std::uint64_t field : request.removed()) {
     const UserId user{field};
     if (subscriptions_.erase_entry(user, is_own)) {
       --subscriber.user_count;
+      subscriber.digest ^= compute_entry_digest(user);
       subscriber.updates.erase_user(user);
       if (!has_subscriber(user)) {
         owner_.handle_user_removed(now, user);
       }
     }
   }
-  const std::vector<UserVersion> added = read_versions(request.added());
-  std::vector<UserId> added_users(added.size());
-  std::ranges::transform(added, added_users.begin(), &UserVersion::user);
-  subscriptions_.prefetch_entries(added_users);
-  owner_.prefetch_records(added_users);
-  for (const auto& [user, version] : added) {
-    if (subscriber.user_count >= options_.stream_users_max ||
-        subscriptions_.size() >= subscriptions_max) {
+  for (const auto& [user, version] : read_versions(request.added())) {
+    if (subscriber.user_count >= stream_users_max_ || subscriptions_.size() >= subscriptions_max) {
       return false;
     }
     const auto entries = subscriptions_.find_entries(user);
-    const bool is_new_user = entries.empty();
     if (std::ranges::none_of(entries, is_own)) {
+      if (entries.empty()) {
+        owner_.handle_user_added(now, user);
+      }
       subscriptions_.insert_entry({user, index});
       ++subscriber.user_count;
-    }
-    if (is_new_user) {
-      owner_.handle_user_added(now, user);
-    }
-    const bool is_current = get_version(owner_.find_record(user)) == version;
-    if (!is_current) {
-      owner_.prepare_record(now, user);
+      subscriber.digest ^= compute_entry_digest(user);
     }
     subscriber.updates.erase_user(user);
-    if (!is_current) {
+    if (version == Version{} && is_awaited(user)) {
+      subscriber.updates.mark_changed(user, awaited_version);
+    } else if (!is_equivalent(get_state(owner_.get_records().find_entry(user)), version,
+                              Granularity::content)) {
       subscriber.updates.mark_changed(user, version);
     }
   }
   return true;
 }
 
-void Feed::set_link(StreamId stream, link::LinkId link) {
-  if (const auto entry = indexes_.find(stream); entry != indexes_.end()) {
-    subscribers_[entry->second]->link = link;
-  }
-}
-
-void Feed::mark_leaving(StreamId stream) {
-  if (const auto entry = indexes_.find(stream); entry != indexes_.end()) {
-    // The subscriber may have acted on another response to a repeated request.
-    Subscriber& subscriber = *subscribers_[entry->second];
-    subscriber.is_leaving = !subscriber.is_request_repeated;
-  }
-}
-
-void Feed::close_stream(StreamId stream) {
-  if (const auto entry = indexes_.extract(stream)) {
-    subscribers_[entry.mapped()].reset();
-    closed_indexes_.push_back(entry.mapped());
-  }
-}
-
-std::size_t Feed::count_streams_active_since(TimePoint time) const {
-  return std::ranges::count_if(subscribers_, [time](const auto& subscriber) {
-    return subscriber && subscriber->request_time >= time;
-  });
-}
-
-Duration Feed::get_backlog_duration(StreamId stream) const {
-  const auto entry = indexes_.find(stream);
-  if (entry == indexes_.end()) {
-    return {};
-  }
-  const Subscriber& subscriber = *subscribers_[entry->second];
-  return subscriber.request_time - subscriber.backlog_start_time;
-}
-
-void Feed::mark_changed(UserId user, const Version& previous_version) {
-  const auto entries = subscriptions_.find_entries(user);
-  for (const SubscriptionEntry& entry : entries) {
-    prefetch_object(subscribers_[entry.subscriber].get());
-  }
-  for (const SubscriptionEntry& entry : entries) {
-    if (const auto& subscriber = subscribers_[entry.subscriber]) {
-      subscriber->updates.mark_changed(user, previous_version);
-      schedule_subscriber(entry.subscriber);
-    }
-  }
-}
-
-Feed::Subscriber* Feed::find_subscriber(SubscriberId id) {
-  Subscriber* subscriber = subscribers_[id.index].get();
-  return subscriber != nullptr && subscriber->generation == id.generation ? subscriber : nullptr;
-}
-
-void Feed::schedule_subscriber(SubscriberIndex index) {
-  Subscriber& subscriber = *subscribers_[index];
-  if (!subscriber.is_queued && (subscriber.is_released || !options_.is_polled) &&
-      subscriber.updates.can_send()) {
-    subscriber.is_queued = true;
-    ready_subscribers_.push_back({index, subscriber.generation});
-  }
-}
-
-bool Feed::send_next(TimePoint now) {
-  if (ready_subscribers_.empty()) {
+bool Feed::is_awaited(UserId user) const {
+  if (destination_ != link::Channel::presence_index) {
     return false;
   }
-  const SubscriberId id = ready_subscribers_.front();
-  ready_subscribers_.pop_front();
-  Subscriber* subscriber = find_subscriber(id);
-  if (subscriber == nullptr) {
-    return true;
+  const RecordEntry* entry = owner_.get_records().find_entry(user);
+  return entry != nullptr ? entry->get_state().is_live() : !owner_.is_absence_known(user);
+}
+
+Digest Feed::compute_entry_digest(UserId user) const {
+  return compute_digest(user) ^ compute_digest(user,
+                                               get_state(owner_.get_records().find_entry(user)),
+                                               Granularity::content);
+}
+
+Feed::Subscriber* Feed::find_subscriber(SubscriberKey key) {
+  const auto entry = indexes_.find(key);
+  return entry != indexes_.end() ? &subscribers_[entry->second] : nullptr;
+}
+
+void Feed::set_link(SubscriberKey key, link::LinkId link) {
+  if (Subscriber* subscriber = find_subscriber(key)) {
+    subscriber->link = link;
   }
-  subscriber->is_queued = false;
-  if (pb::Request request;
-      subscriber->updates.can_send() && take_updates(*subscriber, *request.mutable_updates())) {
-    messenger_.send_request(now, subscriber->link, options_.destination, request,
-                            [this, id](TimePoint time, const pb::Response* response) {
-                              handle_batch_response(time, id, response);
-                            });
+}
+
+StreamId Feed::get_stream(SubscriberKey key) {
+  const Subscriber* subscriber = find_subscriber(key);
+  return subscriber != nullptr ? subscriber->stream : StreamId{};
+}
+
+void Feed::close_stream(SubscriberKey key) {
+  if (const auto entry = indexes_.extract(key)) {
+    Subscriber& subscriber = subscribers_[entry.mapped()];
+    check_times_.erase({subscriber.check_time, entry.mapped()});
+    subscriber = {.generation = subscriber.generation + 1,
+                  .user_count = subscriber.user_count,
+                  .is_queued = subscriber.is_queued};
   }
-  subscriber->is_released = !subscriber->updates.is_empty();
-  schedule_subscriber(id.index);
+}
+
+void Feed::request_check(TimePoint now, SubscriberKey key) {
+  if (Subscriber* subscriber = find_subscriber(key)) {
+    schedule_check(*subscriber, now);
+  }
+}
+
+std::vector<SubscriberKey> Feed::list_subscribers() const {
+  std::vector<SubscriberKey> keys;
+  keys.reserve(indexes_.size());
+  for (const auto& [key, index] : indexes_) {
+    keys.push_back(key);
+  }
+  return keys;
+}
+
+std::size_t Feed::estimate_backlog() const {
+  std::size_t update_count = 0;
+  for (const SubscriberIndex index : released_subscribers_) {
+    const Subscriber& subscriber = subscribers_[index];
+    update_count += subscriber.link != loopback_link ? subscriber.updates.get_pending_count() : 0;
+  }
+  return update_count * update_size_mean;
+}
+
+void Feed::mark_changed(UserId user, const Version& previous, const Version& current) {
+  const Digest difference = compute_digest(user, previous, Granularity::content) ^
+                            compute_digest(user, current, Granularity::content);
+  for (const SubscriptionEntry& entry : subscriptions_.find_entries(user)) {
+    Subscriber& subscriber = subscribers_[entry.subscriber];
+    if (subscriber.stream == StreamId{}) {
+      continue;
+    }
+    subscriber.digest ^= difference;
+    if (is_equivalent(previous, current, Granularity::content)) {
+      subscriber.updates.resume_user(user);
+    } else {
+      subscriber.updates.mark_changed(user, previous);
+    }
+    schedule_updates(subscriber, changed_subscribers_);
+  }
+}
+
+void Feed::schedule_updates(Subscriber& subscriber, std::deque<SubscriberIndex>& queue) {
+  if (subscriber.updates.can_send() && !std::exchange(subscriber.is_queued, true)) {
+    queue.push_back(get_index(subscriber));
+  }
+}
+
+void Feed::release_updates() {
+  std::ranges::copy(changed_subscribers_, std::back_inserter(released_subscribers_));
+  changed_subscribers_.clear();
+}
+
+void Feed::schedule_check(Subscriber& subscriber, TimePoint time) {
+  check_times_.erase({std::exchange(subscriber.check_time, time), get_index(subscriber)});
+  check_times_.emplace(time, get_index(subscriber));
+}
+
+void Feed::write_check(TimePoint now, Subscriber& subscriber, pb::Check& check) {
+  UpdateStream& updates = subscriber.updates;
+  check.set_stream_id(to_underlying(subscriber.stream));
+  check.set_next_sequence(subscriber.next_sequence);
+  check.set_round(updates.get_round());
+  check.set_is_incomplete(!updates.is_empty());
+  subscriber.is_digest_due = updates.is_round_open();
+  if (!subscriber.is_digest_due) {
+    check.set_digest(subscriber.digest ^ updates.compute_unsent_digest(owner_));
+  }
+  schedule_check(subscriber, round_down_to_maintenance(
+                                 now + owner_.complete_check(now, subscriber.key, check)));
+  updates.resume_users();
+  schedule_updates(subscriber, changed_subscribers_);
+}
+
+bool Feed::send_check(TimePoint now) {
+  if (check_times_.empty() || check_times_.begin()->first > now) {
+    return false;
+  }
+  Subscriber& subscriber = subscribers_[check_times_.begin()->second];
+  pb::Request request;
+  write_check(now, subscriber, *request.mutable_check());
+  messenger_.send_on_link(now, subscriber.link, destination_, request);
   return true;
 }
 
-void Feed::handle_batch_response(TimePoint now, SubscriberId id, const pb::Response* response) {
-  Subscriber* subscriber = find_subscriber(id);
-  if (subscriber == nullptr) {
-    return;
+bool Feed::send_updates(TimePoint now) {
+  if (released_subscribers_.empty()) {
+    return false;
   }
+  const SubscriberIndex index = released_subscribers_.front();
+  released_subscribers_.pop_front();
+  Subscriber& subscriber = subscribers_[index];
+  subscriber.is_queued = false;
+  if (const Bytes batch =
+          subscriber.updates.can_send() ? subscriber.updates.take_batch(owner_) : Bytes{};
+      !batch.empty()) {
+    pb::Request request;
+    pb::Updates& updates = *request.mutable_updates();
+    updates.set_stream_id(to_underlying(subscriber.stream));
+    updates.set_round(subscriber.updates.get_round());
+    updates.set_batch(batch.data(), batch.size());
+    messenger_.send_on_link(now, subscriber.link, destination_, request,
+                            [this, index, generation = subscriber.generation](
+                                TimePoint time, const pb::Response* response) {
+                              if (subscribers_[index].generation == generation) {
+                                handle_batch_response(time, subscribers_[index], response);
+                              }
+                            });
+  }
+  schedule_updates(subscriber, released_subscribers_);
+  return true;
+}
+
+void Feed::handle_batch_response(TimePoint now, Subscriber& subscriber,
+                                 const pb::Response* response) {
   if (response == nullptr || response->is_refused()) {
-    const StreamId stream = subscriber->stream;
-    close_stream(stream);
-    owner_.handle_stream_failed(now, stream);
+    close_stream(subscriber.key);
     return;
   }
-  subscriber->updates.acknowledge_batch();
-  schedule_subscriber(id.index);
+  subscriber.updates.acknowledge_batch();
+  const bool is_round_open = subscriber.updates.is_round_open();
+  if (!is_round_open && subscriber.is_digest_due) {
+    schedule_check(subscriber, now);
+  }
+  schedule_updates(subscriber, is_round_open ? released_subscribers_ : changed_subscribers_);
 }
 
-void Feed::expire_streams(TimePoint now) {
-  for (const auto& subscriber : subscribers_) {
-    if (!subscriber) {
-      continue;
+void Feed::close_idle_streams(TimePoint request_time_min) {
+  for (const Subscriber& subscriber : subscribers_) {
+    if (subscriber.stream != StreamId{} && subscriber.request_time < request_time_min) {
+      close_stream(subscriber.key);
     }
-    // A retransmission of the last request can arrive for request_timeout.
-    const bool is_finished = subscriber->is_leaving && !subscriber->is_released;
-    if (now - subscriber->request_time > (is_finished ? request_timeout : stream_idle_timeout)) {
-      close_stream(subscriber->stream);
-    }
-  }
-  if (closed_indexes_.size() * open_streams_per_closed_min > indexes_.size()) {
-    collect_garbage(now);
   }
 }
 
-void Feed::collect_garbage(TimePoint now) {
-  if (closed_indexes_.empty()) {
-    return;
-  }
-  indexes_.rehash(0);
-  std::vector<bool> is_closed(subscribers_.size());
-  for (const SubscriberIndex index : std::exchange(closed_indexes_, {})) {
-    is_closed[index] = true;
-    free_indexes_.push_back(index);
-  }
+void Feed::erase_closed_subscriptions(TimePoint now, Range range) {
   std::vector<UserId> users;
-  subscriptions_.erase_entries_if([&](const SubscriptionEntry& entry) -> bool {
-    if (is_closed[entry.subscriber] && (users.empty() || users.back() != entry.user)) {
+  subscriptions_.erase_entries_if(range, [&](const SubscriptionEntry& entry) {
+    Subscriber& subscriber = subscribers_[entry.subscriber];
+    if (subscriber.stream != StreamId{} || !range.contains(get_position(UserId(entry.user)))) {
+      return false;
+    }
+    --subscriber.user_count;
+    if (users.empty() || users.back() != entry.user) {
       users.push_back(entry.user);
     }
-    return is_closed[entry.subscriber];
+    return true;
   });
   for (const UserId user : users) {
     if (!has_subscriber(user)) {
       owner_.handle_user_removed(now, user);
     }
   }
+}
+
+void Feed::recompute_digests() {
+  for (Subscriber& subscriber : subscribers_) {
+    subscriber.digest = 0;
+    subscriber.user_count = 0;
+  }
+  subscriptions_.visit_entries({}, [this](const SubscriptionEntry& entry) {
+    Subscriber& subscriber = subscribers_[entry.subscriber];
+    subscriber.digest ^= compute_entry_digest(entry.user);
+    ++subscriber.user_count;
+    return true;
+  });
+  indexes_.rehash(0);
 }
 
 }  // namespace cedarline::presence

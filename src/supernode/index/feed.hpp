@@ -2,75 +2,71 @@
 
 #include <deque>
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "protocol/presence/unaligned.hpp"
 #include "supernode/index/messenger.hpp"
-#include "supernode/index/returned_updates.hpp"
-#include "supernode/index/user_table.hpp"
+#include "supernode/index/update_stream.hpp"
 
 namespace cedarline::presence {
 
-/// The serving end of subscriptions: a group member's to supernodes, or a supernode's to clients.
+/// Identifies a client, or a supernode and a group. It has at most one stream.
+enum class SubscriberKey : std::uint64_t {};
+
+/// The providing end of subscriptions: a member's to supernodes, or a server's to clients. It
+/// pushes each change, and periodically sends a Check with the digest of what the subscriber should
+/// hold.
 class Feed {
  public:
   class Owner : public RecordSource {
    public:
     /// `user` has gained its first subscriber, or lost its last.
-    virtual void handle_user_added(TimePoint /*now*/, UserId /*user*/) {}
+    virtual void handle_user_added(TimePoint now, UserId user) = 0;
     virtual void handle_user_removed(TimePoint /*now*/, UserId /*user*/) {}
-    virtual void prefetch_records(std::span<const UserId> /*users*/) const {}
-    /// The record of `user` is about to be queued for a new subscriber.
-    virtual void prepare_record(TimePoint /*now*/, UserId /*user*/) {}
-    /// The subscriber did not accept its updates, and its stream has been closed.
-    virtual void handle_stream_failed(TimePoint /*now*/, StreamId /*stream*/) {}
+    /// Sets the fields that do not concern the stream. Returns the time until the next Check.
+    virtual Duration complete_check(TimePoint now, SubscriberKey key, pb::Check& check) = 0;
   };
 
-  struct Options {
-    link::Channel destination{};
-    /// If set, updates wait for the subscriber's next request.
-    bool is_polled = false;
-    std::size_t stream_users_max = 0;
-  };
+  Feed(Messenger& messenger, Owner& owner, link::Channel destination, std::size_t stream_users_max)
+      : messenger_(messenger),
+        owner_(owner),
+        destination_(destination),
+        stream_users_max_(stream_users_max) {}
 
-  Feed(Messenger& messenger, Owner& owner, const Options& options)
-      : messenger_(messenger), owner_(owner), options_(options) {}
+  pb::Response handle_subscribe(TimePoint now, SubscriberKey key, link::LinkId link,
+                                const pb::Subscribe& request);
+  void set_link(SubscriberKey key, link::LinkId link);
+  /// Returns 0 if `key` has no stream.
+  StreamId get_stream(SubscriberKey key);
+  void close_stream(SubscriberKey key);
+  void request_check(TimePoint now, SubscriberKey key);
 
-  /// `client` is the subscribing user, or 0 for a supernode.
-  pb::Response handle_subscribe(TimePoint now, link::LinkId link, const pb::Subscribe& request,
-                                UserId client = {});
-  void set_link(StreamId stream, link::LinkId link);
-  void close_stream(StreamId stream);
-  /// The subscriber will send no new request, so `stream` expires once its updates are sent.
-  void mark_leaving(StreamId stream);
-  /// These two count a closed stream until collect_garbage.
+  /// These two count a closed stream until erase_closed_subscriptions.
   bool has_subscriber(UserId user) const { return subscriptions_.find_entry(user) != nullptr; }
-  std::vector<UserId> list_users(Group group) const { return subscriptions_.list_users(group); }
+  std::vector<UserId> list_users(Range range) const { return subscriptions_.list_users(range); }
+  std::vector<SubscriberKey> list_subscribers() const;
   std::size_t get_stream_count() const { return indexes_.size(); }
-  std::size_t count_streams_active_since(TimePoint time) const;
-  /// Returns how long the released updates of `stream` have been backlogged.
-  Duration get_backlog_duration(StreamId stream) const;
+  /// Returns about how many bytes wait for the uplink.
+  std::size_t estimate_backlog() const;
 
-  /// Queues an update for each subscriber of `user`.
-  void mark_changed(UserId user, const Version& previous_version);
+  /// Call it whenever the owner's state of `user` has changed, or its absence has become known.
+  void mark_changed(UserId user, const Version& previous, const Version& current);
 
-  /// Serves the next subscriber in turn with one batch. Returns false if none is ready.
-  bool send_next(TimePoint now);
+  /// Lets the changes since the last call be sent, so that they share datagrams.
+  void release_updates();
+  /// Each sends one message, or returns false if none is due.
+  bool send_check(TimePoint now);
+  bool send_updates(TimePoint now);
 
-  /// Closes expired streams. If many are closed, it also calls collect_garbage.
-  void expire_streams(TimePoint now);
-  /// Erases the subscriptions of closed streams, in time proportional to all subscriptions.
-  void collect_garbage(TimePoint now);
+  void close_idle_streams(TimePoint request_time_min);
+  void erase_closed_subscriptions(TimePoint now, Range range);
+  /// Computes every digest from the owner's records, so that a missed mark_changed is noticed.
+  void recompute_digests();
 
  private:
   /// Into subscribers_.
   using SubscriberIndex = std::uint16_t;
-
-  /// Identifies a subscriber even after its index has been reused.
-  struct SubscriberId {
-    SubscriberIndex index = 0;
-    std::uint32_t generation = 0;
-  };
 
   struct SubscriptionEntry {
     Unaligned<UserId> user;
@@ -78,45 +74,53 @@ class Feed {
   };
 
   struct Subscriber {
-    StreamId stream{};
-    std::uint32_t generation = 0;
+    SubscriberKey key{};
+    StreamId stream{};  ///< 0 once closed.
     link::LinkId link{};
+    std::uint32_t generation = 0;
     std::uint32_t next_sequence = 0;
-    std::uint32_t user_count : 28 = 0;
-    bool is_leaving : 1 = false;
-    bool is_request_repeated : 1 = false;
-    bool is_released : 1 = false;
-    bool is_queued : 1 = false;
+    /// Bit i is set if the request `next_sequence - 1 - i` has been applied.
+    std::uint32_t applied_requests = 0;
+    Digest digest = 0;
+    std::uint32_t user_count = 0;
+    bool is_queued = false;
+    /// The last Check had no digest, so another follows the round.
+    bool is_digest_due = false;
     TimePoint request_time;
-    /// Of the last request that found no backlog.
-    TimePoint backlog_start_time;
-    UpdateStream updates;
-    /// Those in the response to the last poll, which may be repeated.
-    std::unique_ptr<ReturnedUpdates> returned_updates;
+    TimePoint check_time;
+    UpdateStream updates{Granularity::content};
+
+    /// Returns false for a retransmission.
+    bool try_accept_sequence(std::uint32_t sequence);
   };
 
-  static_assert(sizeof(Subscriber) <= 80);
-
-  Subscriber* find_subscriber(SubscriberId id);
-  bool apply_changes(TimePoint now, SubscriberIndex index, const pb::Subscribe& request);
-  /// Returns false if the queued updates were obsolete.
-  bool take_updates(Subscriber& subscriber, pb::Updates& updates);
-  void schedule_subscriber(SubscriberIndex index);
-  void open_stream(TimePoint now, StreamId stream);
-  void handle_batch_response(TimePoint now, SubscriberId id, const pb::Response* response);
+  /// Returns whether a new subscriber must wait for an update to know if `user` has a live record.
+  /// Only a supernode needs to know.
+  bool is_awaited(UserId user) const;
+  Subscriber* find_subscriber(SubscriberKey key);
+  SubscriberIndex get_index(const Subscriber& subscriber) const {
+    return static_cast<SubscriberIndex>(&subscriber - subscribers_.data());
+  }
+  void open_stream(TimePoint now, SubscriberKey key, StreamId stream);
+  /// Returns false if a limit has been reached.
+  bool apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscribe& request);
+  Digest compute_entry_digest(UserId user) const;
+  void write_check(TimePoint now, Subscriber& subscriber, pb::Check& check);
+  void schedule_check(Subscriber& subscriber, TimePoint time);
+  void schedule_updates(Subscriber& subscriber, std::deque<SubscriberIndex>& queue);
+  void handle_batch_response(TimePoint now, Subscriber& subscriber, const pb::Response* response);
 
   Messenger& messenger_;
   Owner& owner_;
-  Options options_;
-  /// Null once closed.
-  std::vector<std::unique_ptr<Subscriber>> subscribers_;
-  std::uint32_t last_generation_ = 0;
-  absl::flat_hash_map<StreamId, SubscriberIndex> indexes_;
-  /// A closed index becomes free once its subscriptions have been erased.
-  std::vector<SubscriberIndex> closed_indexes_;
-  std::vector<SubscriberIndex> free_indexes_;
+  link::Channel destination_;
+  std::size_t stream_users_max_;
+  /// A closed element is reused once its subscriptions have been erased.
+  std::vector<Subscriber> subscribers_;
+  absl::flat_hash_map<SubscriberKey, SubscriberIndex> indexes_;
   UserTable<SubscriptionEntry> subscriptions_;
-  std::deque<SubscriberId> ready_subscribers_;
+  absl::btree_set<std::pair<TimePoint, SubscriberIndex>> check_times_;
+  std::deque<SubscriberIndex> changed_subscribers_;
+  std::deque<SubscriberIndex> released_subscribers_;
 };
 
 }  // namespace cedarline::presence

@@ -3,281 +3,396 @@
 namespace cedarline::presence {
 namespace {
 
-/// Batches the subscriptions of clients that arrive together.
-constexpr int subscription_polls_per_cycle = 4;
-/// Gives the pings that a failure triggers time to update the view.
-constexpr Duration reopen_delay = 250ms;
-constexpr std::size_t session_detachments_max = 10'000;
+/// A poll keeps the link and the stream open, and takes the place of every third Check.
+constexpr Duration poll_interval = 3 * member_check_interval_max - 2 * maintenance_interval;
+static_assert(poll_interval + 2 * check_delay_max < index_link_idle_timeout);
+/// Up to this depth a supernode watches so much of its own group that a subscription elsewhere
+/// would cost as much as its own load.
+constexpr std::uint32_t local_service_depth_max = 2;
+
+/// Of searches for a member with less delay. In a cold start there is none, in any group.
+constexpr Rate move_rate{.units_per_second = 8, .burst_units = 32};
+
 /// Changing members evens out their load, and bounds how long one can withhold records.
-constexpr Duration session_lifetime_min = 3min;
-constexpr Duration session_lifetime_max = 10min;
-/// After this many members that are loading, the whole group may be new.
-constexpr std::uint32_t redirections_max = 2;
-/// With fewer groups the abandoned streams and links are few, and a new draw evens out the load.
-constexpr std::uint32_t member_retention_depth_min = 6;
+Duration draw_session_lifetime(Random& random) {
+  constexpr Duration session_lifetime_max = 20min;
+  return random.draw_duration(session_lifetime_max / 4, session_lifetime_max);
+}
 
 }  // namespace
 
-void GroupSessions::update_groups(TimePoint now) {
+void GroupSessions::run_maintenance(TimePoint now) {
+  if (sessions_.size() != 1U << membership_.get_depth()) {
+    reset_sessions(now);
+  }
+  for (const Lease lease : membership_.take_ended_leases()) {
+    if (Session& session = sessions_[membership_.get_group(get_lease_position(lease)).index];
+        session.member == lease) {
+      queue_session(session);
+    }
+  }
+  for (std::size_t index = 0; index < due_times_.size(); ++index) {
+    if (due_times_[index] <= now) {
+      queue_session(sessions_[index]);
+    }
+  }
+}
+
+void GroupSessions::reset_sessions(TimePoint now) {
   const std::uint32_t depth = membership_.get_depth();
-  const std::uint32_t group_count = 1U << depth;
-  if (sessions_.size() == group_count) {
-    return;
-  }
-  const auto old_sessions = std::exchange(sessions_, std::vector<Session>(group_count));
-  timers_.clear();
-  retained_members_.clear();
-  for (std::uint32_t index = 0; index < group_count; ++index) {
-    sessions_[index].group = {depth, index};
-    sessions_[index].poll_time = now + reopen_delay;
-    schedule_session(now, sessions_[index]);
-  }
-  for (const Session& session : old_sessions) {
-    if (depth >= member_retention_depth_min && depth > session.group.depth &&
-        session.expiry > now && session.group.contains(get_lease_position(session.member)) &&
-        membership_.is_live(session.member)) {
-      retained_members_[membership_.get_group(get_lease_position(session.member)).index] = {
-          session.member, session.subscription.get_id()};
+  auto old_sessions = std::exchange(sessions_, std::vector<Session>(1U << depth));
+  due_times_.assign(sessions_.size(), now);
+  queued_groups_.clear();
+  for (std::uint32_t index = 0; index < sessions_.size(); ++index) {
+    sessions_[index] = {.group = {depth, index}, .search_time = now};
+    if (publications_.compute_range_digest(sessions_[index].group.get_range()) != 0) {
+      sessions_[index].list_position = sessions_[index].group.get_first();
     }
-    for (const link::SessionId& client : *session.detachments) {
-      report_detachment(now, client);
+  }
+  for (const Session& old_session : old_sessions) {
+    close_stream(now, old_session);
+    // The link to this member is open.
+    Session& session =
+        sessions_[membership_.get_group(get_lease_position(old_session.member)).index];
+    if (session.member == Lease{} && is_member_suitable(now, session, old_session.member)) {
+      set_member(now, session, old_session.member);
     }
   }
 }
 
-GroupSessions::Session& GroupSessions::get_session(UserId user) {
-  return sessions_.at(membership_.get_group(get_position(user)).index);
+GroupSessions::Session* GroupSessions::find_session(const Address& member,
+                                                    std::uint32_t stream_id) {
+  const std::uint32_t index = get_group_index(stream_id);
+  return stream_id != 0 && index < sessions_.size() &&
+                 sessions_[index].subscription.get_id() == StreamId{stream_id} &&
+                 get_address(sessions_[index].member) == member
+             ? &sessions_[index]
+             : nullptr;
 }
 
-void GroupSessions::publish_record(TimePoint now, const Record& record) {
-  if (record.version <= get_version(published_.find_record(record.get_user()))) {
-    return;
+void GroupSessions::queue_session(Session& session) {
+  if (!std::exchange(session.is_queued, true)) {
+    queued_groups_.push_back(session.group.index);
   }
-  published_.store_entry({share_record(context_.record_pool, record)});
-  Session& session = get_session(record.get_user());
-  session.open_publications().queue_record(record.get_user());
-  schedule_session(now, session);
 }
 
-void GroupSessions::report_detachment(TimePoint now, const link::SessionId& client) {
-  Session& session = get_session(client.user);
-  if (session.detachments->size() < session_detachments_max) {
-    session.detachments.get_mutable().push_back(client);
-    schedule_session(now, session);
-  }
+void GroupSessions::schedule_session(Session& session) {
+  due_times_[session.group.index] =
+      std::min(session.search ? no_deadline : session.search_time,
+               session.member != Lease{} ? session.poll_time : no_deadline);
 }
 
 void GroupSessions::mark_watch_changed(TimePoint now, UserId user) {
-  Session& session = get_session(user);
-  if (session.member != Lease{}) {
-    session.subscription.mark_changed(user);
-    session.poll_time =
-        std::min(session.poll_time,
-                 round_down_to_maintenance(
-                     now + get_poll_cycle(session.group.depth) / subscription_polls_per_cycle +
-                     maintenance_interval / 2));
-    schedule_session(now, session);
-  }
-}
-
-void GroupSessions::mark_watch_removed(UserId user) {
   if (Session& session = get_session(user); session.member != Lease{}) {
     session.subscription.mark_changed(user);
+    // The wait batches the subscriptions of clients that arrive together.
+    session.poll_time =
+        std::min(session.poll_time,
+                 now + get_check_interval(session.group.depth) / 4 - maintenance_interval);
+    schedule_session(session);
   }
 }
 
-pb::Response GroupSessions::handle_updates(TimePoint now, const pb::Updates& message) {
+void GroupSessions::verify_member(TimePoint now, UserId user) {
+  Session& session = get_session(user);
+  session.poll_time = now;
+  queue_session(session);
+}
+
+bool GroupSessions::is_served_locally(const Session& session) const {
+  return session.group.depth <= local_service_depth_max &&
+         session.group == membership_.get_own_group();
+}
+
+bool GroupSessions::is_member_suitable(TimePoint now, const Session& session, Lease member) const {
+  if (is_served_locally(session)) {
+    return member == membership_.get_own_lease();
+  }
+  const Position position = get_lease_position(member);
+  return membership_.is_live(member) &&
+         (session.group.contains(position) ||
+          membership_.find_host_group(now, session.group).contains(position));
+}
+
+void GroupSessions::start_search(TimePoint now, Session& session) {
+  if (is_served_locally(session)) {
+    if (session.member == Lease{}) {
+      set_member(now, session, membership_.get_own_lease());
+    }
+    session.search_time = no_deadline;
+    return;
+  }
+  if (membership_.get_member_count() == 1 && membership_.is_joining(now)) {
+    session.search_time = now + maintenance_interval / 2;  // There is nobody to ask yet.
+    return;
+  }
+  // Members often fail together, so each failure widens the search: 1, 4, then 16 probes.
+  session.search = std::make_shared<Search>();
+  const std::size_t probe_count = std::size_t{1} << (2 * session.failure_count);
+  session.search->open_count = membership_.probe_group(
+      now, session.group, probe_count, session.member,
+      [this, index = session.group.index, search = std::weak_ptr(session.search)](
+          TimePoint time, const Membership::Candidate& candidate) {
+        if (!search.expired()) {
+          handle_probe(time, sessions_[index], candidate);
+        }
+      });
+  session.search->accepts_loading_member =
+      session.search->open_count < probe_count || session.failure_count > 0;
+  if (session.search->open_count == 0) {
+    session.search = nullptr;
+    session.search_time = now + draw_session_lifetime(context_.random);
+  }
+}
+
+void GroupSessions::handle_probe(TimePoint now, Session& session,
+                                 const Membership::Candidate& candidate) {
+  Search& search = *session.search;
+  search.best = std::ranges::min(search.best, candidate, {}, &Membership::Candidate::delay);
+  const auto [lease, delay] = search.best;
+  // A move must halve the delay, with the time to send the subscription again. Otherwise pollers
+  // would circulate among members that are all overloaded.
+  const bool is_improvement = 2 * delay + membership_.get_own_delay_ms() * 1ms <=
+                              std::max<Duration>(session.member_delay_ms * 1ms, service_delay_max);
+  // A loading member is used only if there is no other.
+  const bool is_adequate = session.member == Lease{}
+                               ? delay < loading_delay
+                               : is_improvement && delay <= service_delay_max / 2;
+  if (--search.open_count > 0 && !is_adequate) {
+    return;
+  }
+  const bool is_accepted =
+      is_adequate || (session.member == Lease{} ? lease != Lease{} && search.accepts_loading_member
+                                                : is_improvement);
+  session.search = nullptr;
+  if (is_accepted) {
+    set_member(now, session, lease);
+  } else if (session.member == Lease{}) {
+    session.record_failure();
+    queue_session(session);
+  } else {
+    session.search_time = now + draw_session_lifetime(context_.random);
+    session.move_time_min = now + service_delay_max;
+    schedule_session(session);
+  }
+}
+
+void GroupSessions::close_stream(TimePoint now, const Session& session) {
+  if (membership_.is_live(session.member)) {
+    pb::Request request;
+    request.set_closed_stream_id(to_underlying(session.subscription.get_id()));
+    messenger_.send_to_supernode(now, get_address(session.member), std::move(request));
+  }
+}
+
+void GroupSessions::set_member(TimePoint now, Session& session, Lease member) {
+  if (member != session.member) {
+    close_stream(now, session);
+    // The member may not have broadcast what it has acknowledged.
+    if (session.member != Lease{} &&
+        (member == Lease{} || session.member_delay_ms * 1ms > service_delay_max)) {
+      session.list_position = session.group.get_first();
+    }
+    session.search = nullptr;
+    session.search_time =
+        now + (member != Lease{} ? draw_session_lifetime(context_.random) : Duration{});
+    session.move_time_min = now + comparison_interval;
+    session.member_delay_ms = 0;
+    session.member = member;
+  }
+  const auto stream =
+      static_cast<StreamId>(((context_.random() | 1U) << depth_max) | session.group.index);
+  client_feed_.erase_closed_subscriptions(now, session.group.get_range());
+  session.subscription =
+      member != Lease{} ? Subscription(stream, client_feed_.list_users(session.group.get_range()))
+                        : Subscription();
+  session.poll_time = now;
+  queue_session(session);
+}
+
+bool GroupSessions::send_next(TimePoint now) {
+  if (queued_groups_.empty()) {
+    return false;
+  }
+  Session& session = sessions_[queued_groups_.front()];
+  queued_groups_.pop_front();
+  session.is_queued = false;
+  if (session.member != Lease{} && !is_member_suitable(now, session, session.member)) {
+    session.record_failure();
+    set_member(now, session, {});
+  } else if (!session.search && now >= session.search_time) {
+    start_search(now, session);
+    queue_session(session);
+  } else if (session.member != Lease{} && send_session_request(now, session)) {
+    queue_session(session);
+  }
+  schedule_session(session);
+  return true;
+}
+
+bool GroupSessions::send_session_request(TimePoint now, Session& session) {
+  if (const Bytes batch = publications_.take_batch(session.group.get_range()); !batch.empty()) {
+    send_publication(now, session, batch);
+  } else if (session.list_position) {
+    request_publications(now, session);
+  } else if (now >= session.poll_time && session.subscription.can_send()) {
+    send_subscription(now, session);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void GroupSessions::send_subscription(TimePoint now, Session& session) {
+  // Departed clients' users stay watched until a request can carry their removal.
+  if (now >= session.removal_time) {
+    session.removal_time = now + poll_interval / 2;
+    client_feed_.erase_closed_subscriptions(now, session.group.get_range());
+  }
+  pb::Request request = session.subscription.take_request(
+      [this](UserId user) { return watches_.get_held_version(user); });
+  session.request_time = now;
+  session.poll_time = session.subscription.has_changes() ? now : now + poll_interval;
+  const auto& added = request.subscribe().added().users();
+  ResponseHandler handler = [this, users = std::vector(added.begin(), added.end())](
+                                TimePoint time, Session& current, const pb::Response& response) {
+    if (response.is_refused()) {
+      handle_refusal(time, current);
+      return;
+    }
+    current.subscription.acknowledge_request();
+    for (std::uint32_t index = 0; index < users.size(); ++index) {
+      if (!std::ranges::binary_search(response.awaited(), index)) {
+        watches_.confirm_user(UserId{users[index]});
+      }
+    }
+    queue_session(current);
+    handle_check(time, get_address(current.member), response.check());
+  };
+  send_request(now, session, std::move(request), std::move(handler));
+}
+
+void GroupSessions::handle_refusal(TimePoint now, Session& session) {
+  // A member closes a stream whose updates were not acknowledged. A second refusal is a failure.
+  const bool has_failed = now < session.move_time_min;
+  if (has_failed) {
+    membership_.report_failure(now, session.member);
+  }
+  set_member(now, session, has_failed ? Lease{} : session.member);
+  session.search_time = std::max(session.search_time, now + maintenance_interval);
+  session.move_time_min = now + service_delay_max;
+}
+
+void GroupSessions::send_publication(TimePoint now, Session& session, const Bytes& batch) {
+  pb::Request request;
+  request.set_publication(batch.data(), batch.size());
+  send_request(now, session, std::move(request),
+               [this](TimePoint time, Session&, const pb::Response& response) {
+                 // The client has moved, or has been reported detached and must publish a higher
+                 // version.
+                 for (const auto& [user, version] : read_versions(response.versions())) {
+                   if (version > publications_.get_version(user)) {
+                     publications_.erase_record(user);
+                     client_feed_.request_check(time, SubscriberKey{to_underlying(user)});
+                   }
+                 }
+               });
+}
+
+void GroupSessions::request_publications(TimePoint now, Session& session) {
+  const Range range{*std::exchange(session.list_position, std::nullopt), session.group.get_last()};
+  pb::Request request;
+  request.mutable_publications()->set_first(range.first);
+  request.mutable_publications()->set_last(range.last);
+  session.publication_comparison_time = now + sweep_interval;
+  send_request(now, session, std::move(request),
+               [this, range](TimePoint, Session& current, const pb::Response& response) {
+                 if (response.is_refused() || !range.contains(response.last())) {
+                   return;
+                 }
+                 publications_.queue_differences({range.first, response.last()},
+                                                 read_versions(response.versions()));
+                 if (response.last() < range.last) {
+                   current.list_position = response.last() + 1;
+                 }
+                 queue_session(current);
+               });
+}
+
+void GroupSessions::send_request(TimePoint now, const Session& session, pb::Request request,
+                                 ResponseHandler handler) {
+  const Address member = get_address(session.member);
+  messenger_.send_to_supernode(
+      now, member, std::move(request),
+      [this, member, stream = session.subscription.get_id(), handler = std::move(handler)](
+          TimePoint time, const pb::Response* response) {
+        Session* current = find_session(member, to_underlying(stream));
+        if (current != nullptr && response != nullptr) {
+          handler(time, *current, *response);
+        } else if (current != nullptr) {
+          membership_.report_failure(time, current->member);
+          current->record_failure();
+          set_member(time, *current, {});
+        }
+      });
+}
+
+pb::Response GroupSessions::handle_updates(TimePoint now, const Address& sender,
+                                           const pb::Updates& message) {
+  Session* session = find_session(sender, message.stream_id());
   const auto updates = parse_updates(as_byte_view(message.batch()));
-  if (!updates || message.stream_id() == 0) {
-    ++context_.drops.malformed;
+  context_.drops.malformed += updates ? 0 : 1;
+  if (session == nullptr || !updates) {
     return make_refusal();
   }
-  for (const Update& update : *updates) {
-    Subscription& subscription = get_session(update.user).subscription;
-    if (subscription.get_id() != StreamId{message.stream_id()}) {
-      return make_refusal();
-    }
-    if (subscription.try_accept_round(message.round()) && !watches_.handle_update(now, update)) {
-      mark_watch_changed(now, update.user);
+  if (session->subscription.try_accept_round(message.round())) {
+    for (const Update& update : *updates) {
+      if (session->group.contains(get_position(update.user)) && !watches_.handle_update(update)) {
+        mark_watch_changed(now, update.user);
+      }
     }
   }
   return {};
 }
 
-Lease GroupSessions::get_member(TimePoint now, UserId user) {
-  const Session& session = get_session(user);
-  return is_member_suitable(now, session) ? session.member
-                                          : membership_.select_member(now, session.group);
-}
-
-bool GroupSessions::is_member_suitable(TimePoint now, const Session& session) const {
-  return session.member != Lease{} && membership_.is_live(session.member) &&
-         membership_.find_host_group(now, session.group)
-             .contains(get_position(get_address(session.member)));
-}
-
-void GroupSessions::open_session(TimePoint now, Session& session) {
-  // Gossip brings the own group's records anyway, so a subscription to itself costs no uplink.
-  const bool selects_itself = session.group == membership_.get_own_group() &&
-                              session.member != membership_.get_own_lease() &&
-                              membership_.is_uplink_limited(session.group);
-  session.member = selects_itself
-                       ? membership_.get_own_lease()
-                       : membership_.select_member(now, session.group, {&session.member, 1});
-  if (const auto retained = retained_members_.find(session.group.index);
-      retained != retained_members_.end() && membership_.is_live(retained->second.member)) {
-    session.member = retained->second.member;
-  } else if (const auto member = membership_.take_first_member(now, session.group)) {
-    session.member = *member;
-  } else {
-    messenger_.charge_handshake(now);
-  }
-  session.subscription = Subscription(context_.random);
-  session.publications = {};
-  session.detachments_in_flight_count = 0;
-  session.poll_time = now;
-  session.expiry = now + context_.random.draw_duration(session_lifetime_min, session_lifetime_max);
-  for (const UserId user : watches_.list_watched(session.group)) {
-    session.subscription.mark_changed(user);
-  }
-  for (const UserId user : published_.list_users(session.group)) {
-    session.open_publications().queue_offer(user);
-  }
-}
-
-void GroupSessions::schedule_session(TimePoint now, Session& session) {
-  TimePoint due_time =
-      session.subscription.is_request_in_flight() ? no_deadline : session.poll_time;
-  if (session.member != Lease{}) {
-    due_time =
-        session.has_unsent_detachments() ? now : std::min(due_time, session.get_publication_time());
-  }
-  // A session that is already due keeps its turn.
-  due_time = std::max(due_time, std::min(now, session.timer));
-  if (due_time == session.timer) {
+void GroupSessions::handle_check(TimePoint now, const Address& sender, const pb::Check& check) {
+  Session* found = find_session(sender, check.stream_id());
+  if (found == nullptr) {
     return;
   }
-  timers_.erase({session.timer, session.group.index});
-  session.timer = due_time;
-  if (due_time != no_deadline) {
-    timers_.emplace(due_time, session.group.index);
+  Session& session = *found;
+  const Range range = session.group.get_range();
+  membership_.handle_summary(now, session.member, session.group, check);
+  session.failure_count = 0;
+  session.member_delay_ms = check.delay_ms();
+  if (check.delay_ms() * 1ms > service_delay_max && now >= session.move_time_min &&
+      !session.search && move_limiter_.try_consume(now, move_rate)) {
+    session.record_failure();
+    session.search_time = now;
   }
-}
-
-bool GroupSessions::send_next(TimePoint now) {
-  if (poll_timeout() > now) {
-    return false;
+  if (!session.subscription.has_changes()) {
+    session.poll_time = std::min(now + get_check_interval(check.depth()) + check_delay_max,
+                                 session.request_time + poll_interval);
   }
-  Session& session = sessions_[timers_.extract(timers_.begin()).value().second];
-  session.timer = no_deadline;
-  if (now >= session.expiry || !is_member_suitable(now, session)) {
-    open_session(now, session);
+  if (now >= session.publication_comparison_time && check.depth() == session.group.depth &&
+      !check.lacks_publication_digest() &&
+      check.publication_digest() != publications_.compute_range_digest(range)) {
+    session.list_position = range.first;
   }
-  if (!session.subscription.is_request_in_flight() && session.poll_time <= now) {
-    send_poll(now, session);
-  }
-  if (session.has_unsent_detachments()) {
-    send_detachments(now, session);
-  }
-  if (session.get_publication_time() <= now) {
-    send_publications(now, session);
-  }
-  schedule_session(now, session);
-  return true;
-}
-
-void GroupSessions::send_poll(TimePoint now, Session& session) {
-  // The jitter spreads the polls of sessions that were opened together.
-  const Duration cycle = get_poll_cycle(session.group.depth);
-  session.poll_time =
-      round_down_to_maintenance(now + cycle) -
-      context_.random.draw_duration({}, cycle / 8) / maintenance_interval * maintenance_interval;
-  pb::Request request = session.subscription.take_request(
-      [this](UserId user) { return watches_.get_held_version(user); });
-  pb::Subscribe& subscribe = *request.mutable_subscribe();
-  if (const auto retained = retained_members_.extract(session.group.index)) {
-    subscribe.set_replaced_stream_id(to_underlying(retained.mapped().stream));
-  }
-  subscribe.set_roster_digest(membership_.compute_digest(session.group));
-  subscribe.set_requires_loaded_member(subscribe.sequence() == 0 &&
-                                       session.redirection_count < redirections_max &&
-                                       !membership_.is_uplink_limited(session.group));
-  send_request(now, session, std::move(request));
-}
-
-void GroupSessions::send_publications(TimePoint now, Session& session) {
-  if (auto request = session.publications->take_request(now, published_)) {
-    if (request->has_gossip()) {
-      request->set_publication(std::string(request->gossip()));
-    }
-    send_request(now, session, std::move(*request));
-  }
-}
-
-void GroupSessions::send_detachments(TimePoint now, Session& session) {
-  pb::Request request;
-  VersionListWriter writer(*request.mutable_detachments());
-  std::uint32_t& count = session.detachments_in_flight_count;
-  for (; count < session.detachments->size() && writer.has_room(); ++count) {
-    const auto [user, epoch] = (*session.detachments)[count];
-    writer.append_version(user, {epoch});
-  }
-  send_request(now, session, std::move(request));
-}
-
-void GroupSessions::handle_response(TimePoint now, Session& session,
-                                    pb::Request::BodyCase request_kind,
-                                    const pb::Response& response) {
-  if (request_kind == pb::Request::kSubscribe) {
-    handle_poll_response(now, session, response);
-  } else if (request_kind == pb::Request::kDetachments) {
-    const std::uint32_t sent_count = std::exchange(session.detachments_in_flight_count, 0);
-    std::vector<link::SessionId>& detachments = session.detachments.get_mutable();
-    detachments.erase(detachments.begin(), detachments.begin() + sent_count);
-    session.detachments.reset_if_empty();
-  } else {
-    session.publications->handle_response(request_kind == pb::Request::kOffer, response);
-    if (session.publications->is_idle()) {
-      session.publications.reset();
+  if (now >= session.watch_comparison_time && session.subscription.is_comparable(check)) {
+    session.watch_comparison_time = now + member_check_interval_max - check_delay_max;
+    if (check.digest() != watches_.compute_range_digest(range)) {
+      set_member(now, session, session.member);
     }
   }
-}
-
-void GroupSessions::handle_poll_response(TimePoint now, Session& session,
-                                         const pb::Response& response) {
-  session.subscription.acknowledge_request();
-  const bool has_invalid_updates =
-      response.has_updates() && handle_updates(now, response.updates()).is_refused();
-  session.redirection_count = response.is_loading() ? session.redirection_count + 1 : 0;
-  const bool is_redirected = response.is_loading() && session.redirection_count <= redirections_max;
-  if (is_redirected || session.subscription.has_changes()) {
-    session.poll_time = now;
+  if (!check.is_incomplete() && session.subscription.is_open() &&
+      session.subscription.is_comparable(check)) {
+    watches_.confirm_range(range);
   }
-  if (response.is_loading() || response.is_overloaded() || has_invalid_updates) {
-    session.expiry = now;
+  if (session.list_position || !is_member_suitable(now, session, session.member)) {
+    queue_session(session);
   }
-  membership_.handle_summary(now, session.member, session.group, response);
-}
-
-void GroupSessions::send_request(TimePoint now, const Session& session, pb::Request request) {
-  const pb::Request::BodyCase request_kind = request.body_case();
-  messenger_.send_to_supernode(
-      now, get_address(session.member), std::move(request),
-      [this, index = session.group.index, request_kind, stream = session.subscription.get_id()](
-          TimePoint time, const pb::Response* response) {
-        if (index >= sessions_.size() || sessions_[index].subscription.get_id() != stream) {
-          return;
-        }
-        Session& current = sessions_[index];
-        if (response != nullptr && !response->is_refused()) {
-          handle_response(time, current, request_kind, *response);
-        } else {
-          membership_.report_failure(time, std::exchange(current.member, {}));
-          current.subscription = {};
-          current.poll_time = time + reopen_delay;
-        }
-        schedule_session(time, current);
-      });
+  schedule_session(session);
 }
 
 }  // namespace cedarline::presence

@@ -1,99 +1,113 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
-#include "supernode/index/replication_stream.hpp"
+#include "supernode/index/membership.hpp"
+#include "supernode/index/publication_table.hpp"
 #include "supernode/index/watch_table.hpp"
 
 namespace cedarline::presence {
 
-/// This supernode as a user of the index. It has a session with one member of each group, through
-/// which it publishes its clients' records and detachments, and polls for the watched records.
-/// All of that is soft state: a new session sends it again.
+/// This supernode as a poller. It has a session with one member of each group, through which it
+/// publishes and subscribes. It compares its publications and its mirror with the member's Checks,
+/// and leaves a member that fails, or that reports a long delay while another does not.
 class GroupSessions {
  public:
   GroupSessions(overlay::Context& context, Messenger& messenger, Membership& membership,
-                WatchTable& watches)
-      : context_(context), messenger_(messenger), membership_(membership), watches_(watches) {}
+                Feed& client_feed, WatchTable& watches, PublicationTable& publications)
+      : context_(context),
+        messenger_(messenger),
+        membership_(membership),
+        client_feed_(client_feed),
+        watches_(watches),
+        publications_(publications) {}
 
-  /// Starts the sessions over if the depth has changed. Call it before any other function.
-  void update_groups(TimePoint now);
+  /// Call it before any other function, and after each Membership::run_maintenance.
+  void run_maintenance(TimePoint now);
 
-  /// Ignores a record that is not newer than the one published for its user.
-  void publish_record(TimePoint now, const Record& record);
-  void withdraw_record(UserId user) { published_.erase_entry(user); }
-  void report_detachment(TimePoint now, const link::SessionId& client);
+  void mark_publication_queued(UserId user) { queue_session(get_session(user)); }
   void mark_watch_changed(TimePoint now, UserId user);
-  /// The removal waits for the next regular poll.
-  void mark_watch_removed(UserId user);
-  pb::Response handle_updates(TimePoint now, const pb::Updates& message);
+  /// Polls the member for `user` at once, so that its failure is noticed.
+  void verify_member(TimePoint now, UserId user);
+  /// Returns the member in use for the group of `user`, to which a link is open, or 0.
+  Lease get_member(UserId user) { return get_session(user).member; }
 
-  /// Returns the member in use for the group of `user`, to which a link is already open.
-  Lease get_member(TimePoint now, UserId user);
+  pb::Response handle_updates(TimePoint now, const Address& sender, const pb::Updates& message);
+  void handle_check(TimePoint now, const Address& sender, const pb::Check& check);
 
-  /// Serves the session that has been due for longest. Returns false if none is due.
+  /// Sends a request of the next session in turn. Returns false if none is due.
   bool send_next(TimePoint now);
-  TimePoint poll_timeout() const { return timers_.empty() ? no_deadline : timers_.begin()->first; }
-  void prefetch_timers(PrefetchBatch& batch) const { batch.add_root_node(timers_); }
 
  private:
+  /// One round of probes for a member.
+  struct Search {
+    /// A loading member is accepted if no other answers.
+    bool accepts_loading_member = false;
+    std::size_t open_count = 0;
+    Membership::Candidate best;
+  };
+
   struct Session {
     Group group;
-    Lease member{};  ///< 0 while the session waits to be opened at poll_time.
+    Lease member{};  ///< 0 until a search has found one.
     Subscription subscription;
-    /// Null while idle, which it nearly always is.
-    std::unique_ptr<ReplicationStream> publications;
-    /// Reports stay here until they are acknowledged.
-    Lazy<std::vector<link::SessionId>> detachments;
-    std::uint32_t detachments_in_flight_count = 0;
-    /// The consecutive members that were loading.
-    std::uint32_t redirection_count = 0;
+    /// Null unless a search is open. The probes' callbacks hold weak references.
+    std::shared_ptr<Search> search;
+    TimePoint search_time;
+    /// A member that reports a long delay is kept until then.
+    TimePoint move_time_min;
     TimePoint poll_time;
-    TimePoint expiry;
-    TimePoint timer = no_deadline;
+    TimePoint request_time;
+    TimePoint removal_time = TimePoint::min();
+    /// The earliest at which each digest is next compared.
+    TimePoint watch_comparison_time = TimePoint::min();
+    TimePoint publication_comparison_time = TimePoint::min();
+    /// Set while the member's list of this server's publications is to be requested from there on.
+    std::optional<Position> list_position;
+    std::uint32_t member_delay_ms = 0;
+    /// The failures and fruitless searches since the member's last Check; at most 2.
+    std::uint8_t failure_count = 0;
+    bool is_queued = false;
 
-    ReplicationStream& open_publications() {
-      if (!publications) {
-        publications = std::make_unique<ReplicationStream>();
-      }
-      return *publications;
-    }
-    TimePoint get_publication_time() const {
-      return publications ? publications->get_ready_time() : no_deadline;
-    }
-    bool has_unsent_detachments() const {
-      return detachments.is_allocated() && detachments_in_flight_count == 0;
-    }
+    void record_failure() { failure_count = std::min(failure_count + 1, 2); }
   };
 
-  struct RetainedMember {
-    Lease member{};
-    StreamId stream{};
-  };
+  using ResponseHandler =
+      std::function<void(TimePoint now, Session& session, const pb::Response& response)>;
 
-  Session& get_session(UserId user);
-  bool is_member_suitable(TimePoint now, const Session& session) const;
-  void open_session(TimePoint now, Session& session);
-  void schedule_session(TimePoint now, Session& session);
-  void send_poll(TimePoint now, Session& session);
-  void send_publications(TimePoint now, Session& session);
-  void send_detachments(TimePoint now, Session& session);
-  void send_request(TimePoint now, const Session& session, pb::Request request);
-  void handle_response(TimePoint now, Session& session, pb::Request::BodyCase request_kind,
-                       const pb::Response& response);
-  void handle_poll_response(TimePoint now, Session& session, const pb::Response& response);
+  Session& get_session(UserId user) {
+    return sessions_[Group::from_position(get_position(user), sessions_.front().group.depth).index];
+  }
+  Session* find_session(const Address& member, std::uint32_t stream_id);
+  void queue_session(Session& session);
+  void schedule_session(Session& session);
+  void reset_sessions(TimePoint now);
+  bool is_served_locally(const Session& session) const;
+  bool is_member_suitable(TimePoint now, const Session& session, Lease member) const;
+  void start_search(TimePoint now, Session& session);
+  void handle_probe(TimePoint now, Session& session, const Membership::Candidate& candidate);
+  void close_stream(TimePoint now, const Session& session);
+  void handle_refusal(TimePoint now, Session& session);
+  /// Opens a new stream at `member`, or at none if that is 0.
+  void set_member(TimePoint now, Session& session, Lease member);
+  /// Returns false if the session has nothing to send.
+  bool send_session_request(TimePoint now, Session& session);
+  void send_subscription(TimePoint now, Session& session);
+  void send_publication(TimePoint now, Session& session, const Bytes& batch);
+  void request_publications(TimePoint now, Session& session);
+  /// `handler` is not called after a timeout, or if the session has another stream by then.
+  void send_request(TimePoint now, const Session& session, pb::Request request,
+                    ResponseHandler handler);
 
   overlay::Context& context_;
   Messenger& messenger_;
   Membership& membership_;
+  Feed& client_feed_;
   WatchTable& watches_;
-  RecordTable published_;
-  /// Indexed by group.
+  PublicationTable& publications_;
+  /// Both are indexed by group. The second is dense, because each maintenance reads all of it.
   std::vector<Session> sessions_;
-  /// By group, the members that a split has left in it, until its first poll. They keep their
-  /// links.
-  absl::btree_map<std::uint32_t, RetainedMember> retained_members_;
-  absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;
+  std::vector<TimePoint> due_times_;
+  std::deque<std::uint32_t> queued_groups_;
+  RateLimiter move_limiter_;
 };
 
 }  // namespace cedarline::presence

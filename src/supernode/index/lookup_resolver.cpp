@@ -1,70 +1,73 @@
 #include "supernode/index/lookup_resolver.hpp"
 
+#include "link/link_table.hpp"
+
 namespace cedarline::presence {
 namespace {
 
-/// Just above the longest expected round trip.
-constexpr Duration hedge_delay = 220ms;
-constexpr int queries_max = 4;
-static_assert(queries_max * hedge_delay < lookup_timeout);
-/// Gossip may not have reached one member yet. Members that are loading do not count.
-constexpr int misses_max = 2;
+/// Three rounds. With 60% of the members dead, 99% of lookups reach a live one.
+constexpr std::size_t queries_max = 9;
+constexpr double lookups_per_second_min = 200;
 
-/// For all clients together, who usually place less than one call a second. A lookup sends about
-/// 1.3 kbit, so the rate takes 5% of a large uplink.
-Rate compute_lookup_rate(std::uint32_t uplink_kbps) {
-  constexpr double lookups_per_second_min = 200;
-  constexpr double uplink_kbits_per_lookup = 25;
-  const double count = std::max(uplink_kbps / uplink_kbits_per_lookup, lookups_per_second_min);
+/// For all clients together, who usually place less than one call a second. A query sends about
+/// 1.3 kbit, so the rate takes 5% of the uplink unless `count_min` a second take more.
+Rate compute_query_rate(std::uint32_t uplink_kbps, double count_min) {
+  constexpr double uplink_kbits_per_query = 25;
+  const double count = std::max(uplink_kbps / uplink_kbits_per_query, count_min);
   return {.units_per_second = count, .burst_units = 2 * count};
 }
 
 }  // namespace
 
-LookupResolver::LookupResolver(Messenger& messenger, Membership& membership,
-                               GroupSessions& sessions, std::uint32_t uplink_kbps)
-    : messenger_(messenger),
-      membership_(membership),
-      sessions_(sessions),
-      rate_(compute_lookup_rate(uplink_kbps)) {}
-
-bool LookupResolver::is_open(const link::RequestHandle& request) const {
-  return lookups_.contains({request.link, request.request_id});
-}
-
 void LookupResolver::start_lookup(TimePoint now, const link::RequestHandle& request, UserId user) {
-  if (!limiter_.try_consume(now, rate_)) {
+  if (!limiter_.try_consume(
+          now, compute_query_rate(context_.get_uplink_kbps(), lookups_per_second_min))) {
     messenger_.send_response(now, request, make_refusal());
     return;
   }
   const Key key{request.link, request.request_id};
-  send_query(now, key, lookups_[key] = {request, user, now + lookup_timeout});
+  send_queries(now, key, lookups_[key] = {request, user});
 }
 
-Lease LookupResolver::select_member(TimePoint now, const Lookup& lookup) {
+void LookupResolver::send_queries(TimePoint now, const Key& key, Lookup& lookup) {
   const Group group = membership_.get_group(get_position(lookup.user));
-  if (!lookup.queried_members.empty()) {
-    return membership_.select_member(now, group, lookup.queried_members);
+  std::vector<Lease>& queried = lookup.queried_members;
+  const Lease first_member = group == membership_.get_own_group()
+                                 ? membership_.get_own_lease()
+                                 : sessions_.get_member(lookup.user);
+  std::vector<Lease> members{first_member};
+  if (!queried.empty() || first_member == Lease{}) {
+    members = membership_.list_selectable(now, membership_.find_host_group(now, group));
+    std::erase_if(members, [&](Lease member) { return std::ranges::count(queried, member) > 0; });
+    members.resize(std::min({members.size(), std::max<std::size_t>(2 * queried.size(), 2),
+                             queries_max - queried.size()}));
+    // If the own uplink is what delays the answers, unlimited hedging would keep it full.
+    if (!hedge_limiter_.try_consume(now,
+                                    compute_query_rate(context_.get_uplink_kbps(), queries_max),
+                                    static_cast<double>(members.size())) &&
+        !queried.empty()) {
+      members.clear();
+    }
   }
-  return group == membership_.get_own_group() ? membership_.get_own_lease()
-                                              : sessions_.get_member(now, lookup.user);
-}
-
-void LookupResolver::send_query(TimePoint now, const Key& key, Lookup& lookup) {
-  if (lookup.queried_members.size() == queries_max || now >= lookup.deadline) {
-    return;
-  }
-  const Lease member = select_member(now, lookup);
-  lookup.queried_members.push_back(member);
-  timers_.emplace_back(now + hedge_delay, key);
+  hedge_times_.erase({lookup.hedge_time, key});
+  lookup.hedge_time = now + context_.links.get_typical_rtt().get_retransmit_timeout();
   pb::Request query;
   query.set_lookup(to_underlying(lookup.user));
-  messenger_.send_to_supernode(
-      now, get_address(member), std::move(query),
-      [this, key](TimePoint time, const pb::Response* response) {
-        handle_response(time, key, response);
-      },
-      lookup.deadline - now);
+  for (const Lease member : members) {
+    queried.push_back(member);
+    ++lookup.open_count;
+    if (member != membership_.get_own_lease()) {
+      lookup.hedge_time = std::min(
+          lookup.hedge_time, now + messenger_.get_retransmit_timeout(now, get_address(member)));
+    }
+    messenger_.send_to_supernode(now, get_address(member), query,
+                                 [this, key](TimePoint time, const pb::Response* response) {
+                                   handle_response(time, key, response);
+                                 });
+  }
+  if (!members.empty()) {
+    hedge_times_.emplace(lookup.hedge_time, key);
+  }
 }
 
 void LookupResolver::handle_response(TimePoint now, const Key& key, const pb::Response* response) {
@@ -73,37 +76,32 @@ void LookupResolver::handle_response(TimePoint now, const Key& key, const pb::Re
     return;
   }
   Lookup& lookup = entry->second;
-  const bool is_miss = response != nullptr && response->epoch() == 0;
-  lookup.miss_count += is_miss && !response->is_loading() ? 1 : 0;
-  // The usual cause is a user who is just starting, and the caller waits for this answer to ask the
-  // directory. It repeats the lookup, which then goes on to a second member.
-  const bool is_first_miss =
-      is_miss && !response->is_loading() &&
-      std::exchange(missed_users_[to_underlying(lookup.user) % missed_users_.size()],
-                    lookup.user) != lookup.user;
-  if (is_miss && !is_first_miss && lookup.miss_count < misses_max && now < lookup.deadline &&
-      ++lookup.response_count < queries_max) {
-    send_query(now, key, lookup);
-    return;
+  lookup.open_count -= lookup.open_count > 0 ? 1 : 0;
+  const bool is_valid =
+      response != nullptr && std::cmp_less_equal(response->supernodes_size(), attachments_max);
+  if (is_valid) {
+    // Copying only the expected fields bounds the size of the answer.
+    lookup.answer.Clear();
+    lookup.answer.set_epoch(response->epoch());
+    *lookup.answer.mutable_supernodes() = response->supernodes();
   }
-  // Copying only the expected fields bounds the size of the answer.
-  pb::Response answer;
-  answer.set_is_refused(response == nullptr);
-  if (response != nullptr && std::cmp_less_equal(response->supernodes_size(), attachments_max)) {
-    answer.set_epoch(response->epoch());
-    *answer.mutable_supernodes() = response->supernodes();
+  const bool is_final = is_valid && (response->supernodes_size() > 0 || !response->is_incomplete());
+  if (!is_final && lookup.open_count == 0) {
+    send_queries(now, key, lookup);
   }
-  messenger_.send_response(now, lookup.request, answer);
-  lookups_.erase(entry);
+  if (is_final || lookup.open_count == 0) {
+    messenger_.send_response(now, lookup.request, lookup.answer);
+    hedge_times_.erase({lookup.hedge_time, key});
+    lookups_.erase(entry);
+  }
 }
 
 void LookupResolver::handle_timeout(TimePoint now) {
   while (poll_timeout() <= now) {
-    const Key key = timers_.front().second;
-    timers_.pop_front();
-    if (const auto entry = lookups_.find(key); entry != lookups_.end()) {
-      send_query(now, key, entry->second);
-    }
+    const Key key = hedge_times_.begin()->second;
+    Lookup& lookup = lookups_.at(key);
+    sessions_.verify_member(now, lookup.user);
+    send_queries(now, key, lookup);
   }
 }
 

@@ -1,23 +1,26 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "supernode/index/group_sessions.hpp"
 
 namespace cedarline::presence {
 
-/// Answers clients' location lookups by asking members of the user's group. It asks another member
-/// when one is slow or has no record, so a dead, dropping or still loading member costs little.
+/// Answers clients' location lookups by asking members of the user's group. When those are slow or
+/// may lack the record it asks twice as many, so dead, dropping or loading members cost little.
 class LookupResolver {
  public:
-  LookupResolver(Messenger& messenger, Membership& membership, GroupSessions& sessions,
-                 std::uint32_t uplink_kbps);
+  LookupResolver(overlay::Context& context, Messenger& messenger, Membership& membership,
+                 GroupSessions& sessions)
+      : context_(context), messenger_(messenger), membership_(membership), sessions_(sessions) {}
 
   /// Returns whether `request` is a retransmission of a lookup in progress.
-  bool is_open(const link::RequestHandle& request) const;
+  bool is_open(const link::RequestHandle& request) const {
+    return lookups_.contains({request.link, request.request_id});
+  }
   void start_lookup(TimePoint now, const link::RequestHandle& request, UserId user);
   void handle_timeout(TimePoint now);
-  TimePoint poll_timeout() const { return timers_.empty() ? no_deadline : timers_.front().first; }
+  TimePoint poll_timeout() const {
+    return hedge_times_.empty() ? no_deadline : hedge_times_.begin()->first;
+  }
 
  private:
   using Key = std::pair<link::LinkId, std::uint32_t>;
@@ -25,25 +28,24 @@ class LookupResolver {
   struct Lookup {
     link::RequestHandle request;
     UserId user{};
-    TimePoint deadline;
+    TimePoint hedge_time;
     std::vector<Lease> queried_members;
-    int response_count = 0;
-    int miss_count = 0;
+    std::size_t open_count = 0;
+    /// Sent if no member does better.
+    pb::Response answer = make_refusal();
   };
 
-  Lease select_member(TimePoint now, const Lookup& lookup);
-  void send_query(TimePoint now, const Key& key, Lookup& lookup);
+  void send_queries(TimePoint now, const Key& key, Lookup& lookup);
   void handle_response(TimePoint now, const Key& key, const pb::Response* response);
 
+  overlay::Context& context_;
   Messenger& messenger_;
   Membership& membership_;
   GroupSessions& sessions_;
   absl::flat_hash_map<Key, Lookup> lookups_;
-  std::deque<std::pair<TimePoint, Key>> timers_;
-  /// The users of recent misses, indexed by user id modulo the size.
-  std::array<UserId, 16> missed_users_{};
-  Rate rate_;
+  absl::btree_set<std::pair<TimePoint, Key>> hedge_times_;
   RateLimiter limiter_;
+  RateLimiter hedge_limiter_;
 };
 
 }  // namespace cedarline::presence

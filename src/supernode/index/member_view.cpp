@@ -31,10 +31,16 @@ void MemberView::set_depth(std::uint32_t depth) {
   }
 }
 
-Lease MemberView::find_lease(Position position) const {
-  const std::vector<Lease>& leases = get_roster(position).leases;
-  const auto lease = std::ranges::lower_bound(leases, position, {}, get_lease_position);
-  return lease != leases.end() && get_lease_position(*lease) == position ? *lease : Lease{};
+Lease MemberView::find_lease(const Address& address) const {
+  const std::vector<Lease>& leases = get_roster(get_position(address)).leases;
+  const auto lease = std::ranges::find_if(
+      leases, [&](Lease other) { return other == make_lease(address, get_incarnation(other)); });
+  return lease != leases.end() ? *lease : Lease{};
+}
+
+bool MemberView::contains(Lease lease) const {
+  const std::vector<Lease>& leases = get_roster(get_lease_position(lease)).leases;
+  return std::find(leases.begin(), leases.end(), lease) != leases.end();
 }
 
 std::vector<Lease> MemberView::list_leases(Group group) const {

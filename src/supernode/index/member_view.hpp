@@ -5,9 +5,6 @@
 
 namespace cedarline::presence {
 
-/// That of the lease's address.
-constexpr Position get_lease_position(Lease lease) { return mix_bits(to_underlying(lease) >> 16); }
-
 /// A set of leases with distinct addresses, as one immutable roster in ring order for each group.
 class MemberView {
  public:
@@ -21,8 +18,9 @@ class MemberView {
   const Roster& get_roster(Position position) const {
     return *rosters_[Group::from_position(position, depth_).index];
   }
-  /// Returns the lease at `position`, or 0.
-  Lease find_lease(Position position) const;
+  /// Returns the lease of `address`, or 0.
+  Lease find_lease(const Address& address) const;
+  bool contains(Lease lease) const;
 
   // In these, `group` may have any depth, and leases are in ring order.
   std::vector<Lease> list_leases(Group group) const;

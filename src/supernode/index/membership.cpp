@@ -1,7 +1,5 @@
 #include "supernode/index/membership.hpp"
 
-#include <ranges>
-
 namespace cedarline::presence {
 namespace {
 
@@ -9,40 +7,15 @@ namespace {
 constexpr std::size_t members_max = 200'000;
 /// A roster fills at most one message. Groups have fewer members in pools of up to 100,000.
 constexpr std::size_t roster_size_max = batch_size_max / sizeof(Lease);
-/// A ping shows each end that the other is live. Its sender repeats it this early, so that the
-/// receiver need not send its own.
-constexpr Duration ping_lead = 250ms;
-constexpr Duration discovery_interval = 1s;
-constexpr std::size_t discovery_sample_size = 4;
 /// Bounds the traffic that false addresses in rosters can direct at third parties.
 constexpr Rate candidate_rate{.units_per_second = 20, .burst_units = 100};
+/// Of the pool gossip, and of another group's roster.
+constexpr std::size_t sample_size = 4;
 constexpr Duration exclusion_duration = 30s;
-/// Members often die together, and parallel pings find them within one timeout.
-constexpr std::size_t failure_ping_count = 16;
-/// Until this share of the sessions has failed within exclusion_duration, a failure is isolated.
-/// It is four times the share in a pool that replaces a third of its supernodes in 20 minutes.
-constexpr double correlated_failure_share_min = 1.0 / 32;
-constexpr Rate failure_ping_rate{.units_per_second = 20, .burst_units = 2 * failure_ping_count};
-/// Several poll cycles of a group's changes, unless most of the pool restarts at once.
 constexpr std::size_t roster_changes_max = 16;
-/// A member sheds the pollers beyond this multiple of its even share.
-constexpr double poller_share_max = 3;
-/// Outside a storm, also those this far above its share. Their responses take about 25 kbit/s.
-constexpr double surplus_pollers_max = 160;
-/// Few enough that their whole subscriptions are sent in a few seconds.
-constexpr double stream_limit_min = 48;
-/// Until then the view is incomplete, so it does not limit the depth.
-constexpr Duration join_duration = 5s;
-/// Outlasts a short partition, which would otherwise merge groups only to split them again.
-constexpr Duration merge_delay = 30s;
-/// Below this uplink, the survivors of a storm cannot serve every poller within the presence bound.
-constexpr std::uint32_t large_uplink_kbps_min = 2000;
-
-constexpr Duration churn_period = 20s;
-/// Four times the churn of a pool that replaces a third of its supernodes in 20 minutes.
-constexpr double high_churn_fraction = 0.045;
-/// In a small pool, one replaced supernode is not a storm.
-constexpr double high_churn_count_min = 3;
+/// Outlasts a short partition, which would otherwise merge groups only to split them again, and the
+/// loading of a new supernode's view.
+constexpr Duration merge_delay = 45s;
 
 /// Returns the leases of `group` among `fields`, in ring order and with distinct addresses.
 template <typename Fields>
@@ -83,52 +56,42 @@ Membership::Membership(TimePoint now, overlay::Context& context, overlay::Supern
       start_time_(now),
       view_(context.record_pool, compute_depth_min(host.get_supernode_count())),
       discovery_time_(now),
-      depth_supported_time_(now),
-      depth_change_time_(now) {
-  add_member(now, own_lease_);
+      depth_supported_time_(now) {
+  set_lease(now, get_address(own_lease_), own_lease_);
 }
 
-void Membership::run_maintenance(TimePoint now) {
-  ping_own_group(now);
-  if (now >= discovery_time_) {
-    discovery_time_ = now + discovery_interval;
-    discover_members(now);
-    update_depth(now);
-    absl::erase_if(ping_times_, [now](const auto& entry) { return entry.second < now; });
-    absl::erase_if(exclusion_end_times_, [now](const auto& entry) { return entry.second <= now; });
-    churn_count_ *= 1 - to_seconds(discovery_interval) / to_seconds(churn_period);
-  }
-}
-
-void Membership::ping_own_group(TimePoint now) {
+void Membership::run_maintenance(TimePoint now, Duration own_delay) {
+  own_delay_ms_ = static_cast<std::uint32_t>(std::min(own_delay, loading_delay) / 1ms);
+  update_depth(now);
+  update_hosted_range();
   for (const Lease member : view_.get_roster(own_position_).leases) {
-    const auto [entry, is_new] = ping_times_.try_emplace(member);
+    const auto [peer, is_new] = peers_.try_emplace(member);
     if (is_new) {
-      entry->second = now + context_.random.draw_duration({}, ping_interval - ping_lead);
-    } else if (entry->second <= now) {
-      entry->second = round_down_to_maintenance(now + ping_interval - ping_lead);
+      peer->second.ping_time = now + context_.random.draw_duration({}, ping_interval);
+    } else if (peer->second.ping_time <= now) {
+      // A ping shows each end that the other is live. It is early, so the other need not send one.
+      peer->second.ping_time = now + ping_interval - 2 * maintenance_interval;
       send_ping(now, get_address(member), get_own_group());
     }
+  }
+  if (now >= discovery_time_) {
+    discovery_time_ = now + (is_joining(now) ? ping_interval / 8 : ping_interval / 2);
+    discover_members(now);
+    absl::erase_if(peers_, [this](const auto& peer) {
+      return !is_live(peer.first) || !get_own_group().contains(get_lease_position(peer.first));
+    });
+    absl::erase_if(exclusion_end_times_, [now](const auto& entry) { return entry.second <= now; });
   }
 }
 
 void Membership::discover_members(TimePoint now) {
-  for (const Address& address : host_.sample_supernodes(discovery_sample_size)) {
-    if (view_.find_lease(get_position(address)) == Lease{}) {
+  const std::vector<Address> sample = host_.sample_supernodes(sample_size);
+  for (const Address& address : sample) {
+    // An outsider's view of the own group joins parts of it that do not know each other.
+    if (address == sample.front() || !is_member(address)) {
       ping_candidate(now, address);
     }
   }
-  // An outsider's view of the own group joins parts of it that do not know each other.
-  const bool is_joining = now - start_time_ < join_duration;
-  if (is_joining || context_.random.draw_below(ping_interval / discovery_interval) == 0) {
-    send_ping(now, draw_member(), get_own_group());
-  }
-}
-
-Address Membership::draw_member() const {
-  const Group group = find_host_group(no_deadline, get_group(context_.random()));
-  const std::vector<Lease>& leases = view_.get_roster(group.get_first()).leases;
-  return get_address(leases[context_.random.draw_below(leases.size())]);
 }
 
 void Membership::ping_candidate(TimePoint now, const Address& address) {
@@ -138,95 +101,138 @@ void Membership::ping_candidate(TimePoint now, const Address& address) {
   }
 }
 
-void Membership::send_ping(TimePoint now, const Address& address, Group group) {
-  if (get_position(address) == own_position_ ||
-      !open_pings_.emplace(address, group.get_first()).second) {
+std::size_t Membership::probe_group(TimePoint now, Group group, std::size_t count, Lease excluded,
+                                    const ProbeCallback& callback) {
+  std::vector<Lease> members = list_selectable(now, find_host_group(now, group));
+  std::erase(members, excluded);
+  members.resize(std::min(members.size(), count));
+  for (const Lease member : members) {
+    // Most probes start a link, whose handshake carries a ticket.
+    messenger_.get_budget().charge_datagram(now, crypto::ticket_size_max);
+    send_ping(now, get_address(member), group, callback);
+  }
+  return members.size();
+}
+
+void Membership::send_ping(TimePoint now, const Address& address, Group group,
+                           ProbeCallback callback) {
+  if (!callback && (address == get_address(own_lease_) ||
+                    !open_pings_.emplace(address, group.get_first()).second)) {
     return;
   }
   pb::Request request;
+  request.set_delay_ms(own_delay_ms_);
   pb::Ping& ping = *request.mutable_ping();
   ping.set_position(group.get_first());
   ping.set_depth(group.depth);
-  ping.set_roster_digest(compute_digest(group));
+  ping.set_roster_digest(view_.compute_digest(group));
   ping.set_incarnation(get_incarnation(own_lease_));
   messenger_.send_to_supernode(
       now, address, std::move(request),
-      [this, address, group, now](TimePoint time, const pb::Response* response) {
+      [this, address, group, callback = std::move(callback)](TimePoint time,
+                                                             const pb::Response* response) {
         open_pings_.erase({address, group.get_first()});
+        Candidate candidate;
         if (response != nullptr) {
-          handle_ping_response(time, address, group, *response);
-        } else if (time - now < 2 * request_timeout) {  // Or this process was suspended.
-          erase_member(time, address);
+          candidate = {make_lease(address, response->incarnation()), response->delay_ms() * 1ms};
+          if (const Lease next = handle_ping_response(time, candidate.lease, group, *response);
+              next != Lease{}) {
+            send_ping(time, get_address(next), group, callback);
+            return;
+          }
+        } else if (time < discovery_time_ + ping_interval / 2) {  // Or this process was suspended.
+          set_lease(time, address, {});
+        }
+        if (callback) {
+          callback(time, candidate);
         }
       });
 }
 
-pb::Response Membership::handle_ping(TimePoint now, const Address& sender, const pb::Ping& ping) {
-  if (!is_live(make_lease(sender, ping.incarnation()))) {
-    ping_candidate(now, sender);
-  } else if (ping.roster_digest() == compute_digest(get_own_group()) && is_in_own_group(sender) &&
-             get_position(sender) < own_position_) {
-    ping_times_[make_lease(sender, ping.incarnation())] = now + ping_interval;
-  }
+pb::Response Membership::handle_ping(TimePoint now, const Address& sender,
+                                     const pb::Request& request) {
+  const pb::Ping& ping = request.ping();
+  const Position position = get_position(sender);
   const Group group = Group::from_position(ping.position(), std::min(ping.depth(), depth_max));
+  const bool is_roster_equal = ping.roster_digest() == view_.compute_digest(group);
+  if (!is_live(make_lease(sender, ping.incarnation()))) {
+    if (get_own_group().contains(position) || is_group_empty(position)) {
+      ping_candidate(now, sender);
+    }
+  } else if (is_roster_equal && position < own_position_) {
+    accept_member_message(now, sender, request);
+  }
   pb::Response response;
   response.set_depth(get_depth());
+  response.set_delay_ms(own_delay_ms_);
   response.set_incarnation(get_incarnation(own_lease_));
-  response.set_roster_digest(compute_digest(group));
-  if (response.roster_digest() != ping.roster_digest()) {
-    const std::vector<Lease> roster = view_.list_leases(group);
-    for (const Lease lease : roster | std::views::take(roster_size_max)) {
+  if (!is_roster_equal) {
+    // For a third group, the sender needs only a member to ask.
+    const bool is_third_group = !group.contains(own_position_) && !group.contains(position);
+    const std::vector<Lease> roster =
+        is_third_group ? list_selectable(now, group) : view_.list_leases(group);
+    for (const Lease lease : std::span(roster).first(
+             std::min(roster.size(), is_third_group ? sample_size : roster_size_max))) {
       response.add_roster(to_underlying(lease));
     }
   }
   return response;
 }
 
-void Membership::handle_ping_response(TimePoint now, const Address& address, Group group,
-                                      const pb::Response& response) {
+bool Membership::accept_member_message(TimePoint now, const Address& sender,
+                                       const pb::Request& request) {
+  const Lease lease = view_.find_lease(sender);
+  if (lease == Lease{} || !get_own_group().contains(get_position(sender))) {
+    return false;
+  }
+  peers_[lease] = {now + ping_interval, request.delay_ms() * 1ms};
+  return true;
+}
+
+Lease Membership::handle_ping_response(TimePoint now, Lease sender, Group group,
+                                       const pb::Response& response) {
+  const Position position = get_lease_position(sender);
   std::vector<Lease> roster = read_roster(response.roster(), group);
   // Only a member of the group has first-hand knowledge of it.
-  if (!roster.empty() && group.contains(get_position(address)) && !group.contains(own_position_)) {
+  if (!roster.empty() && group.contains(position) && !group.contains(own_position_)) {
     // A full roster may be truncated, and says nothing of the positions after its last one.
     if (roster.size() >= roster_size_max) {
       const Position last = get_lease_position(roster.back());
       std::ranges::copy_if(view_.list_leases(group), std::back_inserter(roster),
                            [last](Lease lease) { return get_lease_position(lease) > last; });
     }
-    if (group.depth == get_depth() && view_.get_roster(group.get_first()).leases.empty()) {
-      first_members_[group.get_first()] = make_lease(address, response.incarnation());
-    }
-    replace_roster(now, group, roster);
-    roster.clear();
+    replace_roster(now, group, std::exchange(roster, {}));
   }
-  add_member(now, make_lease(address, response.incarnation()));
-  add_depth_vote(response.depth());
-  if (!roster.empty() && !group.contains(own_position_)) {
-    send_ping(now, get_address(roster[context_.random.draw_below(roster.size())]), group);
-    return;
+  set_lease(now, get_address(sender), sender);
+  const Duration delay = response.delay_ms() * 1ms;
+  if (delay < loading_delay && response.depth() != get_depth()) {
+    reported_depth_ = response.depth();
   }
+  if (get_own_group().contains(position)) {
+    const Peer first_state{now + context_.random.draw_duration({}, ping_interval)};
+    peers_.try_emplace(sender, first_state).first->second.delay = delay;
+  }
+  std::ranges::shuffle(roster, context_.random);
   for (const Lease lease : roster) {
-    if (!is_live(lease)) {
-      ping_candidate(now, get_address(lease));
+    if (is_live(lease)) {
+      continue;
     }
+    if (!group.contains(own_position_)) {
+      return lease;
+    }
+    ping_candidate(now, get_address(lease));
   }
+  return {};
 }
 
-void Membership::add_member(TimePoint now, Lease lease) {
-  if (!is_live(lease)) {
-    const Group group = get_group(get_lease_position(lease));
-    std::vector<Lease> roster = view_.list_leases(group);
-    roster.insert(roster.begin(), lease);  // The first lease of an address is kept.
-    replace_roster(now, group, read_roster(roster, group));
-  }
-}
-
-void Membership::erase_member(TimePoint now, const Address& address) {
-  if (const Lease lease = view_.find_lease(get_position(address)); lease != Lease{}) {
+void Membership::set_lease(TimePoint now, const Address& address, Lease lease) {
+  if (const Lease previous = view_.find_lease(address);
+      previous != lease && previous != own_lease_) {
     const Group group = get_group(get_position(address));
     std::vector<Lease> roster = view_.list_leases(group);
-    std::erase(roster, lease);
-    replace_roster(now, group, roster);
+    std::erase(roster, previous);
+    roster.push_back(lease);
+    replace_roster(now, group, read_roster(roster, group));
   }
 }
 
@@ -237,118 +243,72 @@ void Membership::replace_roster(TimePoint now, Group group, const std::vector<Le
   }
   view_.replace_leases(group, roster);
   for (const Lease lease : list_differences(previous_roster, roster)) {
-    const bool has_ended = !is_live(lease);
-    if (has_ended) {
+    if (!is_live(lease)) {
       ended_leases_.push_back(lease);
     }
-    // The first roster of a group lists members that are new only to this supernode.
-    const bool is_discovery =
-        now - start_time_ < join_duration || roster.size() > 2 * previous_roster.size();
-    churn_count_ += has_ended || !is_discovery ? 1 : 0;
     if (get_own_group().contains(get_lease_position(lease))) {
-      roster_changes_.insert(roster_changes_.begin(), lease);
+      roster_changes_.emplace(roster_changes_.begin(), now, lease);
       roster_changes_.resize(std::min(roster_changes_.size(), roster_changes_max));
     }
   }
 }
 
-void Membership::write_summary(std::uint32_t known_digest, pb::Response& response) const {
-  std::uint32_t digest = compute_digest(get_own_group());
-  response.set_depth(get_depth());
-  response.set_roster_digest(digest);
-  for (auto lease = roster_changes_.begin(); digest != known_digest; ++lease) {
-    if (lease == roster_changes_.end()) {
-      response.clear_roster_changes();
-      return;
+void Membership::write_summary(TimePoint now, pb::Check& check) const {
+  check.set_depth(get_depth());
+  check.set_delay_ms(own_delay_ms_);
+  check.set_roster_digest(view_.get_roster(own_position_).digest);
+  for (const auto& [time, lease] : roster_changes_) {
+    if (now - time <= get_check_interval(get_depth()) + check_delay_max) {
+      check.add_roster_changes(to_underlying(lease));
     }
-    response.add_roster_changes(to_underlying(*lease));
-    digest ^= compute_roster_digest({&*lease, 1});
   }
 }
 
-void Membership::apply_roster_changes(TimePoint now, Group group, const pb::Response& response) {
-  std::vector<Lease> leases = view_.list_leases(group);
-  for (const std::uint64_t field : response.roster_changes()) {
-    if (std::erase(leases, Lease{field}) == 0) {
-      leases.insert(std::ranges::upper_bound(leases, get_lease_position(Lease{field}), {},
-                                             get_lease_position),
-                    Lease{field});
-    }
+void Membership::handle_summary(TimePoint now, Lease member, Group group, const pb::Check& check) {
+  if (check.depth() != get_depth() && check.delay_ms() * 1ms < loading_delay) {
+    reported_depth_ = check.depth();
   }
-  const std::vector<Lease> roster = read_roster(leases, group);
-  if (roster.size() <= roster_size_max &&
-      compute_roster_digest(roster) == response.roster_digest()) {
-    replace_roster(now, group, roster);
-  }
-}
-
-// In a growing pool one member can collect most pollers of its group: a split may leave it alone
-// for a while, and a new supernode polls the first member that it learns of.
-double Membership::compute_shedding_probability(std::size_t stream_count) const {
-  const std::size_t group_size = view_.get_roster(own_position_).leases.size();
-  const double even_share = static_cast<double>(view_.size()) / static_cast<double>(group_size);
-  double limit = std::max(poller_share_max * even_share, stream_limit_min);
-  if (compute_churn_level() <= 1) {
-    limit = std::min(limit, even_share + surplus_pollers_max);
-  }
-  // Half of the excess, because a poller that is shed is counted for another cycle.
-  return (1 - limit / std::max(static_cast<double>(stream_count), limit)) / 2;
-}
-
-void Membership::handle_summary(TimePoint now, Lease member, Group group,
-                                const pb::Response& response) {
-  if (member == own_lease_) {
-    // The group seems empty, and its successor is the own group: another supernode may know better.
-    if (group != get_own_group()) {
-      send_ping(now, draw_member(), group);
-    }
-    return;
-  }
-  add_depth_vote(response.depth());
-  if (response.roster_changes_size() > 0 && group.contains(get_lease_position(member)) &&
-      !group.contains(own_position_)) {
-    apply_roster_changes(now, group, response);
-  }
-  if (response.roster_digest() != compute_digest(group)) {
+  if (check.is_foreign_group()) {
     send_ping(now, get_address(member), group);
   }
+  const Group member_group = get_group(get_lease_position(member));
+  std::uint32_t digest = view_.compute_digest(member_group);
+  if (digest == check.roster_digest() || member_group == get_own_group()) {
+    return;
+  }
+  std::vector<Lease> leases = view_.list_leases(member_group);
+  for (const std::uint64_t field : check.roster_changes()) {
+    const Lease lease{field};
+    if (std::erase(leases, lease) == 0) {
+      leases.insert(
+          std::ranges::upper_bound(leases, get_lease_position(lease), {}, get_lease_position),
+          lease);
+    }
+    digest ^= compute_roster_digest({&lease, 1});
+    if (digest == check.roster_digest() && leases.size() <= roster_size_max) {
+      replace_roster(now, member_group, read_roster(leases, member_group));
+      return;
+    }
+  }
+  send_ping(now, get_address(member), member_group);
 }
 
 void Membership::report_failure(TimePoint now, Lease member) {
-  if (member == own_lease_ || !is_live(member)) {
-    return;
-  }
-  const Group group = get_group(get_lease_position(member));
-  exclusion_end_times_[member] = now + exclusion_duration;
-  send_ping(now, get_address(member), group);
-  if (static_cast<double>(exclusion_end_times_.size()) <
-      correlated_failure_share_min * (1U << get_depth())) {
-    return;
-  }
-  std::vector<Lease> others = list_selectable(now, group);
-  std::ranges::shuffle(others, context_.random);
-  for (const Lease other : others | std::views::take(failure_ping_count)) {
-    if (failure_limiter_.try_consume(now, failure_ping_rate)) {
-      send_ping(now, get_address(other), group);
-    }
+  if (member != own_lease_ && is_live(member)) {
+    exclusion_end_times_[member] = now + exclusion_duration;
+    send_ping(now, get_address(member), get_group(get_lease_position(member)));
   }
 }
 
 void Membership::verify_member(TimePoint now, const Address& address) {
-  if (view_.find_lease(get_position(address)) != Lease{}) {
+  if (is_member(address)) {
     ping_candidate(now, address);
   }
 }
 
-double Membership::compute_churn_level() const {
-  const auto member_count = static_cast<double>(view_.size());
-  // The square root keeps the random fluctuation in a small pool from counting as a storm.
-  return churn_count_ / std::max({high_churn_count_min, high_churn_fraction * member_count,
-                                  0.75 * std::sqrt(member_count)});
-}
-
-bool Membership::is_live(Lease lease) const {
-  return lease != Lease{} && view_.find_lease(get_lease_position(lease)) == lease;
+bool Membership::has_ended(TimePoint now, Lease lease) const {
+  return !is_live(lease) &&
+         (now >= start_time_ + merge_delay || !is_group_empty(get_lease_position(lease)));
 }
 
 bool Membership::is_selectable(TimePoint now, Lease lease) const {
@@ -356,100 +316,72 @@ bool Membership::is_selectable(TimePoint now, Lease lease) const {
   return entry == exclusion_end_times_.end() || entry->second <= now;
 }
 
-bool Membership::is_in_own_group(const Address& address) const {
-  const Position position = get_position(address);
-  return get_own_group().contains(position) && view_.find_lease(position) != Lease{};
-}
-
-bool Membership::is_uplink_limited(Group group) const {
-  return context_.config.supernode.uplink_kbps < large_uplink_kbps_min &&
-         view_.get_roster(group.get_first()).leases.size() <= 2 * small_group_size;
-}
-
-std::optional<Lease> Membership::find_live_lease(const Record& record) const {
-  for (const Lease lease : record.body.leases) {
-    if (is_live(lease)) {
-      return lease;
-    }
-  }
-  return std::nullopt;
-}
-
-bool Membership::has_selectable_member(TimePoint now, Group group) const {
-  return std::ranges::any_of(view_.get_roster(group.get_first()).leases,
-                             [&](Lease lease) { return is_selectable(now, lease); });
-}
-
 Group Membership::find_host_group(TimePoint now, Group group) const {
-  // The loop ends at this supernode at the latest, which is never excluded.
-  for (group = get_group(group.get_first());; group = get_group(group.get_last() + 1)) {
-    if (has_selectable_member(now, group)) {
-      return group;
+  const auto has_member = [&](const Group& candidate) {
+    return std::ranges::any_of(view_.get_roster(candidate.get_first()).leases,
+                               [&](Lease lease) { return is_selectable(now, lease); });
+  };
+  for (Group host = get_group(group.get_first()); host.index < 1U << host.depth; ++host.index) {
+    if (has_member(host)) {
+      return host;
     }
   }
-}
-
-std::uint32_t Membership::count_hosted_groups(TimePoint now) const {
-  std::uint32_t count = 1;
-  for (Group group = get_group(get_own_group().get_first() - 1); !has_selectable_member(now, group);
-       group = get_group(group.get_first() - 1)) {
-    ++count;
+  // The loop ends at this supernode at the latest, which is never excluded.
+  Group host = get_group(group.get_first());
+  while (!has_member(host)) {
+    --host.index;
   }
-  return count;
+  return host;
 }
 
-bool Membership::is_hosted(TimePoint now, UserId user) const {
-  const Group group = get_group(get_position(user));
-  return group == get_own_group() || find_host_group(now, group) == get_own_group();
+void Membership::update_hosted_range() {
+  hosted_range_ = get_own_group().get_range();
+  while (hosted_range_.first > 0 && is_group_empty(hosted_range_.first - 1)) {
+    hosted_range_.first = get_group(hosted_range_.first - 1).get_first();
+  }
+  if (find_host_group(no_deadline, get_group(UINT64_MAX)) == get_own_group()) {
+    hosted_range_.last = UINT64_MAX;
+  }
 }
 
 std::vector<Lease> Membership::list_selectable(TimePoint now, Group group) const {
   std::vector<Lease> leases = view_.list_leases(group);
   std::erase_if(leases, [&](Lease lease) { return !is_selectable(now, lease); });
+  std::ranges::shuffle(leases, context_.random);
   return leases;
 }
 
-Lease Membership::select_member(TimePoint now, Group group, std::span<const Lease> excluded) const {
-  std::vector<Lease> leases = list_selectable(now, find_host_group(now, group));
-  for (const Lease lease : excluded) {
-    if (leases.size() > 1) {
-      std::erase(leases, lease);
+Membership::Candidate Membership::select_partner(TimePoint now) const {
+  Candidate partner;
+  for (const Lease lease : list_selectable(now, get_own_group())) {
+    const auto peer = peers_.find(lease);
+    const Duration delay = peer != peers_.end() ? peer->second.delay : loading_delay;
+    if (lease != own_lease_ && delay < partner.delay) {
+      partner = {lease, delay};
+    }
+    if (partner.delay <= service_delay_max) {
+      break;
     }
   }
-  return leases[context_.random.draw_below(leases.size())];
+  return partner;
 }
 
-std::optional<Lease> Membership::take_first_member(TimePoint now, Group group) {
-  const auto entry = first_members_.extract(group.get_first());
-  return entry && is_live(entry.mapped()) && is_selectable(now, entry.mapped())
-             ? std::optional(entry.mapped())
-             : std::nullopt;
-}
-
-void Membership::add_depth_vote(std::uint32_t depth) { ++depth_votes_[std::min(depth, depth_max)]; }
-
-// The view allows two depths. Following the majority makes the pool settle on one of them.
+// The view allows two depths. Taking the higher once any member has makes the pool settle on one.
 void Membership::update_depth(TimePoint now) {
-  add_depth_vote(get_depth());
-  const auto majority_depth =
-      static_cast<std::uint32_t>(std::ranges::max_element(depth_votes_) - depth_votes_.begin());
-  depth_votes_ = {};
   const std::uint32_t lowest = compute_depth_min(view_.size());
-  std::uint32_t highest = std::min(compute_depth_min(2 * view_.size()), lowest + 1);
-  if (get_depth() <= highest) {
+  const std::uint32_t highest = std::min(compute_depth_min(2 * view_.size()), lowest + 1);
+  std::uint32_t depth = get_depth();
+  if (depth <= highest) {
     depth_supported_time_ = now;
+  } else if (now - depth_supported_time_ >= merge_delay) {
+    depth = highest;
   }
-  if (now - start_time_ < join_duration) {
-    highest = depth_max;
-  } else if (now - depth_supported_time_ < merge_delay) {
-    highest = std::max(highest, get_depth());
+  if (const auto reported = std::exchange(reported_depth_, std::nullopt);
+      reported &&
+      (is_joining(now) || (*reported > depth ? *reported <= highest : depth > highest))) {
+    depth = *reported;
   }
-  if (const std::uint32_t depth = std::clamp(majority_depth, lowest, highest);
-      depth != get_depth()) {
-    view_.set_depth(depth);
-    depth_change_time_ = now;
-    first_members_.clear();
-  }
+  view_.set_depth(std::clamp(depth, lowest, depth_max));
 }
 
 }  // namespace cedarline::presence

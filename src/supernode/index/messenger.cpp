@@ -1,26 +1,26 @@
 #include "supernode/index/messenger.hpp"
 
+#include "link/link_table.hpp"
+
 namespace cedarline::presence {
 
-Messenger::Messenger(overlay::Context& context, const Address& own_address, Owner& owner,
-                     UplinkBudget& budget)
+Messenger::Messenger(overlay::Context& context, const Address& own_address, Owner& owner)
     : context_(context),
       own_address_(own_address),
       owner_(owner),
       supernode_receiver_(*this, link::Channel::presence_index),
-      client_receiver_(*this, link::Channel::presence_server),
-      budget_(budget) {}
+      client_receiver_(*this, link::Channel::presence_server) {}
 
 void Messenger::send_to_supernode(TimePoint now, const Address& address, pb::Request request,
-                                  Callback callback, Duration timeout) {
+                                  Callback callback) {
   request.set_sender_port(own_address_.port);
   const link::LinkId link =
       address == own_address_ ? loopback_link : supernode_receiver_.port.connect(now, address);
-  send_request(now, link, link::Channel::presence_index, request, std::move(callback), timeout);
+  send_on_link(now, link, link::Channel::presence_index, request, std::move(callback));
 }
 
-void Messenger::send_request(TimePoint now, link::LinkId link, link::Channel channel,
-                             const pb::Request& request, Callback callback, Duration timeout) {
+void Messenger::send_on_link(TimePoint now, link::LinkId link, link::Channel channel,
+                             const pb::Request& request, Callback callback) {
   if (link == loopback_link) {
     loopback_requests_.emplace_back(request, std::move(callback));
     return;
@@ -28,14 +28,18 @@ void Messenger::send_request(TimePoint now, link::LinkId link, link::Channel cha
   wire::Writer payload;
   wire::write_message(payload, request);
   budget_.charge_datagram(now, payload.size());
-  supernode_receiver_.port.send_request(
-      now, link, channel, payload.get_view(), timeout,
+  link::Port& port = supernode_receiver_.port;
+  if (!callback) {
+    port.send_message(now, link, channel, payload.get_view());
+    return;
+  }
+  port.send_request(
+      now, link, channel, payload.get_view(),
+      compute_request_timeout(port.get_rtt_estimator(link).get_retransmit_timeout()),
       [this, callback = std::move(callback)](TimePoint time, std::optional<ByteView> bytes) {
-        if (callback) {
-          const auto response = parse_response(bytes);
-          callback(time, response ? &*response : nullptr);
-          owner_.send_pending(time);
-        }
+        const auto response = parse_response(bytes);
+        callback(time, response ? &*response : nullptr);
+        owner_.send_pending(time);
       });
 }
 
@@ -43,13 +47,17 @@ void Messenger::send_response(TimePoint now, const link::RequestHandle& handle,
                               const pb::Response& response) {
   wire::Writer payload;
   wire::write_message(payload, response);
-  budget_.charge_datagram(now, payload.size());
+  budget_.charge_response(now, payload.size());
   supernode_receiver_.port.send_response(now, handle, payload.get_view());
 }
 
-void Messenger::charge_handshake(TimePoint now) {
-  constexpr std::size_t hello_and_cookie_size = 100;
-  budget_.charge_datagram(now, hello_and_cookie_size + crypto::ticket_size_max);
+Duration Messenger::get_retransmit_timeout(TimePoint now, const Address& address) {
+  link::Port& port = supernode_receiver_.port;
+  return port.get_rtt_estimator(port.connect(now, address)).get_retransmit_timeout();
+}
+
+Duration Messenger::get_request_timeout() const {
+  return compute_request_timeout(context_.links.get_typical_rtt().get_retransmit_timeout());
 }
 
 bool Messenger::deliver_loopback_request(TimePoint now) {
@@ -67,8 +75,11 @@ bool Messenger::deliver_loopback_request(TimePoint now) {
 
 void Messenger::handle_message(TimePoint now, link::Channel channel, const link::Message& message) {
   const auto request = wire::parse_message<pb::Request>(message.payload);
-  if (!request || !message.request) {
+  if (!request) {
     ++context_.drops.malformed;
+    return;
+  }
+  if (context_.drops_forwarded_traffic && !request->has_ping()) {
     return;
   }
   Address sender = message.source.address;
@@ -78,7 +89,7 @@ void Messenger::handle_message(TimePoint now, link::Channel channel, const link:
   const auto response = channel == link::Channel::presence_server
                             ? owner_.handle_client_request(now, message, *request)
                             : owner_.handle_supernode_request(now, sender, message.link, *request);
-  if (response) {
+  if (response && message.request) {
     send_response(now, *message.request, *response);
   }
   owner_.send_pending(now);

@@ -12,6 +12,12 @@ namespace cedarline::presence {
 /// The link of requests that a supernode sends to itself.
 inline constexpr link::LinkId loopback_link{};
 
+/// Periodic work that is due at such times shares one wake-up.
+constexpr TimePoint round_down_to_maintenance(TimePoint time) {
+  return time - (time.time_since_epoch() % maintenance_interval + maintenance_interval) %
+                    maintenance_interval;
+}
+
 /// Sends every message of the index, and charges it to one uplink budget.
 class Messenger {
  public:
@@ -33,19 +39,22 @@ class Messenger {
     virtual void send_pending(TimePoint now) = 0;
   };
 
-  Messenger(overlay::Context& context, const Address& own_address, Owner& owner,
-            UplinkBudget& budget);
+  Messenger(overlay::Context& context, const Address& own_address, Owner& owner);
 
+  /// With a `callback`, each retransmits until the response arrives or the request times out.
+  /// Without one, it sends once.
   void send_to_supernode(TimePoint now, const Address& address, pb::Request request,
-                         Callback callback, Duration timeout = request_timeout);
-  void send_request(TimePoint now, link::LinkId link, link::Channel channel,
-                    const pb::Request& request, Callback callback,
-                    Duration timeout = request_timeout);
+                         Callback callback = {});
+  void send_on_link(TimePoint now, link::LinkId link, link::Channel channel,
+                    const pb::Request& request, Callback callback = {});
   void send_response(TimePoint now, const link::RequestHandle& handle,
                      const pb::Response& response);
+  static void ignore_response(TimePoint /*now*/, const pb::Response* /*response*/) {}
 
-  /// Charges both ends of a link's handshake, since a supernode accepts as many as it starts.
-  void charge_handshake(TimePoint now);
+  Duration get_retransmit_timeout(TimePoint now, const Address& address);
+  /// That of a path with this supernode's typical round-trip time.
+  Duration get_request_timeout() const;
+  UplinkBudget& get_budget() { return budget_; }
 
   /// Handles one request that this supernode has sent to itself. Returns false if there is none.
   bool deliver_loopback_request(TimePoint now);
@@ -73,7 +82,7 @@ class Messenger {
   Owner& owner_;
   Receiver supernode_receiver_;
   Receiver client_receiver_;
-  UplinkBudget& budget_;
+  UplinkBudget budget_;
   std::deque<std::pair<pb::Request, Callback>> loopback_requests_;
 };
 

@@ -2,8 +2,11 @@
 
 #include <memory>
 
-#include "base/prefetch.hpp"
 #include "overlay/supernode_services.hpp"
+
+namespace cedarline::presence {
+struct IndexNode;
+}  // namespace cedarline::presence
 
 namespace cedarline::supernode {
 
@@ -29,16 +32,11 @@ class PresenceIndex final : public overlay::SupernodeComponent {
   TimePoint poll_timeout() const override;
 
   Statistics get_statistics() const;
-  void prefetch_state(PrefetchBatch& batch) const;
-  /// Starts to load what the search for pending traffic reads, at depths 0 and 1.
-  void prefetch_queues(int depth, PrefetchBatch& batch) const;
 
  private:
-  struct Components;
-
   overlay::Context& context_;
   overlay::SupernodeHost& host_;
-  std::unique_ptr<Components> components_;
+  std::unique_ptr<presence::IndexNode> node_;
 };
 
 }  // namespace cedarline::supernode

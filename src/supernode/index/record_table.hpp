@@ -1,31 +1,37 @@
 #pragma once
 
 #include "protocol/presence/record_pool.hpp"
-#include "supernode/index/update_stream.hpp"
 #include "supernode/index/user_table.hpp"
 
 namespace cedarline::presence {
 
-/// The signatures of a record that this supernode has verified.
-enum class Verification : std::uint8_t { none, ticket, complete };
-
-inline constexpr int unused_count_bit_count = 3;
-
 struct RecordEntry {
   SharedRecord record;
-  Verification verification : 2;
-  /// The consecutive sweeps that found the record detached, lapsed or hosted elsewhere.
-  std::uint8_t unused_count : unused_count_bit_count = 0;
+  bool is_verified : 1 = false;
+  /// The holder treats the session as detached. Unlike the detached bit, this can be undone.
+  bool is_hidden : 1 = false;
+  /// The consecutive sweeps that found no reason to keep the record.
+  std::uint8_t unused_count : 4 = 0;
   std::uint16_t sort_key : sort_key_bit_count = 0;
+
+  /// Returns the version that subscribers are told.
+  Version get_state() const { return is_hidden ? record->version.to_detached() : record->version; }
 };
 static_assert(sizeof(RecordEntry) == 8);
 
+inline Version get_state(const RecordEntry* entry) {
+  return entry != nullptr ? entry->get_state() : Version{};
+}
+
 /// At most one record for each user.
-class RecordTable final : public RecordSource, public UserTable<RecordEntry> {
+using RecordTable = UserTable<RecordEntry>;
+
+class RecordSource {
  public:
-  const Record* find_record(UserId user) const override;
-  /// Returns the version of each of `users`, and overlaps the cache misses.
-  std::vector<Version> list_versions(std::span<const UserId> users) const;
+  virtual ~RecordSource() = default;
+  virtual const RecordTable& get_records() const = 0;
+  /// Returns false if the record of `user` may only be late, so its absence must not be reported.
+  virtual bool is_absence_known(UserId user) const = 0;
 };
 
 }  // namespace cedarline::presence

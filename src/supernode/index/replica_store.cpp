@@ -1,90 +1,173 @@
 #include "supernode/index/replica_store.hpp"
 
-#include <ranges>
-
 namespace cedarline::presence {
 namespace {
 
-/// Until a forged record has reached a member that verifies it, and that member's alert is back.
-constexpr Duration replaced_record_timeout = 20s;
-static_assert(replaced_record_timeout > 2 * (gossip_delay_max + request_timeout));
-/// About 3.5 MiB.
-constexpr std::size_t replaced_records_max = 8192;
+/// Four times a group's share of 8 million users, in about 30 MiB.
+constexpr std::size_t records_max = 65'536;
+/// At two signatures a record, about a quarter of a core.
+constexpr Rate verification_rate{.units_per_second = 2000, .burst_units = 1000};
+/// By then every member and subscriber has seen the record's final state.
+constexpr int erasure_sweep_count = 15;
+static_assert(erasure_sweep_count * sweep_interval > presence_lag_max);
 
 }  // namespace
 
-RecordEntry ReplicaStore::build_entry(Update update) const {
-  const RecordEntry* held = records_.find_entry(update.user);
-  const Record* held_record = held != nullptr ? held->record.get() : nullptr;
-  if (held != nullptr && update.record.version.has_same_body(held_record->version)) {
-    update.kind = UpdateKind::status;  // A sequence number has only one body.
+const RecordEntry* ReplicaStore::find_verified_entry(UserId user) {
+  RecordEntry* entry = records_.find_entry(user);
+  if (entry == nullptr || entry->is_verified) {
+    return entry;
   }
-  const Record record = apply_update(update, held_record);
-  RecordEntry entry{share_record(context_.record_pool, record)};
-  if (held != nullptr && held->record->ticket == record.ticket) {
-    entry.verification = update.kind == UpdateKind::status
-                             ? held->verification
-                             : std::min(held->verification, Verification::ticket);
+  if (verify_update(context_, {UpdateKind::complete, user, *entry->record}, {})) {
+    entry->is_verified = true;
+    return entry;
   }
-  return entry;
+  ++context_.drops.unauthenticated;
+  handle_change(user, entry->get_state(), {});
+  records_.erase_entry(user);
+  return nullptr;
 }
 
-bool ReplicaStore::verify_entry(RecordEntry& entry) {
-  if (entry.verification == Verification::complete) {
-    return true;
+bool ReplicaStore::store_record(TimePoint now, Update update, bool may_defer_verification) {
+  const UserId user = update.user;
+  const Version version = update.record.version;
+  const RecordEntry* held = records_.find_entry(user);
+  if (held != nullptr && version <= held->record->version &&
+      update.record.signature != held->record->signature) {
+    held = find_verified_entry(user);
   }
-  const Update update{
-      entry.verification == Verification::ticket ? UpdateKind::body : UpdateKind::complete,
-      entry.record->get_user(), *entry.record};
-  if (!verify_update(context_, update, update.record.ticket.claims.signing_key)) {
-    ++context_.drops.unauthenticated;
+  const Record* held_record = held != nullptr ? held->record.get() : nullptr;
+  if (version <= get_version(held_record) ||
+      !is_applicable(update, get_version(held_record), Granularity::leases) ||
+      (held == nullptr && records_.size() >= records_max)) {
     return false;
   }
-  entry.verification = Verification::complete;
+  update.record = apply_update(update, held_record);
+  bool is_verified = false;
+  // Unverified records must not fill the table.
+  if (held != nullptr || !may_defer_verification || records_.size() >= records_max / 2 ||
+      feed_.has_subscriber(user)) {
+    const bool has_ticket = held != nullptr && held_record->ticket == update.record.ticket;
+    update.kind = has_ticket ? UpdateKind::body : UpdateKind::complete;
+    is_verified = !has_ticket || held->is_verified;
+    if (!verification_limiter_.try_consume(now, verification_rate)) {
+      return false;
+    }
+    if (!verify_update(context_, update, update.record.ticket.claims.signing_key)) {
+      ++context_.drops.unauthenticated;
+      find_verified_entry(user);  // The held ticket may be the forgery.
+      return false;
+    }
+  }
+  handle_change(user, get_state(held), version);
+  records_.store_entry(
+      {.record = share_record(context_.record_pool, update.record), .is_verified = is_verified});
   return true;
 }
 
-void ReplicaStore::store_entry(TimePoint now, RecordEntry entry) {
-  const bool is_verified = entry.verification == Verification::complete;
-  const Version version = entry.record->version;
-  RecordEntry replaced = records_.store_entry(std::move(entry));
-  if (!is_verified && replaced.record && !replaced.record->version.has_same_body(version)) {
-    replaced_records_.push_back({now + replaced_record_timeout, std::move(replaced)});
+bool ReplicaStore::detach_record(UserId user, const Version& version) {
+  RecordEntry* entry = records_.find_entry(user);
+  if (entry == nullptr || entry->record->version.is_detached() ||
+      entry->record->version > version) {
+    return false;
   }
+  Record record = *entry->record;
+  record.version = record.version.to_detached();
+  handle_change(user, entry->get_state(), record.version);
+  entry->record = share_record(context_.record_pool, record);
+  entry->unused_count = 0;
+  return true;
 }
 
-bool ReplicaStore::can_defer_verification() const {
-  return replaced_records_.size() < replaced_records_max;
-}
-
-void ReplicaStore::restore_record(UserId user) {
-  records_.erase_entry(user);
-  for (ReplacedRecord& replaced : replaced_records_ | std::views::reverse) {
-    if (!replaced.entry.record || replaced.entry.record->get_user() != user) {
-      continue;
+void ReplicaStore::apply_batch(TimePoint now, ByteView batch,
+                               std::span<const std::uint32_t> unused_counts) {
+  const auto updates = parse_updates(batch);
+  if (!updates) {
+    ++context_.drops.malformed;
+    return;
+  }
+  for (std::size_t index = 0; index < updates->size(); ++index) {
+    const Update& update = (*updates)[index];
+    const Version& version = update.record.version;
+    if (update.kind >= UpdateKind::body) {
+      store_record(now, update, /*may_defer_verification=*/true);
+    } else if (version.is_detached()) {
+      detach_record(update.user, version);
     }
-    if (RecordEntry entry = std::exchange(replaced.entry, {}); verify_entry(entry)) {
-      records_.store_entry(std::move(entry));
-      return;
+    // A copy takes the age of its source, or each new member would start the lapse over.
+    RecordEntry* entry = index < unused_counts.size() && unused_counts[index] > 0
+                             ? records_.find_entry(update.user)
+                             : nullptr;
+    if (entry != nullptr && entry->record->version == version &&
+        (version.is_detached() || !membership_.is_live(entry->record->body.leases.front()))) {
+      entry->unused_count =
+          std::clamp<std::uint32_t>(unused_counts[index], entry->unused_count, erasure_sweep_count);
+      update_lapse(*entry);
     }
   }
 }
 
-std::vector<UserId> ReplicaStore::list_replaced_users() const {
-  std::vector<UserId> users;
-  users.reserve(replaced_records_.size());
-  for (const ReplacedRecord& replaced : replaced_records_) {
-    if (replaced.entry.record) {
-      users.push_back(replaced.entry.record->get_user());
-    }
-  }
-  return users;
+Range ReplicaStore::get_bucket_range(std::size_t index) const {
+  const Position first = range_.first + index * get_bucket_width();
+  return {first, first + get_bucket_width() - 1};
 }
 
-void ReplicaStore::expire_replaced_records(TimePoint now) {
-  while (!replaced_records_.empty() && replaced_records_.front().expiry <= now) {
-    replaced_records_.pop_front();
+void ReplicaStore::toggle_digest(Digests& digests, UserId user, const Version& state) const {
+  if (range_.contains(get_position(user))) {
+    digests[get_bucket_index(user)] ^= compute_digest(user, state, Granularity::leases);
   }
+}
+
+void ReplicaStore::handle_change(UserId user, const Version& previous, const Version& current) {
+  toggle_digest(digests_, user, previous);
+  toggle_digest(digests_, user, current);
+  feed_.mark_changed(user, previous, current);
+}
+
+void ReplicaStore::update_lapse(RecordEntry& entry) {
+  if (const bool is_hidden = entry.unused_count >= lapse_sweep_count;
+      entry.is_hidden != is_hidden) {
+    const Version previous = entry.get_state();
+    entry.is_hidden = is_hidden;
+    handle_change(entry.record->get_user(), previous, entry.get_state());
+  }
+}
+
+bool ReplicaStore::age_entry(TimePoint now, RecordEntry& entry) {
+  const Record& record = *entry.record;
+  const UserId user = record.get_user();
+  // A split leaves the records of the other half behind.
+  const bool is_foreign = !range_.contains(get_position(user)) && !feed_.has_subscriber(user);
+  if (!is_foreign && !record.version.is_detached() &&
+      !membership_.has_ended(now, record.body.leases.front())) {
+    entry.unused_count = 0;
+    update_lapse(entry);
+    return false;
+  }
+  if (entry.unused_count >= (is_foreign ? lapse_sweep_count / 2 : erasure_sweep_count)) {
+    handle_change(user, entry.get_state(), {});
+    return true;
+  }
+  ++entry.unused_count;
+  update_lapse(entry);
+  return false;
+}
+
+void ReplicaStore::sweep_records(TimePoint now, bool is_aging,
+                                 absl::FunctionRef<void(const Record&)> visit_live_record) {
+  range_ = membership_.get_hosted_range();
+  Digests digests{};
+  records_.erase_entries_if({}, [&](RecordEntry& entry) {
+    if (is_aging && age_entry(now, entry)) {
+      return true;
+    }
+    if (const Version state = entry.get_state(); state.is_live()) {
+      toggle_digest(digests, entry.record->get_user(), state);
+      visit_live_record(*entry.record);
+    }
+    return false;
+  });
+  digests_ = digests;
 }
 
 }  // namespace cedarline::presence

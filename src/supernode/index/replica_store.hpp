@@ -1,44 +1,65 @@
 #pragma once
 
-#include <deque>
+#include <absl/functional/function_ref.h>
 
-#include "supernode/index/record_table.hpp"
+#include "supernode/index/feed.hpp"
+#include "supernode/index/membership.hpp"
 
 namespace cedarline::presence {
 
-/// A member's records, whose verification may be deferred until they are used. A record that an
-/// unverified one replaces is kept for a while, and restored if that one proves forged.
+/// About 60 records each at 8 million users, so the versions of a bucket fit in one message.
+inline constexpr std::size_t bucket_count = 256;
+
+/// A member's copy of its group's records, with a digest of the live ones in each of bucket_count
+/// equal parts of the hosted range. A user's first record is verified only before its use; one
+/// that replaces another is verified at once, so a forged record never displaces a true one.
 class ReplicaStore {
  public:
-  explicit ReplicaStore(overlay::Context& context) : context_(context) {}
+  /// `feed` is told of every change.
+  ReplicaStore(overlay::Context& context, const Membership& membership, Feed& feed)
+      : context_(context), membership_(membership), feed_(feed) {}
 
-  RecordTable& get_records() { return records_; }
   const RecordTable& get_records() const { return records_; }
+  /// Verifies the held record, and discards it if it is forged.
+  const RecordEntry* find_verified_entry(UserId user);
 
-  /// Returns the held record with `update` applied, without storing it. Requires is_applicable.
-  RecordEntry build_entry(Update update) const;
-  /// Verifies the signatures of `entry` that are not yet verified. Returns whether all are valid.
-  bool verify_entry(RecordEntry& entry);
-  /// Requires can_defer_verification, unless `entry` is verified or only changes the detached bit.
-  void store_entry(TimePoint now, RecordEntry entry);
-  bool can_defer_verification() const;
+  /// Stores the record in `update` if it is newer, applicable and not found forged.
+  bool store_record(TimePoint now, Update update, bool may_defer_verification);
+  /// Sets the detached bit of the record of `user`, unless that is newer than `version`.
+  bool detach_record(UserId user, const Version& version);
+  /// Applies a batch from another member of the group. `unused_counts` may be empty.
+  void apply_batch(TimePoint now, ByteView batch, std::span<const std::uint32_t> unused_counts);
 
-  /// Replaces the forged record of `user` by the newest authentic one that is kept, or erases it.
-  void restore_record(UserId user);
-  /// Returns the users that have a replaced record.
-  std::vector<UserId> list_replaced_users() const;
-  void expire_replaced_records(TimePoint now);
+  /// The hosted range as of the last sweep.
+  Range get_range() const { return range_; }
+  std::size_t get_bucket_index(UserId user) const {
+    return (get_position(user) - range_.first) / get_bucket_width();
+  }
+  Range get_bucket_range(std::size_t index) const;
+  Digest get_bucket_digest(std::size_t index) const { return digests_[index]; }
+
+  /// Computes the digests anew, and calls `visit_live_record`. If `is_aging`, which must be so once
+  /// in each sweep_interval, it first hides the records that have lapsed and erases unused ones.
+  void sweep_records(TimePoint now, bool is_aging,
+                     absl::FunctionRef<void(const Record&)> visit_live_record);
 
  private:
-  struct ReplacedRecord {
-    TimePoint expiry;
-    RecordEntry entry;
-  };
+  using Digests = std::array<Digest, bucket_count>;
+
+  Position get_bucket_width() const { return (range_.last - range_.first) / bucket_count + 1; }
+  void toggle_digest(Digests& digests, UserId user, const Version& state) const;
+  void handle_change(UserId user, const Version& previous, const Version& current);
+  void update_lapse(RecordEntry& entry);
+  /// Returns whether `entry` is to be erased.
+  bool age_entry(TimePoint now, RecordEntry& entry);
 
   overlay::Context& context_;
+  const Membership& membership_;
+  Feed& feed_;
   RecordTable records_;
-  /// Oldest first.
-  std::deque<ReplacedRecord> replaced_records_;
+  Range range_;
+  Digests digests_{};
+  RateLimiter verification_limiter_;
 };
 
 }  // namespace cedarline::presence

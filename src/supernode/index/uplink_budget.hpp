@@ -6,44 +6,46 @@
 
 namespace cedarline::presence {
 
-/// The most that the index uses of an otherwise idle uplink. On a busy one, the uplink scheduler
-/// decides.
-inline constexpr double uplink_share = 0.8;
-
-/// Paces the index. It runs at a low normal rate, which spreads out the work of replacing one
-/// supernode, and faster the sharper a storm is, or for as long as a backlog lasts.
+/// Paces the index at the rate that clears its backlog within queue_deadline, and measures how far
+/// behind a scarce uplink leaves it.
 class UplinkBudget {
  public:
-  explicit UplinkBudget(std::uint32_t uplink_kbps);
+  /// Call it once in each maintenance_interval. `backlog_size` is in bytes.
+  void update_rate(TimePoint now, std::uint32_t uplink_kbps, std::size_t backlog_size);
+  /// In bytes a second.
+  double get_rate_max() const { return rate_max_; }
+  /// Returns how long a new subscriber would wait for its records.
+  Duration get_delay() const { return queue_delay_ + transfer_delay_; }
+  /// The same without the backlog.
+  Duration get_transfer_delay() const { return transfer_delay_; }
 
-  /// A `churn_level` above 1 raises the rate.
-  void update_rate(TimePoint now, double churn_level);
-  bool is_raised() const { return is_raised_; }
-  double get_rate_kbps() const { return rate_kbps_; }
-
-  void charge_datagram(TimePoint now, std::size_t payload_size);
-  std::uint64_t get_charged_size() const { return charged_size_; }
+  void charge_datagram(TimePoint now, std::size_t payload_size) {
+    charge_at_rate(now, payload_size, rate_);
+  }
+  /// A response is no part of the backlog, so it is limited only by the uplink.
+  void charge_response(TimePoint now, std::size_t payload_size) {
+    charge_at_rate(now, payload_size, rate_max_);
+  }
   /// Returns whether bulk traffic may be sent. Pings, lookups and responses do not wait.
-  bool is_available(TimePoint now) const { return paid_time_ <= now + get_burst_duration(); }
-  /// Records that bulk traffic has to wait.
-  void record_backlog(TimePoint now);
-  /// Records that nothing urgent is waiting. At a raised rate that may hold only for a moment.
-  void record_idle() { backlog_end_time_ = is_raised_ ? backlog_end_time_ : TimePoint::min(); }
+  bool is_available(TimePoint now) const { return paid_time_ <= now + burst_duration_; }
   /// Returns when half of the burst is available again.
-  TimePoint get_refill_time() const { return paid_time_ - get_burst_duration() / 2; }
+  TimePoint get_refill_time() const { return paid_time_ - burst_duration_ / 2; }
+  /// Records that nothing is waiting to be sent.
+  void record_idle(TimePoint now) { idle_time_ = now; }
 
  private:
-  Duration get_burst_duration() const;
+  void charge_at_rate(TimePoint now, std::size_t payload_size, double rate);
 
-  double uplink_kbps_;
-  double rate_kbps_;
-  bool is_raised_ = false;
-  /// Of all datagrams so far, in bytes.
-  std::uint64_t charged_size_ = 0;
+  /// In bytes a second: the highest rate, the current one, and the mean of the achieved one.
+  double rate_max_ = 1;
+  double rate_ = 1;
+  double sent_rate_ = 0;
+  Duration burst_duration_{};
+  Duration queue_delay_{};
+  Duration transfer_delay_{};
   /// When everything sent so far has been paid for.
   TimePoint paid_time_ = TimePoint::min();
-  TimePoint backlog_start_time_ = TimePoint::min();
-  TimePoint backlog_end_time_ = TimePoint::min();
+  TimePoint idle_time_ = no_deadline;
 };
 
 }  // namespace cedarline::presence

@@ -6,13 +6,12 @@
 #include <vector>
 
 #include "base/ids.hpp"
-#include "base/prefetch.hpp"
 #include "protocol/presence/record.hpp"
 
 namespace cedarline::presence {
 
 /// Few entries of a chunk then share a sort key.
-inline constexpr int sort_key_bit_count = 11;
+inline constexpr int sort_key_bit_count = 10;
 
 /// An entry that does not store its user, because its `record` does. Its chunk sets `sort_key` to
 /// a monotonic function of the user, so that a search reads only about one record.
@@ -23,8 +22,8 @@ concept HasSortKey = requires(Entry entry) { entry.sort_key; };
 template <typename Entry>
 class UserChunk {
  public:
-  /// Few enough cache lines that all load at once. The entries of one user may exceed it.
-  static constexpr std::size_t size_max = 14 * cache_line_size / sizeof(Entry);
+  /// The entries of one user may exceed it.
+  static constexpr std::size_t size_max = 896 / sizeof(Entry);
 
   static constexpr auto get_user = [](const Entry& entry) -> UserId {
     if constexpr (HasSortKey<Entry>) {
@@ -39,10 +38,6 @@ class UserChunk {
 
   /// Returns a short range that includes the result of find_entries, and reads no record.
   std::span<const Entry> find_candidates(UserId user) const {
-    for (std::size_t index = 0; index < std::min(size(), size_max);
-         index += cache_line_size / sizeof(Entry)) {
-      __builtin_prefetch(&entries_[index]);
-    }
     if constexpr (HasSortKey<Entry>) {
       return std::ranges::equal_range(
           entries_, compute_sort_key(user), {},
@@ -89,12 +84,6 @@ class UserChunk {
     return erased_count;
   }
 
-  /// Requires that the users of `upper_chunk` follow those of this chunk.
-  void append_chunk(UserChunk upper_chunk) {
-    entries_.reserve(size() + upper_chunk.size());
-    std::ranges::move(upper_chunk.entries_, std::back_inserter(entries_));
-    update_sort_keys();
-  }
   /// Removes and returns about the upper half; nothing if all entries have one user.
   std::optional<UserChunk> take_upper_half() {
     const auto middle =

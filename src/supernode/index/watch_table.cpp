@@ -1,123 +1,94 @@
 #include "supernode/index/watch_table.hpp"
 
-#include <bitset>
-
-#include <absl/container/btree_set.h>
-
 namespace cedarline::presence {
+namespace {
 
-const Record* WatchTable::find_record(UserId user) const {
-  const Watch* watch = watches_.find_entry(user);
-  return watch == nullptr || absences_.contains(user) ? nullptr : watch->record.get();
+/// The member lacks the record. Clients still see it, so that its server can publish it again.
+bool is_missing(const RecordEntry& entry) { return entry.unused_count > 0 && !entry.is_hidden; }
+
+Version get_subscribed_version(const RecordEntry* entry) {
+  return entry == nullptr || is_missing(*entry) ? Version{} : entry->get_state();
 }
 
-void WatchTable::erase_record(UserId user) {
-  watches_.erase_entry(user);
-  absences_.erase(user);
+}  // namespace
+
+void WatchTable::erase_user(UserId user) {
+  records_.erase_entry(user);
+  awaited_users_.erase(user);
 }
 
-bool WatchTable::is_lapsed(UserId user, const Version& version) const {
-  const auto absence = absences_.find(user);
-  return absence != absences_.end() && absence->second.is_lapsed &&
-         watches_.find_entry(user)->record->version >= version;
+void WatchTable::confirm_user(UserId user) {
+  if (awaited_users_.erase(user) > 0) {
+    client_feed_.mark_changed(user, {}, {});
+  }
 }
 
-bool WatchTable::update_live_lease(Watch& watch) const {
-  const bool is_detached = watch.record->version.is_detached();
-  const auto lease = is_detached ? std::nullopt : membership_.find_live_lease(*watch.record);
-  watch.live_incarnation = get_incarnation(lease.value_or(Lease{}));
-  return is_detached || lease;
+void WatchTable::confirm_range(Range range) {
+  for (const UserId user : std::vector(awaited_users_.lower_bound(UserId{range.first}),
+                                       awaited_users_.upper_bound(UserId{range.last}))) {
+    confirm_user(user);
+  }
 }
 
 std::optional<Version> WatchTable::get_held_version(UserId user) const {
-  const Watch* watch = watches_.find_entry(user);
-  if (watch == nullptr) {
-    return client_feed_.has_subscriber(user) ? std::optional(Version{}) : std::nullopt;
-  }
-  const auto absence = absences_.find(user);
-  const bool is_missing = absence != absences_.end() && absence->second.missing_time;
-  return is_missing ? Version{} : watch->record->version;
+  return client_feed_.has_subscriber(user)
+             ? std::optional(get_subscribed_version(records_.find_entry(user)))
+             : std::nullopt;
 }
 
-bool WatchTable::handle_update(TimePoint now, const Update& update) {
-  const std::optional<Version> held_version = get_held_version(update.user);
-  if (!held_version || update.record.version < *held_version) {
+Digest WatchTable::compute_range_digest(Range range) const {
+  Digest digest = 0;
+  const std::vector<UserId> users = client_feed_.list_users(range);
+  for (const UserId user : users) {
+    digest ^= compute_digest(user);
+  }
+  records_.visit_entries(range, [&](const RecordEntry& entry) {
+    if (const UserId user = entry.record->get_user(); std::ranges::binary_search(users, user)) {
+      digest ^= compute_digest(user, get_subscribed_version(&entry), Granularity::content);
+    }
+    return true;
+  });
+  return digest;
+}
+
+bool WatchTable::handle_update(const Update& update) {
+  const Version& version = update.record.version;
+  RecordEntry* held = records_.find_entry(update.user);
+  const Version previous = get_state(held);
+  if (!client_feed_.has_subscriber(update.user) ||
+      (held != nullptr && is_missing(*held) &&
+       version < previous.round_down(Granularity::content))) {
     return true;
   }
-  const Watch* held = watches_.find_entry(update.user);
-  const Record* held_record = held != nullptr ? held->record.get() : nullptr;
-  const Version visible_version =
-      absences_.contains(update.user) ? Version{} : get_version(held_record);
-  if (update.is_absence()) {
-    if (held != nullptr) {
-      Absence& absence = absences_[update.user];
-      absence.missing_time = absence.missing_time.value_or(now);
-    }
-  } else if (is_applicable(update, get_version(held_record))) {
-    Watch watch{share_record(record_pool_, apply_update(update, held_record))};
-    if (update_live_lease(watch)) {
-      absences_.erase(update.user);
-    } else {
-      absences_[update.user] = {.lease_end_time = now};
-    }
-    watches_.store_entry(std::move(watch));
-  } else {
+  if (version.is_live() && update.kind != UpdateKind::missing &&
+      !is_applicable(update, previous, Granularity::content)) {
     return false;
   }
-  client_feed_.mark_changed(update.user, visible_version);
+  if (update.kind >= UpdateKind::body) {
+    records_.store_entry({share_record(
+        record_pool_, apply_update(update, held != nullptr ? held->record.get() : nullptr))});
+  } else if (held != nullptr) {
+    held->is_hidden = update.kind == UpdateKind::status ? !version.is_live() : held->is_hidden;
+    held->unused_count = held->is_hidden || update.kind == UpdateKind::missing ? 1 : 0;
+  }
+  awaited_users_.erase(update.user);
+  client_feed_.mark_changed(update.user, previous, get_state(records_.find_entry(update.user)));
   return true;
 }
 
-bool WatchTable::check_record(TimePoint now, UserId user) {
-  Watch& watch = *watches_.find_entry(user);
-  const Version visible_version = get_version(find_record(user));
-  const auto previous = absences_.extract(user);
-  Absence absence = previous ? previous.mapped() : Absence{};
-  if (absence.missing_time && now - *absence.missing_time > missing_record_timeout) {
-    // This also discards a forged version, which would hide the user's true records.
-    watches_.erase_entry(user);
+std::vector<UserId> WatchTable::sweep_records() {
+  std::vector<UserId> missing_users;
+  records_.erase_entries_if({}, [&](RecordEntry& entry) {
+    if (entry.unused_count == 0 || ++entry.unused_count < lapse_sweep_count) {
+      return false;
+    }
+    if (is_missing(entry)) {
+      missing_users.push_back(entry.record->get_user());
+      client_feed_.mark_changed(missing_users.back(), entry.get_state(), {});
+    }
     return true;
-  }
-  // A short poll cycle leaves part of the presence bound unused. A third of that part goes to
-  // clients that have lost every supernode, and are attaching again.
-  const Duration lapse_delay = (poll_cycle_max - get_poll_cycle(membership_.get_depth())) / 3;
-  absence.lease_end_time =
-      update_live_lease(watch) ? std::nullopt : std::optional(absence.lease_end_time.value_or(now));
-  const bool was_lapsed = std::exchange(
-      absence.is_lapsed, absence.lease_end_time && now - *absence.lease_end_time >= lapse_delay);
-  if (absence.lease_end_time || absence.missing_time) {
-    absences_[user] = absence;
-  }
-  if (was_lapsed != absence.is_lapsed || visible_version != get_version(find_record(user))) {
-    client_feed_.mark_changed(user, visible_version);
-  }
-  return false;
-}
-
-std::vector<UserId> WatchTable::check_records(TimePoint now, std::span<const Lease> ended_leases) {
-  absl::btree_set<UserId> users;
-  for (const auto& [user, absence] : absences_) {
-    users.insert(user);
-  }
-  if (!ended_leases.empty()) {
-    std::bitset<UINT16_MAX + 1> has_ended;
-    for (const Lease lease : ended_leases) {
-      has_ended.set(get_incarnation(lease));
-    }
-    watches_.visit_entries({}, [&](const Watch& watch) {
-      if (has_ended[watch.live_incarnation]) {
-        users.insert(watch.record->get_user());
-      }
-      return true;
-    });
-  }
-  std::vector<UserId> reset_users;
-  for (const UserId user : users) {
-    if (check_record(now, user)) {
-      reset_users.push_back(user);
-    }
-  }
-  return reset_users;
+  });
+  return missing_users;
 }
 
 }  // namespace cedarline::presence

@@ -250,31 +250,6 @@ TEST_F(PresenceClientTest, SubscriptionFollowsThePrimary) {
   EXPECT_TRUE(ann.wait_until_shown("bob", away, 2s));
 }
 
-TEST_F(PresenceClientTest, LateCopyOfAMissingReportLeavesTheContactOnline) {
-  PresenceDevice& ann = add_device("ann", {0, 1});
-  add_device("bob", {2});
-  ASSERT_TRUE(ann.wait_until_shown("bob", online, 5s));
-  // The new primary reports bob's record as missing until it has loaded it.
-  std::swap(ann.attachments[0], ann.attachments[1]);
-  ann.client.handle_change(network.now, overlay::Change::attachments_changed);
-  std::vector<Packet> delayed;
-  network.filter = [&](Packet& packet) {
-    if (packet.source == ann.attachments[0] && packet.destination.address == ann.host.address) {
-      delayed.push_back(packet);
-      return false;
-    }
-    return true;
-  };
-  ASSERT_TRUE(network.run_until([&] { return !delayed.empty(); }, 2s));
-  network.run_for(10ms);
-  network.filter = nullptr;
-  network.run_for(3s);
-  for (const Packet& packet : delayed) {
-    network.send_packet(packet);
-  }
-  EXPECT_FALSE(ann.wait_until_shown("bob", offline, presence_lag_max));
-}
-
 TEST_F(PresenceClientTest, UserOn100000ListsCostsOneCopyForEachSupernode) {
   for (int index = 0; index < 100'000; ++index) {
     accounts["user" + std::to_string(index)].contacts.insert("star");
@@ -305,11 +280,39 @@ TEST_F(PresenceClientTest, UserOn100000ListsCostsOneCopyForEachSupernode) {
   }
 }
 
-TEST_F(PresenceClientTest, IdleClientHasNoTimer) {
-  PresenceDevice& ann = add_device("ann");
+TEST_F(PresenceClientTest, NewServersOlderRecordOfTheSameContentShowsAMissingContactAgain) {
+  const PresenceDevice& bob = add_device("bob");
+  const UserId user = bob.ticket.claims.user;
+  const overlay::PresenceKey key{1, {7}};
+  presence::ContactBook book(add_device("ann").context);
+  book.replace_list(network.now, {.contacts = {{"bob", {user, 0, key}}}});
+  const auto deliver_record = [&](std::uint32_t revision) {
+    presence::Record record{.version = {Epoch{1}, revision}, .ticket = bob.ticket};
+    presence::encrypt_presence(*suite, key, record.version, online, record.body);
+    record.signature =
+        presence::sign_body(*suite, bob.keys.signing, user, record.version, record.body);
+    book.handle_update(network.now, {presence::UpdateKind::complete, user, record});
+  };
+  deliver_record(4);
+  book.handle_update(network.now,
+                     {presence::UpdateKind::missing, user, {.version = {Epoch{1}, 5}}});
+  // The server will not send revision 4, which changes only the leases.
+  deliver_record(2);
+  book.handle_timeout(network.now + presence_lag_max);
+  EXPECT_EQ(book.get_shown_presence(user), online);
+}
+
+TEST_F(PresenceClientTest, IdleClientSendsNothing) {
+  const PresenceDevice& ann = add_device("ann");
   add_device("bob");
-  network.run_for(30s);
-  EXPECT_EQ(ann.poll_timeout(), no_deadline);
+  network.run_for(5s);
+  int datagram_count = 0;
+  network.filter = [&](Packet& packet) {
+    datagram_count += packet.source == ann.host.address ? 1 : 0;
+    return true;
+  };
+  network.run_for(1min);
+  EXPECT_EQ(datagram_count, 0);
 }
 
 }  // namespace

@@ -65,7 +65,11 @@ TEST_F(PresenceRecordTest, UpdateOmitsWhatTheReceiverHolds) {
     ASSERT_TRUE(append_update(batch, record, base));
     const Update update = parse_updates(batch).value().at(0);
     EXPECT_EQ(update.kind, expected_kind);
-    EXPECT_EQ(is_applicable(update, {}), expected_kind == UpdateKind::complete);
+    EXPECT_EQ(is_applicable(update, {}, Granularity::leases),
+              expected_kind == UpdateKind::complete);
+    if (expected_kind == UpdateKind::status) {
+      continue;
+    }
     Record held = record;
     held.version = base;
     const Record result = apply_update(update, &held);
@@ -84,7 +88,7 @@ TEST_F(PresenceRecordTest, TruncatedBatchIsMalformed) {
 
 TEST(PresenceSubscriptionTest, LongestVersionsFitInOneMessage) {
   SeededRandom random(1);
-  Subscription subscription(random);
+  Subscription subscription(StreamId{UINT32_MAX}, {});
   for (std::size_t index = 0; index < contacts_max; ++index) {
     subscription.mark_changed(UserId{random()});
   }

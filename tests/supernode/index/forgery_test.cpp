@@ -47,7 +47,7 @@ struct PresenceForgeryTest : testing::Test, PresenceNetwork {
 
 TEST_F(PresenceForgeryTest, GroupRejectsForgedRecords) {
   Request request;
-  request.set_gossip(std::string(as_string_view(make_forged_batch())));
+  request.set_publication(std::string(as_string_view(make_forged_batch())));
   send_as_attacker(request);
   EXPECT_EQ(supernodes[0].drops.unauthenticated, 2);
   devices[1].run_command({.kind = CommandKind::set_presence, .presence = Presence::away});
@@ -84,52 +84,33 @@ TEST_F(PresenceForgeryTest, ForgedTicketReplacesNoSession) {
 
 TEST_F(PresenceForgeryTest, OnlyANamedSupernodeReportsADetachment) {
   Request request;
-  presence::VersionListWriter(*request.mutable_detachments())
-      .append_version(devices[1].ticket.claims.user, {Epoch{1}});
+  Bytes batch;
+  presence::append_header(batch, presence::UpdateKind::status, devices[1].ticket.claims.user,
+                          {Epoch{1}, UINT32_MAX});
+  request.set_publication(batch.data(), batch.size());
   send_as_attacker(request);
   EXPECT_EQ(devices[0].event_counts["bob"], 1);
 }
 
-TEST_F(PresenceForgeryTest, OnlyAMemberGossipsADetachment) {
+TEST_F(PresenceForgeryTest, OnlyAMemberBroadcastsADetachment) {
   Bytes batch;
   const Record record{.version = presence::Version{Epoch{1}, 2}.to_detached(),
                       .ticket = devices[1].ticket};
   presence::append_update(batch, record, record.version);
   Request request;
-  request.set_gossip(batch.data(), batch.size());
+  request.set_broadcast(batch.data(), batch.size());
   send_as_attacker(request);
-  EXPECT_GT(supernodes[0].drops.unauthenticated, 0);
   EXPECT_EQ(devices[0].event_counts["bob"], 1);
 }
 
 TEST_F(PresenceForgeryTest, MalformedRequestIsCounted) {
   Request request;
-  request.set_gossip("truncated");
+  request.set_publication("truncated");
   send_as_attacker(request);
   EXPECT_GT(supernodes[0].drops.malformed, 0);
 }
 
-TEST_F(PresenceForgeryTest, OffersOfANonMemberDoNotKeepANewMemberLoading) {
-  Request request;
-  request.mutable_offer();
-  request.set_record_count(60'000);
-  for (int count = 0; count < 10; ++count) {
-    attacker->send_request(pool[0], link::Channel::presence_index,
-                           wire::serialize_message(request));
-    network.run_for(3s);
-  }
-  request.set_lookup(1);
-  std::optional<bool> is_loading;
-  attacker->port.send_request(network.now, attacker->port.connect(network.now, pool[0]),
-                              link::Channel::presence_index, wire::serialize_message(request), 1s,
-                              [&](TimePoint, std::optional<ByteView> payload) {
-                                is_loading = presence::parse_response(payload).value().is_loading();
-                              });
-  network.run_for(1s);
-  EXPECT_EQ(is_loading, false);
-}
-
-TEST_F(PresenceForgeryTest, UnverifiedRedundantRecordHidesNoLaterOne) {
+TEST_F(PresenceForgeryTest, ForgedRecordHidesNoLaterOne) {
   const PresenceDevice& bob = devices[1];
   const UserId user = bob.ticket.claims.user;
   const overlay::PresenceKey key{1, {7}};
@@ -149,13 +130,13 @@ TEST_F(PresenceForgeryTest, UnverifiedRedundantRecordHidesNoLaterOne) {
   EXPECT_EQ(deliver_record(100, Presence::away, attacker->keys), Presence::away);
   EXPECT_EQ(deliver_record(102, Presence::busy, attacker->keys), Presence::away);
   EXPECT_EQ(deliver_record(2, Presence::busy, attacker->keys), Presence::away);
-  EXPECT_EQ(deliver_record(4, Presence::online, bob.keys), Presence::online);
+  EXPECT_EQ(deliver_record(32, Presence::online, bob.keys), Presence::online);
 }
 
-/// One group, of which one member gossips a forged record of bob to all the others.
-struct GossipForgeryTest : testing::TestWithParam<std::pair<Epoch, std::uint32_t>>,
-                           PresenceNetwork {
-  GossipForgeryTest() {
+/// One group, of which one member broadcasts a forged record of bob to all the others.
+struct BroadcastForgeryTest : testing::TestWithParam<std::pair<Epoch, std::uint32_t>>,
+                              PresenceNetwork {
+  BroadcastForgeryTest() {
     add_supernodes(12);
     link_accounts("ann", "bob");
     network.run_for(10s);
@@ -166,7 +147,7 @@ struct GossipForgeryTest : testing::TestWithParam<std::pair<Epoch, std::uint32_t
     Bytes batch;
     presence::append_update(batch, record, {});
     Request request;
-    request.set_gossip(batch.data(), batch.size());
+    request.set_broadcast(batch.data(), batch.size());
     link::Port& port = supernodes[0].port;
     for (const Address& address : std::span(pool).subspan(1)) {
       port.send_request(network.now, port.connect(network.now, address),
@@ -196,31 +177,31 @@ struct GossipForgeryTest : testing::TestWithParam<std::pair<Epoch, std::uint32_t
   PresenceRequester attacker{*this, allocate_address(), "eve"};
 };
 
-TEST_P(GossipForgeryTest, ForgedRecordDisplacesNoTrueOne) {
+TEST_P(BroadcastForgeryTest, ForgedRecordDisplacesNoTrueOne) {
   EXPECT_EQ(count_members_that_locate(devices[0]), pool.size());
 }
 
-TEST_P(GossipForgeryTest, TrueRecordOutlivesTheReplacedRecordTimeout) {
+TEST_P(BroadcastForgeryTest, TrueRecordOutlivesTheReplacedRecordTimeout) {
   network.run_for(2min);
   EXPECT_EQ(count_members_that_locate(devices[0]), pool.size());
 }
 
-TEST_P(GossipForgeryTest, ForgedRecordBlocksNoLaterRecord) {
+TEST_P(BroadcastForgeryTest, ForgedRecordBlocksNoLaterRecord) {
   devices[0].run_command({.kind = CommandKind::set_presence, .presence = Presence::away});
-  network.run_for(presence::gossip_delay_max);
+  network.run_for(3s);
   EXPECT_EQ(count_members_that_locate(devices[0]), pool.size());
   EXPECT_TRUE(add_device("ann").wait_until_shown("bob", Presence::away, 2s));
   EXPECT_EQ(devices.back().drops.unauthenticated, 0);
 }
 
-TEST_P(GossipForgeryTest, ForgedRecordBlocksNoLaterSession) {
+TEST_P(BroadcastForgeryTest, ForgedRecordBlocksNoLaterSession) {
   const PresenceDevice& device = add_device("bob");
-  network.run_for(presence::gossip_delay_max);
+  network.run_for(3s);
   EXPECT_EQ(count_members_that_locate(device), pool.size());
 }
 
 // The versions of bob's next record and next session, and higher ones.
-INSTANTIATE_TEST_SUITE_P(Versions, GossipForgeryTest,
+INSTANTIATE_TEST_SUITE_P(Versions, BroadcastForgeryTest,
                          testing::Values(std::pair(Epoch{1}, 4U), std::pair(Epoch{1}, 100U),
                                          std::pair(Epoch{2}, 2U), std::pair(Epoch{9}, 2U)));
 

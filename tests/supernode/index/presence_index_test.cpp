@@ -1,8 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "protocol/presence/lag_bound.hpp"
 #include "supernode/index/group.hpp"
-#include "supernode/index/load_tracker.hpp"
-#include "supernode/index/uplink_budget.hpp"
 #include "support/presence_network.hpp"
 
 namespace cedarline::test {
@@ -12,25 +11,6 @@ using enum Presence;
 using overlay::DetachReason;
 
 struct PresenceIndexTest : testing::Test, PresenceNetwork {
-  /// Adds devices that each have the next three as mutual contacts.
-  void add_users(int user_count) {
-    for (int index = 0; index < 3 * user_count; ++index) {
-      link_accounts("user" + std::to_string(index / 3),
-                    "user" + std::to_string((index / 3 + 1 + index % 3) % user_count));
-    }
-    for (int index = 0; index < user_count; ++index) {
-      add_device("user" + std::to_string(index));
-    }
-  }
-
-  void repair_attachments() {
-    for (PresenceDevice& device : devices) {
-      if (device.is_running()) {
-        device.repair_attachments();
-      }
-    }
-  }
-
   void set_presence_everywhere(Presence presence) {
     for (PresenceDevice& device : devices) {
       device.client.handle_command(network.now, {},
@@ -76,23 +56,7 @@ TEST_F(PresenceIndexTest, PollersLeaveTheMemberThatAllDiscoveredFirst) {
   EXPECT_LE(supernodes.back().index.get_statistics().poller_count, 60);
 }
 
-TEST_F(PresenceIndexTest, NewMembersShareThePollersOfSurvivorsWithSmallUplinks) {
-  config.supernode.uplink_kbps = 1000;
-  add_supernodes(30);
-  network.run_for(40s);
-  // The split makes every supernode draw its members while the new half is loading.
-  add_supernodes(30);
-  network.run_for(70s);
-  expect_converged_views(4);
-  std::size_t poller_count = 0;
-  for (std::size_t index = 30; index < supernodes.size(); ++index) {
-    poller_count += supernodes[index].index.get_statistics().poller_count;
-  }
-  EXPECT_GE(poller_count, 80);
-}
-
-TEST_F(PresenceIndexTest, SupernodeWithASmallUplinkPollsItselfForItsOwnGroup) {
-  config.supernode.uplink_kbps = 1000;
+TEST_F(PresenceIndexTest, SupernodeOfASmallPoolPollsItselfForItsOwnGroup) {
   add_supernodes(10);
   network.run_for(70s);
   for (const PresenceSupernode& supernode : supernodes) {
@@ -100,64 +64,68 @@ TEST_F(PresenceIndexTest, SupernodeWithASmallUplinkPollsItselfForItsOwnGroup) {
   }
 }
 
-struct AcknowledgingPoller final : PresenceNode, link::Handler {
-  using PresenceNode::PresenceNode;
-
-  void handle_message(TimePoint now, const link::Message& message) override {
-    port.send_response(now, message.request.value(), {});
-  }
-
-  link::Port port{links, link::Channel::presence_index, *this};
-};
-
-TEST_F(PresenceIndexTest, MemberWithASmallUplinkShedsABackloggedPoller) {
-  config.supernode.uplink_kbps = 20;
-  add_supernodes(1);
-  presence::pb::Request request;
-  presence::pb::Subscribe& subscribe = *request.mutable_subscribe();
-  subscribe.set_stream_id(1);
-  presence::VersionListWriter added(*subscribe.mutable_added());
-  for (int index = 0; index < 70; ++index) {
-    added.append_version(add_device("user" + std::to_string(index)).ticket.claims.user, {});
-  }
-  network.run_for(2min);
-  AcknowledgingPoller poller(*this, allocate_address(), "poller");
-  std::vector<bool> overloads;
-  for (int sequence = 0; sequence < 3; ++sequence) {
-    subscribe.set_sequence(sequence);
-    poller.port.send_request(
-        network.now, poller.port.connect(network.now, pool[0]), link::Channel::presence_index,
-        wire::serialize_message(request), 1s, [&](TimePoint, std::optional<ByteView> payload) {
-          overloads.push_back(presence::parse_response(payload).value().is_overloaded());
-        });
-    subscribe.clear_added();
-    network.run_for(2500ms);
-  }
-  EXPECT_THAT(overloads, testing::ElementsAre(false, false, true));
+TEST_F(PresenceIndexTest, PollersAndClientsLeaveASupernodeThatLosesItsUplink) {
+  add_supernodes(40);
+  network.run_for(20s);
+  const auto busiest =
+      std::ranges::max_element(supernodes, {}, [](const PresenceSupernode& supernode) {
+        return supernode.index.get_statistics().poller_count;
+      });
+  const std::size_t index = busiest - supernodes.begin();
+  PresenceDevice& ann = add_device("ann", {index, index ^ 1U});
+  network.run_for(5s);
+  ASSERT_GT(busiest->index.get_statistics().poller_count, 4);
+  busiest->config.supernode.uplink_kbps = 40;
+  network.run_for(presence::client_check_interval);
+  EXPECT_EQ(busiest->index.get_statistics().poller_count, 1);  // Itself.
+  EXPECT_EQ(ann.find_user("ann").value().supernodes.front(), pool[index ^ 1U]);
 }
 
-TEST_F(PresenceIndexTest, RepeatedPollReturnsTheSameUpdatesAfterTheRecordHasChanged) {
-  add_supernodes(1);
-  presence::pb::Request request;
-  request.mutable_subscribe()->set_stream_id(1);
-  presence::VersionListWriter added(*request.mutable_subscribe()->mutable_added());
-  added.append_version(add_device("online").ticket.claims.user, {});
-  added.append_version(crypto::derive_user_id("offline"), {Epoch{1}, 2});
-  network.run_for(1min);
-  AcknowledgingPoller poller(*this, allocate_address(), "poller");
-  std::vector<std::string> batches;
-  for (const Presence presence : {away, busy}) {
-    poller.port.send_request(
-        network.now, poller.port.connect(network.now, pool[0]), link::Channel::presence_index,
-        wire::serialize_message(request), 1s, [&](TimePoint, std::optional<ByteView> payload) {
-          batches.push_back(presence::parse_response(payload).value().updates().batch());
-        });
-    network.run_for(1s);
-    set_presence_everywhere(presence);
-    network.run_for(2s);
+TEST_F(PresenceIndexTest, LookupSucceedsAtLongRoundTrips) {
+  network.one_way_delay = 600ms;
+  add_supernodes(20);
+  network.run_for(40s);
+  add_users(10);
+  network.run_for(15s);
+  for (PresenceDevice& device : devices) {
+    EXPECT_EQ(device.find_user("user7").value().supernodes, devices[7].attachments);
   }
-  EXPECT_EQ(presence::parse_updates(as_byte_view(batches.at(0))).value().size(), 2U);
-  EXPECT_EQ(batches.at(1), batches.at(0));
+}
+
+TEST_F(PresenceIndexTest, ReplacedSessionGoesOfflineThoughItsSuccessorNeverPublishes) {
+  add_supernodes(4);
+  add_users(4);
+  network.run_for(10s);
+  detach_everywhere(devices[0], DetachReason::superseded);
+  devices[0].run_command({.kind = CommandKind::set_presence, .presence = busy});
+  EXPECT_TRUE(devices[1].wait_until_shown("user0", offline, presence::handover_duration + 2s));
+  EXPECT_EQ(devices[1].event_counts["user0"], 2);
+}
+
+TEST_F(PresenceIndexTest, RenewedTicketReachesEveryHolderOfTheRecord) {
+  add_supernodes(4);
+  add_users(4);
+  network.run_for(10s);
+  crypto::Ticket& ticket = devices[0].directory.session.value().ticket;
+  ticket =
+      crypto::issue_tickets(*suite, suite->derive_signing_keys({1}), random, {&ticket.claims, 1})
+          .front();
+  devices[0].client.handle_change(network.now, overlay::Change::ticket_renewed);
+  network.run_for(2s);
+  presence::pb::Request request;
+  request.mutable_repair()->set_first(to_underlying(ticket.claims.user));
+  request.mutable_repair()->set_last(to_underlying(ticket.claims.user));
+  std::string batch;
+  link::Port& port = supernodes[0].port;
+  port.send_request(network.now,
+                    port.connect(network.now, pool[devices[0].attachments[0] == pool[1] ? 2 : 1]),
+                    link::Channel::presence_index, wire::serialize_message(request), 1s,
+                    [&](TimePoint, std::optional<ByteView> payload) {
+                      batch = presence::parse_response(payload).value().batch();
+                    });
+  network.run_for(1s);
+  EXPECT_EQ(presence::parse_updates(as_byte_view(batch)).value().at(0).record.ticket, ticket);
+  expect_true_presence(1);
 }
 
 TEST_F(PresenceIndexTest, GroupLargerThanOneRosterMessageShowsEveryUser) {
@@ -178,29 +146,6 @@ TEST_F(PresenceIndexTest, GroupLargerThanOneRosterMessageShowsEveryUser) {
   }
   network.run_for(20s);
   expect_true_presence(1);
-}
-
-TEST(PresenceLoadTest, MemberLoadsUntilItHoldsAsManyRecordsAsItsNeighbors) {
-  TimePoint now;
-  presence::LoadTracker load(now);
-  for (; now < TimePoint(5min); now += 1s) {
-    load.handle_offer(now, 0, 15'000, 10'000);
-  }
-  EXPECT_TRUE(load.is_loading(now));
-  for (; now < TimePoint(6min); now += 1s) {
-    load.handle_offer(now, 0, 15'000, 14'900);
-  }
-  load.handle_offer(now, 100, 60'000, 15'000);
-  EXPECT_FALSE(load.is_loading(now));
-}
-
-TEST(PresenceLoadTest, MemberThatKeepsUpWithAGrowingLargeTableHasLoaded) {
-  TimePoint now;
-  presence::LoadTracker load(now);
-  for (std::size_t record_count = 8000; now < TimePoint(20s); now += 1s, record_count += 100) {
-    load.handle_offer(now, 100, record_count + 100, record_count);
-  }
-  EXPECT_FALSE(load.is_loading(now));
 }
 
 TEST_F(PresenceIndexTest, OneSupernodeServesEveryone) {
@@ -249,7 +194,7 @@ TEST_P(PresenceStormTest, EveryChangeArrivesAndNoReachableUserGoesOffline) {
     network.run_for(250ms);
   }
   repair_attachments();
-  network.run_for(presence::client_detection_max);
+  network.run_for(presence::bound::crash_detection + 10s);
   for (const PresenceDevice& device : devices) {
     if (!device.is_running()) {
       detach_everywhere(device, DetachReason::timed_out);
@@ -332,9 +277,10 @@ TEST_F(PresenceIndexTest, FalseDetachmentIsRefuted) {
   add_supernodes(3);
   add_users(8);
   network.run_for(3s);
-  PresenceSupernode& standby = supernodes[devices[0].attachments.back().ip - 1];
-  standby.detach_client(devices[0].ticket.claims.user, DetachReason::timed_out);
-  network.run_for(presence::detachment_repeat_interval + 3s);
+  PresenceSupernode& server = supernodes[devices[0].attachments.front().ip - 1];
+  server.index.handle_client_detached(
+      network.now, *server.find_client(devices[0].ticket.claims.user), DetachReason::timed_out);
+  network.run_for(presence::check_delay_max + 2s);
   EXPECT_EQ(devices[1].shown_presence["user0"], online);
 }
 
@@ -345,7 +291,7 @@ TEST_F(PresenceIndexTest, DetachmentAppliesToARecordThatArrivesLate) {
   network.run_for(3s);
   bob.host.node = nullptr;
   detach_everywhere(bob, DetachReason::timed_out);
-  network.run_for(presence::detachment_repeat_interval + 2s);
+  network.run_for(presence::handover_duration + 2s);
 
   presence::Record record{.version = {bob.ticket.claims.epoch, 100}, .ticket = bob.ticket};
   record.body.leases[0] = presence::make_lease(pool[0], 1);
@@ -358,9 +304,9 @@ TEST_F(PresenceIndexTest, DetachmentAppliesToARecordThatArrivesLate) {
   PresenceRequester slow_server(*this, allocate_address(), "server");
   slow_server.send_request(pool[0], link::Channel::presence_index,
                            wire::serialize_message(request));
-  network.run_for(1s);
+  network.run_for(100ms);
   ASSERT_THAT(ann.find_user("bob").value().supernodes, testing::SizeIs(1));
-  network.run_for(presence::detachment_repeat_interval);
+  network.run_for(presence::bound::publication_repair);
   EXPECT_THAT(ann.find_user("bob").value().supernodes, testing::IsEmpty());
 }
 
@@ -397,7 +343,7 @@ TEST_F(PresenceIndexTest, ChangeOfAttachmentsCostsWatchingClientsNoTraffic) {
   network.run_for(20s);
   int datagram_count = 0;
   network.filter = [&](Packet& packet) {
-    datagram_count += packet.destination.address == ann.host.address ? 1 : 0;
+    datagram_count += packet.source == ann.host.address ? 1 : 0;  // Each update is acknowledged.
     return true;
   };
   bob.attach_to(pool[2]);
@@ -414,24 +360,6 @@ TEST_F(PresenceIndexTest, ChangeOfAttachmentsCostsWatchingClientsNoTraffic) {
   detach_everywhere(bob, DetachReason::timed_out);
   EXPECT_TRUE(ann.wait_until_shown("bob", offline, 5s));
   EXPECT_EQ(datagram_count, 1);
-}
-
-TEST_F(PresenceIndexTest, LateCopyOfASubscriptionDoesNotReopenAReplacedStream) {
-  add_supernodes(1);
-  PresenceDevice& ann = add_device("ann");
-  network.run_for(3s);
-  std::vector<bool> refusals;
-  for (const int stream_id : {1, 2, 1, 2}) {
-    presence::pb::Request request;
-    request.mutable_subscribe()->set_stream_id(stream_id);
-    ann.port.send_request(
-        network.now, ann.port.connect(network.now, pool[0]), link::Channel::presence_server,
-        wire::serialize_message(request), 1s, [&](TimePoint, std::optional<ByteView> payload) {
-          refusals.push_back(presence::parse_response(payload).value().is_refused());
-        });
-    network.run_for(1s);
-  }
-  EXPECT_THAT(refusals, testing::ElementsAre(false, false, true, false));
 }
 
 TEST_F(PresenceIndexTest, PartitionedHalvesMergeAgain) {
@@ -484,7 +412,7 @@ TEST_F(PresenceIndexTest, LookupSucceedsJustAfterMembersHaveCrashed) {
 }
 
 TEST_F(PresenceIndexTest, UplinkStaysWithinItsShareUnderChurn) {
-  config.supernode.uplink_kbps = 125;
+  config.supernode.uplink_kbps = 150;
   add_supernodes(4);
   add_users(100);
   network.run_for(20s);
@@ -498,8 +426,8 @@ TEST_F(PresenceIndexTest, UplinkStaysWithinItsShareUnderChurn) {
     set_presence_everywhere(second % 2 == 0 ? away : busy);
     network.run_for(1s);
   }
-  const double share = static_cast<double>(sent_bit_count) / second_count / 125'000;
-  EXPECT_NEAR(share, presence::uplink_share, 0.02);
+  const double share = static_cast<double>(sent_bit_count) / second_count / 150'000;
+  EXPECT_NEAR(share, 0.6, 0.03);
   network.run_for(15s);
   EXPECT_EQ(devices[1].shown_presence["user0"], busy);
 }

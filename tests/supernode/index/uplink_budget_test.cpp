@@ -2,30 +2,43 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/presence/constants.hpp"
+
 namespace cedarline::presence {
 namespace {
 
-TEST(UplinkBudgetTest, LastingBacklogRaisesTheRateUntilItEnds) {
-  UplinkBudget budget(5000);
-  TimePoint now;
-  for (; now < TimePoint(30s); now += 100ms) {
-    budget.record_backlog(now);
-    budget.update_rate(now, 0);
-    ASSERT_EQ(budget.get_rate_kbps() == 380, now <= TimePoint(12s));
+struct UplinkBudgetTest : testing::Test {
+  /// Sends datagrams of 1,000 bytes for 20 s under a constant backlog, and returns the kbit/s.
+  double measure_rate(std::uint32_t uplink_kbps, std::size_t backlog_size) {
+    int datagram_count = 0;
+    for (const TimePoint end_time = now + 20s; now < end_time; now += 1ms) {
+      if (now.time_since_epoch() % maintenance_interval == Duration{}) {
+        budget.update_rate(now, uplink_kbps, backlog_size);
+      }
+      for (; budget.is_available(now); ++datagram_count) {
+        budget.charge_datagram(now, 930);
+      }
+    }
+    return datagram_count * 8.0 / 20;
   }
-  EXPECT_EQ(budget.get_rate_kbps(), 2500);
-  budget.update_rate(now + 1s, 0);
-  EXPECT_EQ(budget.get_rate_kbps(), 380);
-  budget.update_rate(now + 1s, 1.05);
-  EXPECT_NEAR(budget.get_rate_kbps(), 462, 1);
-  budget.update_rate(now + 1s, 10);
-  EXPECT_EQ(budget.get_rate_kbps(), 2500);
+
+  UplinkBudget budget;
+  TimePoint now;
+};
+
+TEST_F(UplinkBudgetTest, RateIsTheBacklogOverItsDeadlineWithinTheUplink) {
+  EXPECT_NEAR(measure_rate(5000, 1000), 600, 10);
+  EXPECT_NEAR(measure_rate(5000, 500'000), 2000, 10);
+  EXPECT_LT(budget.get_delay(), service_delay_max / 2);
+  EXPECT_NEAR(measure_rate(1000, 500'000), 770, 10);
+  EXPECT_GT(budget.get_delay(), service_delay_max);
 }
 
-TEST(UplinkBudgetTest, SmallUplinkCapsTheStormRate) {
-  UplinkBudget budget(1000);
-  budget.update_rate({}, 10);
-  EXPECT_DOUBLE_EQ(budget.get_rate_kbps(), 800);
+TEST_F(UplinkBudgetTest, IdleSupernodeWithAlmostNoUplinkReportsALongDelay) {
+  budget.update_rate(now, 40, 0);
+  EXPECT_GT(budget.get_transfer_delay(), service_delay_max);
+  budget.update_rate(now, 400, 0);
+  EXPECT_LT(budget.get_delay(), service_delay_max / 2);
 }
 
 }  // namespace

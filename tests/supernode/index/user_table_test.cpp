@@ -30,7 +30,7 @@ TEST(UserTableTest, MatchesAMultimap) {
       expected.erase(expected.lower_bound(user));
     }
     if (step % 4000 == 0) {
-      table.erase_entries_if([](const Entry& entry) { return entry.value % 3 != 0; });
+      table.erase_entries_if({}, [](const Entry& entry) { return entry.value % 3 != 0; });
       std::erase_if(expected, [](const auto& entry) { return entry.second % 3 != 0; });
     }
     ASSERT_EQ(table.find_entries(user).size(), expected.count(user));
@@ -50,11 +50,8 @@ TEST(UserTableTest, MatchesAMultimap) {
     entries.push_back(entry);
     return true;
   });
-  EXPECT_EQ(table.count_entries(group), std::ranges::count_if(entries, [&](const Entry& entry) {
-              return group.contains(get_position(entry.user));
-            }));
   EXPECT_EQ(entries, expected_entries);
-  EXPECT_EQ(table.list_users(group), expected_users);
+  EXPECT_EQ(table.list_users(group.get_range()), expected_users);
 }
 
 TEST(RecordTableTest, MatchesAMapWhenUsersShareSortKeys) {
@@ -65,7 +62,7 @@ TEST(RecordTableTest, MatchesAMapWhenUsersShareSortKeys) {
     // Half of the users are consecutive, and the rest cover the ring.
     const std::uint64_t number = random.draw_below(3000);
     const UserId user{number % 2 == 0 ? mix_bits(number) : mix_bits(1) + number};
-    ASSERT_EQ(table.list_versions({&user, 1}).front(),
+    ASSERT_EQ(get_state(table.find_entry(user)),
               expected.contains(user) ? expected[user] : Version{});
     if (random.draw_bernoulli(step / 7000 % 2 == 0 ? 0.9 : 0.1)) {
       expected[user] = {Epoch{1}, step};
@@ -76,7 +73,7 @@ TEST(RecordTableTest, MatchesAMapWhenUsersShareSortKeys) {
     }
     if (step % 4000 == 0) {
       table.erase_entries_if(
-          [](const RecordEntry& entry) { return entry.record->version.revision % 3 != 0; });
+          {}, [](const RecordEntry& entry) { return entry.record->version.revision % 3 != 0; });
       std::erase_if(expected, [](const auto& entry) { return entry.second.revision % 3 != 0; });
     }
   }
@@ -88,8 +85,7 @@ TEST(RecordTableTest, MatchesAMapWhenUsersShareSortKeys) {
       expected_users.push_back(user);
     }
   }
-  EXPECT_EQ(table.list_users(group), expected_users);
-  EXPECT_EQ(table.count_entries(group), expected_users.size());
+  EXPECT_EQ(table.list_users(group.get_range()), expected_users);
 }
 
 }  // namespace

@@ -1,0 +1,265 @@
+#include "supernode/index/member_service.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+constexpr std::size_t poller_subscriptions_max = 100'000;
+/// Records that list_publications reads: about a tenth of a core.
+constexpr Rate scan_rate{.units_per_second = 2e6, .burst_units = 4e6};
+/// In even shares of the pollers: a member sheds those beyond it, and discourages new ones from
+/// three quarters of it.
+constexpr double poller_load_max = 2;
+
+SubscriberKey make_key(const Address& poller, std::uint32_t group_index) {
+  return SubscriberKey{(poller.to_integer() << depth_max) | group_index};
+}
+
+}  // namespace
+
+MemberService::MemberService(overlay::Context& context, Messenger& messenger,
+                             Membership& membership)
+    : context_(context),
+      messenger_(messenger),
+      membership_(membership),
+      feed_(messenger, *this, link::Channel::presence_index, poller_subscriptions_max),
+      store_(context, membership, feed_),
+      anti_entropy_(context.random, messenger, membership, store_) {}
+
+std::optional<pb::Response> MemberService::handle_request(TimePoint now, const Address& sender,
+                                                          link::LinkId link,
+                                                          const pb::Request& request) {
+  switch (request.body_case()) {
+    case pb::Request::kPing: {
+      pb::Response response = membership_.handle_ping(now, sender, request);
+      if (compute_poller_load() > 0.75 * poller_load_max) {
+        response.set_delay_ms(
+            std::max<std::uint32_t>(response.delay_ms(), service_delay_max / 1ms));
+      }
+      return response;
+    }
+    case pb::Request::kSubscribe:
+      return feed_.handle_subscribe(
+          now, make_key(sender, get_group_index(request.subscribe().stream_id())), link,
+          request.subscribe());
+    case pb::Request::kClosedStreamId:
+      if (const SubscriberKey key = make_key(sender, get_group_index(request.closed_stream_id()));
+          feed_.get_stream(key) == StreamId{request.closed_stream_id()}) {
+        feed_.close_stream(key);
+      }
+      return std::nullopt;
+    case pb::Request::kPublication:
+      return handle_publication(now, sender, as_byte_view(request.publication()));
+    case pb::Request::kPublications:
+      return list_publications(now, sender,
+                               {request.publications().first(), request.publications().last()});
+    case pb::Request::kLookup:
+      return handle_lookup(UserId{request.lookup()});
+    default:
+      break;
+  }
+  // The rest is for members of the group: the detached bit is unsigned.
+  if (!membership_.accept_member_message(now, sender, request)) {
+    return make_refusal();
+  }
+  if (request.has_comparison()) {
+    return anti_entropy_.handle_comparison(request.comparison());
+  }
+  if (request.has_repair()) {
+    return anti_entropy_.handle_repair(now, request.repair(),
+                                       request.delay_ms() * 1ms >= loading_delay);
+  }
+  store_.apply_batch(now, as_byte_view(request.broadcast()), {});
+  return std::nullopt;
+}
+
+bool MemberService::is_absence_known(UserId user) const {
+  return anti_entropy_.get_staleness(user) <= service_delay_max && is_settled(get_position(user));
+}
+
+bool MemberService::is_settled(Position position) const {
+  return store_.get_range().contains(position) &&
+         std::ranges::all_of(recent_ranges_,
+                             [position](Range range) { return range.contains(position); });
+}
+
+double MemberService::compute_poller_load() const {
+  const Range range = store_.get_range();
+  const std::size_t group_count =
+      membership_.get_group(range.last).index - membership_.get_group(range.first).index + 1;
+  const std::size_t even_share =
+      group_count * membership_.get_member_count() / membership_.get_own_group_size();
+  return static_cast<double>(feed_.get_stream_count()) / static_cast<double>(even_share + 1);
+}
+
+Duration MemberService::complete_check(TimePoint now, SubscriberKey key, pb::Check& check) {
+  membership_.write_summary(now, check);
+  const Position position =
+      Group{membership_.get_depth(), get_group_index(check.stream_id())}.get_first();
+  check.set_is_foreign_group(!store_.get_range().contains(position));
+  check.set_is_incomplete(check.is_incomplete() || !is_settled(position) ||
+                          anti_entropy_.get_staleness() > service_delay_max);
+  if (const double load = compute_poller_load();
+      load > poller_load_max && context_.random.draw_bernoulli(1 - poller_load_max / load)) {
+    check.set_delay_ms(std::max<std::uint32_t>(check.delay_ms(), service_delay_max / 1ms + 1));
+  }
+  const auto digest = publication_digests_.find(key);
+  check.set_lacks_publication_digest(digest == publication_digests_.end());
+  check.set_publication_digest(digest != publication_digests_.end() ? digest->second : 0);
+  return get_check_interval(membership_.get_depth());
+}
+
+std::optional<pb::Response> MemberService::handle_publication(TimePoint now, const Address& sender,
+                                                              ByteView batch) {
+  const auto updates = parse_updates(batch);
+  if (!updates) {
+    ++context_.drops.malformed;
+    return std::nullopt;
+  }
+  pb::Response response;
+  for (const Update& update : *updates) {
+    const Version& version = update.record.version;
+    const RecordEntry* entry = store_.find_verified_entry(update.user);
+    const SharedRecord held = entry != nullptr ? entry->record : SharedRecord();
+    const Version held_version = get_version(held.get());
+    const bool is_stored = update.kind == UpdateKind::complete && version.is_live()
+                               ? store_.store_record(now, update, /*may_defer_verification=*/false)
+                               : held && version.is_detached() && may_detach(now, sender, *held) &&
+                                     store_.detach_record(update.user, version);
+    if (is_stored) {
+      broadcasts_.mark_changed(update.user, held_version);
+      if (membership_.is_joining(now)) {
+        early_broadcasts_.try_emplace(update.user, membership_.get_own_group_size());
+      }
+      // Without this, the sender would find a difference until the next sweep.
+      if (held) {
+        toggle_publication_digest(*held);
+      }
+      toggle_publication_digest(update.record);
+    }
+    if (!held || !version.is_live()) {
+      continue;
+    }
+    if (held_version > version) {
+      VersionListWriter(*response.mutable_versions()).try_append_version(update.user, held_version);
+    }
+    if (held_version.epoch > version.epoch) {
+      send_newer_ticket(now, sender, held->ticket);
+    } else if (is_stored && held_version.epoch < version.epoch && held_version.is_live()) {
+      for (const Lease lease : held->body.leases) {
+        send_newer_ticket(now, get_address(lease), update.record.ticket);
+      }
+    }
+  }
+  return response;
+}
+
+void MemberService::toggle_publication_digest(const Record& record) {
+  const UserId user = record.get_user();
+  const auto digest = publication_digests_.find(make_key(
+      get_address(record.body.leases.front()), membership_.get_group(get_position(user)).index));
+  if (digest != publication_digests_.end()) {
+    digest->second ^= compute_digest(user, record.version, Granularity::leases);
+  }
+}
+
+bool MemberService::may_detach(TimePoint now, const Address& sender, const Record& record) const {
+  const auto& leases = record.body.leases;
+  return get_address(leases.front()) == sender ||
+         (membership_.has_ended(now, leases.front()) &&
+          std::ranges::count(leases, sender, get_address) > 0);
+}
+
+void MemberService::send_newer_ticket(TimePoint now, const Address& supernode,
+                                      const crypto::Ticket& ticket) {
+  if (membership_.is_member(supernode)) {
+    wire::Writer encoded_ticket;
+    crypto::write_ticket(encoded_ticket, ticket);
+    pb::Request request;
+    request.set_newer_ticket(encoded_ticket.get_view().data(), encoded_ticket.size());
+    messenger_.send_to_supernode(now, supernode, std::move(request), Messenger::ignore_response);
+  }
+}
+
+pb::Response MemberService::list_publications(TimePoint now, const Address& sender, Range range) {
+  if (!scan_limiter_.try_consume(now, scan_rate, static_cast<double>(get_records().size()))) {
+    return make_refusal();
+  }
+  pb::Response response;
+  VersionListWriter versions(*response.mutable_versions());
+  response.set_last(get_records().visit_entries(range, [&](const RecordEntry& entry) {
+    const Lease server = entry.record->body.leases.front();
+    return server != make_lease(sender, get_incarnation(server)) || !entry.get_state().is_live() ||
+           versions.try_append_version(entry.record->get_user(), entry.record->version);
+  }));
+  return response;
+}
+
+pb::Response MemberService::handle_lookup(UserId user) {
+  pb::Response response;
+  response.set_is_incomplete(!is_absence_known(user));
+  if (const RecordEntry* entry = store_.find_verified_entry(user)) {
+    response.set_epoch(to_underlying(entry->record->version.epoch));
+    // The standbys of a lapsed record may still reach the user.
+    for (const Lease lease : entry->record->body.leases) {
+      if (lease != Lease{} && !entry->record->version.is_detached()) {
+        response.add_supernodes(get_address(lease).to_integer());
+      }
+    }
+  }
+  return response;
+}
+
+bool MemberService::send_broadcast(TimePoint now) {
+  if (!recipients_.empty()) {
+    broadcast_.set_delay_ms(membership_.get_own_delay_ms());
+    messenger_.send_to_supernode(now, get_address(recipients_.back()), broadcast_);
+    recipients_.pop_back();
+    return true;
+  }
+  if (!broadcasts_.can_send()) {
+    return false;
+  }
+  if (const Bytes batch = broadcasts_.take_batch(*this); !batch.empty()) {
+    broadcasts_.acknowledge_batch();
+    broadcast_.set_broadcast(batch.data(), batch.size());
+    recipients_ = membership_.list_selectable(no_deadline, membership_.get_own_group());
+    std::erase(recipients_, membership_.get_own_lease());
+  }
+  return true;
+}
+
+std::size_t MemberService::estimate_backlog() const {
+  return feed_.estimate_backlog() + recipients_.size() * broadcast_.broadcast().size() +
+         broadcasts_.get_pending_count() * update_size_mean *
+             (membership_.get_own_group_size() - 1);
+}
+
+void MemberService::run_maintenance(TimePoint now, bool is_sweep_due) {
+  if (is_sweep_due || store_.get_range() != membership_.get_hosted_range()) {
+    // A poller sends a request before its link would expire.
+    feed_.close_idle_streams(now - index_link_idle_timeout - messenger_.get_request_timeout());
+    feed_.erase_closed_subscriptions(now, {});
+    publication_digests_ = {};
+    publication_digests_.reserve(feed_.get_stream_count());
+    for (const SubscriberKey key : feed_.list_subscribers()) {
+      publication_digests_[key] = 0;
+    }
+    store_.sweep_records(now, is_sweep_due,
+                         [this](const Record& record) { toggle_publication_digest(record); });
+  }
+  if (is_sweep_due) {
+    std::shift_right(recent_ranges_.begin(), recent_ranges_.end(), 1);
+    recent_ranges_.front() = store_.get_range();
+  }
+  // Comparisons would take several rounds to spread a record that few members hold.
+  absl::erase_if(early_broadcasts_, [&](auto& broadcast) {
+    if (membership_.get_own_group_size() >= 2 * broadcast.second) {
+      broadcasts_.mark_changed(broadcast.first, {});
+      broadcast.second = membership_.get_own_group_size();
+    }
+    return !membership_.is_joining(now);
+  });
+  anti_entropy_.run_maintenance(now);
+}
+
+}  // namespace cedarline::presence

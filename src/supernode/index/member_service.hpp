@@ -1,0 +1,67 @@
+#pragma once
+
+#include "supernode/index/anti_entropy.hpp"
+
+namespace cedarline::presence {
+
+/// This supernode as a member of its group. It broadcasts the publications that it accepts to the
+/// other members, once and unacknowledged, and serves the group's records to pollers and lookups.
+class MemberService final : private Feed::Owner {
+ public:
+  MemberService(overlay::Context& context, Messenger& messenger, Membership& membership);
+
+  /// Returns the response, or nothing if `request` has none or is malformed.
+  std::optional<pb::Response> handle_request(TimePoint now, const Address& sender,
+                                             link::LinkId link, const pb::Request& request);
+  void run_maintenance(TimePoint now, bool is_sweep_due);
+
+  /// Sends the current broadcast to the next member. Returns false if there is none.
+  bool send_broadcast(TimePoint now);
+  /// Returns about how many bytes wait for the uplink.
+  std::size_t estimate_backlog() const;
+
+  Feed& get_feed() { return feed_; }
+  AntiEntropy& get_anti_entropy() { return anti_entropy_; }
+  const RecordTable& get_records() const override { return store_.get_records(); }
+
+ private:
+  bool is_absence_known(UserId user) const override;
+  void handle_user_added(TimePoint /*now*/, UserId user) override {
+    store_.find_verified_entry(user);
+  }
+  Duration complete_check(TimePoint now, SubscriberKey key, pb::Check& check) override;
+
+  std::optional<pb::Response> handle_publication(TimePoint now, const Address& sender,
+                                                 ByteView batch);
+  void toggle_publication_digest(const Record& record);
+  /// Returns whether `sender` can know that the session of `record` has ended.
+  bool may_detach(TimePoint now, const Address& sender, const Record& record) const;
+  void send_newer_ticket(TimePoint now, const Address& supernode, const crypto::Ticket& ticket);
+  pb::Response list_publications(TimePoint now, const Address& sender, Range range);
+  pb::Response handle_lookup(UserId user);
+  /// Returns false until servers have had time to publish the records of a group that has merged
+  /// with this one, or fallen to it.
+  bool is_settled(Position position) const;
+  /// Returns the number of pollers as a multiple of an even share.
+  double compute_poller_load() const;
+
+  overlay::Context& context_;
+  Messenger& messenger_;
+  Membership& membership_;
+  Feed feed_;
+  ReplicaStore store_;
+  AntiEntropy anti_entropy_;
+  UpdateStream broadcasts_{Granularity::leases};
+  pb::Request broadcast_;
+  /// The members that broadcast_ has yet to be sent to.
+  std::vector<Lease> recipients_;
+  /// The users that were broadcast while this member was joining, with the group size known then.
+  absl::btree_map<UserId, std::size_t> early_broadcasts_;
+  /// For each poller at the last sweep, the digest of the live records whose server it is.
+  absl::flat_hash_map<SubscriberKey, Digest> publication_digests_;
+  /// The hosted range at the last sweeps.
+  std::array<Range, 3> recent_ranges_;
+  RateLimiter scan_limiter_;
+};
+
+}  // namespace cedarline::presence

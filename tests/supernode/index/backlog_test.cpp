@@ -1,0 +1,58 @@
+// Bulk transfers must not keep changes from their watchers.
+#include <gtest/gtest.h>
+
+#include "support/presence_network.hpp"
+
+namespace cedarline::test {
+namespace {
+
+struct PresenceBacklogTest : testing::Test, PresenceNetwork {};
+
+TEST_F(PresenceBacklogTest, BusyMemberSendsAFreshChangeToALoadingOne) {
+  add_supernodes(1);
+  for (int index = 0; index < 300; ++index) {
+    link_accounts("star", "user" + std::to_string(index));
+    add_device("user" + std::to_string(index));
+  }
+  PresenceDevice& star = add_device("star");
+  network.run_for(40s);
+  // Each change of this user fills the first supernode's budget for a second.
+  const auto run_under_load = [&](int second_count) {
+    for (int count = 0; count < 2 * second_count; ++count) {
+      star.run_command({.kind = CommandKind::set_presence,
+                        .presence = count % 2 == 0 ? Presence::away : Presence::busy});
+      network.run_for(500ms);
+    }
+  };
+  add_supernodes(1);
+  ASSERT_TRUE(
+      network.run_until([&] { return supernodes[1].index.get_statistics().record_count > 0; }, 5s));
+  run_under_load(3);
+  add_device("bob", {0});
+  run_under_load(3);
+  // A member looks a user of its group up in its own table first.
+  supernodes[0].crash_process();
+  PresenceDevice& ann = add_device("ann", {1});
+  network.run_for(200ms);
+  const auto location = ann.find_user("bob");
+  EXPECT_TRUE(location && !location->supernodes.empty());
+}
+
+TEST_F(PresenceBacklogTest, LongSubscriptionLoadsOverASlowPath) {
+  add_supernodes(20);
+  network.run_for(20s);
+  for (std::size_t index = 0; index < contacts_max; ++index) {
+    link_accounts("ann", "user" + std::to_string(index));
+    if (index % 100 == 0) {
+      add_device("user" + std::to_string(index));
+    }
+  }
+  network.run_for(5s);
+  network.one_way_delay = 550ms;
+  const PresenceDevice& ann = add_device("ann", {0});
+  network.run_for(presence_lag_max / 2);
+  EXPECT_EQ(ann.shown_presence.size(), devices.size() - 1);
+}
+
+}  // namespace
+}  // namespace cedarline::test
