@@ -47,3 +47,23 @@ function(cedarline_add_test name)
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 900)
 endfunction()
+
+# Defines the program mutant-bin/NAME for NAME.patch, which changes one source file. It is `target`
+# with the patched copy linked ahead of the libraries, so the original object is not used.
+function(cedarline_add_mutant target patch)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${patch})
+  cmake_path(GET patch STEM name)
+  file(STRINGS ${patch} source REGEX "^--- a/")
+  string(REPLACE "--- a" ${PROJECT_SOURCE_DIR} source ${source})
+  add_custom_command(
+    OUTPUT ${name}.cpp
+    COMMAND patch --quiet --force --output=${name}.cpp ${source} ${patch}
+    DEPENDS ${source} ${patch}
+    VERBATIM)
+  add_executable(${name} EXCLUDE_FROM_ALL ${name}.cpp $<TARGET_OBJECTS:${target}>)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/mutant-bin)
+  target_compile_options(${name} PRIVATE -w)
+  get_target_property(libraries ${target} LINK_LIBRARIES)
+  target_link_libraries(${name} PRIVATE ${libraries} -s)
+  add_dependencies(mutants ${name})
+endfunction()

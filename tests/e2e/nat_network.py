@@ -77,9 +77,9 @@ class NatNetwork(contextlib.ExitStack):
         self.network_file = directory / "network/network.toml"
         self.site_indices = itertools.count(1)
 
-    def start_servers(self) -> None:
+    def start_directory(self, port: int = 7000) -> None:
         run_cedarline("init", "--dir", self.network_file.parent, "--password-memory-kib", 8,
-                      "--replica", f"{SERVER_ADDRESS}:7000").check_returncode()
+                      "--replica", f"{SERVER_ADDRESS}:{port}").check_returncode()
         config_file, = self.network_file.parent.glob("replica-0/replica.toml")
         replica = subprocess.Popen([CEDARLINE, "directory", "--config", config_file],
                                    stdout=sys.stderr)
@@ -87,6 +87,9 @@ class NatNetwork(contextlib.ExitStack):
         self.callback(replica.terminate)
         wait_until(lambda: "1 of 1 serving" in
                    run_cedarline("status", "--network", self.network_file).stdout, START_TIMEOUT)
+
+    def start_servers(self) -> None:
+        self.start_directory()
         for index in range(SUPERNODE_COUNT):
             supernode = self.start_user(None, f"supernode{index}", "--supernode", "always",
                                         "--listen", f"{SERVER_ADDRESS}:{8000 + index}")
@@ -125,13 +128,17 @@ def measure_paths(caller: Peer, callee: Peer) -> list[str]:
     return paths
 
 
-def main() -> None:
+def configure_root_namespace() -> None:
     routes = subprocess.check_output(["ip", "route", "show", "table", "all"], text=True)
     assert not routes, f"expected a new network namespace, but it has routes: {routes}"
     run_command(None, "mount --types tmpfs tmpfs /run")
     run_command(None, "ip link set lo up")
     run_command(None, f"ip address add {SERVER_ADDRESS}/32 dev lo")
     enable_forwarding(None)
+
+
+def main() -> None:
+    configure_root_namespace()
     with NatNetwork(Path(sys.argv[1])) as network:
         network.start_servers()
         callers, callees = ({nat_class: network.start_client(nat_class)

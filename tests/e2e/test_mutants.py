@@ -10,6 +10,7 @@ from driver import CEDARLINE, REPOSITORY, START_TIMEOUT, load_report
 
 MUTANT_DIRECTORY = REPOSITORY / "tests/mutants"
 PATCHES = sorted(MUTANT_DIRECTORY.glob("*/*.patch"))
+INVITE_PATCHES = sorted(REPOSITORY.glob("tests/peer/call/mutants/*.patch"))
 
 
 def simulate_promises(program: Path, output_directory: Path, expected_status: int) -> Any:
@@ -30,3 +31,11 @@ def test_unchanged_program_keeps_each_promise_that_has_a_mutant(tmp_path: Path) 
 def test_mutant_violates_its_promise(tmp_path: Path, patch: Path) -> None:
     promises = simulate_promises(CEDARLINE.parents[1] / "mutant-bin" / patch.stem, tmp_path, 1)
     assert promises[patch.parent.name]["violations"] > 0
+
+
+@pytest.mark.parametrize("patch", INVITE_PATCHES, ids=[patch.stem for patch in INVITE_PATCHES])
+def test_mutant_rings_for_a_replayed_invite(patch: Path) -> None:
+    result = subprocess.run(
+        [CEDARLINE.parents[1] / "mutant-bin" / patch.stem, "--gtest_filter=DatedInviteTest.*"],
+        text=True, capture_output=True, timeout=START_TIMEOUT, check=False)
+    assert "[  FAILED  ] DatedInviteTest." in result.stdout

@@ -14,6 +14,8 @@ WEAKENED_RULES = [
                                       "SHRINKING_QUORUM"]),
     ("permits", "acknowledged_epoch", ["NO_PERMIT_WAIT", "LOCAL_PERMITS", "NO_RESTART_WAIT",
                                        "STALE_READ", "EXPIRY_FROM_REPLY"]),
+    ("invites", "settled_epoch", ["NO_INVITE_FILTER", "EXPIRING_FILTER", "NO_CALLEE_EPOCH"]),
+    ("invites", "end_time", ["NO_INVITE_AGE"]),
     ("permits", "owner==", ["NO_OWNERSHIP_CHECK"]),
     ("permits", "epoch==0", ["NO_COUNTER_CHECK"]),
     ("logins", "is_takeover_justified", ["NO_GENERATION_CHECK", "NO_ERA_CHECK", "NO_EARLIER_DATE",

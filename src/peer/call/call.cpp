@@ -74,6 +74,9 @@ void Call::update_call(Schedule& schedule) {
   const TimePoint now = schedule.now;
   if (stage_ != Stage::ended && connection != nullptr) {
     apply_remote_phase(now);
+    if (connection->get_remote_end_cause() == call::EndState::SUPERSEDED) {
+      context.peer.broadcast.handle_takeover_claimed(now);
+    }
     if (connection->get_remote_end_cause() != call::EndState::NONE) {
       handle_remote_end(now, connection->get_remote_end_cause());
     }

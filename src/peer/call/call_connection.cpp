@@ -6,6 +6,8 @@ namespace {
 /// How long the callee delays its echo of the first packet, so that it can announce the ring too.
 constexpr Duration first_echo_delay_max = 80ms;
 static_assert(first_echo_delay_max < hedge_interval_min);
+/// The answer and the caller's first frame take one round trip, and a loss may cost another.
+constexpr Duration prompt_rtt_max = 400ms;
 /// Ends a call, after more than a year of audio, before a nonce could repeat.
 constexpr std::uint32_t packets_per_path_max = std::uint32_t{1} << 31;
 
@@ -130,7 +132,7 @@ void CallConnection::handle_relay_notice(TimePoint now, Path& path, const Endpoi
     path.is_draining = true;
   } else if (notice.type == call::MediaType::unknown_reservation) {
     is_first_relay_trusted_ &= path.id != PathId::first_relay;
-    if (path.is_confirmed()) {
+    if (path.is_confirmed() || (path.is_own && !path.is_provisional)) {
       path.is_revoked = true;
     } else if (!path.is_own) {
       path.cookie = notice.cookie;  // The next probe binds, if the owner has reserved by then.
@@ -238,7 +240,7 @@ void CallConnection::publish_state(TimePoint now) {
 void CallConnection::send_due_states(Schedule& schedule) {
   publish_state(schedule.now);
   sender_.send_due_probes(schedule, is_punch_pending(schedule));
-  router_.route_state(schedule, is_isolated());
+  router_.route_state(schedule, is_isolated(schedule));
   if (state_.is_closing()) {
     return;
   }
@@ -254,9 +256,7 @@ void CallConnection::send_due_states(Schedule& schedule) {
                              : get_heartbeat_interval(paths_.is_caller(), state_.local.phase));
 }
 
-bool CallConnection::is_ready_for_audio() const {
-  // The answer and the caller's first frame take one round trip, and a loss may cost another.
-  constexpr Duration prompt_rtt_max = 400ms;
+bool CallConnection::is_ready_for_audio(Schedule& schedule) const {
   const auto has_delivered = [](const Path& path) {
     return path.is_usable() && path.receive_time != never;
   };
@@ -266,7 +266,8 @@ bool CallConnection::is_ready_for_audio() const {
     return path.is_confirmed() && rtt <= prompt_rtt_max;
   };
   return std::ranges::count_if(paths_, has_delivered) > 1 ||
-         (!is_redundant() && std::ranges::any_of(paths_, is_prompt));
+         (!is_redundant() && std::ranges::any_of(paths_, is_prompt)) ||
+         (has_media_path() && schedule.is_due(start_time_ + get_loss_timeout(get_typical_rtt())));
 }
 
 bool CallConnection::is_lost(Schedule& schedule) {
@@ -292,7 +293,7 @@ void CallConnection::update_paths(Schedule& schedule) {
   if (maintains_relay_) {
     reserver_.update_reservations(schedule, {.start_time = start_time_,
                                              .is_isolated = selector_.is_isolated(),
-                                             .purpose = get_reservation_purpose(),
+                                             .purpose = get_reservation_purpose(schedule),
                                              .receive_path = state_.local.requested_path,
                                              .send_path = state_.get_remote().requested_path});
   }
@@ -313,31 +314,38 @@ bool CallConnection::is_punch_pending(Schedule& schedule) const {
 // suffice for as long as the relay is known to have worked within a probe interval.
 bool CallConnection::needs_caller_relay(Schedule& schedule) {
   const Path* first_relay = paths_.find_path(PathId::first_relay);
-  if (paths_.get_typical_rtt().get_rtt() >= hedge_interval_min || is_isolated() ||
-      first_relay == nullptr || first_relay->is_draining || !state_.local.requested_path) {
+  if (paths_.get_typical_rtt().get_rtt() > prompt_rtt_max || is_redundant() ||
+      is_isolated(schedule) || first_relay == nullptr || first_relay->is_draining ||
+      !state_.local.requested_path) {
     return true;
   }
   if (state_.local.phase == call::EndState::CONFIRMED) {
-    return false;
+    // A callee that has not rung by now may be waiting for a second path.
+    return schedule.is_due(start_time_ + prompt_rtt_max);
   }
   return state_.local.requested_path == PathId::direct
              ? schedule.is_due(start_time_ + slow_probe_interval)
              : audio_.is_streaming(schedule.now) || !is_punch_pending(schedule);
 }
 
-call::Reservation::Purpose CallConnection::get_reservation_purpose() {
+call::Reservation::Purpose CallConnection::get_reservation_purpose(Schedule& schedule) const {
   const bool has_good_path = std::ranges::any_of(paths_, [](const Path& path) {
     return path.may_deliver() && !path.is_draining && !path.is_degraded;
   });
-  if (has_good_path && !is_isolated()) {
+  if (has_good_path && !is_isolated(schedule)) {
     return call::Reservation::STANDBY;
   }
   return state_.local.phase == call::EndState::ANSWERED ? call::Reservation::RECOVERY
                                                         : call::Reservation::FIRST_PATH;
 }
 
-bool CallConnection::is_isolated() const {
-  return selector_.is_isolated() || (!has_media_path() && !is_first_relay_trusted_);
+// The reply may reach the caller through the first relay a little later than through another
+// router.
+bool CallConnection::is_isolated(Schedule& schedule) const {
+  return selector_.is_isolated() ||
+         (!has_media_path() && !is_first_relay_trusted_ &&
+          (!is_confirmed() ||
+           schedule.is_due(start_time_ + get_hedge_interval(paths_.get_typical_rtt()))));
 }
 
 // Until the callee rings, the caller may be blocked, and must not learn the callee's address.

@@ -56,7 +56,7 @@ class CallConnection {
   /// Returns whether the other end has shown that it holds the keys.
   bool is_confirmed() const { return start_time_ != no_deadline; }
   /// Returns whether audio would follow an answer promptly, or as promptly as it ever will.
-  bool is_ready_for_audio() const;
+  bool is_ready_for_audio(Schedule& schedule) const;
   const RttEstimator& get_typical_rtt() const { return paths_.get_typical_rtt(); }
   bool is_lost(Schedule& schedule);
   bool is_end_known() const { return state_.is_end_known(); }
@@ -77,14 +77,14 @@ class CallConnection {
   void update_paths(Schedule& schedule);
   bool is_punch_pending(Schedule& schedule) const;
   bool needs_caller_relay(Schedule& schedule);
-  call::Reservation::Purpose get_reservation_purpose();
+  call::Reservation::Purpose get_reservation_purpose(Schedule& schedule) const;
   bool may_send(Schedule& schedule) const;
   void publish_state(TimePoint now);
   void send_due_states(Schedule& schedule);
 
   bool has_media_path() const { return receive_time_ != never; }
   /// Returns whether no media path is expected to work.
-  bool is_isolated() const;
+  bool is_isolated(Schedule& schedule) const;
   /// One lost segment stalls a TCP connection for about 300 ms; two rarely stall together.
   bool is_redundant() const { return context_.uses_tcp() || remote_uses_tcp_; }
   bool allows_direct_path() const;

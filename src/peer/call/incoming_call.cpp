@@ -125,7 +125,7 @@ bool IncomingCall::is_fresh() const {
 // long as its own deadline allows.
 bool IncomingCall::is_ring_due(Schedule& schedule) const {
   return permits_.can_start_ring(schedule.now) && is_fresh() &&
-         (connection->is_ready_for_audio() || schedule.is_due(dial_time_ + ring_delay_max));
+         (connection->is_ready_for_audio(schedule) || schedule.is_due(dial_time_ + ring_delay_max));
 }
 
 // The caller may not have the first reply yet, and would need another round trip to learn the end.

@@ -51,19 +51,22 @@ TimePoint PathSelector::get_silence_deadline(const Path& path, const RemoteSende
   if (!is_remote_streaming_) {
     // Tolerates one lost heartbeat, and jitter.
     const Duration timeout = sender.heartbeat_interval * 23 / 10;
-    return std::max(
+    const TimePoint heartbeat_deadline = std::max(
         path.receive_time + timeout,
         change_time_ + std::max(switch_timeout, path.receive_time == never ? Duration{} : timeout));
-  }
-  if (audio_time_ + audio_silence_timeout <= change_time_ && stream_start_time_ < change_time_) {
-    return change_time_ + switch_timeout;  // The path was selected while none delivered audio.
+    // An unanswered probe, as of the answer, shows a dead path sooner than slow heartbeats do.
+    const TimePoint probe_time =
+        std::max({path.probe_timer.get_first_send_time(), path.receive_time, change_time_});
+    return path.is_relay() && path.probe_timer.is_unanswered()
+               ? std::min(heartbeat_deadline, probe_time + switch_timeout)
+               : heartbeat_deadline;
   }
   const Duration path_timeout = sender.is_redundant ? switch_timeout : audio_silence_timeout;
   const TimePoint path_deadline =
       std::max(path.audio_time + path_timeout, change_time_ + switch_timeout);
   // A faster path may have announced the stream.
-  return std::max(stream_start_time_ + rtt.get_rtt() / 2 + audio_silence_timeout,
-                  std::min(audio_time_ + audio_silence_timeout, path_deadline));
+  return std::max({trial_deadline_, stream_start_time_ + rtt.get_rtt() / 2 + audio_silence_timeout,
+                   std::min(audio_time_ + audio_silence_timeout, path_deadline)});
 }
 
 // The other end hears the same silence and sends on all paths unasked, so a live standby delivers
@@ -163,7 +166,7 @@ void PathSelector::continue_search(Schedule& schedule, Search& search) {
     if (best == nullptr) {
       return;
     }
-    search.deadline = std::min(search.deadline, now + get_loss_timeout(paths_.get_rtt(*best)));
+    search.deadline = std::min(search.deadline, now + get_loss_timeout(paths_.get_typical_rtt()));
   } else if (search.follows_silence && best->id == selected_) {
     select_path(now, selected_);
     return;
@@ -182,6 +185,9 @@ void PathSelector::finish_search(TimePoint now, const Path& best) {
         path.creation_time < change_time_) {
       path.hold_down_expiry = now + hold_down.get_limit(path.lost_search_count++);
     }
+  }
+  if (best.audio_time <= change_time_) {
+    trial_deadline_ = now + get_loss_timeout(paths_.get_typical_rtt());
   }
   compared_cost_ = best.quality.get_cost();
   select_path(now, best.id);

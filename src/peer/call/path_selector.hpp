@@ -60,6 +60,8 @@ class PathSelector {
   std::optional<Search> search_;
   /// When the path was selected or the search began.
   TimePoint change_time_;
+  /// A path that was selected without having delivered audio has until then to deliver some.
+  TimePoint trial_deadline_ = never;
   /// Searches in close succession that followed no silence.
   int comparison_count_ = 0;
   /// The cost of the path that won the last search.

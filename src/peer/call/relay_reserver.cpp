@@ -11,6 +11,7 @@ namespace {
 constexpr Duration spare_lifetime = 60s;
 /// The pause after every known supernode has been tried.
 constexpr Duration exhaustion_pause = 1s;
+constexpr int parallel_request_count = 3;
 constexpr std::size_t sample_size = 32;
 constexpr std::size_t tried_supernodes_max = 24;
 
@@ -103,6 +104,7 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
   }
   if (result && result->is_granted()) {
     path->has_relay_answered = true;
+    path->is_revoked = false;
     path->remote.protocol = result->observed_address() != 0 ? Protocol::udp : Protocol::tcp;
   } else if (path->receive_time == never) {
     paths_.erase_path(id);
@@ -198,18 +200,23 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
   update_spares(schedule, demand);
   const PathList own_paths = list_own_paths(false);
   const Path* working_path = nullptr;
-  bool has_healthy_path = false;
+  bool has_granted_path = false;
+  int request_count = 0;
   for (const Path* path : own_paths) {
     if (!is_healthy(schedule, demand, *path)) {
       continue;
     }
-    has_healthy_path = true;
+    has_granted_path |= path->has_relay_answered;
+    request_count += path->has_relay_answered ? 0 : 1;
     if (path->is_confirmed() && (working_path == nullptr || path->id == demand.receive_path)) {
       working_path = path;
     }
   }
-  if (!has_healthy_path) {
-    replace_relay(schedule, demand);
+  // After one failed attempt, a call without a path cannot afford to try supernodes in turn.
+  const bool is_parallel = purpose_ != call::Reservation::STANDBY && attempt_count_ > request_count;
+  while (!has_granted_path && request_count < (is_parallel ? parallel_request_count : 1) &&
+         replace_relay(schedule, demand)) {
+    ++request_count;
   }
   if (working_path == nullptr) {
     return;
@@ -225,33 +232,36 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
   }
 }
 
-void RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
+bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
   if ((!context_.peer.config.policy.dual_relays && (paths_.is_caller() || has_had_relay_)) ||
       !schedule.is_due(
           std::max(exhaustion_time_ + exhaustion_pause,
                    attempt_time_ + compute_attempt_interval(purpose_, attempt_count_)))) {
-    return;
+    return false;
   }
   const auto supernode = choose_supernode(demand);
   if (!supernode) {
     tried_supernodes_.clear();
     exhaustion_time_ = schedule.now;
     schedule.add_deadline(exhaustion_time_ + exhaustion_pause);
-    return;
+    return false;
   }
   const PathList own_paths = list_own_paths(false);
   if (attempt_count_ == 0 && !own_paths.empty() && own_paths.back()->probe_timer.is_unanswered()) {
     context_.attachments.report_unresponsive(schedule.now, own_paths.back()->remote.address);
   }
   // The relay that worked last stays, because the silence may be the other end's and may pass.
-  if (own_paths.size() >= relays_per_end_max) {
+  if (std::cmp_greater_equal(std::ranges::count_if(own_paths, &Path::has_relay_answered),
+                             relays_per_end_max) ||
+      own_paths.size() + list_own_paths(true).size() == offers_per_end_max) {
     release_relay(schedule.now, *std::ranges::min(own_paths, {}, [&](const Path* path) {
                     return std::tuple(path->id == demand.receive_path, path->id == demand.send_path,
-                                      path->receive_time);
+                                      !path->has_relay_answered, path->receive_time);
                   }));
   }
   reserve_relay(schedule.now, *supernode);
   schedule.add_deadline(schedule.now + get_join_timeout());
+  return true;
 }
 
 std::optional<Address> RelayReserver::choose_supernode(const Demand& demand) {

@@ -47,7 +47,8 @@ class RelayReserver {
   /// Returns the supernodes that this end knows, the most suitable first.
   std::vector<Address> list_supernodes() const;
   std::optional<Address> choose_supernode(const Demand& demand);
-  void replace_relay(Schedule& schedule, const Demand& demand);
+  /// Returns false if no attempt is due.
+  bool replace_relay(Schedule& schedule, const Demand& demand);
   void release_relay(TimePoint now, const Path& path);
   void handle_result(PathId id, TimePoint now, std::optional<ByteView> response);
 

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration held_signal_interval = call::signal_hold_duration * 3 / 5;
 /// The first signal reaches the standbys this much later, so a nearby primary is the only one used.
 constexpr Duration standby_delay = 20ms;
+constexpr std::uint16_t system_port_max = 1023;
 
 }  // namespace
 
@@ -61,9 +62,12 @@ TimePoint SignalSender::get_send_deadline(const Route& route, Duration interval_
   }
   const bool is_held =
       route.last_notice == call::MediaType::not_attached && !route.timer.is_unanswered();
-  // A signal takes two hops each way.
+  // A signal and its reply take two round trips. Earlier copies would multiply the load on the
+  // supernodes that survive a mass failure, and the other routes already hedge against a loss.
+  const RttEstimator& rtt = context_.get_typical_rtt();
   const Duration interval =
-      is_held ? held_signal_interval : 2 * get_hedge_interval(context_.get_typical_rtt());
+      is_held ? held_signal_interval
+              : std::min(2 * rtt.get_rtt() + get_hedge_interval(rtt), held_signal_interval);
   return route.timer.get_retry_time(std::max(interval, interval_min));
 }
 
@@ -94,19 +98,26 @@ void SignalSender::send_signal(Schedule& schedule, Duration interval_min,
   }
 }
 
-// A firewall that blocks UDP often blocks most ports too, so such a peer does not wait.
+// A peer behind a firewall that allows few ports can attach only on those, so its attachments show
+// the firewall. One that allows few addresses shows only as silence.
 bool SignalSender::should_forward(TimePoint now, const Route& route) const {
   const overlay::AddressList& attachments = context_.attachments.get_attachments();
-  if (route.cookie || attachments.empty() ||
-      absl::c_linear_search(attachments, route.endpoint.address)) {
+  const Address& router = route.endpoint.address;
+  if (route.cookie || attachments.empty() || absl::c_linear_search(attachments, router)) {
     return false;
   }
-  const auto has_replied_directly = [](const Route& other) {
-    return other.cookie && other.last_notice == call::MediaType::signal_reply;
+  const bool is_port_filtered = absl::c_all_of(attachments, [&](const Address& attachment) {
+    return attachment.port != router.port &&
+           (attachment.port <= system_port_max || attachment.port == attachments.front().port);
+  });
+  if (is_port_filtered && context_.uses_tcp()) {
+    return true;
+  }
+  const auto is_reachable = [&](const Route& other) {
+    return other.cookie && !absl::c_linear_search(attachments, other.endpoint.address);
   };
-  return context_.uses_tcp() ||
-         (route.start_time + get_loss_timeout(context_.get_typical_rtt()) <= now &&
-          std::ranges::none_of(routes_, has_replied_directly));
+  return route.start_time + get_loss_timeout(context_.get_typical_rtt()) <= now &&
+         (is_port_filtered || (context_.uses_tcp() && absl::c_none_of(routes_, is_reachable)));
 }
 
 void SignalSender::forward_signal(TimePoint now, const Address& router, ByteView datagram) {

@@ -48,7 +48,8 @@ TimePoint StateSender::get_state_deadline(const Path& path) const {
   const Duration interval = state_.is_closing()
                                 ? std::max(rtt.get_retransmit_timeout(), hedge_interval_min)
                                 : get_hedge_interval(rtt);
-  if (path.probed_version == state_.get_version()) {
+  if (path.probed_version == state_.get_version() ||
+      (path.receive_time == never && path.probe_timer.is_unanswered() && !state_.is_closing())) {
     return path.probe_timer.get_retry_time(interval);
   }
   const Path* first_path = state_.find_send_path(paths_);

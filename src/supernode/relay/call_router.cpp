@@ -1,6 +1,7 @@
 #include "supernode/relay/call_router.hpp"
 
 #include "link/link_table.hpp"
+#include "link/uplink_scheduler.hpp"
 #include "protocol/call/messages.pb.h"
 #include "wire/protobuf.hpp"
 
@@ -26,6 +27,9 @@ constexpr double validated_uplink_share = 0.13;
 /// After a mass failure most signals are for users who are not attached, and the notices that say
 /// so must not displace the signals that can be delivered.
 constexpr double not_attached_uplink_share = 0.02;
+/// Behind a longer queue, signals are dropped on arrival. Otherwise the queue would drop replies,
+/// reservations and first packets too, and waste the uplink that their signals have already used.
+constexpr Duration signal_queue_delay_max = 80ms;
 /// About the size of the headers around a signal's payload, and of a notice.
 constexpr std::size_t datagram_overhead_size = 60;
 constexpr std::size_t limiter_table_size_min = 256;
@@ -134,6 +138,10 @@ bool CallRouter::admit_signal(TimePoint now, const Origin& origin,
   const auto try_consume = [&](LimiterTable& table, std::uint64_t key, const Rate& rate) {
     return table[hash_integers(hash_seed_, signal.user, key) % table.size()].try_consume(now, rate);
   };
+  if (context_.uplink != nullptr &&
+      context_.uplink->get_queue_delay(TrafficClass::call_setup) > signal_queue_delay_max) {
+    return false;
+  }
   const std::size_t size = signal.payload.size();
   const Endpoint& source = origin.endpoint;
   if (origin.is_forwarded() || validator_.is_cookie_valid(now, source, signal.cookie)) {

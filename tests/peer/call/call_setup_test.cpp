@@ -297,7 +297,7 @@ TEST_F(CallCostTest, PunchedCallOnALocalNetworkSendsSupernodesFourDatagrams) {
 
 TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsHedgesAndTheStandbyRelay) {
   can_punch = true;
-  EXPECT_EQ(count_supernode_datagrams(50ms), 34);
+  EXPECT_EQ(count_supernode_datagrams(50ms), 25);
 }
 
 TEST_F(CallCostTest, RelayOnlyCallAcknowledgesEachChangeOnce) {
@@ -339,7 +339,7 @@ TEST_F(CallCostTest, CallerBacksOffWhileItsRelayDropsEverything) {
   };
   EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::unreachable);
   EXPECT_LT(packet_count, 20);
-  EXPECT_EQ(count_reservations(), 2);
+  EXPECT_EQ(count_reservations(), 1);
 }
 
 TEST_F(CallSetupTest, HeldInviteRingsAsSoonAsTheCalleeAttaches) {

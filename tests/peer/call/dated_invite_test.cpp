@@ -1,4 +1,4 @@
-// A dated invite rings without the caller's first packet. tests/mutants breaks each of its rules.
+// A dated invite rings without the caller's first packet. mutants/ breaks each of its rules.
 #include "peer/call/call_fixture.hpp"
 
 namespace cedarline::test {
@@ -13,7 +13,8 @@ struct DatedInviteTest : CallTest {
   /// Dials, and withholds the invite and everything else that the caller sends.
   void capture_invite() {
     filter = [this](const Packet& packet) {
-      if (has_type(packet, wire::Family::relay, call::RelayType::signal) &&
+      if (invite.datagram.empty() &&
+          has_type(packet, wire::Family::relay, call::RelayType::signal) &&
           packet.source == caller.host.address) {
         invite = packet;
       }
