@@ -6,8 +6,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from driver import (CEDARLINE, DEFAULT_TIMEOUT, REPOSITORY, Argument, load_report, run_cedarline,
-                    run_successfully, wait_until)
+from driver import (CEDARLINE, DEFAULT_TIMEOUT, REPOSITORY, Argument, load_records, load_report,
+                    run_cedarline, run_successfully, wait_until)
 
 EVERY_EVENT = Path(__file__).with_name("every-event.toml")
 RANDOM_FAULTS = REPOSITORY / "scenarios/random-faults.toml"
@@ -65,6 +65,42 @@ def test_a_muted_call_that_goes_silent_is_dropped(tmp_path: Path) -> None:
     report = load_report(tmp_path)
     assert not report["expectations"]["dropped_calls_max"]["met"]
     assert "silent_for_10s" in [group["outcome"] for group in report["causes"]["dropped_calls"]]
+
+
+def test_a_probe_does_not_displace_a_dial_on_a_busy_machine(tmp_path: Path) -> None:
+    scenario = tmp_path / "busy.toml"
+    scenario.write_text("""
+        duration = "30s"
+        population = {accounts = 1500, online = 300, eligible_fraction = 0.1}
+        traffic = {calls_per_user_hour = 3600, activity_zipf = 0}
+        # Only region 0 dials and restarts, and the other region's hosts probe it.
+        [[event]]
+        at = "0s"
+        kind = "call_surge"
+        region = 1
+        multiplier = 0
+        duration = "30s"
+        [[event]]
+        at = "10s"
+        kind = "restart"
+        region = 0
+        fraction = 1.0
+        window = "15s"
+        downtime = "1s"
+        busy_period = "10s"
+        busy_delay = "240ms"
+        """)
+    run_cedarline("simulate", scenario, "--out", tmp_path, "--probe-sample", 1,
+                  "--set=population.regions=2", "--set=traffic.call_duration_mean=1s")
+    records = [record for record in load_records(tmp_path) if "call" in record]
+    probes = {record["call"] for record in records if record.get("purpose") == "start_probe"}
+    last_rings = {}
+    for record in records:
+        if record["type"] == "ringing":
+            last_rings[record["device"]] = record["call"]
+        elif record.get("error") == "limit_exceeded":
+            assert last_rings[record["device"]] not in probes
+    assert any(record.get("kind") == "reject" for record in records)
 
 
 def test_a_random_storm_is_repeated_by_its_scenario_file(tmp_path: Path) -> None:

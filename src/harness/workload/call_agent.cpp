@@ -228,6 +228,12 @@ void CallAgent::handle_reply(CommandId id, const Reply& reply) {
 
 void CallAgent::handle_ringing(CallId call) {
   device_.add_record(record::Ringing{call});
+  // The user's dial still waits for the CPU, and the peer would refuse it during the probe's ring.
+  if (is_probe_call(call) && call_ && call_->is_caller && device_.is_busy()) {
+    device_.add_record(record::CallCommandSent{call, CommandKind::reject});
+    device_.send_command_first(untracked_command, {.kind = CommandKind::reject, .call_id = call});
+    return;
+  }
   close_call();
   call_ = std::make_unique<Call>(Call{.id = call});
   if (!is_probe_call(call)) {

@@ -141,6 +141,11 @@ void Device::send_command(CommandId id, Command command) {
   });
 }
 
+void Device::send_command_first(CommandId id, const Command& command) {
+  busy_queue_->inputs.emplace_front(
+      now_, [this, id, command] { peer_->handle_command(get_peer_time(), id, command); });
+}
+
 void Device::send_audio(CallId call, ByteView frame) {
   if (is_busy()) {
     submit_input(
@@ -225,8 +230,9 @@ void Device::run_busy_inputs() {
     busy_queue_->has_timeout = true;
   }
   while (busy_queue_ && busy_queue_->inputs.front().first <= now_) {
-    busy_queue_->inputs.front().second();
+    const std::function<void()> input = std::move(busy_queue_->inputs.front().second);
     busy_queue_->inputs.pop_front();
+    input();
     if (busy_queue_->inputs.empty()) {
       busy_queue_.reset();
     }

@@ -53,6 +53,9 @@ class Device final : private Transport, private overlay::PasswordHasher {
   /// These need a running peer.
   const peer::Peer& get_peer() const { return *peer_; }
   void send_command(CommandId id, Command command);
+  /// From an observer on a busy machine: the peer gets `command` before the inputs that wait.
+  void send_command_first(CommandId id, const Command& command);
+  bool is_busy() const;
   void send_audio(CallId call, ByteView frame);
   void set_queue_delay(Duration delay) { peer_->set_queue_delay(get_peer_time(), delay); }
   void handle_packet(MappingId mapping, const Endpoint& source, ByteView datagram);
@@ -74,7 +77,6 @@ class Device final : private Transport, private overlay::PasswordHasher {
                      const crypto::PasswordCost& cost, Callback callback) override;
   void delay_input(Duration delay, std::function<void()> input);
   void deliver_datagram(Duration delay, const Endpoint& source, ByteView datagram);
-  bool is_busy() const;
   bool is_timeout_queued() const { return busy_queue_ && busy_queue_->has_timeout; }
   /// Runs `input` now or, on a busy machine, late and in order.
   void submit_input(std::function<void()> input);

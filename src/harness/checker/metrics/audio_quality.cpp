@@ -110,6 +110,8 @@ void AudioQuality::add_cause(CallId id, const Device& sender, const Device& rece
   } else if (get_delay_floor(state_.get_scenario(), source, destination) > audio_frame_delay_max) {
     outcome = "forced_by_delay";
     ++forced_count_;
+  } else if (relay == nullptr && !can_connect_directly(source.nat, destination.nat)) {
+    outcome = "no_relay";
   }
   std::string conditions;
   append_condition_names(conditions, "sender ", get_link_conditions(state_, sender));

@@ -12,11 +12,6 @@ Duration get_direct_rtt(const Scenario& scenario, const LinkSnapshot& first,
              : scenario.link.rtt_min;
 }
 
-bool can_connect_directly(NatClass first, NatClass second) {
-  return first == NatClass::public_address || second == NatClass::public_address ||
-         (first == NatClass::cone && second == NatClass::cone);
-}
-
 std::string describe_link(const LinkSnapshot& snapshot) {
   std::string text =
       fmt::format("{:.0f} of {} kbit/s free", snapshot.get_free_kbps(), snapshot.link.uplink_kbps);
@@ -37,6 +32,11 @@ Duration LinkSnapshot::get_extra_delay() const {
 
 double LinkSnapshot::get_free_kbps() const {
   return link.uplink_kbps * (1 - impairment.cross_traffic_permille.value_or(0) / 1000.0);
+}
+
+bool can_connect_directly(NatClass first, NatClass second) {
+  return first == NatClass::public_address || second == NatClass::public_address ||
+         (first == NatClass::cone && second == NatClass::cone);
 }
 
 // Round trips are drawn independently, so two hops may be shorter than one.

@@ -24,6 +24,8 @@ inline LinkSnapshot get_link_snapshot(const Device& device) {
   return {device.link, device.impairment, device.start.nat};
 }
 
+bool can_connect_directly(NatClass first, NatClass second);
+
 /// Returns a lower bound on the one-way delay between two hosts, on any path that their NATs allow.
 Duration get_delay_floor(const Scenario& scenario, const LinkSnapshot& first,
                          const LinkSnapshot& second);
