@@ -92,7 +92,7 @@ class UplinkScheduler final : public Transport {
   double virtual_time_ = 0;
   std::size_t queued_count_ = 0;
   /// Indexed by TrafficClass. Strict priority would let a flood of signals end every attachment.
-  std::array<Queue, 3> queues_{{{.weight = 4}, {.weight = 3}, {.weight = 3}}};
+  std::array<Queue, 3> queues_{{{.weight = 4}, {.weight = 4}, {.weight = 1}}};
 };
 
 }  // namespace cedarline::link

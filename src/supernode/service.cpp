@@ -31,6 +31,10 @@ void Service::start_draining(TimePoint now) {
   }
 }
 
+void Service::set_pool_utilization(double utilization) {
+  components_->relay.set_pool_utilization(utilization);
+}
+
 void Service::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   if (CallRouter::is_signal(datagram)) {
     components_->call_router.handle_datagram(now, source, datagram);

@@ -33,10 +33,14 @@ constexpr std::uint32_t partial_isolation_unanswered_count = 40;
 /// Without this limit, the answers to new clients crowd out the keepalives of attached clients.
 constexpr float handshake_kbits = 8;
 constexpr float hello_rate_min = 10;
+/// Beyond this wait for the uplink, newcomers would displace the keepalives of attached clients.
+constexpr Duration attachment_queue_delay_max = 60ms;
+/// Outlasts a short upload of the owner, and the recovery of the estimate.
+constexpr Duration uplink_shortage_timeout = 8s;
 /// Assumed by a peer that must serve before it has measured.
 constexpr double unmeasured_uplink_kbps = 1000;
-/// Above this mean load, the pool has too few slots for the clients of a congested supernode.
-constexpr double shedding_slot_load_max = 1.6;
+/// Above this demand, the pool has too few slots for the clients of a congested supernode.
+constexpr double shedding_demand_max = 1.6;
 constexpr Duration surplus_drain_timeout = 5min;
 constexpr Duration unreachable_drain_timeout = 30s;
 /// The owner is waiting for the process to exit.
@@ -98,6 +102,10 @@ void Supernode::set_queue_delay(TimePoint now, Duration delay) {
 }
 
 bool Supernode::admit_link_datagram(TimePoint now, std::uint8_t type) const {
+  if (type == to_underlying(link::DatagramType::hello) && context_.config.policy.refuse_when_full &&
+      is_attachment_queue_long()) {
+    return false;
+  }
   const bool is_handshake = type == to_underlying(link::DatagramType::hello) ||
                             type == to_underlying(link::DatagramType::open);
   return !is_handshake || !service_ ||
@@ -277,7 +285,10 @@ void Supernode::update_service(TimePoint now) {
   AttachmentHost& host = service_->get_host();
   const overlay::PeerConfig& config = context_.config;
   host.handle_tick(now);
-  host.set_isolated(is_isolated() || should_shed_clients());
+  const PoolLoad others_load = gossip_.get_view().compute_mean_load(std::nullopt);
+  service_->set_pool_utilization(get_pool_size() > 1 ? others_load.uplink_utilization : 1);
+  const bool should_shed_clients = evaluate_uplink_shortage(now, others_load);
+  host.set_isolated(is_isolated() || should_shed_clients);
   if (!config.policy.refuse_when_full && get_primary_client_count() > config.supernode.capacity) {
     context_.observer.handle_trace(overlay::OverloadExit{});
     drain_deadline_ = now;
@@ -290,7 +301,7 @@ void Supernode::update_service(TimePoint now) {
   } else if (reachability_.is_unreachable()) {
     start_draining(now, unreachable_drain_timeout);
   } else if ((election_.evaluate_surplus(now, gossip_.compute_mean_load(), get_pool_size()) ||
-              should_shed_clients()) &&
+              should_shed_clients) &&
              !is_operator_run()) {
     start_draining(now, surplus_drain_timeout);
   }
@@ -400,6 +411,7 @@ void Supernode::start_serving(TimePoint now) {
   election_.start_term(now);
   gossip_.reset_unanswered_count();
   drain_deadline_ = no_deadline;
+  sufficient_uplink_time_ = now;
   tick_time_ = now + tick_interval;
   service_->handle_change(now, overlay::Change::started);
   update_uplink(now);
@@ -470,12 +482,20 @@ bool Supernode::is_isolated() const {
                                                 : isolation_unanswered_count);
 }
 
-bool Supernode::should_shed_clients() const {
-  // A primary client and its share of the standbys need about 1 kbit/s.
-  return context_.get_uplink_kbps() <
-             std::max(serving_uplink_kbps_min, get_primary_client_count()) &&
+bool Supernode::evaluate_uplink_shortage(TimePoint now, const PoolLoad& others_load) {
+  if (context_.get_uplink_kbps() >= std::min(compute_serving_kbps_min(others_load.uplink_kbps),
+                                             context_.config.supernode.uplink_kbps)) {
+    sufficient_uplink_time_ = now;
+    return false;
+  }
+  return (is_attachment_queue_long() || now - sufficient_uplink_time_ >= uplink_shortage_timeout) &&
          get_pool_size() > pool_size_min &&
-         gossip_.get_view().compute_mean_load(std::nullopt).slot_load < shedding_slot_load_max;
+         compute_shortage_demand(others_load) < shedding_demand_max;
+}
+
+bool Supernode::is_attachment_queue_long() const {
+  return context_.uplink != nullptr &&
+         context_.uplink->get_queue_delay(TrafficClass::attachment) > attachment_queue_delay_max;
 }
 
 bool Supernode::is_pool_empty(TimePoint now) const {

@@ -69,7 +69,8 @@ class Supernode final : public overlay::Component, private link::Handler {
   bool may_serve() const;
   bool is_isolated() const;
   /// Returns whether the uplink cannot carry the clients, and the rest of the pool can.
-  bool should_shed_clients() const;
+  bool evaluate_uplink_shortage(TimePoint now, const PoolLoad& others_load);
+  bool is_attachment_queue_long() const;
   /// Returns whether this peer knows of no supernode that answers.
   bool is_pool_empty(TimePoint now) const;
   /// Returns the number of supernodes known to serve, this one included.
@@ -97,6 +98,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// A directory answer before this time shows that the silent attachments are dead.
   TimePoint mass_failure_deadline_ = TimePoint::min();
   TimePoint drain_deadline_ = no_deadline;
+  TimePoint sufficient_uplink_time_;
   Role role_ = Role::client;
   bool is_shutting_down_ = false;
 };

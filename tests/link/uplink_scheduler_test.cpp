@@ -45,9 +45,9 @@ TEST_F(UplinkSchedulerTest, AudioPassesAndTheOtherClassesShareTheRestByWeight) {
   scheduler.set_reserved_kbps(1000);
   offer_load({call_setup, attachment, presence, relayed_audio}, 10s);
   EXPECT_EQ(sent_kbits[relayed_audio], 10'000);
-  EXPECT_NEAR(sent_kbits[call_setup], 3600, 10);
-  EXPECT_NEAR(sent_kbits[attachment], 2700, 10);
-  EXPECT_NEAR(sent_kbits[presence], 2700, 10);
+  EXPECT_NEAR(sent_kbits[call_setup], 4000, 10);
+  EXPECT_NEAR(sent_kbits[attachment], 4000, 10);
+  EXPECT_NEAR(sent_kbits[presence], 1000, 10);
 }
 
 TEST_F(UplinkSchedulerTest, MeasuresTheRateOfEachKindOfTraffic) {

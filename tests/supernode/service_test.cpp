@@ -200,7 +200,9 @@ TEST_F(ServiceTest, AnswersToAFloodOfNewcomersFitTheUplink) {
 TEST(QuotaTest, TargetFollowsTheScarcerOfSlotsAndUplink) {
   EXPECT_EQ(compute_target_count({.capacity = 400, .uplink_kbps = 5000}), 200);
   EXPECT_EQ(compute_target_count({.capacity = 100, .uplink_kbps = 5000}), 80);
-  EXPECT_EQ(compute_target_count({.capacity = 400, .uplink_kbps = 700}), 100);
+  EXPECT_EQ(compute_target_count({.capacity = 400, .uplink_kbps = 2500}), 100);
+  EXPECT_EQ(compute_target_count({.capacity = 400, .uplink_kbps = 700}), 64);
+  EXPECT_EQ(compute_shortage_count({.capacity = 400, .uplink_kbps = 700}), 100);
 }
 
 }  // namespace

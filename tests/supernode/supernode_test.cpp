@@ -239,12 +239,42 @@ struct ElectionRulesTest : testing::Test {
 };
 
 TEST_F(ElectionRulesTest, PromotionIsProportionalToTheDeficitInSlotsOrUplink) {
-  EXPECT_EQ(count_promotions({.slot_load = 1.0, .uplink_utilization = 0.5}), 0);
+  EXPECT_EQ(count_promotions({.slot_load = 1.0, .uplink_utilization = 0.3}), 0);
   const int base_count = count_promotions({.slot_load = 1.4});
   EXPECT_GT(base_count, 100);
   EXPECT_NEAR(count_promotions({.slot_load = 1.8}), 2 * base_count, 0.3 * base_count);
-  EXPECT_NEAR(count_promotions({.slot_load = 0.3, .uplink_utilization = 0.7}), base_count,
+  EXPECT_NEAR(count_promotions({.slot_load = 0.3, .uplink_utilization = 0.42}), base_count,
               0.2 * base_count);
+}
+
+TEST_F(ElectionRulesTest, SlowOrUnmeasuredUplinkQualifiesOnlyAsAShortageLasts) {
+  const auto measure_wait = [&](std::uint32_t uplink_kbps, bool is_measured) {
+    Election candidate(config, random, store);
+    candidate.set_uplink(uplink_kbps, is_measured);
+    int seconds = 0;
+    for (; seconds < 600; ++seconds) {
+      candidate.evaluate_observation(now += 1s, {{.slot_load = 1.5, .uplink_kbps = 4000}}, 40);
+      if (candidate.is_qualified(now)) {
+        break;
+      }
+    }
+    return seconds;
+  };
+  EXPECT_EQ(measure_wait(4000, true), 0);
+  EXPECT_EQ(measure_wait(4000, false), 8);
+  EXPECT_EQ(measure_wait(1000, true), 44);
+  EXPECT_EQ(measure_wait(300, true), 600);
+}
+
+TEST_F(ElectionRulesTest, MissingReservePromotesReliablePeersButNoFlakyOne) {
+  const PoolLoad load{.slot_load = 2.5, .uplink_utilization = 0.6, .shortage_slot_load = 3};
+  EXPECT_GT(count_promotions(load), 1000);
+  store.store_record(overlay::StateKey::uptime_history,
+                     encode_uptime_history({.runs = {8, {3min, true}}}));
+  Election flaky(config, random, store);
+  for (int second = 0; second < 600; ++second) {
+    ASSERT_FALSE(flaky.evaluate_observation(now += 1s, {load, 0, 1s}, 40));
+  }
 }
 
 TEST_F(ElectionRulesTest, LastingLackOfAPrimaryQualifiesAPeerWithoutHistory) {
@@ -260,7 +290,7 @@ TEST_F(ElectionRulesTest, LastingLackOfAPrimaryQualifiesAPeerWithoutHistory) {
 TEST_F(ElectionRulesTest, FreeSlotsAreNoSurplusWhileUplinkIsShort) {
   for (int second = 0; second < 3600; ++second) {
     ASSERT_FALSE(
-        election.evaluate_surplus(now += 1s, {.slot_load = 0.1, .uplink_utilization = 0.5}, 40));
+        election.evaluate_surplus(now += 1s, {.slot_load = 0.1, .uplink_utilization = 0.3}, 40));
   }
 }
 

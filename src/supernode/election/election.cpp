@@ -5,8 +5,9 @@
 namespace cedarline::supernode {
 namespace {
 
-/// Standbys make up about a third of it, so 40% of the pool can carry every call in progress.
-constexpr double uplink_utilization_target = 0.5;
+/// A third of the pool can then carry every call, and the attachments that a mass failure causes.
+constexpr double uplink_utilization_target = 0.3;
+constexpr double shortage_uplink_utilization = 0.7;
 
 // Promotion
 
@@ -43,8 +44,10 @@ constexpr Duration neutral_uptime = 1min;
 
 // The uplink threshold
 
-/// Of the pool's mean. It falls during a shortage, with promotion_time_constant.
+/// Of the pool's mean. It falls during a shortage, with threshold_time_constant.
 constexpr double required_uplink_share = 0.75;
+/// A faster uplink holds no more clients.
+constexpr std::uint32_t sufficient_uplink_kbps = 5000;
 /// After this much shortage an unmeasured uplink will do, and after the second any uplink.
 constexpr double unmeasured_shortage_seconds = 4;
 constexpr double any_uplink_shortage_seconds = 20;
@@ -72,6 +75,11 @@ double compute_pool_demand(const PoolLoad& mean_load, double waiting_load) {
                   mean_load.uplink_utilization / uplink_utilization_target);
 }
 
+double compute_shortage_demand(const PoolLoad& mean_load, double waiting_load) {
+  return std::max((mean_load.slot_load + waiting_load) / mean_load.shortage_slot_load,
+                  mean_load.uplink_utilization / shortage_uplink_utilization);
+}
+
 double Election::get_reliability(TimePoint now) const {
   const Duration uptime = uptime_.get_uptime(now);
   return config_.policy.history_election ? compute_reliability(uptime_.get_history().runs, uptime)
@@ -87,10 +95,11 @@ bool Election::is_qualified(TimePoint now) const {
 
 bool Election::has_required_uplink() const {
   const double required_kbps = required_uplink_share * pool_uplink_kbps_ *
-                               std::exp(-shortage_seconds_ / to_seconds(promotion_time_constant));
-  return shortage_seconds_ >= any_uplink_shortage_seconds ||
+                               std::exp(-shortage_seconds_ / to_seconds(threshold_time_constant));
+  return (shortage_seconds_ >= any_uplink_shortage_seconds && deficit_ >= 1) ||
          ((is_uplink_measured_ || shortage_seconds_ >= unmeasured_shortage_seconds) &&
-          uplink_kbps_ >= std::max<double>(required_kbps, serving_uplink_kbps_min));
+          uplink_kbps_ >=
+              std::max<double>(required_kbps, compute_serving_kbps_min(pool_uplink_kbps_)));
 }
 
 double Election::get_threshold() const {
@@ -109,8 +118,8 @@ Duration Election::advance_time(TimePoint now) {
   return std::min(now - std::exchange(evaluation_time_, now).value_or(now), evaluation_gap_max);
 }
 
-void Election::update_shortage(Duration elapsed, double deficit) {
-  deficit_ = std::max(deficit, 0.0);
+void Election::update_shortage(Duration elapsed, double deficit, double shortage_deficit) {
+  deficit_ = std::max(shortage_deficit, 0.0);
   if (deficit > 0) {
     shortage_seconds_ += std::min(deficit, 1.0) * to_seconds(elapsed);
   } else {
@@ -124,10 +133,13 @@ bool Election::evaluate_observation(TimePoint now, const PoolObservation& observ
       static_cast<double>(pool_size_min) / static_cast<double>(std::max<std::size_t>(pool_size, 1));
   const double demand =
       std::max(size_demand, compute_pool_demand(observation.mean_load, observation.waiting_load));
-  update_shortage(advance_time(now), demand - 1);
+  update_shortage(advance_time(now), demand - 1,
+                  std::max(size_demand, compute_shortage_demand(observation.mean_load,
+                                                                observation.waiting_load)) -
+                      1);
   empty_pool_duration_ = {};
-  pool_uplink_kbps_ = observation.mean_load.uplink_kbps;
-  return draw_promotion(now, deficit_, observation.candidate_interval);
+  pool_uplink_kbps_ = std::min(observation.mean_load.uplink_kbps, sufficient_uplink_kbps);
+  return draw_promotion(now, demand - 1, observation.candidate_interval);
 }
 
 bool Election::evaluate_own_demand(TimePoint now, double waiting_load, Duration elapsed) {
@@ -142,7 +154,7 @@ bool Election::draw_promotion(TimePoint now, double deficit, Duration interval) 
 
 bool Election::evaluate_empty_pool(TimePoint now) {
   const Duration elapsed = advance_time(now);
-  update_shortage(elapsed, 1);
+  update_shortage(elapsed, 1, 1);
   pool_uplink_kbps_ = 0;
   if (!is_qualified(now)) {
     return false;
@@ -156,13 +168,14 @@ bool Election::evaluate_empty_pool(TimePoint now) {
 // The survivors are too congested to answer gossip, so the failure itself lowers the threshold.
 bool Election::evaluate_mass_failure(TimePoint now) {
   shortage_seconds_ += to_seconds(promotion_time_constant);
+  pool_uplink_kbps_ /= 2;
   return is_qualified(now) && random_.draw_bernoulli(mass_failure_promotion_probability);
 }
 
 bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size) {
   const Duration elapsed = advance_time(now);
   const double demand = compute_pool_demand(mean_load);
-  update_shortage(elapsed, demand - 1);
+  update_shortage(elapsed, demand - 1, compute_shortage_demand(mean_load) - 1);
   const auto size = static_cast<double>(pool_size);
   if (pool_size <= pool_size_min || demand * size / (size - 1) > demand_after_demotion_max) {
     surplus_duration_ = {};
@@ -174,8 +187,10 @@ bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::s
     return false;
   }
   surplus_duration_ = std::min(surplus_duration_ + elapsed, surplus_duration_min);
+  const double slow_uplink_factor =
+      std::clamp(static_cast<double>(mean_load.uplink_kbps) / uplink_kbps_, 1.0, 4.0);
   return surplus_duration_ == surplus_duration_min &&
-         random_.draw_bernoulli((1 - demand) * to_seconds(elapsed) /
+         random_.draw_bernoulli(slow_uplink_factor * (1 - demand) * to_seconds(elapsed) /
                                 to_seconds(demotion_time_constant));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "overlay/component.hpp"
 #include "supernode/election/uptime_tracker.hpp"
 #include "supernode/pool/pool_gossip.hpp"
@@ -9,11 +11,16 @@ namespace cedarline::supernode {
 /// Every client can then have its standbys, even after one supernode fails.
 inline constexpr std::size_t pool_size_min = attachments_max + 1;
 
-/// Less carries no relayed call, and too few clients to be worth a member of the index.
-inline constexpr std::uint32_t serving_uplink_kbps_min = 160;
+/// Returns the least uplink that is worth a supernode: 160 kbit/s, or what the index needs if the
+/// rest of the pool is much faster.
+constexpr std::uint32_t compute_serving_kbps_min(std::uint32_t pool_uplink_kbps) {
+  return std::clamp(pool_uplink_kbps / 4, 160U, 500U);
+}
 
 /// Returns the load in slots or in uplink, whichever is higher. 1 is on target.
 double compute_pool_demand(const PoolLoad& mean_load, double waiting_load = 0);
+/// The same without the reserve for a mass failure. Above 1, even unreliable peers are needed.
+double compute_shortage_demand(const PoolLoad& mean_load, double waiting_load = 0);
 
 /// Decides when this peer takes and leaves the supernode role. It sends nothing.
 class Election {
@@ -34,7 +41,8 @@ class Election {
   bool is_proven(TimePoint now) const;
   /// Returns whether it and the uplink clear the current thresholds, and no back-off is in force.
   bool is_qualified(TimePoint now) const;
-  /// Returns the last observed shortfall of supernodes, as a share of those that serve.
+  /// Returns the last observed shortfall of supernodes, without the reserve, as a share of those
+  /// that serve.
   double get_deficit() const { return deficit_; }
 
   /// Each returns whether to promote now. `pool_size` is the number of known supernodes.
@@ -55,7 +63,8 @@ class Election {
  private:
   /// Returns the time since the previous evaluation.
   Duration advance_time(TimePoint now);
-  void update_shortage(Duration elapsed, double deficit);
+  /// `deficit` includes the reserve, and `shortage_deficit` does not.
+  void update_shortage(Duration elapsed, double deficit, double shortage_deficit);
   double get_threshold() const;
   bool has_required_uplink() const;
   bool draw_promotion(TimePoint now, double deficit, Duration interval);

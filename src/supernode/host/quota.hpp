@@ -21,12 +21,22 @@ constexpr std::uint32_t compute_capacity(const SupernodeConfig& limits) {
   return std::min(limits.capacity, std::max(limits.uplink_kbps / client_kbps_min, 1U));
 }
 
-/// Returns the primary client count above which the pool grows: 200, 80% of a smaller capacity, or
-/// what the uplink carries through a storm.
-constexpr double compute_target_count(const SupernodeConfig& limits) {
+/// Returns the primary client count above which the pool is short: 200, 80% of a smaller capacity,
+/// or what the uplink carries through a restart storm.
+constexpr double compute_shortage_count(const SupernodeConfig& limits) {
   constexpr double storm_client_kbps = 7;
   return std::clamp(std::min(0.8 * limits.capacity, limits.uplink_kbps / storm_client_kbps), 0.8,
                     200.0);
+}
+
+/// Returns the count above which the pool grows while it has good candidates: what leaves the
+/// survivors enough uplink when most of the pool fails at once.
+constexpr double compute_target_count(const SupernodeConfig& limits) {
+  constexpr double mass_failure_client_kbps = 25;
+  /// Each supernode adds to the index's traffic, so the reserve at most triples the pool.
+  constexpr double reserve_count_min = 64;
+  return std::min(compute_shortage_count(limits),
+                  std::max(limits.uplink_kbps / mass_failure_client_kbps, reserve_count_min));
 }
 
 }  // namespace cedarline::supernode

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "supernode/host/quota.hpp"
 #include "supernode/pool/pool_gossip.pb.h"
 #include "wire/protobuf.hpp"
 
@@ -12,7 +13,7 @@ constexpr int exchange_entries_max = 24;
 /// Stands for the transit time, so that an entry cannot stay fresh by circulating.
 constexpr Duration hop_age = 100ms;
 /// These bound what one false entry adds to a mean, and one false response to a promotion.
-constexpr double slot_load_max = 4;
+constexpr double slot_load_max = 8;
 constexpr std::uint32_t uplink_kbps_max = 16'000;
 constexpr double target_count_max = 200;
 constexpr double waiting_load_max = 200;
@@ -32,15 +33,18 @@ void encode_load(const PoolLoad& load, pool::Load& message) {
   message.set_slot_permille(to_permille(load.slot_load));
   message.set_uplink_permille(to_permille(load.uplink_utilization));
   message.set_has_primary_slot(load.has_primary_slot);
+  message.set_reserve_permille(to_permille(load.shortage_slot_load - 1));
   message.set_uplink_kbps(std::min(load.uplink_kbps, uplink_kbps_max));
   message.set_target_count(static_cast<std::uint32_t>(std::lround(load.target_count)));
 }
 
 PoolLoad decode_load(const pool::Load& message) {
   return {from_permille(message.slot_permille(), slot_load_max),
-          from_permille(message.uplink_permille(), 1), message.has_primary_slot(),
+          from_permille(message.uplink_permille(), 1),
+          message.has_primary_slot(),
           std::clamp(message.uplink_kbps(), 1U, uplink_kbps_max),
-          std::clamp<double>(message.target_count(), 1, target_count_max)};
+          std::clamp<double>(message.target_count(), 1, target_count_max),
+          1 + from_permille(message.reserve_permille(), slot_load_max)};
 }
 
 }  // namespace
@@ -53,7 +57,10 @@ PoolGossip::PoolGossip(overlay::Context& context, ObservationHandler handle_obse
 void PoolGossip::set_own_load(const std::optional<PoolLoad>& load, double waiting_load) {
   own_load_ = load;
   waiting_load_ = waiting_load;
-  if (!load) {
+  if (own_load_) {
+    const SupernodeConfig limits = get_current_limits(context_);
+    own_load_->shortage_slot_load = compute_shortage_count(limits) / compute_target_count(limits);
+  } else {
     candidate_request_time_.reset();
   }
 }

@@ -39,6 +39,7 @@ PoolLoad PoolView::compute_mean_load(const std::optional<PoolLoad>& own_load) co
   double count = 0;
   double client_count = 0;
   double target_count = 0;
+  double shortage_count = 0;
   double used_kbps = 0;
   double uplink_kbps = 0;
   const auto add_load = [&](const std::optional<PoolLoad>& load) {
@@ -46,6 +47,7 @@ PoolLoad PoolView::compute_mean_load(const std::optional<PoolLoad>& own_load) co
       ++count;
       client_count += load->slot_load * load->target_count;
       target_count += load->target_count;
+      shortage_count += load->shortage_slot_load * load->target_count;
       used_kbps += load->uplink_utilization * load->uplink_kbps;
       uplink_kbps += load->uplink_kbps;
     }
@@ -58,7 +60,8 @@ PoolLoad PoolView::compute_mean_load(const std::optional<PoolLoad>& own_load) co
   return {.slot_load = client_count / target_count,
           .uplink_utilization = used_kbps / uplink_kbps,
           .uplink_kbps = static_cast<std::uint32_t>(uplink_kbps / count),
-          .target_count = target_count / count};
+          .target_count = target_count / count,
+          .shortage_slot_load = shortage_count / target_count};
 }
 
 std::optional<Address> PoolView::select_relay(Random& random) const {

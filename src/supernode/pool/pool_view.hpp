@@ -17,6 +17,8 @@ struct PoolLoad {
   /// The weights of uplink_utilization and slot_load in the pool's mean.
   std::uint32_t uplink_kbps = 1;
   double target_count = 1;
+  /// The slot_load above which the pool is short, and does not only lack its reserve.
+  double shortage_slot_load = 1;
 };
 
 /// The supernodes of which this peer has the most recent news, as in Newscast: a sample of the pool

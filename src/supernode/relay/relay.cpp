@@ -131,8 +131,9 @@ std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation
              try_consume(standby_limiter_, standby_uplink_share * context_.get_uplink_kbps())) {
     traffic_class = TrafficClass::call_setup;
   } else if (sender.byte_count < end_bytes_per_period_max &&
-             try_consume(spare_limiter_, compute_relay_budget(context_).admission_kbps -
-                                             active_count_ * active_charge_kbps)) {
+             try_consume(spare_limiter_,
+                         compute_relay_budget(context_, pool_utilization_).admission_kbps -
+                             active_count_ * active_charge_kbps)) {
     traffic_class = TrafficClass::relayed_audio;
     if (context_.uplink != nullptr && !reservation.holds_uplink()) {
       context_.uplink->charge_unreserved_audio(size);
@@ -202,7 +203,7 @@ bool Relay::can_admit(call::Reservation::Purpose purpose) const {
 
 bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
   const double load_kbps = purpose == call::Reservation::STANDBY ? load_kbps_ : active_load_kbps_;
-  const RelayBudget budget = compute_relay_budget(context_);
+  const RelayBudget budget = compute_relay_budget(context_, pool_utilization_);
   return load_kbps + active_charge_kbps <=
          (purpose == call::Reservation::RECOVERY ? budget.ceiling_kbps : budget.admission_kbps);
 }
@@ -302,7 +303,7 @@ void Relay::send_draining_notices(TimePoint now, const Reservation& reservation)
 
 void Relay::evict_excess_calls(TimePoint now) {
   uplink_kbps_ = context_.get_uplink_kbps();
-  const double ceiling_kbps = compute_relay_budget(context_).ceiling_kbps;
+  const double ceiling_kbps = compute_relay_budget(context_, pool_utilization_).ceiling_kbps;
   const auto has_room_for = [&](int call_count) {
     return call_count * active_charge_kbps <= ceiling_kbps;
   };
@@ -325,7 +326,8 @@ void Relay::evict_excess_calls(TimePoint now) {
 // Admission stops one call short of the budget, and the pool must see that point as full.
 void Relay::report_utilization() {
   const double usable_kbps = std::max(
-      compute_relay_budget(context_).admission_kbps - active_charge_kbps, standby_charge_kbps);
+      compute_relay_budget(context_, pool_utilization_).admission_kbps - active_charge_kbps,
+      standby_charge_kbps);
   host_.set_relay_utilization(std::min(load_kbps_ / usable_kbps, 1.0));
 }
 

@@ -35,6 +35,8 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   void reserve_provisionally(TimePoint now, const link::Message& message,
                              const crypto::ShortKey& secret);
 
+  /// See compute_relay_budget. It is 1 while no other relay is known.
+  void set_pool_utilization(double utilization) { pool_utilization_ = utilization; }
   std::size_t get_reservation_count() const { return reservations_.size(); }
 
  private:
@@ -91,6 +93,7 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   TimePoint period_start_;
   /// At the last evict_excess_calls.
   std::uint32_t uplink_kbps_ = UINT32_MAX;
+  double pool_utilization_ = 1;
   double load_kbps_ = 0;
   double active_load_kbps_ = 0;
   int active_count_ = 0;

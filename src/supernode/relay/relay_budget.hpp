@@ -15,7 +15,10 @@ struct RelayBudget {
   double admission_kbps = 0;
 };
 
-inline RelayBudget compute_relay_budget(const overlay::Context& context) {
+/// `pool_utilization` is the mean reserved share of the other relays' budgets.
+inline RelayBudget compute_relay_budget(const overlay::Context& context, double pool_utilization) {
+  /// What control traffic needs in a storm. New calls leave it free while other relays have room.
+  constexpr double storm_control_kbps = 500;
   /// Presence takes any idle uplink while it has a backlog, so only this much counts as needed.
   constexpr double presence_share_max = 0.15;
   constexpr double signalling_share_min = 0.1;
@@ -25,7 +28,10 @@ inline RelayBudget compute_relay_budget(const overlay::Context& context) {
   const double ceiling_kbps = paced_kbps * (1 - link::UplinkScheduler::queued_share_min);
   const double control_kbps = std::max(sent.signalling_kbps, signalling_share_min * paced_kbps) +
                               std::min(sent.presence_kbps, presence_share_max * paced_kbps);
-  return {ceiling_kbps, std::min(ceiling_kbps, paced_kbps - control_kbps)};
+  const double storm_reserve_kbps =
+      (1 - pool_utilization) * std::min(storm_control_kbps, paced_kbps / 2);
+  return {ceiling_kbps,
+          std::min(ceiling_kbps, paced_kbps - std::max(control_kbps, storm_reserve_kbps))};
 }
 
 }  // namespace cedarline::supernode

@@ -8,11 +8,11 @@
 namespace cedarline::uplink {
 namespace {
 
-// Probes
+// Probes, which are sent in pairs
 
-constexpr Duration idle_probe_interval = 2s;
-constexpr Duration serving_probe_interval = 125ms;
-constexpr Duration urgent_probe_interval = 25ms;
+constexpr Duration idle_probe_interval = 4s;
+constexpr Duration serving_probe_interval = 250ms;
+constexpr Duration urgent_probe_interval = 50ms;
 /// The most of the estimate that this peer's probes take, and likewise its echoes.
 constexpr double probe_uplink_share = 0.1;
 constexpr double probe_kbits = (probe_size_min + link::udp_header_size) * 8 / 1000.0;
@@ -31,6 +31,8 @@ constexpr double decrease_factor_min = 0.3;
 constexpr double decrease_factor_max = 0.85;
 /// A queue that outlasts a decrease is someone else's.
 constexpr double yielding_decrease_factor = 0.4;
+/// Above this share of the capacity, the peer's own datagrams explain an intermittent queue.
+constexpr double busy_share = 0.75;
 constexpr Duration congestion_episode_gap = 2s;
 
 // Increase
@@ -38,6 +40,8 @@ constexpr Duration congestion_episode_gap = 2s;
 constexpr double initial_kbps = 256;
 /// A train then adds half of its duration, 80 ms, to the queue of a link that it has saturated.
 constexpr double train_gain = 1.5;
+/// Beyond the measured capacity, a train is almost sure to add to the queue.
+constexpr double capacity_train_gain = 1.25;
 /// A smaller gain is within the error of a measurement.
 constexpr double significant_gain = 1.12;
 /// An uplink that passes this rate is taken to reach the cap. Such a train has 2 MB.
@@ -51,7 +55,7 @@ constexpr int settled_train_count = 4;
 constexpr Duration capacity_lifetime = 1h;
 
 /// Jitter and clock drift explain a queue that seems to grow by this share of the time.
-constexpr double queue_growth_tolerance = 0.05;
+constexpr double queue_growth_tolerance = 0.03;
 
 /// In a shared FIFO queue a sender displaces other traffic, so more is delivered than is free. The
 /// queue grows at the excess over the free rate, divided by the capacity.
@@ -121,7 +125,9 @@ void Estimator::handle_echo(TimePoint now, Duration socket_delay, const Datagram
       handle_congestion(now, *congestion);
     }
   }
-  update_timeout(now);
+  if (now < timeout_) {
+    update_timeout(now);
+  }
 }
 
 void Estimator::record_scheduling_delay(Duration delay) {
@@ -142,6 +148,7 @@ void Estimator::handle_timeout(TimePoint now) {
     finish_train(now);
   }
   if (now >= probe_time_ + get_probe_interval(now)) {
+    send_probe(now);
     send_probe(now);
   }
   if (is_train_due(now) && echo_count_ >= echoes_before_train && !monitor_.is_suspicious(now)) {
@@ -164,13 +171,13 @@ Duration Estimator::get_probe_interval(TimePoint now) const {
   if (mode_ == Mode::serving) {
     interval = monitor_.is_suspicious(now) ? urgent_probe_interval : serving_probe_interval;
   } else if (monitor_.is_suspicious(now) || is_train_due(now)) {
-    interval = 2 * serving_probe_interval;
+    interval = serving_probe_interval;
   }
   if (capacity_kbps_ == 0 && echo_count_ < echoes_before_train) {
     interval = echo_count_ > 0 ? urgent_probe_interval : serving_probe_interval;
   }
   return std::max(interval,
-                  from_seconds(probe_kbits / (probe_uplink_share * uplink_.get_uplink_kbps())));
+                  from_seconds(2 * probe_kbits / (probe_uplink_share * uplink_.get_uplink_kbps())));
 }
 
 void Estimator::send_probe(TimePoint now) {
@@ -191,6 +198,9 @@ void Estimator::send_probe(TimePoint now) {
 }
 
 void Estimator::handle_congestion(TimePoint now, const Congestion& congestion) {
+  if (congestion.is_intermittent && congestion.sent_kbps > busy_share * capacity_kbps_) {
+    return;
+  }
   // On a busy uplink, the queue that a train leaves takes a while to drain.
   if (congestion.queue_delay < ProbeTrain::duration / 2 &&
       congestion.delivered_kbps > congestion.sent_kbps &&
@@ -202,7 +212,8 @@ void Estimator::handle_congestion(TimePoint now, const Congestion& congestion) {
       congestion.delivered_kbps > (1 + queue_growth_tolerance) * congestion.sent_kbps;
   double factor = std::clamp(1 - to_seconds(congestion.queue_delay) / to_seconds(drain_time),
                              decrease_factor_min, decrease_factor_max);
-  if (!is_draining && now < congestion_time_ + congestion_episode_gap + congestion.queue_delay) {
+  if (congestion.is_intermittent ||
+      (!is_draining && now < congestion_time_ + congestion_episode_gap + congestion.queue_delay)) {
     factor = std::min(factor, yielding_decrease_factor);
   }
   double floor_kbps = yielding_capacity_share * capacity_kbps_;
@@ -222,12 +233,13 @@ void Estimator::handle_congestion(TimePoint now, const Congestion& congestion) {
   next_train_time_ = now + train_backoff.initial;
 }
 
+bool Estimator::is_busy() const { return 2 * uplink_.get_sent_rates().total_kbps > estimate_kbps_; }
+
 bool Estimator::is_train_due(TimePoint now) const {
   if (train_ || now < next_train_time_) {
     return false;
   }
-  const bool may_need_more =
-      estimate_kbps_ < cap_kbps_ && 2 * uplink_.get_sent_rates().total_kbps > estimate_kbps_;
+  const bool may_need_more = estimate_kbps_ < cap_kbps_ && is_busy();
   return capacity_kbps_ == 0 || now >= capacity_expiry_ ||
          significant_gain * estimate_kbps_ < capacity_kbps_ || may_need_more;
 }
@@ -235,16 +247,20 @@ bool Estimator::is_train_due(TimePoint now) const {
 void Estimator::start_train(TimePoint now) {
   if (auto reflectors = monitor_.get_responsive_reflectors(now); !reflectors.empty()) {
     const double rate_kbps = saturation_ ? saturation_->rate_kbps : train_gain * estimate_kbps_;
+    const double limit_kbps = capacity_kbps_ > 0
+                                  ? capacity_train_gain * std::max(capacity_kbps_, estimate_kbps_)
+                                  : cap_kbps_;
     train_.emplace(now, uplink_, random_, std::move(reflectors),
-                   std::min({rate_kbps, cap_kbps_, train_kbps_max}));
+                   std::min({rate_kbps, limit_kbps, cap_kbps_, train_kbps_max}));
     evidence_start_time_ = train_end_time_ = now + ProbeTrain::duration;
   }
 }
 
 void Estimator::finish_train(TimePoint now) {
   const double rate_kbps = train_->get_rate_kbps();
-  const auto delivered_kbps =
-      train_->compute_delivered_kbps(monitor_.get_echo_share(congestion_time_));
+  // On a busy uplink, the loss of probes may itself come from a shallow queue.
+  const auto delivered_kbps = train_->compute_delivered_kbps(
+      is_busy() && capacity_kbps_ > 0 ? 1 : monitor_.get_echo_share(congestion_time_));
   const bool is_conclusive = delivered_kbps && !train_->is_disturbed();
   train_.reset();
   const bool is_measuring = capacity_kbps_ == 0 || now >= capacity_expiry_;
@@ -261,18 +277,22 @@ void Estimator::finish_train(TimePoint now) {
       significant_gain * available_kbps >= rate_kbps) {
     set_capacity(cap_kbps_);
   } else if (available_kbps >= significant_gain * estimate_kbps_) {
-    capacity_kbps_ = capacity_kbps_ == 0 ? 0 : std::max(capacity_kbps_, available_kbps);
+    // A link that seems faster than before is measured again, which corrects a chance result.
+    if (available_kbps > significant_gain * capacity_kbps_) {
+      capacity_expiry_ = now;
+    }
     set_estimate(available_kbps);
     saturation_.reset();
     failed_train_count_ = 0;
     next_train_time_ = now + (capacity_kbps_ == 0 ? Duration{} : recovery_train_interval);
     return;
   } else if (is_conclusive && is_measuring && !saturation_) {
-    saturation_ = {rate_kbps, *delivered_kbps};
+    saturation_ = {rate_kbps, available_kbps};
     return;
   } else if (is_conclusive && is_measuring) {
-    // Chance loss or a burst of the owner lowers one result far more often than anything raises it.
-    set_capacity(std::max(saturation_->delivered_kbps, *delivered_kbps));
+    // A result far below the other one has met a burst of the owner's traffic.
+    const auto [low_kbps, high_kbps] = std::minmax(saturation_->delivered_kbps, available_kbps);
+    set_capacity(train_gain * low_kbps > high_kbps ? (low_kbps + high_kbps) / 2 : high_kbps);
   } else {
     set_estimate(std::max(estimate_kbps_, std::min(available_kbps, capacity_kbps_)));
   }

@@ -47,6 +47,8 @@ class Estimator final : public Node {
   void send_probe(TimePoint now);
   Duration get_probe_interval(TimePoint now) const;
   void handle_congestion(TimePoint now, const Congestion& congestion);
+  /// Returns whether the peer uses over half of the estimate.
+  bool is_busy() const;
   bool is_train_due(TimePoint now) const;
   void start_train(TimePoint now);
   void finish_train(TimePoint now);

@@ -42,9 +42,9 @@ std::optional<ExcessDelay> PathDelay::add_sample(TimePoint send_time, Timestamp 
   return std::nullopt;
 }
 
-void PathDelay::raise_minimum(Duration delay) {
-  rtt_min_ += 2 * delay;
-  forward_excess_ -= delay;
+void PathDelay::raise_minimum(const ExcessDelay& delay) {
+  rtt_min_ += delay.forward + delay.reverse;
+  forward_excess_ -= delay.forward;
 }
 
 }  // namespace cedarline::uplink

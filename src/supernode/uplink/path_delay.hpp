@@ -20,8 +20,7 @@ class PathDelay {
   /// keeps a standing queue out of the new path's minimum.
   std::optional<ExcessDelay> add_sample(TimePoint send_time, Timestamp timestamp,
                                         TimePoint arrival_time, Duration known_queue_delay);
-  /// Adds `delay` to the minimum of each direction.
-  void raise_minimum(Duration delay);
+  void raise_minimum(const ExcessDelay& delay);
 
   bool has_sample() const { return first_send_time_.has_value(); }
 

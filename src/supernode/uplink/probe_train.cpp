@@ -17,7 +17,7 @@ constexpr Duration echo_margin = 150ms;
 /// Closer probes measure mostly jitter.
 constexpr Duration pair_distance_min = ProbeTrain::duration / 4;
 constexpr std::size_t pair_count_min = 4;
-/// Up to this much loss beyond the expected is taken for chance.
+/// In a train that falls short by less, loss is taken for chance.
 constexpr double loss_tolerance = 0.1;
 
 }  // namespace
@@ -119,8 +119,9 @@ std::optional<double> ProbeTrain::compute_delivered_kbps(double expected_echo_sh
   const double delivered_share = echo_count / probe_count / expected_echo_share;
   const auto median = rates.begin() + std::ssize(rates) / 2;
   std::ranges::nth_element(rates, median);
-  return std::min(*median, rate_kbps_) *
-         (delivered_share < 1 - loss_tolerance ? delivered_share : 1);
+  const double arrival_kbps = std::min(*median, rate_kbps_);
+  const double delivered_kbps = arrival_kbps * std::min(delivered_share, 1.0);
+  return delivered_kbps < (1 - loss_tolerance) * rate_kbps_ ? delivered_kbps : arrival_kbps;
 }
 
 }  // namespace cedarline::uplink

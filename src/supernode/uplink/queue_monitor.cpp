@@ -21,13 +21,16 @@ constexpr Duration overdue_margin = 100ms;
 constexpr std::size_t confirming_reflector_count = 4;
 constexpr std::size_t confirming_reflectors_min = 2;
 
-/// What makes a run of late probes a queue: a short run of large delays or a long run of any.
+/// What makes a run of probes a queue. TCP empties a shallow buffer after each of its losses, hence
+/// the run in which only most are late.
 struct Evidence {
   Duration delay_margin;
+  double late_share;
   int sample_count;
   Duration duration;
 };
-constexpr std::array<Evidence, 2> sufficient_evidence{{{25ms, 5, 300ms}, {0ms, 16, 1s}}};
+constexpr std::array<Evidence, 3> sufficient_evidence{
+    {{25ms, 1, 5, 300ms}, {0ms, 1, 16, 1s}, {0ms, 0.7, 32, 1200ms}}};
 
 /// Random loss alone rarely leaves fewer echoes.
 constexpr double lossless_echo_share = 0.75;
@@ -105,8 +108,12 @@ bool QueueMonitor::handle_echo(TimePoint arrival_time, const Datagram& echo) {
                                             has_queue ? queue_delay : Duration{});
   if (excess) {
     excess->forward = std::max(excess->forward - probe->scheduling_delay, Duration{});
-    if (!has_queue) {
-      const Duration difference = std::chrono::abs(excess->forward - get_recent_delay(1));
+    // Simultaneous probes meet the same queue in the uplink, so their difference is jitter.
+    const auto simultaneous = std::ranges::find_if(probes_, [&](const Probe& other) {
+      return other.send_time == probe->send_time && other.excess;
+    });
+    if (simultaneous != probes_.end()) {
+      const Duration difference = std::chrono::abs(excess->forward - simultaneous->excess->forward);
       jitter_ += (std::min(difference, 2 * threshold) - jitter_) / 32;
     }
   }
@@ -143,22 +150,29 @@ std::optional<Congestion> QueueMonitor::detect_congestion(TimePoint start_time) 
   const Probe* newest = nullptr;
   ExcessDelay common{Duration::max(), Duration::max()};
   int sample_count = 0;
+  int late_count = 0;
   for (const Probe& probe : probes_) {
     if (!probe.excess) {
       continue;
     }
-    if (probe.send_time < start_time || probe.excess->forward <= threshold) {
+    const bool is_late = probe.excess->forward > threshold;
+    if (probe.send_time < start_time || (newest == nullptr && !is_late)) {
       break;
     }
+    ++sample_count;
+    if (!is_late) {
+      continue;
+    }
+    ++late_count;
     newest = newest == nullptr ? &probe : newest;
     common = {std::min(common.forward, probe.excess->forward),
               std::min(common.reverse, probe.excess->reverse)};
-    ++sample_count;
     if (!absl::c_linear_search(late_reflectors, probe.reflector)) {
       late_reflectors.push_back(probe.reflector);
     }
     const auto is_met = [&](const Evidence& evidence) {
       return common.forward > threshold + evidence.delay_margin &&
+             late_count >= evidence.late_share * sample_count &&
              sample_count >= evidence.sample_count &&
              newest->send_time - probe.send_time >= evidence.duration;
     };
@@ -167,15 +181,17 @@ std::optional<Congestion> QueueMonitor::detect_congestion(TimePoint start_time) 
     }
     // A delay that is alike in both directions is a longer route or a worse radio link.
     if (2 * common.reverse > common.forward) {
-      raise_minimums((common.forward + common.reverse) / 2);
+      raise_minimums(common);
       return std::nullopt;
     }
-    return measure_congestion(probe, *newest);
+    Congestion congestion = measure_congestion(probe, *newest);
+    congestion.is_intermittent = late_count < sample_count;
+    return congestion;
   }
   return std::nullopt;
 }
 
-void QueueMonitor::raise_minimums(Duration delay) {
+void QueueMonitor::raise_minimums(const ExcessDelay& delay) {
   for (Reflector& reflector : reflectors_) {
     reflector.delay.raise_minimum(delay);
   }

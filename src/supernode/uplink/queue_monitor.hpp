@@ -12,6 +12,8 @@ struct Congestion {
   /// What this peer sent while the queue stood, and the rate at which that left the uplink.
   double sent_kbps = 0;
   double delivered_kbps = 0;
+  /// Some probes met no queue.
+  bool is_intermittent = false;
 };
 
 /// Detects a queue in this peer's own uplink: every probe in a row is late on its way out, to
@@ -72,13 +74,13 @@ class QueueMonitor {
   /// Returns the least forward excess of the last `count` samples, or 0 without any.
   Duration get_recent_delay(int count) const;
   Congestion measure_congestion(const Probe& oldest, const Probe& newest) const;
-  void raise_minimums(Duration delay);
+  void raise_minimums(const ExcessDelay& delay);
 
   std::vector<Reflector> reflectors_;
   std::size_t next_reflector_index_ = 0;
   /// The newest first.
   std::deque<Probe> probes_;
-  /// The mean difference between consecutive samples.
+  /// The mean difference between simultaneous probes.
   Duration jitter_ = 10ms;
 };
 

@@ -6,13 +6,19 @@ namespace cedarline::supernode {
 namespace {
 
 TEST(UptimeHistoryTest, RoundTripsAndKeepsTheNewestRuns) {
-  UptimeHistory history{.initial_uptime = 7h, .flap_count = 2};
+  UptimeHistory history{.initial_uptime = 7h, .flap_count = 2, .uplink_kbps = 4800};
   for (int index = 0; index < 20; ++index) {
     history.runs.push_back({index * 1h, index % 2 == 0});
   }
   const auto decoded = decode_uptime_history(encode_uptime_history(history));
   history.runs.erase(history.runs.begin(), history.runs.end() - past_runs_max);
   EXPECT_EQ(decoded, history);
+}
+
+TEST(UptimeHistoryTest, ReadsVersion1AsAnUnmeasuredUplink) {
+  const Bytes record{1, 0, 0, 0, 0, 2, 9, 0, 0, 0, 7, 0, 1, 60, 0, 0, 0, 1};
+  EXPECT_EQ(decode_uptime_history(record),
+            (UptimeHistory{.runs = {{60s, true}}, .flap_count = 2, .reachable_address = {9, 7}}));
 }
 
 TEST(UptimeHistoryTest, RejectsTruncatedRecordsAndUnknownVersions) {

@@ -1,0 +1,1 @@
+cedarline_add_test(uplink_test cedarline_uplink cedarline_emulator)
