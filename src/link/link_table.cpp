@@ -136,8 +136,12 @@ void LinkTable::handle_link_writable(TimePoint now, Link& link) {
       return;
     }
     const std::uint32_t request_id = entry->second;
+    Handler* handler = handlers_.find_handler(transmissions_.at(request_id)->source);
     stop_awaiting_handshake(link.id, request_id);
     send_transmission(now, request_id);
+    if (handler != nullptr) {
+      handler->handle_handshake(now);
+    }
   }
 }
 

@@ -89,6 +89,8 @@ class Handler {
   virtual void handle_message(TimePoint now, const Message& message) = 0;
   /// A request of this port has been sent again. It must not call the port.
   virtual void handle_retransmission(TimePoint /*now*/, std::size_t /*payload_size*/) {}
+  /// A responder has answered the handshake for which a transmission of this port waited.
+  virtual void handle_handshake(TimePoint /*now*/) {}
 };
 
 /// Receives the response, or nothing at the timeout. Never called from within send_request.

@@ -7,13 +7,16 @@ constexpr Duration round_duration = 1s;
 /// Added to the pause after each round: it reaches 0.2 s in a minute and 4 s in an hour.
 constexpr Duration pause_increment = 4ms;
 constexpr Duration pause_max = 30s;
-constexpr std::size_t supernodes_per_round = 2;
-/// With a third of the pool dead, about 1% of connected devices take themselves for cut off.
-constexpr std::uint32_t disconnected_round_count = 2;
+constexpr std::size_t supernodes_per_round = 3;
+/// With a third of the pool dead, 4% of connected devices take themselves for cut off.
+constexpr std::uint32_t disconnected_round_count = 1;
 /// The cache may be empty or stale, so a device that nobody answers also asks one replica for a
-/// stateless cookie. The pause between these probes is this share of the outage so far, so their
-/// number grows with its logarithm: about 80 in ten minutes.
-constexpr double directory_probe_pause_share = 0.04;
+/// stateless cookie. Most links come up within seconds of a boot, so the interval grows with the
+/// square of the round count, and an outage of any length costs about 80 of these probes.
+constexpr Duration directory_probe_interval_min = 300ms;
+constexpr Duration directory_probe_interval_growth = 1300us;
+/// One probe in this many also tries the other protocol.
+constexpr std::uint32_t directory_probes_per_fallback = 2;
 /// A device with a cache learns of its link from the supernodes, and probes replicas less often.
 constexpr int cached_directory_probe_factor = 4;
 
@@ -24,43 +27,61 @@ void ConnectivityProbe::start_probing(TimePoint now) {
 }
 
 void ConnectivityProbe::handle_timeout(TimePoint now) {
-  if (now < round_time_) {
-    return;
-  }
-  round_time_ = now + round_duration + std::min(round_count_++ * pause_increment, pause_max);
-  const auto callback = [probe = weak_from_this()](TimePoint now, bool reaches_directory) {
+  const auto callback = [probe = weak_from_this()](TimePoint now, Answer answer) {
     if (const auto self = probe.lock()) {
-      self->handle_answer(now, reaches_directory);
+      self->handle_answer(now, answer);
     }
   };
-  const bool has_cache = client_.probe_supernodes(now, supernodes_per_round, callback);
-  if (is_disconnected() && now >= directory_probe_time_) {
-    const Duration interval =
-        round_duration + from_seconds(directory_probe_pause_share * round_count_);
-    // Probes are sent at the start of a round, so this rounds the interval down to whole rounds.
-    directory_probe_time_ =
-        now + (has_cache ? cached_directory_probe_factor : 1) * interval - round_duration;
-    client_.probe_replica(now, client_.prefer_next_replica(), command_timeout,
-                          [callback](TimePoint now, const DirectoryAnswer& answer) {
-                            if (!answer.failure) {
-                              callback(now, true);
-                            }
-                          });
+  if (now >= round_time_) {
+    silence_start_time_ = round_count_ == 0 ? now : silence_start_time_;
+    round_time_ = now + round_duration + std::min(round_count_++ * pause_increment, pause_max);
+    has_cache_ = client_.probe_supernodes(now, supernodes_per_round, callback);
+    if (is_disconnected() && directory_probe_time_ == no_deadline) {
+      directory_probe_time_ = now;
+    }
   }
+  if (now < directory_probe_time_) {
+    return;
+  }
+  directory_probe_time_ = now + (has_cache_ ? cached_directory_probe_factor : 1) *
+                                    (directory_probe_interval_min +
+                                     directory_probe_interval_growth * round_count_ * round_count_);
+  const std::size_t replica_count = client_.get_replica_count();
+  const std::uint32_t index = directory_probe_count_++;
+  client_.probe_replica(
+      now, (client_.get_preferred_replica_index() + index) % replica_count, command_timeout,
+      [&client = client_, callback, send_time = now, has_cache = has_cache_](
+          TimePoint now, const DirectoryAnswer& answer) {
+        if (!answer.failure) {
+          // A new device has not yet chosen a replica, and this one is alive.
+          if (!has_cache) {
+            client.prefer_replica({.replica_index = answer.replica_index,
+                                   .rtt_ms = static_cast<std::uint16_t>((now - send_time) / 1ms)});
+          }
+          callback(now, Answer::reaches_directory);
+        }
+      },
+      /*uses_both_protocols=*/index % directory_probes_per_fallback == 0);
 }
 
 bool ConnectivityProbe::is_disconnected() const {
   return round_count_ > disconnected_round_count && answer_count_ == 0;
 }
 
-void ConnectivityProbe::handle_answer(TimePoint now, bool reaches_directory) {
+void ConnectivityProbe::handle_answer(TimePoint now, Answer answer) {
+  directory_probe_time_ = no_deadline;
+  // The first datagram after a silence most likely means that the link has come up.
+  bool is_reconnected = now - round_duration / 2 > std::exchange(silence_start_time_, no_deadline);
   // A minority of the supernodes may be on this device's side of a partition.
-  if (!reaches_directory && ++answer_count_ <= round_count_ * supernodes_per_round / 2) {
-    return;
+  if (answer == Answer::reaches_directory ||
+      (answer == Answer::lacks_directory &&
+       ++answer_count_ > round_count_ * supernodes_per_round / 2)) {
+    answer_count_ = 0;
+    round_time_ = no_deadline;
+    is_reconnected |= std::exchange(round_count_, 0) > disconnected_round_count;
   }
-  answer_count_ = 0;
-  round_time_ = no_deadline;
-  if (std::exchange(round_count_, 0) > disconnected_round_count) {
+  if (is_reconnected && now - round_duration > reconnection_time_) {
+    reconnection_time_ = now;
     handle_reconnection_(now);
   }
 }

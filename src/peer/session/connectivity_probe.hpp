@@ -14,26 +14,33 @@ namespace cedarline::peer {
 /// back-off.
 class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe> {
  public:
-  /// `handle_reconnection` is called when a path is found after several rounds without one.
+  /// `handle_reconnection` is called when a path is found after a round without one.
   ConnectivityProbe(DirectoryClient& client, std::function<void(TimePoint)> handle_reconnection)
       : client_(client), handle_reconnection_(std::move(handle_reconnection)) {}
 
   /// Starts to probe once a request that is sent now has been unanswered for a round.
   void start_probing(TimePoint now);
 
-  /// Returns whether nobody has answered for several rounds.
+  /// Returns whether nobody has answered for a whole round.
   bool is_disconnected() const;
 
   void handle_timeout(TimePoint now);
-  TimePoint poll_timeout() const { return round_time_; }
+  TimePoint poll_timeout() const { return std::min(round_time_, directory_probe_time_); }
 
  private:
-  void handle_answer(TimePoint now, bool reaches_directory);
+  using Answer = DirectoryClient::ProbeAnswer;
+
+  void handle_answer(TimePoint now, Answer answer);
 
   DirectoryClient& client_;
   std::function<void(TimePoint)> handle_reconnection_;
   TimePoint round_time_ = no_deadline;
-  TimePoint directory_probe_time_ = TimePoint::min();
+  /// Set from the first round until anything arrives.
+  TimePoint silence_start_time_ = no_deadline;
+  TimePoint reconnection_time_ = TimePoint::min();
+  TimePoint directory_probe_time_ = no_deadline;
+  std::uint32_t directory_probe_count_ = 0;
+  bool has_cache_ = false;
   /// Both since probing started.
   std::uint32_t answer_count_ = 0;
   std::uint32_t round_count_ = 0;

@@ -123,16 +123,25 @@ bool DirectoryClient::probe_supernodes(TimePoint now, std::size_t count,
                                serial > context_.config.network.serial) {
                              context_.broadcast.handle_network_serial(now, serial, supernode);
                            }
-                           callback(now, reaches_directory);
+                           callback(now, reaches_directory ? ProbeAnswer::reaches_directory
+                                                           : ProbeAnswer::lacks_directory);
                          }
                        });
   }
+  handshake_callback_ = std::make_unique<ProbeCallback>(callback);
   return !supernodes.empty();
 }
 
+void DirectoryClient::handle_handshake(TimePoint now) {
+  if (const auto callback = std::move(handshake_callback_)) {
+    (*callback)(now, ProbeAnswer::handshake);
+  }
+}
+
 void DirectoryClient::probe_replica(TimePoint now, std::uint8_t replica_index, Duration timeout,
-                                    Callback callback) {
+                                    Callback callback, bool uses_both_protocols) {
   DirectoryRequest probe = create_probe_request(now + timeout, single_step_schedule);
+  probe.unanswered_duration = uses_both_protocols ? command_timeout : Duration{};
   probe.first_replica_index = replica_index;
   send_request(now, std::move(probe), std::move(callback));
 }
@@ -140,11 +149,6 @@ void DirectoryClient::probe_replica(TimePoint now, std::uint8_t replica_index, D
 void DirectoryClient::find_nearest_replica(TimePoint now, Callback callback) {
   send_request(now, create_probe_request(now + replica_search_timeout, replica_search_schedule),
                std::move(callback));
-}
-
-std::uint8_t DirectoryClient::prefer_next_replica() {
-  preferred_replica_index_ = (preferred_replica_index_ + 1) % replica_rtts_.size();
-  return preferred_replica_index_;
 }
 
 void DirectoryClient::prefer_replica(const ReplicaChoice& choice) {

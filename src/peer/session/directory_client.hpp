@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -59,7 +60,8 @@ class DirectoryClient final : private link::Handler {
  public:
   using SupernodeSampler = std::function<std::vector<Address>(std::size_t count)>;
   using Callback = std::function<void(TimePoint now, const DirectoryAnswer& answer)>;
-  using ProbeCallback = std::function<void(TimePoint now, bool reaches_directory)>;
+  enum class ProbeAnswer : std::uint8_t { handshake, lacks_directory, reaches_directory };
+  using ProbeCallback = std::function<void(TimePoint now, ProbeAnswer answer)>;
   /// Never 0.
   using RequestId = std::uint64_t;
 
@@ -76,14 +78,14 @@ class DirectoryClient final : private link::Handler {
   /// Calls `callback` for every answer. Returns false if no supernode is cached.
   bool probe_supernodes(TimePoint now, std::size_t count, const ProbeCallback& callback);
   /// Sends one datagram, for which the replica keeps no state.
-  void probe_replica(TimePoint now, std::uint8_t replica_index, Duration timeout,
-                     Callback callback);
+  void probe_replica(TimePoint now, std::uint8_t replica_index, Duration timeout, Callback callback,
+                     bool uses_both_protocols = false);
   /// Probes every replica, and passes on the first answer.
   void find_nearest_replica(TimePoint now, Callback callback);
 
-  /// Each sets the replica that requests start with, until another answers one.
+  /// Sets the replica that requests start with, until another answers one.
   void prefer_replica(const ReplicaChoice& choice);
-  std::uint8_t prefer_next_replica();
+  std::uint8_t get_preferred_replica_index() const { return preferred_replica_index_; }
   std::size_t get_replica_count() const { return replica_rtts_.size(); }
 
   /// Adopts the replicas of a new network configuration. Returns whether they have changed.
@@ -128,6 +130,7 @@ class DirectoryClient final : private link::Handler {
   };
 
   void handle_message(TimePoint now, const link::Message& message) override;
+  void handle_handshake(TimePoint now) override;
 
   DirectoryRequest create_probe_request(TimePoint deadline, TransmissionSchedule schedule) const;
   TransmissionSchedule get_schedule(const Exchange& exchange) const;
@@ -163,6 +166,8 @@ class DirectoryClient final : private link::Handler {
   overlay::Context& context_;
   SupernodeSampler sample_supernodes_;
   link::Port port_;
+  /// Of the latest probe_supernodes, until a handshake is answered.
+  std::unique_ptr<ProbeCallback> handshake_callback_;
   std::map<RequestId, Exchange> exchanges_;
   RequestId request_count_ = 0;
   TimePoint next_timeout_ = no_deadline;

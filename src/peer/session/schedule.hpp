@@ -61,7 +61,8 @@ inline constexpr auto silence_schedule = std::to_array<TransmissionStep>({
 inline constexpr auto disconnected_schedule =
     std::to_array<TransmissionStep>({{.allows_fallback = true, .uses_tunnel = true}});
 
-inline constexpr std::array<TransmissionStep, 1> single_step_schedule{};
+inline constexpr auto single_step_schedule =
+    std::to_array<TransmissionStep>({{.allows_fallback = true}});
 
 /// For every request without Policy::jittered_backoff.
 inline constexpr auto fixed_schedule = std::to_array<TransmissionStep>(

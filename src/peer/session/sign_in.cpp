@@ -19,7 +19,8 @@ constexpr auto backoff_bounds = std::to_array<Duration>({6s, 24s, 30s});
 /// The delay without Policy::jittered_backoff.
 constexpr Duration fixed_backoff = 1s;
 /// An attempt that ends within this time of a reconnection is repeated without a back-off.
-constexpr Duration reconnection_grace = 1s;
+constexpr Duration reconnection_grace = 4s;
+static_assert(reconnection_grace < command_timeout, "only one attempt is repeated");
 /// A challenge that takes longer was delayed by the directory, whose queues may have grown since
 /// the replicas were probed.
 constexpr Duration probe_rtt_lifetime = 500ms;
@@ -76,6 +77,10 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
   });
   progress_->proofs->request_proof(context_.config.network.password_salt);
   start_attempt(now);
+  find_nearest_replica(now);
+}
+
+void SignIn::find_nearest_replica(TimePoint now) {
   if (context_.config.policy.jittered_backoff) {
     client_.find_nearest_replica(now, [this, progress = std::weak_ptr(progress_)](
                                           TimePoint now, const DirectoryAnswer& answer) {
@@ -191,6 +196,11 @@ void SignIn::start_connectivity_probe(TimePoint now) {
 // rest.
 void SignIn::handle_reconnection(TimePoint now) {
   progress_->reconnection_expiry = now + reconnection_grace;
+  if (progress_->proposed_supernode != Address{}) {
+    context_.links.start_handshake(now, progress_->proposed_supernode);
+  } else if (!progress_->is_resume()) {
+    find_nearest_replica(now);
+  }
   if (progress_->request != 0) {
     client_.restart_request(now, progress_->request);
   } else if (!progress_->is_attempt_open && progress_->unanswered_attempt_count > 0) {

@@ -84,6 +84,7 @@ class SignIn {
   TimePoint get_attempt_timer() const;
   void start_connectivity_probe(TimePoint now);
   void handle_reconnection(TimePoint now);
+  void find_nearest_replica(TimePoint now);
   void handle_nearest_replica(TimePoint now, std::uint8_t replica_index);
   /// Returns the record that the grant of a password sign-in completes.
   DeviceRecord create_device_record() const;

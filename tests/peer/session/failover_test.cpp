@@ -96,6 +96,31 @@ TEST(FailoverTest, DeviceThatStartsCutOffSignsInSoonAfterTheHeal) {
   }
 }
 
+TEST(FailoverTest, DeviceThatBootsBeforeItsLinkSignsInSoonAfterIt) {
+  for (std::uint64_t seed = 0; seed < 4 * seed_count; ++seed) {
+    DistantWorld world(seed);
+    SessionDevice& device = world.add_signed_in_device("ann");
+    const bool has_cache = seed % 2 == 0;
+    if (has_cache) {
+      add_cached_supernode(world, device);
+    }
+    restart_in_partition(world, device, static_cast<int>(seed) * 190ms);
+    EXPECT_TRUE(device.wait_until_signed_in(has_cache ? 800ms : 1200ms)) << "seed " << seed;
+  }
+}
+
+TEST(FailoverTest, DistantDeviceSendsAPermitRequestTwiceAndOnlyOverUdp) {
+  DistantWorld world(1);
+  world.network.one_way_delay = 600ms;
+  SessionDevice& device = world.add_signed_in_device("ann");
+  world.network.run_for(30s);
+  std::vector<Packet> packets;
+  world.record_packets(device, packets, true);
+  EXPECT_TRUE(world.can_ring(device));
+  EXPECT_LE(packets.size(), 2U);
+  EXPECT_TRUE(std::ranges::none_of(packets, is_tcp));
+}
+
 TEST(FailoverTest, SupernodeInsideThePartitionDoesNotEndTheProbing) {
   for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
     DistantWorld world(seed);
