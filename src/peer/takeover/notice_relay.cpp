@@ -32,11 +32,39 @@ void NoticeRelay::handle_datagram(TimePoint now, const Endpoint& source,
   }
 }
 
-void NoticeRelay::handle_request(TimePoint now, const link::RequestHandle& request,
-                                 ByteView signed_notice) {
-  if (accept_notice(now, other_limiter_, signed_notice, 0)) {
-    port_.send_response(now, request, {});
+void NoticeRelay::handle_request(TimePoint now, const link::Message& message) {
+  if (message.payload.empty()) {
+    if (other_limiter_.try_consume(now, notice_rate)) {
+      send_proof(now, *message.request, *message.session);
+    }
+  } else if (accept_notice(now, other_limiter_, message.payload, 0)) {
+    port_.send_response(now, *message.request, {});
   }
+}
+
+// The response is the ticket of the user's attached session, if that is newer.
+void NoticeRelay::send_proof(TimePoint now, const link::RequestHandle& request,
+                             const link::SessionId& session) {
+  for (auto entry = entries_.lower_bound({session.user, {}});
+       entry != entries_.end() && entry->first.first == session.user; ++entry) {
+    if (entry->first.second.user == session.user) {
+      entry->second.link = request.link;
+      entry->second.remaining_request_count = 1;
+      deliver_notice(now, entry->first, entry->second);
+    }
+  }
+  const overlay::AttachedClient* client = find_client_(session.user);
+  if (client == nullptr || client->session.epoch <= session.epoch) {
+    port_.send_response(now, request, {});
+    return;
+  }
+  port_.send_request(now, client->link, link::Channel::takeover, ticket_request, request_timeout,
+                     [this, request](TimePoint now, std::optional<ByteView> ticket) {
+                       port_.send_response(now, request,
+                                           ticket && ticket->size() <= crypto::ticket_size_max
+                                               ? *ticket
+                                               : ByteView());
+                     });
 }
 
 bool NoticeRelay::accept_notice(TimePoint now, RateLimiter& limiter, ByteView signed_notice,

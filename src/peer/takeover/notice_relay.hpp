@@ -10,6 +10,10 @@
 
 namespace cedarline::peer {
 
+/// A request on link::Channel::takeover is a signed notice, or this, or empty. An empty one from a
+/// supernode claims that the client has been replaced, and one from the client asks for the proof.
+inline constexpr ByteArray<1> ticket_request{};
+
 /// Returns the user's session if it is attached to this peer, and otherwise null.
 using ClientFinder = std::function<const overlay::AttachedClient*(UserId user)>;
 
@@ -27,8 +31,8 @@ class NoticeRelay {
   /// Takes a notice from a replica.
   void handle_datagram(TimePoint now, const Endpoint& source,
                        const directory::NoticeDatagram& datagram);
-  /// Takes a notice from a supernode that has looked up its recipient.
-  void handle_request(TimePoint now, const link::RequestHandle& request, ByteView signed_notice);
+  /// Takes a notice from a supernode that has looked up its recipient, or a request for proof.
+  void handle_request(TimePoint now, const link::Message& message);
 
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const { return entries_.empty() ? no_deadline : retry_time_; }
@@ -52,6 +56,8 @@ class NoticeRelay {
   /// Returns false if the notice is invalid or over the rate limit.
   bool accept_notice(TimePoint now, RateLimiter& limiter, ByteView signed_notice,
                      std::uint64_t lookup_mask);
+  void send_proof(TimePoint now, const link::RequestHandle& request,
+                  const link::SessionId& session);
   void deliver_notice(TimePoint now, const Key& key, Entry& entry);
   void look_up_recipient(TimePoint now, const Key& key, Entry& entry);
 

@@ -50,11 +50,13 @@ void SessionValidator::handle_link_datagram(TimePoint now) {
   }
 }
 
-void SessionValidator::handle_claim(TimePoint now) {
-  if (validation_time_ != no_deadline && claim_limiter_.try_consume(now, claim_rate)) {
-    failure_count_ = 0;
-    validation_time_ = now;
+bool SessionValidator::try_accept_claim(TimePoint now) {
+  if (validation_time_ == no_deadline || !claim_limiter_.try_consume(now, claim_rate)) {
+    return false;
   }
+  failure_count_ = 0;
+  validation_time_ = now;
+  return true;
 }
 
 void SessionValidator::handle_timeout(TimePoint now) {

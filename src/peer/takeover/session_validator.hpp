@@ -15,8 +15,9 @@ class SessionValidator {
   void handle_change(TimePoint now, overlay::Change change);
   void set_call_party(TimePoint now, std::optional<UserId> user);
   void handle_link_datagram(TimePoint now);
-  /// See Listener::handle_takeover_claimed.
-  void handle_claim(TimePoint now);
+  /// See Listener::handle_takeover_claimed. Returns false without a session, or over the rate
+  /// limit.
+  bool try_accept_claim(TimePoint now);
 
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const { return validation_time_; }

@@ -11,6 +11,7 @@ constexpr Rate notice_rate{.units_per_second = 100, .burst_units = 100};
 TakeoverMonitor::TakeoverMonitor(overlay::Context& context, Session& session,
                                  overlay::LocationService& locations, ClientFinder find_client)
     : context_(context),
+      session_(session),
       port_(context.links, link::Channel::takeover, *this),
       validator_(session, context.random) {
   if (context.config.supernode.mode != overlay::SupernodeMode::never) {
@@ -32,27 +33,51 @@ void TakeoverMonitor::handle_message(TimePoint now, const link::Message& message
     ++context_.drops.malformed;
     return;
   }
-  // Only a link that another peer has initiated carries a session.
   if (message.session && relay_) {
-    relay_->handle_request(now, *message.request, message.payload);
-    return;
-  }
-  if (message.payload.empty()) {
-    // The supernode has seen a newer ticket.
+    // Only a link that another peer has initiated carries a session.
+    relay_->handle_request(now, message);
+  } else if (message.payload.empty()) {
     port_.send_response(now, *message.request, {});
-    validator_.handle_claim(now);
-    return;
+    if (validator_.try_accept_claim(now)) {
+      request_proof(now, message.link);
+    }
+  } else if (std::ranges::equal(message.payload, ticket_request)) {
+    wire::Writer ticket;
+    if (const overlay::SessionInfo* session = session_.get_session()) {
+      crypto::write_ticket(ticket, session->ticket);
+    }
+    port_.send_response(now, *message.request, ticket.get_view());
+  } else {
+    handle_notice(now, *message.request, message.payload);
   }
+}
+
+// The directory may be out of reach.
+void TakeoverMonitor::request_proof(TimePoint now, link::LinkId link) {
+  port_.send_request(
+      now, link, link::Channel::takeover, {}, command_timeout,
+      [this](TimePoint now, std::optional<ByteView> response) {
+        wire::Reader reader(response.value_or(ByteView()));
+        const auto ticket = crypto::read_ticket(reader);
+        if (ticket &&
+            crypto::verify_ticket(context_.suite, context_.config.network.ticket_keys, *ticket)) {
+          context_.broadcast.handle_session_seen(now, {ticket->claims.user, ticket->claims.epoch});
+        }
+      });
+}
+
+void TakeoverMonitor::handle_notice(TimePoint now, const link::RequestHandle& request,
+                                    ByteView signed_notice) {
   if (!notice_limiter_.try_consume(now, notice_rate)) {
     return;
   }
-  const auto notice = directory::verify_notice(context_.suite, context_.config.network.ticket_keys,
-                                               message.payload);
+  const auto notice =
+      directory::verify_notice(context_.suite, context_.config.network.ticket_keys, signed_notice);
   if (!notice) {
     ++context_.drops.unauthenticated;
     return;
   }
-  port_.send_response(now, *message.request, {});
+  port_.send_response(now, request, {});
   for (const directory::NewSession& session : notice->sessions) {
     context_.broadcast.handle_session_seen(now, {session.user, Epoch{session.epoch}});
   }

@@ -22,7 +22,7 @@ class TakeoverMonitor final : public overlay::Component, private link::Handler {
   void handle_call_party_changed(TimePoint now, std::optional<UserId> user) override {
     validator_.set_call_party(now, user);
   }
-  void handle_takeover_claimed(TimePoint now) override { validator_.handle_claim(now); }
+  void handle_takeover_claimed(TimePoint now) override { validator_.try_accept_claim(now); }
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override {
     return std::min(validator_.poll_timeout(), relay_ ? relay_->poll_timeout() : no_deadline);
@@ -30,8 +30,11 @@ class TakeoverMonitor final : public overlay::Component, private link::Handler {
 
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
+  void request_proof(TimePoint now, link::LinkId link);
+  void handle_notice(TimePoint now, const link::RequestHandle& request, ByteView signed_notice);
 
   overlay::Context& context_;
+  const Session& session_;
   link::Port port_;
   SessionValidator validator_;
   RateLimiter notice_limiter_;

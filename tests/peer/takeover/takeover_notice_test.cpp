@@ -1,4 +1,4 @@
-// In every test the new device is a SessionDevice, which tells the overlay nothing.
+// A new device that is a SessionDevice tells the overlay nothing, as if it died at its grant.
 #include <gtest/gtest.h>
 
 #include "directory/protocol/takeover_notice.hpp"
@@ -132,6 +132,16 @@ TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedThroughTheIndex) {
     return !notice || notice->lookup_mask != 0;
   };
   resume_cloned_state();
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(TakeoverNoticeTest, PartyTellsDeviceThatNoSupernodeReaches) {
+  connect_call();
+  network.filter = [&](const Packet& packet) {
+    return packet.destination.address != old_device->host.address ||
+           wire::parse_header(packet.datagram).value().family != wire::Family::link;
+  };
+  add_signed_in_device("ann");
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
 
