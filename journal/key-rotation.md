@@ -25,7 +25,8 @@ signing key, so the ticket key stands in and endorses the first real one. The si
 first draft it did not, and a supernode could have stripped the link that older clients need.
 
 The configuration is in the replicas' files, not in the log: the secret half has to be copied by the operator
-anyway, and a restore of an old backup must not bring back old keys.
+anyway, and a restore of an old backup must not bring back old keys. The key file carries a copy, because the 0.1
+procedure copied only that file, and most replicas would then have announced nothing.
 
 ## How a device proves itself after its generation is retired
 

@@ -158,11 +158,9 @@ void add_rotate_keys_command(CLI::App& app) {
       {"begin", begin}, {"activate", activate}, {"finish", finish}};
   CLI::App& command = *app.add_subcommand("rotate-keys", "Replace the directory's keys");
   const auto options = configure_signing_command(command);
-  command
-      .add_option_function<std::string>(
-          "step", [=](const std::string& step) { options->rotation_step = steps.at(step); },
-          "begin, then activate, then finish")
+  command.add_option("step", "begin, then activate, then finish")
       ->check(CLI::IsMember(steps))
+      ->each([=](const std::string& step) { options->rotation_step = steps.at(step); })
       ->required();
 }
 

@@ -36,11 +36,8 @@ std::vector<std::string> format_replicas(const overlay::NetworkConfig& network) 
 
 // The file's other keys are trusted as they stand, so only the serial is taken from here.
 void read_signed_form(const Value& value, overlay::NetworkConfig& network) {
-  const std::string text = value.to_text();
-  Bytes bytes(text.size() / 2);
-  const auto verified = !bytes.empty() && parse_hex(text, bytes)
-                            ? network::verify_config(crypto::get_sodium_suite(), network, bytes)
-                            : std::nullopt;
+  Bytes bytes = value.to_bytes();
+  const auto verified = network::verify_config(crypto::get_sodium_suite(), network, bytes);
   if (!verified) {
     value.throw_error("expected a configuration that signing_key has signed");
   }

@@ -71,6 +71,13 @@ class Value {
     return key;
   }
 
+  /// The same for one or more bytes.
+  Bytes to_bytes() const {
+    Bytes bytes(std::max<std::size_t>(1, to_text().size() / 2));
+    decode_hex(bytes);
+    return bytes;
+  }
+
   [[noreturn]] void throw_error(std::string_view cause) const;
 
  private:

@@ -3,6 +3,9 @@
 
 make() { mkdir -p build && ln -s "$PACKAGE_DIRECTORY" build/package; }
 
+# Shortens the waits of a key rotation to one role report and one renewal of a supernode.
+sleep() { command sleep "${1/%1m/10}"; }
+
 relocate_text() {
   sed -E "s#/(etc|var/lib|usr/bin)/cedarline#$host_root&#g; s#(127\.0\.0\.1|0\.0\.0\.0):#$host_ip:#g"
 }
@@ -43,6 +46,7 @@ systemctl() {
     mask) ;;
     enable | start) start_unit "${@: -1}" ;;
     stop) stop_unit "$2" ;;
+    reload) kill -HUP "$(< "$2.pid")" ;;
     restart) stop_unit "$2" && start_unit "$2" ;;
     *) return 1 ;;
   esac

@@ -101,7 +101,7 @@ def test_operations_page_works_as_written(package_directory: Path, tmp_path: Pat
         shell.run_section("Rolling restart and upgrade")
         old_keys = re.findall("[0-9a-f]{64}", shell.network_file.read_text())
         shell.run_section("Rotate keys")
-        assert [key in shell.network_file.read_text() for key in old_keys] == [False, False]
+        assert [key in shell.network_file.read_text() for key in old_keys] == [False, False, True]
         shell.run_section("Back up")
         shell.check_call().run_command("update_profile", display_name="after the backup")
 

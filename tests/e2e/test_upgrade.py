@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import subprocess
+import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,9 +13,11 @@ import pytest
 from cluster import Cluster, start_replicas
 from create_upgrade_fixture import (BACKED_UP_CONTACTS, DECOMPOSED_PASSWORD, FINAL_CONTACTS,
                                     IMPORTED_USERS)
-from driver import Peer, load_report, run_successfully
+from driver import REPOSITORY, Peer, connect_call, load_report, run_successfully, wait_until
+from overlay import Overlay
 
 FIXTURE = Path(__file__).parent / "fixtures/0.1.tar.zst"
+CHANGELOG = REPOSITORY / "CHANGELOG.md"
 
 
 @pytest.fixture
@@ -77,6 +80,25 @@ def test_devices_resume_without_a_password(old_cluster: Cluster) -> None:
         assert bob.get_status()["presence"] == "invisible"
         for peer in (ann, bob):
             peer.stop_process()
+
+
+def test_upgrade_steps_of_the_changelog_retire_the_old_keys(old_cluster: Cluster) -> None:
+    start_replicas(old_cluster.replicas)
+    overlay = Overlay(old_cluster)
+    ann = overlay.start_device("ann")
+    ann.wait_for_event("signed_in")
+    for command in re.findall(r"^ *cedarline (.*) --config \S+$", CHANGELOG.read_text(), re.M):
+        overlay.publish(*command.split())
+    assert (old_cluster.directory / "signing-key.toml").stat().st_mode & 0o777 == 0o600
+    overlay.rotate_keys()
+
+    # This device has been off since release 0.1.
+    bob = overlay.start_device("bob")
+    wait_until(lambda: bob.get_status()["supernodes"])
+    connect_call(ann, bob)
+    for form in ("NFD", "NFC"):
+        overlay.start_device(form).run_command(
+            "sign_in", user="zoe", password=unicodedata.normalize(form, DECOMPOSED_PASSWORD))
 
 
 def test_history_is_checked_with_the_same_result(old_cluster: Cluster) -> None:

@@ -6,6 +6,7 @@
 #include "config/values.hpp"
 #include "crypto/secure_random.hpp"
 #include "directory/disk/checksum.hpp"
+#include "protocol/network/signed_network.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
@@ -54,6 +55,9 @@ KeyFile load_key_file(const fs::path& key_directory) {
   } else if (const auto previous_seed = root.find_value("previous_seed")) {
     key_file.previous_seed = previous_seed->to_key();
   }
+  if (const auto signed_network = root.find_value("signed_network")) {
+    key_file.signed_network = signed_network->to_bytes();
+  }
   document.reject_unknown_keys();
   return key_file;
 }
@@ -70,6 +74,9 @@ void write_key_file(const fs::path& key_directory, const KeyFile& key_file) {
   } else if (key_file.previous_seed) {
     text += fmt::format("previous_seed = \"{}\"\n", config::format_hex(*key_file.previous_seed));
   }
+  if (!key_file.signed_network.empty()) {
+    text += fmt::format("signed_network = \"{}\"\n", config::format_hex(key_file.signed_network));
+  }
   runtime::create_private_directory(key_directory);
   runtime::write_file_atomically(key_directory / key_file_name, text);
 }
@@ -85,7 +92,12 @@ void set_public_keys(const KeyFile& key_file, overlay::NetworkConfig& network) {
 
 DirectoryKeys load_directory_keys(const fs::path& key_directory, const fs::path& network_file) {
   const KeyFile key_file = load_key_file(key_directory);
-  const overlay::NetworkConfig network = config::load_network_keys(network_file);
+  overlay::NetworkConfig network = config::load_network_keys(network_file);
+  if (auto other =
+          network::verify_config(crypto::get_sodium_suite(), network, key_file.signed_network);
+      other && other->serial > network.serial) {
+    network = std::move(*other);
+  }
   DirectoryKeys keys{key_file.root_secret, derive_generations(key_file), network.serial,
                      network.signed_form};
   if (network.serial != 0 && std::ranges::none_of(keys.generations, [&](const auto& generation) {

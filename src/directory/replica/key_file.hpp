@@ -18,6 +18,9 @@ struct KeyFile {
   /// At most one is set: from `begin` to `activate` of a rotation, and from there to `finish`.
   std::optional<crypto::Key> next_seed;
   std::optional<crypto::Key> previous_seed;
+  /// The configuration that the last rotation step signed. It travels with the keys, so that a
+  /// replica whose network file is older still announces them.
+  Bytes signed_network;
 };
 
 crypto::Key generate_key();
@@ -31,8 +34,8 @@ void write_key_file(const std::filesystem::path& key_directory, const KeyFile& k
 /// Sets the keys that clients pin.
 void set_public_keys(const KeyFile& key_file, overlay::NetworkConfig& network);
 
-/// Loads the key file, and the signed configuration of the network file. Throws InputError if that
-/// names a directory key which the key file lacks.
+/// Loads the key file, and the newer of the two files' signed configurations. Throws InputError if
+/// that names a directory key which the key file lacks.
 DirectoryKeys load_directory_keys(const std::filesystem::path& key_directory,
                                   const std::filesystem::path& network_file);
 

@@ -152,6 +152,7 @@ SigningResult sign_network(const SigningOptions& options) {
   SigningResult result{network.serial, {config.network_file}};
   write_signing_key_file(path, file);
   if (options.rotation_step) {
+    key_file.signed_network = network.signed_form;
     write_key_file(config.key_directory, key_file);
     result.changed_files.push_back(config.key_directory / key_file_name);
   }
