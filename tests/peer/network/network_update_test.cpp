@@ -138,6 +138,19 @@ TEST_F(NetworkUpdateTest, RotationFailsNoCallAndEndsNoSession) {
   }
 }
 
+TEST_F(NetworkUpdateTest, NewWatcherSeesThePresenceOfASessionFromBeforeTheRotation) {
+  WholePeer& ann = add_user("ann");
+  WholePeer& bob = add_user("bob");
+  ann.run_command({add_contact, "bob"});
+  bob.run_command({add_contact, "ann"});
+  bob.kill_process();
+  rotate_keys();
+  bob.start_process();
+  network_.run_for(presence_lag_max);
+  EXPECT_THAT(bob.run_command({list_contacts}).contacts,
+              testing::ElementsAre(Contact{"ann", Presence::online}));
+}
+
 TEST_F(NetworkUpdateTest, RotationWithoutWaitsRepairsItself) {
   WholePeer& ann = add_user("ann");
   WholePeer& bob = add_user("bob");
