@@ -9,6 +9,7 @@ namespace {
 
 /// Spares are chosen again this often, because supernodes and attachments change.
 constexpr Duration spare_lifetime = 60s;
+static_assert(spare_lifetime < link_idle_timeout);
 /// The pause after every known supernode has been tried.
 constexpr Duration exhaustion_pause = 1s;
 constexpr int parallel_request_count = 3;
@@ -115,11 +116,17 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
   }
 }
 
-void RelayReserver::release_relay(TimePoint now, const Path& path) {
+void RelayReserver::send_release(TimePoint now, const Path& path) {
   // Without a session the relay would not accept the message; the reservation expires instead.
-  if (!path.is_provisional && !path.is_released && context_.directory.get_session() != nullptr) {
+  if (context_.directory.get_session() != nullptr) {
     context_.port.send_message(now, context_.port.connect(now, path.remote.address),
                                link::Channel::relay_server, encode_reservation(path));
+  }
+}
+
+void RelayReserver::release_relay(TimePoint now, const Path& path) {
+  if (!path.is_provisional && !path.is_released) {
+    send_release(now, path);
   }
   paths_.erase_path(path.id);
 }
@@ -189,6 +196,10 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
     if (std::ranges::none_of(paths_, has_address) && ++spare_count <= spares_per_end_max) {
       Path& spare = add_own_path(now, address);
       spare.is_spare = spare.is_dormant = true;
+      // This releases nothing, and opens a link: after a mass failure, handshakes are slow.
+      if (!absl::c_linear_search(context_.attachments.get_attachments(), address)) {
+        send_release(now, spare);
+      }
     }
   }
 }

@@ -49,6 +49,7 @@ class RelayReserver {
   std::optional<Address> choose_supernode(const Demand& demand);
   /// Returns false if no attempt is due.
   bool replace_relay(Schedule& schedule, const Demand& demand);
+  void send_release(TimePoint now, const Path& path);
   void release_relay(TimePoint now, const Path& path);
   void handle_result(PathId id, TimePoint now, std::optional<ByteView> response);
 

@@ -29,7 +29,11 @@ constexpr double validated_uplink_share = 0.13;
 constexpr double not_attached_uplink_share = 0.02;
 /// Behind a longer queue, signals are dropped on arrival. Otherwise the queue would drop replies,
 /// reservations and first packets too, and waste the uplink that their signals have already used.
-constexpr Duration signal_queue_delay_max = 80ms;
+constexpr Duration signal_queue_delay_max = 150ms;
+/// Behind a longer queue, so are those beyond a low rate for each user and type of signal. The
+/// users whom many dial again and again then leave room for the others.
+constexpr Duration congested_queue_delay = 30ms;
+constexpr Rate congested_user_rate{.units_per_second = 0.5, .burst_units = 2};
 /// About the size of the headers around a signal's payload, and of a notice.
 constexpr std::size_t datagram_overhead_size = 60;
 constexpr std::size_t limiter_table_size_min = 256;
@@ -53,6 +57,7 @@ CallRouter::CallRouter(overlay::Context& context, overlay::SupernodeHost& host, 
       endpoint_limiters_(unvalidated_user_limiters_),
       ip_limiters_(unvalidated_user_limiters_),
       user_limiters_(unvalidated_user_limiters_),
+      congested_user_limiters_(unvalidated_user_limiters_),
       forwarding_limiters_(unvalidated_user_limiters_) {}
 
 void CallRouter::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
@@ -135,13 +140,29 @@ bool CallRouter::try_consume_uplink(TimePoint now, RateLimiter& limiter, double 
 
 bool CallRouter::admit_signal(TimePoint now, const Origin& origin,
                               const call::RelayDatagram& signal) {
-  const auto try_consume = [&](LimiterTable& table, std::uint64_t key, const Rate& rate) {
-    return table[hash_integers(hash_seed_, signal.user, key) % table.size()].try_consume(now, rate);
-  };
-  if (context_.uplink != nullptr &&
-      context_.uplink->get_queue_delay(TrafficClass::call_setup) > signal_queue_delay_max) {
+  const Duration queue_delay = context_.uplink != nullptr
+                                   ? context_.uplink->get_queue_delay(TrafficClass::call_setup)
+                                   : Duration{};
+  RateLimiter& limiter = get_limiter(congested_user_limiters_, signal.user, signal.payload.front());
+  RateLimiter charged = limiter;
+  const bool is_rare = charged.try_consume(now, congested_user_rate);
+  if (queue_delay > (is_rare ? signal_queue_delay_max : congested_queue_delay) ||
+      !check_sender_limits(now, origin, signal)) {
     return false;
   }
+  limiter = charged;
+  return true;
+}
+
+RateLimiter& CallRouter::get_limiter(LimiterTable& table, UserId user, std::uint64_t key) const {
+  return table[hash_integers(hash_seed_, user, key) % table.size()];
+}
+
+bool CallRouter::check_sender_limits(TimePoint now, const Origin& origin,
+                                     const call::RelayDatagram& signal) {
+  const auto try_consume = [&](LimiterTable& table, std::uint64_t key, const Rate& rate) {
+    return get_limiter(table, signal.user, key).try_consume(now, rate);
+  };
   const std::size_t size = signal.payload.size();
   const Endpoint& source = origin.endpoint;
   if (origin.is_forwarded() || validator_.is_cookie_valid(now, source, signal.cookie)) {
@@ -244,8 +265,7 @@ void CallRouter::handle_forwarded_signal(TimePoint now, const link::Message& mes
 }
 
 bool CallRouter::admit_forwarding(TimePoint now, UserId user, std::size_t size, double cost) {
-  RateLimiter& limiter =
-      forwarding_limiters_[hash_integers(hash_seed_, user) % forwarding_limiters_.size()];
+  RateLimiter& limiter = get_limiter(forwarding_limiters_, user, 0);
   return size <= call::signal_payload_size_max + datagram_overhead_size &&
          limiter.try_consume(now, forwarding_rate, cost) &&
          try_consume_uplink(now, validated_limiter_, validated_uplink_share, size);
