@@ -46,6 +46,13 @@ MemberSummary summarize_members(const Membership& membership, const ClusterView&
   return summary;
 }
 
+ReplicaSet find_leaving_replicas(const Membership& membership, const ClusterView& view,
+                                 ReplicaSet absent_replicas) {
+  return absent_replicas |
+         ~make_replica_range(std::max(membership.configuration.replica_count(),
+                                      view.get_own_status().target_replica_count()));
+}
+
 bool is_subset(ReplicaSet set, ReplicaSet superset) { return (set & ~superset).none(); }
 
 std::optional<MembershipStep> plan_member_removal(const Membership& membership,
@@ -146,6 +153,20 @@ ReplicaSet AbsenceDetector::detect_absent_replicas(TimePoint now, const ClusterV
   return absent;
 }
 
+bool RemovalArbiter::is_left_to_claimant(TimePoint now, const Membership& membership,
+                                         const ClusterView& view, ReplicaSet absent_replicas) {
+  const auto member = std::ranges::find(membership.members,
+                                        membership.configuration.removed_member_id(), &Member::id);
+  if (member == membership.members.end() || member->address == placeholder_address ||
+      find_leaving_replicas(membership, view, absent_replicas)[member->address.replica_index]) {
+    return false;
+  }
+  if (std::exchange(member_id_, member->id) != member->id) {
+    deadline_ = now + claim_timeout;
+  }
+  return now < deadline_;
+}
+
 std::optional<MembershipStep> plan_reconfiguration_step(const Membership& membership,
                                                         const ClusterView& view,
                                                         ReplicaSet absent_replicas) {
@@ -153,9 +174,7 @@ std::optional<MembershipStep> plan_reconfiguration_step(const Membership& member
     return step;
   }
   const MemberSummary summary = summarize_members(membership, view);
-  const ReplicaSet leaving =
-      absent_replicas | ~make_replica_range(std::max(membership.configuration.replica_count(),
-                                                     view.get_own_status().target_replica_count()));
+  const ReplicaSet leaving = find_leaving_replicas(membership, view, absent_replicas);
   if (leaving[view.own_index]) {
     for (const std::uint32_t index : list_active_voters(view)) {
       if (!leaving[index]) {

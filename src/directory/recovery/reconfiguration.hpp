@@ -23,6 +23,21 @@ class AbsenceDetector {
   std::array<std::optional<TimePoint>, ReplicaSet().size()> deadlines_;
 };
 
+/// etcd ignores a membership change while another is pending, and its caller then times out. So the
+/// leader leaves a joining replica's removal to the voter that claimed it, unless that has failed.
+class RemovalArbiter {
+ public:
+  static constexpr Duration claim_timeout = 2s;
+
+  /// Called periodically by the leader, which takes no step while this is true.
+  bool is_left_to_claimant(TimePoint now, const Membership& membership, const ClusterView& view,
+                           ReplicaSet absent_replicas);
+
+ private:
+  std::uint64_t member_id_ = 0;
+  TimePoint deadline_;
+};
+
 /// Returns the leader's next step toward a configuration of the target_replica_count first
 /// replicas without `absent_replicas`, if one is safe now.
 std::optional<MembershipStep> plan_reconfiguration_step(const Membership& membership,

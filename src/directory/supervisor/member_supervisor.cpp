@@ -107,6 +107,7 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
   recovery::AbsenceDetector absence_detector;
+  recovery::RemovalArbiter removal_arbiter;
   recovery::LeaderTransferPolicy transfer_policy;
   TimePoint next_maintenance_time{};
   TimePoint status_expiry_time{};
@@ -162,7 +163,7 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
           is_newly_promoted = false;
         }
       } else if (is_active && status->leader_id == status->member_id) {
-        advance_reconfiguration(*member, view, absent_replicas);
+        advance_reconfiguration(now, *member, view, absent_replicas, removal_arbiter);
       }
     } catch (const rpc::RpcError& error) {
       log_failure(status && status->is_learner ? "promotion_failed" : "maintenance_failed",

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "directory/etcd/wal.hpp"
-#include "directory/recovery/reconfiguration.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -148,9 +147,14 @@ void remove_predecessors(const VotingMember& member, const recovery::ClusterView
 }
 
 // The compare-and-set rejects a configuration that was derived from a stale read.
-void advance_reconfiguration(const VotingMember& member, const recovery::ClusterView& view,
-                             recovery::ReplicaSet absent_replicas) {
+void advance_reconfiguration(TimePoint now, const VotingMember& member,
+                             const recovery::ClusterView& view,
+                             recovery::ReplicaSet absent_replicas,
+                             recovery::RemovalArbiter& arbiter) {
   const MembershipSnapshot snapshot(member, Consistency::serializable);
+  if (arbiter.is_left_to_claimant(now, snapshot.get_membership(), view, absent_replicas)) {
+    return;
+  }
   if (const auto step =
           recovery::plan_reconfiguration_step(snapshot.get_membership(), view, absent_replicas)) {
     snapshot.run_step(*step);

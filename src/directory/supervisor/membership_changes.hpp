@@ -2,6 +2,7 @@
 // etcd::DamagedLogError for a corrupt configuration.
 #pragma once
 
+#include "directory/recovery/reconfiguration.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
 
 namespace cedarline::directory {
@@ -21,7 +22,9 @@ void promote_learner(const SupervisorState& state, const rpc::PromoteRequest& re
 void remove_predecessors(const VotingMember& member, const recovery::ClusterView& view);
 
 /// Takes the step of recovery::plan_reconfiguration_step, if any. The member is the leader.
-void advance_reconfiguration(const VotingMember& member, const recovery::ClusterView& view,
-                             recovery::ReplicaSet absent_replicas);
+void advance_reconfiguration(TimePoint now, const VotingMember& member,
+                             const recovery::ClusterView& view,
+                             recovery::ReplicaSet absent_replicas,
+                             recovery::RemovalArbiter& arbiter);
 
 }  // namespace cedarline::directory
