@@ -1,0 +1,146 @@
+"""Replicas are added and removed while the directory serves."""
+
+import itertools
+import signal
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from cluster import (CLIENT_PORT, PEER_PORT, RECOVERY_TIMEOUT, Cluster, Replica, kill_replicas,
+                     start_replicas, wait_until_serving)
+from driver import Peer, connect_call, run_cedarline, run_successfully, wait_for_audio, wait_until
+from overlay import Overlay
+
+# Keeps each user below the directory's rate limits.
+OPERATION_INTERVAL = 0.5
+
+
+def add_replicas(cluster: Cluster, replica_count: int) -> None:
+    added = [Replica(cluster.directory / f"replica-{index}", f"{cluster.subnet}.{index + 1}")
+             for index in range(len(cluster.replicas), replica_count)]
+    run_successfully("add-replicas", "--config", cluster.replicas[0].config_file,
+                     "--dir", cluster.directory,
+                     "--replica", *(f"{replica.host}:{CLIENT_PORT}" for replica in added))
+    cluster.replicas += added
+    cluster.callback(kill_replicas, added)
+    start_replicas(added)
+    for replica in cluster.replicas:
+        wait_until(lambda: replica.list_events("configuration_stored")[-1]["replica_count"]
+                   == replica_count, RECOVERY_TIMEOUT)
+
+
+def remove_replicas(cluster: Cluster, remaining_count: int) -> list[Replica]:
+    """Return the removed replicas, which still run."""
+    run_successfully("remove-replicas", "--config", cluster.replicas[0].config_file,
+                     "--keep", remaining_count)
+    removed = cluster.replicas[remaining_count:]
+    del cluster.replicas[remaining_count:]
+    return removed
+
+
+def announce_replicas(overlay: Overlay) -> None:
+    overlay.publish("sign-network", "--replica",
+                    *(f"{replica.host}:{CLIENT_PORT}" for replica in overlay.cluster.replicas))
+
+
+def test_change_from_3_to_5_replicas_and_back_fails_no_call_or_write(cluster: Cluster) -> None:
+    overlay = Overlay(cluster)
+    peers = [overlay.start_user(f"user{1900 + index}") for index in range(10)]
+    connect_call(peers[0], peers[1])
+
+    def change_replicas() -> None:
+        add_replicas(cluster, 5)
+        announce_replicas(overlay)
+        # Only five voters have a quorum without these two.
+        kill_replicas(stopped := cluster.replicas[:2])
+        cluster.write_contacts(cluster.replicas[4])
+        start_replicas(stopped)
+        removed = remove_replicas(cluster, 3)
+        announce_replicas(overlay)
+        kill_replicas(removed)
+        time.sleep(4 * OPERATION_INTERVAL)
+
+    def run_load(caller: Peer, callee: Peer, change: Future[None]) -> set[str]:
+        contacts = set()
+        for index in itertools.takewhile(lambda _: not change.done(), itertools.count(1)):
+            call_id = connect_call(caller, callee)
+            caller.run_command("add_contact", user=f"user{index}")
+            contacts.add(f"user{index}")
+            caller.run_command("hang_up", call_id=call_id)
+            callee.wait_for_event("call_ended", call_id=call_id)
+            time.sleep(OPERATION_INTERVAL)
+        return contacts
+
+    with ThreadPoolExecutor(len(peers)) as executor:
+        change = executor.submit(change_replicas)
+        loads = {caller: executor.submit(run_load, caller, callee, change)
+                 for caller, callee in zip(peers[2::2], peers[3::2])}
+        change.result()
+    assert not peers[0].list_events("call_ended") + peers[1].list_events("call_ended")
+    wait_for_audio(peers[1])
+    assert cluster.replicas[0].get_health()["generation"] == 1
+
+    kill_replicas(cluster.replicas)
+    start_replicas(cluster.replicas)
+    cluster.replicas[0].stop_process()
+    cluster.check_durability()
+    for caller, load in loads.items():
+        reply = caller.run_command("list_contacts")
+        assert not reply.get("cached")
+        assert {contact["user"] for contact in reply["contacts"]} == load.result() != set()
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_single_replica_grows_and_the_leader_is_removed(cluster: Cluster) -> None:
+    first, = cluster.replicas
+    # A rewrite must keep the comments around an array that spans lines.
+    first.config_file.write_text(first.config_file.read_text().replace(
+        "peer_addresses = [", "# peer_addresses = [old]\r\npeer_addresses=[  # [first]\r\n  "))
+    first.copy_disk()
+    add_replicas(cluster, 3)
+    assert "# peer_addresses = [old]" in first.config_file.read_text()
+    cluster.write_contacts(first)
+
+    kill_replicas(cluster.replicas)
+    first.roll_back_disk()
+    first.start_process()
+    first.wait_for_state("waiting for replica 1 and replica 2")
+    start_replicas(cluster.replicas[1:])
+    wait_until_serving([first])
+    first.stop_process()
+    start_replicas([first])
+    assert not first.get_health()["is_leader"]
+
+    removed = remove_replicas(cluster, 1)
+    for replica in removed:
+        replica.wait_for_state("not a member")
+    kill_replicas([first, *removed])
+    start_replicas([first])
+    cluster.check_durability()
+
+
+def test_unsafe_changes_are_refused(cluster: Cluster, tmp_path: Path) -> None:
+    first = cluster.replicas[0]
+    original_text = first.config_file.read_text()
+    hosts = [f"{cluster.subnet}.{number}" for number in (4, 5)]
+
+    def check_refusal(expected_message: str, added_hosts: list[str]) -> None:
+        result = run_cedarline("add-replicas", "--config", first.config_file, "--dir", tmp_path,
+                               "--replica", *(f"{host}:{CLIENT_PORT}" for host in added_hosts))
+        assert result.returncode == 2 and expected_message in result.stderr, result.stderr
+        assert first.config_file.read_text() == original_text
+
+    check_refusal("1, 3 or 5", hosts[:1])
+    check_refusal("consecutive ports", [hosts[0], first.host])
+    follower = cluster.list_leader_first()[-1]
+    follower.stop_process()
+    check_refusal(f"replica {cluster.replicas.index(follower)} does not answer", hosts)
+    (first.directory / "keys/authority.key").unlink()
+    check_refusal("replace the certificates", hosts)
+
+    first.config_file.write_text(original_text.replace(
+        "".join(f', "{replica.host}:{PEER_PORT}"' for replica in cluster.replicas[1:]), ""))
+    first.signal_group(signal.SIGHUP)
+    wait_until(lambda: "remove-replicas" in str(first.list_events("config_rejected")))
