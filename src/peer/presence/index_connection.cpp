@@ -61,8 +61,10 @@ void IndexConnection::handle_check(TimePoint now, const Address& supernode,
     schedule_send(now);
     return;
   }
-  if (std::exchange(state_.is_index_backlogged, check.delay_ms() * 1ms > service_delay_max)) {
-    schedule_send(now);
+  const bool was_backlogged =
+      std::exchange(state_.is_index_backlogged, check.delay_ms() * 1ms > service_delay_max / 2);
+  if (state_.has_unpublished_standby && !state_.is_index_backlogged) {
+    mark_changed(now, Granularity::leases);
   }
   state_.server_lease = make_lease(supernode, check.incarnation());
   state_.poll_time = now + client_check_interval + check_delay_max;
@@ -70,6 +72,8 @@ void IndexConnection::handle_check(TimePoint now, const Address& supernode,
       (check.published_revision() != state_.version.revision ||
        state_.server_lease != state_.published_leases.front())) {
     mark_changed(now, Granularity::leases);
+  }
+  if (state_.change || was_backlogged) {
     schedule_send(now);
   }
   if (state_.subscription.is_comparable(check) &&
@@ -154,10 +158,10 @@ void IndexConnection::update_record(TimePoint now, const crypto::Ticket& ticket)
     leases[index] = index == 0 ? state_.server_lease : make_lease(servers[index], 0);
     published_count += std::ranges::count(state_.published_leases, leases[index]);
   }
-  // The loss of a standby is not worth a record, and under a backlog neither is a second standby.
+  // The loss of a standby is not worth a record, and a second standby waits for a Check.
+  state_.has_unpublished_standby = published_count < servers.size();
   if (leases.front() != state_.published_leases.front() ||
-      published_count <
-          std::min(servers.size(), state_.is_index_backlogged ? 2 : attachments_max)) {
+      (state_.has_unpublished_standby && published_count < 2)) {
     mark_changed(now, Granularity::leases);
   }
   if (!state_.change) {
@@ -183,6 +187,7 @@ void IndexConnection::publish_record(TimePoint now, const crypto::Ticket& ticket
   state_.version = state_.version.to_next(*std::exchange(state_.change, std::nullopt));
   state_.change_time = no_deadline;
   state_.published_leases = leases;
+  state_.has_unpublished_standby = false;
   state_.publication_time = now;
   ++state_.publications_in_flight_count;
   Record record{.version = state_.version, .ticket = ticket};

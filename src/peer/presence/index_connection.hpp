@@ -68,6 +68,7 @@ class IndexConnection {
     std::uint8_t failure_count = 0;
     /// While set, changes that can wait cause neither a record nor a new subscription.
     bool is_index_backlogged = false;
+    bool has_unpublished_standby = false;
     TimePoint change_time = no_deadline;
     TimePoint publication_time = TimePoint::min();
     TimePoint selection_time;

@@ -131,20 +131,28 @@ void AntiEntropy::confirm_bucket(Bucket& bucket, TimePoint time) {
             .is_request_in_flight = bucket.is_request_in_flight};
 }
 
+Lease AntiEntropy::select_source(TimePoint now) {
+  if (!is_loading()) {
+    return partner_;
+  }
+  // A load is spread over the whole group. In a storm only the other new members have spare uplink.
+  const Lease member = membership_.list_selectable(now, membership_.get_own_group()).front();
+  return member != membership_.get_own_lease() && random_.draw_below(4) > 0 ? member : partner_;
+}
+
 bool AntiEntropy::send_repair(TimePoint now) {
   if (is_paused_ || in_flight_count_ >= window_size_) {
     return false;
   }
-  const auto get_due_time = [](const Bucket& bucket) {
-    return bucket.mismatch_count < 2 || bucket.is_request_in_flight ? no_deadline
-                                                                    : bucket.confirmation_time;
+  // New members load in different orders, so that they have buckets to give each other.
+  const auto get_priority = [this](const Bucket& bucket) {
+    const bool is_due = bucket.mismatch_count >= 2 && !bucket.is_request_in_flight;
+    return std::pair(is_due ? bucket.confirmation_time : no_deadline,
+                     (&bucket - buckets_.data()) ^ get_incarnation(membership_.get_own_lease()));
   };
-  Bucket& bucket = *std::ranges::min_element(buckets_, {}, get_due_time);
-  // A load is spread over the uplinks of the whole group.
-  const Lease source = is_loading() && get_due_time(bucket) != no_deadline
-                           ? membership_.select_partner(now).lease
-                           : partner_;
-  if (get_due_time(bucket) == no_deadline || source == Lease{}) {
+  Bucket& bucket = *std::ranges::min_element(buckets_, {}, get_priority);
+  const Lease source = get_priority(bucket).first != no_deadline ? select_source(now) : Lease{};
+  if (source == Lease{}) {
     is_paused_ = true;
     return false;
   }
@@ -159,6 +167,7 @@ bool AntiEntropy::send_repair(TimePoint now) {
   });
   request.mutable_repair()->set_first(range.first);
   request.mutable_repair()->set_last(range.last);
+  request.mutable_repair()->set_requires_loaded_bucket(source != partner_);
   bucket.is_request_in_flight = true;
   ++in_flight_count_;
   messenger_.send_to_supernode(
@@ -177,6 +186,9 @@ void AntiEntropy::handle_repair_response(TimePoint now, std::size_t index, Range
   Bucket& bucket = buckets_[index];
   bucket.is_request_in_flight = false;
   --in_flight_count_;
+  if (response != nullptr && response->is_incomplete()) {
+    return;
+  }
   if (response == nullptr || response->is_refused() || !range.contains(response->last())) {
     window_size_ = std::exchange(is_paused_, true) ? window_size_ : (window_size_ + 1) / 2;
     return;
@@ -200,6 +212,11 @@ void AntiEntropy::handle_repair_response(TimePoint now, std::size_t index, Range
 
 pb::Response AntiEntropy::handle_repair(TimePoint now, const pb::RangeQuery& query,
                                         bool is_sender_loading) {
+  if (query.requires_loaded_bucket() && get_staleness(UserId{query.first()}) >= loading_delay) {
+    pb::Response response;
+    response.set_is_incomplete(true);
+    return response;
+  }
   const std::vector<UserVersion> held_versions = read_versions(query.versions());
   auto held = held_versions.begin();
   Bytes batch;

@@ -37,6 +37,7 @@ class AntiEntropy {
 
   bool is_loading() const { return staleness_ >= loading_delay; }
   Duration compute_staleness(TimePoint confirmation_time) const;
+  Lease select_source(TimePoint now);
   void send_comparison(TimePoint now);
   void handle_digests(TimePoint request_time, std::uint32_t salt, ByteView digests);
   void handle_repair_response(TimePoint now, std::size_t index, Range range,

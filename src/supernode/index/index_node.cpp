@@ -69,14 +69,15 @@ bool IndexNode::send_next(TimePoint now) {
       clients.get_sessions().send_next(now)) {
     return true;
   }
-  // The rest take turns. Broadcasts have two, because lookups and every watcher wait for them.
-  constexpr std::uint32_t turn_count = 5;
+  // The rest take turns. Broadcasts have two, because lookups and every watcher wait for them, and
+  // so have the requests for repairs, which are small.
+  constexpr std::uint32_t turn_count = 6;
   for (std::uint32_t count = 0; count < turn_count; ++count) {
     turn = (turn + 1) % turn_count;
     if ((turn <= 1 && member.send_broadcast(now)) ||
         (turn == 2 && member.get_feed().send_updates(now)) ||
         (turn == 3 && clients.get_feed().send_updates(now)) ||
-        (turn == 4 && member.get_anti_entropy().send_repair(now))) {
+        (turn >= 4 && member.get_anti_entropy().send_repair(now))) {
       return true;
     }
   }
