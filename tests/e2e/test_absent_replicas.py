@@ -1,6 +1,7 @@
 """A majority serves with no operator once the absent replicas have been removed."""
 
 import json
+import signal
 import subprocess
 import time
 
@@ -14,10 +15,9 @@ SERVICE_DEADLINE = 15.0
 MEMBER_STALL_TIMEOUT = 60.0
 
 
-def kill_until_removed(cluster: Cluster, remaining_count: int) -> list[Replica]:
+def wait_for_removal(cluster: Cluster, remaining_count: int) -> list[Replica]:
     """Return the first `remaining_count` replicas, once they have removed the others."""
     remaining = cluster.replicas[:remaining_count]
-    kill_replicas(cluster.replicas[remaining_count:])
     for replica in remaining:
         wait_until(lambda: any(event["participants"] == list(range(remaining_count))
                                for event in replica.list_events("configuration_stored")),
@@ -35,7 +35,8 @@ def test_remaining_replicas_restart_with_old_disks(cluster: Cluster, remaining_c
     restarted = cluster.replicas[:len(cluster.replicas) // 2]
     for replica in restarted:
         replica.copy_disk()
-    remaining = kill_until_removed(cluster, remaining_count)
+    kill_replicas(cluster.replicas[remaining_count:])
+    remaining = wait_for_removal(cluster, remaining_count)
     for rollback_count in (0, len(restarted)):
         cluster.write_contacts(remaining[-1])
         kill_replicas(restarted)
@@ -46,6 +47,25 @@ def test_remaining_replicas_restart_with_old_disks(cluster: Cluster, remaining_c
         wait_for_service(remaining)
     start_replicas(cluster.replicas[remaining_count:])
     kill_replicas(restarted)
+    cluster.check_durability()
+
+
+def test_rollback_to_before_a_return_waits_for_the_returned_replica(cluster: Cluster) -> None:
+    faulty, lagging, returned = cluster.replicas
+    returned.signal_group(signal.SIGSTOP)
+    wait_for_removal(cluster, 2)
+    faulty.copy_disk()
+    returned.signal_group(signal.SIGCONT)
+    wait_until(lambda: returned.count_events("member_started") > 1, SERVICE_DEADLINE)
+    wait_for_service([returned])
+    lagging.stop_process()
+    cluster.write_contacts(faulty)
+    kill_replicas(cluster.replicas)
+    faulty.roll_back_disk()
+    faulty.start_process()
+    lagging.start_process()
+    cluster.check_unavailable([faulty, lagging])
+    returned.start_process()
     cluster.check_durability()
 
 

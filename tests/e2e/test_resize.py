@@ -102,6 +102,8 @@ def test_single_replica_grows_and_the_leader_is_removed(cluster: Cluster) -> Non
     add_replicas(cluster, 3)
     assert "# peer_addresses = [old]" in first.config_file.read_text()
     cluster.write_contacts(first)
+    first.set_config_value("sign_in_capacity", 900)
+    wait_until(lambda: first.get_metric("admission_rate") == 300)
 
     kill_replicas(cluster.replicas)
     first.roll_back_disk()

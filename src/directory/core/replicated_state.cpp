@@ -121,9 +121,11 @@ void ReplicatedState::advance_clocks(TimePoint now, const BatchHeader& header) {
   const Duration elapsed = std::min(clock_.apply_header(now, header), entry_gap_max);
   service_time_ += elapsed;
   pool_.advance_time(elapsed);
-  if (header.replica_index < replica_entry_times_.size()) {
-    replica_entry_times_[header.replica_index] = service_time_;
+  if (header.replica_index >= replica_entry_times_.size()) {
+    // The replica was added after this one started.
+    replica_entry_times_.resize(header.replica_index + 1, service_time_ - replica_timeout);
   }
+  replica_entry_times_[header.replica_index] = service_time_;
   const auto live_count = std::ranges::count_if(
       replica_entry_times_, [&](Duration time) { return service_time_ - time < replica_timeout; });
   live_replica_count_ = std::max(static_cast<std::uint32_t>(live_count), 1U);
