@@ -55,6 +55,10 @@ std::optional<Bytes> RocksStore::get_value(ByteView key) {
   if (const auto entry = recent_values_.find(to_map_key(key)); entry != recent_values_.end()) {
     return entry->second;
   }
+  return read_committed_value(key);
+}
+
+std::optional<Bytes> RocksStore::read_committed_value(ByteView key) const {
   rocksdb::PinnableSlice value;
   const rocksdb::Status status = database_->instance->Get(
       {}, database_->instance->DefaultColumnFamily(), to_slice(key), &value);
@@ -88,12 +92,6 @@ void RocksStore::erase_value(ByteView key) {
 }
 
 void RocksStore::write_value(ByteView key, std::optional<Bytes> value) {
-  const auto hash_value = [key](const std::optional<Bytes>& bytes) {
-    return bytes ? hash_stored_pair(as_string_view(key), as_string_view(*bytes)) : 0;
-  };
-  if (is_replicated_key(as_string_view(key))) {
-    digest_.table_sum += hash_value(value) - hash_value(get_value(key));
-  }
   check_status(value ? uncommitted_writes_->Put(to_slice(key), to_slice(*value))
                      : uncommitted_writes_->Delete(to_slice(key)));
   if (std::exchange(are_recent_values_committed_, false)) {
@@ -163,7 +161,23 @@ void RocksStore::set_generation(std::uint64_t generation_id, std::uint64_t gener
   commit_position(position);
 }
 
+// The previous values are read at the commit, because it excludes no reader and delays no answer.
+void RocksStore::update_table_sum() {
+  const auto hash_value = [](std::string_view key, const std::optional<Bytes>& value) {
+    return value ? hash_stored_pair(key, as_string_view(*value)) : 0;
+  };
+  for (const auto& [key, value] : recent_values_) {
+    if (is_replicated_key(key)) {
+      digest_.table_sum +=
+          hash_value(key, value) - hash_value(key, read_committed_value(as_byte_view(key)));
+    }
+  }
+}
+
 void RocksStore::commit_position(const recovery::StorePosition& position) {
+  if (!are_recent_values_committed_) {
+    update_table_sum();
+  }
   check_status(uncommitted_writes_->Put(
       commit_record_key, encode_commit_record(position, commit_number_ + 1, digest_)));
   check_status(database_->instance->Write({}, uncommitted_writes_.get()));

@@ -44,7 +44,7 @@ class RocksStore final : public KeyValueStore {
   /// Commits, and records that the state is a prefix of this generation's log.
   void set_generation(std::uint64_t generation_id, std::uint64_t generation_number = 0);
 
-  /// Of the keys and values that all replicas share, uncommitted writes included.
+  /// Of the keys and values that all replicas share. Call it while no write is uncommitted.
   std::uint64_t get_digest() const { return digest_.table_sum + digest_.queue_sum; }
   /// Calls verify_checksums, and compares the queue with the state digest, as its first scan does.
   bool verify_contents(const std::stop_token& stop_token = {});
@@ -65,6 +65,8 @@ class RocksStore final : public KeyValueStore {
   std::deque<std::uint64_t> scan_queue(const Visitor& visitor) const;
   void load_queue_hashes(const Visitor& visitor);
   std::deque<std::uint64_t>& get_queue_hashes();
+  std::optional<Bytes> read_committed_value(ByteView key) const;
+  void update_table_sum();
   void commit_position(const recovery::StorePosition& position);
 
   std::unique_ptr<Database> database_;

@@ -41,6 +41,7 @@ TEST_F(StateDigestTest, DependsOnlyOnTheReplicatedContents) {
   commit_value(store, "q1", "1");
   EXPECT_NE(store.get_digest(), initial_digest);
   store.erase_value(make_bytes("q1"));
+  store.commit_revision(store.get_revision());
   EXPECT_EQ(store.get_digest(), initial_digest);
 }
 
