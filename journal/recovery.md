@@ -94,5 +94,5 @@ same disk named the block. The store now opens with compactions off and reads ea
 disk is then reported corrupt before anything is loaded. Verifying whole files first was rejected, because it reads
 20 GiB before each start. The check's time was not measured at that size.
 
-**Left.** A first block that is damaged while the replica runs can still be dropped by a compaction, on that replica,
-with no error. A RocksDB with that fix would close this.
+We also concluded that a compaction could drop such a file while the replica runs. That was wrong:
+[store-integrity.md](store-integrity.md) has the evidence, and what replaced the check.
