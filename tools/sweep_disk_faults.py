@@ -10,12 +10,19 @@ import collections
 import functools
 import json
 import multiprocessing
+import signal
 import sys
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
 
 from disk_sweep.trial import run_trial  # noqa: E402
+
+
+def initialize_worker() -> None:
+    """Let a trial stop its replicas when an interrupt terminates the pool."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 
 
 def main() -> int:
@@ -29,7 +36,7 @@ def main() -> int:
     arguments.out.mkdir(parents=True, exist_ok=True)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.trials)
     with (open(arguments.out / "results.jsonl", "a+", buffering=1) as results_file,
-          multiprocessing.Pool(arguments.jobs) as pool):
+          multiprocessing.Pool(arguments.jobs, initialize_worker) as pool):
         results_file.seek(0)
         outcomes = {result["seed"]: result["outcome"] for result in map(json.loads, results_file)}
         for result in pool.imap_unordered(functools.partial(run_trial, arguments.out.resolve()),

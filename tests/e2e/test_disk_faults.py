@@ -1,5 +1,6 @@
 """Damage to one replica's files loses no write, and is repaired with no operator."""
 
+import contextlib
 import os
 import re
 import signal
@@ -126,12 +127,24 @@ def test_learner_does_not_keep_a_copy_of_a_damaged_database(cluster: Cluster) ->
     assert absent.get_metric("damaged_logs_total") == 0
 
 
-def test_etcd_that_hangs_on_a_damaged_database_is_replaced(cluster: Cluster) -> None:
-    faulty = cluster.list_leader_first()[1]
+@pytest.mark.parametrize("is_needed_for_quorum", [False, True])
+def test_etcd_that_hangs_on_a_damaged_database_is_replaced(cluster: Cluster,
+                                                           is_needed_for_quorum: bool) -> None:
+    _, faulty, other = cluster.list_leader_first()
     cluster.write_contacts(faulty)
-    os.kill(faulty.list_child_pids()[0], signal.SIGSTOP)
-    os.truncate(faulty.data_directory / ETCD_DATABASE, 8192)
-    wait_until(lambda: faulty.count_events("member_stopped"))
+    etcd_pid, = faulty.list_child_pids()
+    os.kill(etcd_pid, signal.SIGSTOP)
+    (faulty.data_directory / ETCD_DATABASE).unlink()
+    if is_needed_for_quorum:
+        other.stop_process()
+        other.start_process()
+
+    def pause_etcd_until_stopped() -> int:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(etcd_pid, signal.SIGSTOP)  # The scrub resumes it.
+        return faulty.count_events("member_stopped")
+
+    wait_until(pause_etcd_until_stopped)
     assert faulty.list_events("member_stopped")[0]["reason"] == "its log is damaged"
     cluster.check_durability()
 

@@ -24,13 +24,11 @@ constexpr Duration copy_timeout_min = 3s;
 /// A damaged database can make etcd hang, and makes each learner that gets a copy of it fail.
 bool has_damage_symptom(const recovery::ClusterView& view) {
   const recovery::MemberStatus& own = view.get_own_status().member();
-  if (!own.has_leader()) {
-    return !recovery::list_active_voters(view).empty();
-  }
-  return own.is_leader() && std::ranges::any_of(view.statuses, [](const auto& status) {
-           return status && status->member().role() != recovery::ROLE_VOTER &&
-                  !status->store().is_downloading();
-         });
+  const bool is_any_joining = std::ranges::any_of(view.statuses, [](const auto& status) {
+    return status && status->member().role() != recovery::ROLE_VOTER &&
+           !status->store().is_downloading();
+  });
+  return !own.has_leader() || (own.is_leader() && is_any_joining);
 }
 
 void verify_files(const fs::path& log_path, const etcd::ReadOptions& options) {

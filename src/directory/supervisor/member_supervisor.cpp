@@ -70,7 +70,20 @@ void transfer_leadership_at_random(etcd::MemberClient& client, const recovery::C
   }
 }
 
+bool is_active_voter(const std::optional<etcd::Status>& status) {
+  return status && status->leader_id != 0 && !status->is_learner;
+}
+
 }  // namespace
+
+struct MemberSupervisor::TaskState {
+  recovery::AbsenceDetector absence_detector;
+  recovery::RemovalArbiter removal_arbiter;
+  recovery::LeaderTransferPolicy transfer_policy;
+  TimePoint next_maintenance_time;
+  bool is_newly_promoted = false;
+  bool is_log_verified = false;
+};
 
 void MemberSupervisor::run_member(const std::stop_token& stop_token) {
   const absl::Cleanup withdraw_member = [&] {
@@ -106,13 +119,9 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->client = process.get_client();
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
-  recovery::AbsenceDetector absence_detector;
-  recovery::RemovalArbiter removal_arbiter;
-  recovery::LeaderTransferPolicy transfer_policy;
-  TimePoint next_maintenance_time{};
+  TaskState tasks{.is_newly_promoted = start.learner_id.has_value()};
   TimePoint status_expiry_time{};
-  bool is_newly_promoted = start.learner_id.has_value();
-  bool is_log_verified = false;
+  bool is_unresponsive = false;
   while (!stop_token.stop_requested()) {
     const TimePoint request_time = state_.read_clock();
     const std::optional<etcd::Status> status = query_member(*member);
@@ -124,14 +133,13 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     if (status || now >= status_expiry_time) {
       publish_status(status.value_or(etcd::Status()), member);
       status_expiry_time = now + status_lifetime;
+      is_unresponsive = !status;
     }
     const recovery::ClusterView view = state_.get_view();
     state_.member_status.modify([&](recovery::MemberStatus& own) {
-      own.set_stall_share(transfer_policy.record_status_request(request_time, now));
+      own.set_stall_share(tasks.transfer_policy.record_status_request(request_time, now));
       own.set_reachable_replicas(view.get_reachable_replicas().to_ulong());
     });
-    const bool is_active = status && status->leader_id != 0 && !status->is_learner;
-    const recovery::ReplicaSet absent_replicas = absence_detector.detect_absent_replicas(now, view);
 
     state_.set_polling_urgent(recovery::list_active_voters(view).empty());
     if (const auto reason = watchdog.find_stop_reason(
@@ -139,42 +147,48 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
       return std::string(*reason);
     }
     if (member->is_damaged ||
-        (process.has_damaged_files() && has_quorum_without_own_member(view))) {
+        (process.has_damaged_files() && (is_unresponsive || has_quorum_without_own_member(view)))) {
       return "its log is damaged";
     }
-    try {
-      if (status && status->is_learner) {
-        if (!std::exchange(is_log_verified, true)) {
-          process.verify_received_log();
-        }
-        request_promotion(view);
-      } else if (const auto successor_id = transfer_policy.choose_successor(now, view)) {
-        log_event("leader_transfer_started");
-        member->client->transfer_leadership(*successor_id);
-      } else if (is_active && now >= next_maintenance_time) {
-        next_maintenance_time = now + maintenance_interval;
-        if (process.has_damaged_files()) {
-          // A learner gets a copy of the leader's database.
-          transfer_leadership_at_random(*member->client, view, io_.draw_nonce());
-        }
-        maintain_log(*member, view);
-        if (is_newly_promoted || has_predecessor(*member->client, view.own_index)) {
-          remove_predecessors(*member, view);
-          is_newly_promoted = false;
-        }
-      } else if (is_active && status->leader_id == status->member_id) {
-        advance_reconfiguration(now, *member, view, absent_replicas, removal_arbiter);
-      }
-    } catch (const rpc::RpcError& error) {
-      log_failure(status && status->is_learner ? "promotion_failed" : "maintenance_failed",
-                  error.what());
-    }
-    if (const auto exit_status =
-            process.wait_for_exit(is_active ? status_interval : state_poll_interval)) {
+    run_due_task(process, *member, status, now, view, tasks);
+    if (const auto exit_status = process.wait_for_exit(
+            is_active_voter(status) ? status_interval : state_poll_interval)) {
       return fmt::format("etcd exited with status {}", *exit_status);
     }
   }
   return "the replica is shutting down";
+}
+
+void MemberSupervisor::run_due_task(RunningMember& process, const VotingMember& member,
+                                    const std::optional<etcd::Status>& status, TimePoint now,
+                                    const recovery::ClusterView& view, TaskState& tasks) try {
+  const recovery::ReplicaSet absent_replicas =
+      tasks.absence_detector.detect_absent_replicas(now, view);
+  if (status && status->is_learner) {
+    if (!std::exchange(tasks.is_log_verified, true)) {
+      process.verify_received_log();
+    }
+    request_promotion(view);
+  } else if (const auto successor_id = tasks.transfer_policy.choose_successor(now, view)) {
+    log_event("leader_transfer_started");
+    member.client->transfer_leadership(*successor_id);
+  } else if (is_active_voter(status) && now >= tasks.next_maintenance_time) {
+    tasks.next_maintenance_time = now + maintenance_interval;
+    if (process.has_damaged_files()) {
+      // A learner gets a copy of the leader's database.
+      transfer_leadership_at_random(*member.client, view, io_.draw_nonce());
+    }
+    maintain_log(member, view);
+    if (tasks.is_newly_promoted || has_predecessor(*member.client, view.own_index)) {
+      remove_predecessors(member, view);
+      tasks.is_newly_promoted = false;
+    }
+  } else if (status && status->leader_id != 0 && status->leader_id == status->member_id) {
+    advance_reconfiguration(now, member, view, absent_replicas, tasks.removal_arbiter);
+  }
+} catch (const rpc::RpcError& error) {
+  log_failure(status && status->is_learner ? "promotion_failed" : "maintenance_failed",
+              error.what());
 }
 
 std::optional<etcd::Status> MemberSupervisor::query_member(const VotingMember& member) try {
