@@ -21,7 +21,9 @@ void record_channel(Link& link, ByteView frame) {
   wire::Reader reader(frame);
   if (const auto type = reader.read<FrameType>();
       type == FrameType::message || type == FrameType::request) {
-    const bool is_index = reader.read<Channel>() == Channel::presence_index;
+    const auto channel = reader.read<Channel>();
+    const bool is_index =
+        channel == Channel::presence_index || channel == Channel::presence_priority;
     link.has_index_traffic |= is_index;
     link.has_other_traffic |= !is_index;
   }

@@ -39,8 +39,10 @@ enum class Channel : std::uint8_t {
   presence_index,
   takeover,
   network_update,
+  /// The lookups, pings and short responses of the index, which must not wait for its bulk traffic.
+  presence_priority,
 };
-inline constexpr std::size_t channel_count = to_underlying(Channel::network_update) + 1;
+inline constexpr std::size_t channel_count = to_underlying(Channel::presence_priority) + 1;
 
 constexpr bool is_open_without_ticket(Channel channel) {
   return channel == Channel::tunnel_server || channel == Channel::network_update;

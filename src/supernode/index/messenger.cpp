@@ -9,14 +9,18 @@ Messenger::Messenger(overlay::Context& context, const Address& own_address, Owne
       own_address_(own_address),
       owner_(owner),
       supernode_receiver_(*this, link::Channel::presence_index),
-      client_receiver_(*this, link::Channel::presence_server) {}
+      client_receiver_(*this, link::Channel::presence_server),
+      priority_receiver_(*this, link::Channel::presence_priority) {}
 
 void Messenger::send_to_supernode(TimePoint now, const Address& address, pb::Request request,
                                   Callback callback) {
   request.set_sender_port(own_address_.port);
   const link::LinkId link =
       address == own_address_ ? loopback_link : supernode_receiver_.port.connect(now, address);
-  send_on_link(now, link, link::Channel::presence_index, request, std::move(callback));
+  const bool has_priority = request.has_lookup() || request.has_ping();
+  send_on_link(now, link,
+               has_priority ? link::Channel::presence_priority : link::Channel::presence_index,
+               request, std::move(callback));
 }
 
 void Messenger::send_on_link(TimePoint now, link::LinkId link, link::Channel channel,
@@ -48,7 +52,10 @@ void Messenger::send_response(TimePoint now, const link::RequestHandle& handle,
   wire::Writer payload;
   wire::write_message(payload, response);
   budget_.charge_response(now, payload.size());
-  supernode_receiver_.port.send_response(now, handle, payload.get_view());
+  // A dropped response costs a retransmission, and several cost a whole new subscription.
+  Receiver& receiver =
+      payload.size() <= batch_size_max / 4 ? priority_receiver_ : supernode_receiver_;
+  receiver.port.send_response(now, handle, payload.get_view());
 }
 
 Duration Messenger::get_retransmit_timeout(TimePoint now, const Address& address) {

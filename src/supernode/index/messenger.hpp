@@ -82,6 +82,7 @@ class Messenger {
   Owner& owner_;
   Receiver supernode_receiver_;
   Receiver client_receiver_;
+  Receiver priority_receiver_;
   UplinkBudget budget_;
   std::deque<std::pair<pb::Request, Callback>> loopback_requests_;
 };
