@@ -174,6 +174,25 @@ TEST_F(ResizeTest, EverySizeIsReachedWithinOneGeneration) {
   expect_service();
 }
 
+TEST_F(ResizeTest, ChangeThatIsInterruptedAtAnyStepCanBeRepeated) {
+  tier.clear_faults();
+  for (Duration delay{}; delay < 3s && !HasFailure(); delay += 100ms) {
+    for (const std::uint32_t replica_count : {5, 3}) {
+      const std::uint32_t faulty_index = tier.random.draw_below(3);
+      const Disk copy = get_disk(faulty_index);
+      set_target(replica_count);
+      tier.run_for(delay);
+      kill_replicas(recovery::list_indexes(tier.random.draw_below(32) | 1U << faulty_index));
+      get_disk(faulty_index) = copy;
+      tier.clear_faults();
+      EXPECT_TRUE(
+          tier.scheduler.run_until([&] { return tier.is_serving(faulty_index); }, service_timeout))
+          << tier.describe_replicas();
+      resize_tier(replica_count);
+    }
+  }
+}
+
 TEST_F(ResizeTest, DeadReplicasAreRemoved) {
   tier.clear_faults();
   resize_tier(5);
