@@ -18,8 +18,10 @@ namespace {
 class ClientTest : public ::testing::Test {
  protected:
   ClientTest() {
-    config::write_network_file(options.network_file,
-                               {{replica.get_local_address()}, {9}, {{1}}, {1, 8}});
+    config::write_network_file(options.network_file, {.replicas = {replica.get_local_address()},
+                                                      .directory_key = {9},
+                                                      .ticket_keys = {{1}},
+                                                      .password_cost = {1, 8}});
   }
 
   const test::TemporaryDirectory root;

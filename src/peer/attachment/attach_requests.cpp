@@ -55,7 +55,8 @@ void Attachments::fill_request(TimePoint now, const Attachment& entry,
                           entries_.count_entries(&Attachment::is_healthy) > 0);
   if (entry.is_healthy() && !entry.is_primary_requested) {
     request.set_mapping_test_delay_ms(
-        keepalives_.start_mapping_test(now, entry.address, get_next_keepalive_time(now, entry)) /
+        keepalives_.start_mapping_test(now, entry.address, get_next_keepalive_time(now, entry),
+                                       get_liveness_timeout(now, entry)) /
         1ms);
   }
   for (const Attachment& other : entries_) {

@@ -248,11 +248,6 @@ void Attachments::mark_overdue(TimePoint now, Attachment& entry) {
   entry.overdue_time = no_deadline;
   entry.is_overdue = true;
   silent_request_count_ += is_disconnected() ? 0 : 1;
-  // Every cache starts with the supernodes that were lately the least loaded. After a mass failure
-  // those few would be sent all the orphans.
-  if (entry.is_confirmed()) {
-    cache_.shuffle_entries(context_.random);
-  }
   // An attempt at a dead supernode loads nobody, so the first pass over the cache is not paced.
   if (!entry.is_confirmed() && context_.config.policy.jittered_backoff &&
       entries_.count_entries(&Attachment::is_healthy) == 0 &&

@@ -9,9 +9,10 @@ using attachment::primary_keepalive_interval;
 
 /// Keepalives are at least 4 s apart.
 constexpr std::uint8_t halving_count_max = 2;
-/// The test message is due this long before the next keepalive: the supernode's tick, a round trip
-/// and a few retransmissions.
-constexpr Duration mapping_test_margin = 2s;
+/// A supernode sends the test message up to this late.
+constexpr Duration mapping_test_tick = 1s;
+/// For the test message's transit and a few retransmissions.
+constexpr Duration mapping_test_transit_min = 1s;
 
 }  // namespace
 
@@ -39,14 +40,18 @@ TimePoint KeepaliveSchedule::get_standby_time(TimePoint now, int standby_index) 
 }
 
 Duration KeepaliveSchedule::start_mapping_test(TimePoint now, const Address& standby,
-                                               TimePoint next_keepalive_time) {
-  const Duration delay = get_standby_interval() - mapping_test_margin;
-  if (is_mapping_verified_ || halving_count_ == halving_count_max ||
+                                               TimePoint next_keepalive_time,
+                                               Duration retransmit_timeout) {
+  const Duration margin =
+      mapping_test_tick + std::max(mapping_test_transit_min, 2 * retransmit_timeout);
+  const Duration delay = get_standby_interval() - margin;
+  if (is_mapping_verified_ || halving_count_ == halving_count_max || delay <= Duration{} ||
       now < test_deadline_ + attachment::request_timeout ||
-      next_keepalive_time - now < get_standby_interval() - mapping_test_margin / 10) {
+      next_keepalive_time - now < get_standby_interval() - margin / 10) {
     return {};
   }
   tested_standby_ = standby;
+  test_start_time_ = now;
   test_deadline_ = next_keepalive_time;
   return delay;
 }
@@ -56,7 +61,7 @@ void KeepaliveSchedule::handle_mapping_test(TimePoint now, const Address& standb
   if (standby == tested_standby_ && now < test_deadline_) {
     tested_standby_ = {};
     // Other traffic on the link refreshes the mapping, and the test is then repeated.
-    is_mapping_verified_ = now - send_time >= get_standby_interval() - mapping_test_margin;
+    is_mapping_verified_ = send_time <= test_start_time_ + mapping_test_tick;
   }
 }
 

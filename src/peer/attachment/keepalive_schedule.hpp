@@ -16,7 +16,8 @@ class KeepaliveSchedule {
   TimePoint get_standby_time(TimePoint now, int standby_index) const;
 
   /// Returns the delay of the mapping test that a keepalive to `standby` asks for, or zero.
-  Duration start_mapping_test(TimePoint now, const Address& standby, TimePoint next_keepalive_time);
+  Duration start_mapping_test(TimePoint now, const Address& standby, TimePoint next_keepalive_time,
+                              Duration retransmit_timeout);
   /// The test message has arrived; the client had last sent to `standby` at `send_time`.
   void handle_mapping_test(TimePoint now, const Address& standby, TimePoint send_time);
   /// `supernode` has answered a keepalive, so an overdue test message was dropped by the NAT.
@@ -27,6 +28,7 @@ class KeepaliveSchedule {
   TimePoint get_next_time(TimePoint now, Duration interval, Duration phase) const;
 
   TimePoint origin_;
+  TimePoint test_start_time_;
   TimePoint test_deadline_ = TimePoint::min();
   Address tested_standby_;
   std::uint8_t halving_count_ = 0;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -25,8 +24,6 @@ class SupernodeCache {
 
   /// Moves `addresses` to the front, in their order. An entry keeps its retry time.
   void add_supernodes(TimePoint now, std::span<const Address> addresses);
-
-  void shuffle_entries(Random& random) { std::shuffle(entries_.begin(), entries_.end(), random); }
 
   /// Keeps select_supernode from returning `address` before `retry_time`.
   void defer_supernode(const Address& address, TimePoint retry_time);

@@ -27,6 +27,11 @@ void ConnectivityProbe::start_probing(TimePoint now) {
 }
 
 void ConnectivityProbe::handle_timeout(TimePoint now) {
+  // The request is waiting for its booked slot, so the network works.
+  if (now >= poll_timeout() && now - command_timeout < client_.get_refusal_time()) {
+    round_time_ = directory_probe_time_ = no_deadline;
+    round_count_ = answer_count_ = 0;
+  }
   const auto callback = [probe = weak_from_this()](TimePoint now, Answer answer) {
     if (const auto self = probe.lock()) {
       self->handle_answer(now, answer);

@@ -457,6 +457,7 @@ void DirectoryClient::handle_refusal(TimePoint now, RequestId id, const Transmis
     return;
   }
   prefer_path(now, transmission);
+  refusal_time_ = now;
   const TimePoint slot = now + exchange.failure.retry_after;
   if (slot + time_after_slot_min > exchange.request.deadline ||
       ++exchange.refusal_count > refusal_count_max) {

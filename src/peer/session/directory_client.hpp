@@ -86,6 +86,8 @@ class DirectoryClient final : private link::Handler {
   /// Sets the replica that requests start with, until another answers one.
   void prefer_replica(const ReplicaChoice& choice);
   std::uint8_t get_preferred_replica_index() const { return preferred_replica_index_; }
+  /// Returns when a replica last refused a request because of load.
+  TimePoint get_refusal_time() const { return refusal_time_; }
   std::size_t get_replica_count() const { return replica_rtts_.size(); }
 
   /// Adopts the replicas of a new network configuration. Returns whether they have changed.
@@ -171,6 +173,7 @@ class DirectoryClient final : private link::Handler {
   std::map<RequestId, Exchange> exchanges_;
   RequestId request_count_ = 0;
   TimePoint next_timeout_ = no_deadline;
+  TimePoint refusal_time_ = TimePoint::min();
 
   absl::InlinedVector<RttEstimator, 3> replica_rtts_;
   /// Of the addresses that `replica_rtts_` describes.

@@ -241,7 +241,7 @@ TEST_F(AttachmentsTest, ReplacesAllThreeSupernodesAndUpdatesTheHintWithin2500Mil
 
 TEST_F(AttachmentsTest, DistantClientKeepsItsAttachmentsAndRepeatsNothing) {
   add_supernodes(6);
-  Machine& client = add_attached_client();
+  Machine& client = *add_clients(1).front();
   int datagram_count = 0;
   network.filter = [&](Packet& packet) {
     if (packet.source == client.host.address) {
