@@ -38,9 +38,7 @@ std::size_t UplinkScheduler::transmit_datagram(const Endpoint& destination, Byte
 }
 
 Duration UplinkScheduler::get_transmit_time(std::size_t wire_size) const {
-  const double paced_kbps = paced_share * uplink_kbps_;
-  return from_seconds(to_kbits(wire_size) /
-                      std::max({paced_kbps - reserved_kbps_, queued_share_min * paced_kbps, 1.0}));
+  return from_seconds(to_kbits(wire_size) / (paced_share * uplink_kbps_));
 }
 
 void UplinkScheduler::send_paced(const Endpoint& destination, ByteView datagram,
@@ -62,7 +60,13 @@ void UplinkScheduler::charge_unpaced(std::size_t wire_size) {
 void UplinkScheduler::send_in_class(const Endpoint& destination, ByteView datagram,
                                     TrafficClass traffic_class) {
   if (traffic_class == TrafficClass::relayed_audio) {
-    transmit_datagram(destination, datagram, traffic_class);
+    const std::size_t wire_size = transmit_datagram(destination, datagram, traffic_class);
+    const double charged_kbps = (1 - queued_share_min) * paced_share * uplink_kbps_;
+    if (audio_charge_limiter_.try_consume(
+            now_, {charged_kbps, charged_kbps * to_seconds(queue_delay_max)},
+            to_kbits(wire_size))) {
+      charge_unpaced(wire_size);
+    }
     return;
   }
   if (queued_count_ == 0 && idle_time_ <= now_ + burst_duration) {

@@ -6,6 +6,7 @@
 
 #include "base/lazy.hpp"
 #include "base/node.hpp"
+#include "base/rate_limiter.hpp"
 
 namespace cedarline::link {
 
@@ -50,10 +51,7 @@ class UplinkScheduler final : public Transport {
   std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   const SentRates& get_sent_rates() const { return sent_rates_; }
 
-  /// Sets the rate that is set aside for TrafficClass::relayed_audio.
-  void set_reserved_kbps(double kbps) { reserved_kbps_ = kbps; }
-  /// Takes relayed audio beyond the reserved rate from the queued classes.
-  void charge_unreserved_audio(std::size_t wire_size) { charge_unpaced(wire_size); }
+  bool is_idle() const { return queued_count_ == 0; }
   bool has_backlog(TrafficClass traffic_class) const;
   /// Returns the age of the oldest queued datagram of the class, or 0.
   Duration get_queue_delay(TrafficClass traffic_class) const;
@@ -71,7 +69,6 @@ class UplinkScheduler final : public Transport {
     Lazy<std::deque<Datagram>> datagrams;
   };
 
-  /// At the rate of the queued classes.
   Duration get_transmit_time(std::size_t wire_size) const;
   void charge_unpaced(std::size_t wire_size);
   /// Returns the size on the wire.
@@ -81,7 +78,7 @@ class UplinkScheduler final : public Transport {
 
   Transport& transport_;
   std::uint32_t uplink_kbps_;
-  double reserved_kbps_ = 0;
+  RateLimiter audio_charge_limiter_;
   std::uint64_t sent_byte_count_ = 0;
   SentRates sent_rates_;
   TimePoint rate_decay_time_;
@@ -92,7 +89,7 @@ class UplinkScheduler final : public Transport {
   double virtual_time_ = 0;
   std::size_t queued_count_ = 0;
   /// Indexed by TrafficClass. Strict priority would let a flood of signals end every attachment.
-  std::array<Queue, 3> queues_{{{.weight = 4}, {.weight = 4}, {.weight = 1}}};
+  std::array<Queue, 3> queues_{{{.weight = 4}, {.weight = 4}, {.weight = 2}}};
 };
 
 }  // namespace cedarline::link

@@ -444,9 +444,6 @@ void Supernode::start_draining(TimePoint now, Duration timeout) {
 
 void Supernode::stop_serving(TimePoint now) {
   service_.reset();
-  if (context_.uplink != nullptr) {
-    context_.uplink->set_reserved_kbps(0);
-  }
   gossip_.set_own_load(std::nullopt, 0);
   observation_time_ = now;
   if (!is_shutting_down_) {

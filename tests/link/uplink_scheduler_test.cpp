@@ -42,12 +42,17 @@ TEST_F(UplinkSchedulerTest, QueuesNothingBelowTheRate) {
 
 TEST_F(UplinkSchedulerTest, AudioPassesAndTheOtherClassesShareTheRestByWeight) {
   scheduler.set_uplink_kbps(2000);
-  scheduler.set_reserved_kbps(1000);
   offer_load({call_setup, attachment, presence, relayed_audio}, 10s);
   EXPECT_EQ(sent_kbits[relayed_audio], 10'000);
-  EXPECT_NEAR(sent_kbits[call_setup], 4000, 10);
-  EXPECT_NEAR(sent_kbits[attachment], 4000, 10);
-  EXPECT_NEAR(sent_kbits[presence], 1000, 10);
+  EXPECT_NEAR(sent_kbits[call_setup], 3600, 30);
+  EXPECT_NEAR(sent_kbits[attachment], 3600, 30);
+  EXPECT_NEAR(sent_kbits[presence], 1800, 30);
+}
+
+TEST_F(UplinkSchedulerTest, SignallingKeepsItsShareWhenAudioExceedsTheUplink) {
+  scheduler.set_uplink_kbps(200);
+  offer_load({call_setup, relayed_audio}, 10s);
+  EXPECT_NEAR(sent_kbits[call_setup], 380, 40);
 }
 
 TEST_F(UplinkSchedulerTest, MeasuresTheRateOfEachKindOfTraffic) {

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "link/uplink_scheduler.hpp"
-#include "supernode/relay/relay_budget.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::supernode {
@@ -127,18 +126,17 @@ std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation
   std::optional<TrafficClass> traffic_class;
   if (is_guaranteed && sender.byte_count < active_allowance_bytes) {
     traffic_class = TrafficClass::relayed_audio;
-  } else if (sender.byte_count < standby_allowance_bytes &&
+  } else if (sender.offered_byte_count < standby_allowance_bytes && !sender.was_streaming &&
              try_consume(standby_limiter_, standby_uplink_share * context_.get_uplink_kbps())) {
     traffic_class = TrafficClass::call_setup;
   } else if (sender.byte_count < end_bytes_per_period_max &&
              try_consume(spare_limiter_,
-                         compute_relay_budget(context_, pool_utilization_).admission_kbps -
-                             active_count_ * active_charge_kbps)) {
+                         get_budget().admission_kbps - active_count_ * active_charge_kbps) &&
+             (context_.uplink == nullptr || reservation.holds_uplink() ||
+              context_.uplink->is_idle())) {
     traffic_class = TrafficClass::relayed_audio;
-    if (context_.uplink != nullptr && !reservation.holds_uplink()) {
-      context_.uplink->charge_unreserved_audio(size);
-    }
   }
+  sender.offered_byte_count += size;
   sender.byte_count += traffic_class ? size : 0;
   return traffic_class;
 }
@@ -203,7 +201,7 @@ bool Relay::can_admit(call::Reservation::Purpose purpose) const {
 
 bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
   const double load_kbps = purpose == call::Reservation::STANDBY ? load_kbps_ : active_load_kbps_;
-  const RelayBudget budget = compute_relay_budget(context_, pool_utilization_);
+  const RelayBudget budget = get_budget();
   return load_kbps + active_charge_kbps <=
          (purpose == call::Reservation::RECOVERY ? budget.ceiling_kbps : budget.admission_kbps);
 }
@@ -213,9 +211,6 @@ void Relay::add_to_totals(const Reservation& reservation, int sign) {
   if (reservation.holds_uplink()) {
     active_load_kbps_ += sign * reservation.charge_kbps;
     active_count_ += sign;
-    if (context_.uplink != nullptr) {
-      context_.uplink->set_reserved_kbps(active_load_kbps_);
-    }
   }
 }
 
@@ -272,8 +267,11 @@ void Relay::handle_timeout(TimePoint now) {
   const double seconds = to_seconds(std::max(now - period_start_, accounting_period));
   period_start_ = now;
   for (Reservation& reservation : reservations_) {
-    const std::size_t byte_count = std::exchange(reservation.ends[0].byte_count, 0) +
-                                   std::exchange(reservation.ends[1].byte_count, 0);
+    std::size_t byte_count = 0;
+    for (End& end : reservation.ends) {
+      byte_count += std::exchange(end.byte_count, 0);
+      end.was_streaming = std::exchange(end.offered_byte_count, 0) > active_allowance_bytes / 2;
+    }
     add_to_totals(reservation, -1);
     if (reservation.active_expiry <= now) {
       reservation.active_expiry.reset();
@@ -303,7 +301,7 @@ void Relay::send_draining_notices(TimePoint now, const Reservation& reservation)
 
 void Relay::evict_excess_calls(TimePoint now) {
   uplink_kbps_ = context_.get_uplink_kbps();
-  const double ceiling_kbps = compute_relay_budget(context_, pool_utilization_).ceiling_kbps;
+  const double ceiling_kbps = get_budget().ceiling_kbps;
   const auto has_room_for = [&](int call_count) {
     return call_count * active_charge_kbps <= ceiling_kbps;
   };
@@ -325,9 +323,8 @@ void Relay::evict_excess_calls(TimePoint now) {
 
 // Admission stops one call short of the budget, and the pool must see that point as full.
 void Relay::report_utilization() {
-  const double usable_kbps = std::max(
-      compute_relay_budget(context_, pool_utilization_).admission_kbps - active_charge_kbps,
-      standby_charge_kbps);
+  const double usable_kbps =
+      std::max(get_budget().admission_kbps - active_charge_kbps, standby_charge_kbps);
   host_.set_relay_utilization(std::min(load_kbps_ / usable_kbps, 1.0));
 }
 

@@ -10,6 +10,7 @@
 #include "overlay/supernode_services.hpp"
 #include "protocol/call/messages.pb.h"
 #include "supernode/relay/address_validator.hpp"
+#include "supernode/relay/relay_budget.hpp"
 
 namespace cedarline::supernode {
 
@@ -44,6 +45,10 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
     std::optional<Endpoint> endpoint;
     /// Forwarded from this end in the current accounting period, with IP and UDP headers.
     std::size_t byte_count = 0;
+    /// The same, with the dropped packets.
+    std::size_t offered_byte_count = 0;
+    /// It sent audio in the last period, which would use up the priority of its probes.
+    bool was_streaming = false;
   };
 
   struct Reservation {
@@ -81,6 +86,7 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   void add_to_totals(const Reservation& reservation, int sign);
   /// Tells the calls that the uplink no longer carries to move, or all calls while draining.
   void evict_excess_calls(TimePoint now);
+  RelayBudget get_budget() const { return compute_relay_budget(context_, pool_utilization_); }
   void report_utilization();
 
   overlay::Context& context_;

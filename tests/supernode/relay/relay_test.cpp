@@ -192,6 +192,27 @@ TEST_F(RelayTest, SmallerUplinkTellsOnlyTheExcessCallsToMoveAndThenStopsCarrying
   EXPECT_LT(count_forwarded_frames(0) + count_forwarded_frames(0), 35);
 }
 
+TEST_F(RelayTest, CopiesOfAudioOnAStandbyYieldToQueuedControlTraffic) {
+  link::UplinkScheduler uplink(network.add_host({9, 1}), 5000);
+  supernode.context.uplink = &uplink;
+  ASSERT_TRUE(reserve_relay(owner, secret));
+  send_bind(guest_address, fetch_cookie(guest_address));
+  const auto count_forwarded_copies = [&] {
+    received.clear();
+    for (int frame = 0; frame < 100; ++frame) {
+      send_datagram(owner.host.address,
+                    {RelayType::standby_data, call::derive_token(secret, Side::owner)});
+      network.run_for(audio_frame_interval);
+    }
+    return count_received(guest_address, MediaType::packet);
+  };
+  EXPECT_EQ(count_forwarded_copies(), 100);
+  while (uplink.is_idle()) {
+    uplink.send_in_class({}, Bytes(1000), TrafficClass::presence);
+  }
+  EXPECT_EQ(count_forwarded_copies(), 0);
+}
+
 TEST_F(RelayTest, StandbyFloodNeitherFillsTheUplinkNorHarmsACall) {
   world.config.supernode.uplink_kbps = 380;
   ASSERT_TRUE(reserve_relay(owner, secret));
