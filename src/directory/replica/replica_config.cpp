@@ -163,6 +163,7 @@ void rewrite_peer_addresses(const fs::path& path, std::size_t kept_count,
   const std::vector<config::Value> values =
       document.get_root().get_value("peer_addresses").to_array(kept_count, replica_count_max);
   std::vector<std::string> addresses;
+  addresses.reserve(kept_count + added.size());
   for (std::size_t index = 0; index < kept_count + added.size(); ++index) {
     addresses.push_back(config::quote_string(index < kept_count ? values[index].to_text()
                                                                 : added[index - kept_count]));
