@@ -158,7 +158,7 @@ class LocationService {
 
   /// Returns the attachments in the last presence record of `user` that this peer has verified, or
   /// none. They may be stale.
-  virtual AddressList get_cached_attachments(UserId /*user*/) const { return {}; }
+  virtual AddressList get_cached_attachments(UserId user) const = 0;
 
   /// While set, the other party's new sessions are broadcast through handle_session_seen.
   virtual void set_call_party(TimePoint now, std::optional<UserId> user) = 0;

@@ -18,7 +18,7 @@ struct AttachedClient {
 
 enum class DetachReason : std::uint8_t {
   moved,       ///< The client left for another supernode.
-  signed_out,  ///< The client said goodbye.
+  signed_out,  ///< The client detached at its sign-out or shutdown.
   timed_out,   ///< Its keepalives stopped.
   superseded,  ///< A higher epoch of the user is known.
 };

@@ -62,6 +62,9 @@ struct CallContext {
   /// Of the median attachment, when the last call began.
   RttEstimator attachment_rtt;
   std::uint32_t invite_reply_count = 0;
+  /// The user who last replied to an invite, and the supernode that delivered the reply.
+  UserId last_callee{};
+  Address last_callee_router;
 
   /// Returns the estimate of this peer's round trip to any supernode.
   const RttEstimator& get_typical_rtt() const {

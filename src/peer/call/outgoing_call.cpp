@@ -84,6 +84,8 @@ bool OutgoingCall::handle_datagram(TimePoint now, const Endpoint& source,
     handle_invite_reply(now, datagram.payload);
   }
   if (connection != nullptr && std::ranges::equal(datagram.payload, reply_)) {
+    context.last_callee = remote_session.user;
+    context.last_callee_router = source.address;
     connection->handle_invite_notice(now, source, datagram);
     connection->set_remote_supernodes(signals_.list_replying_supernodes());
   }

@@ -14,6 +14,18 @@ constexpr Duration held_signal_interval = call::signal_hold_duration * 3 / 5;
 constexpr Duration standby_delay = 20ms;
 constexpr std::uint16_t system_port_max = 1023;
 
+overlay::AddressList guess_supernodes(const CallContext& context, UserId user) {
+  if (user == context.last_callee) {
+    return {context.last_callee_router};
+  }
+  // After a lookup, the caller learns of the ring in four round trips. If that is too late, its own
+  // supernodes are the remaining chance, and a good one in a small network.
+  const overlay::AddressList cached = context.locations.get_cached_attachments(user);
+  return cached.empty() && 4 * context.get_typical_rtt().get_retransmit_timeout() > command_timeout
+             ? context.attachments.get_attachments()
+             : cached;
+}
+
 }  // namespace
 
 SignalSender::SignalSender(CallContext& context, UserId user)
@@ -21,7 +33,7 @@ SignalSender::SignalSender(CallContext& context, UserId user)
       user_(user),
       token_{context.peer.random()},
       locator_(context, user),
-      cached_(context.locations.get_cached_attachments(user)) {}
+      cached_(guess_supernodes(context, user)) {}
 
 void SignalSender::locate_user(Schedule& schedule, TimePoint start_time) {
   locator_.locate_user(schedule, start_time, reported_.empty());

@@ -53,7 +53,7 @@ class SignalSender {
   UserId user_;
   call::Token token_;
   UserLocator locator_;
-  /// From the user's presence record, until a lookup has answered.
+  /// Where the user is expected to be, until the index has answered.
   overlay::AddressList cached_;
   overlay::AddressList reported_;
   std::vector<Route> routes_;

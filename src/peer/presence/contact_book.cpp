@@ -198,8 +198,9 @@ ContactBook::Observation* ContactBook::accept_record(Update update, Observation*
   }
   Observation& observation = held != nullptr ? *held : insert_observation(update.user);
   const Version signed_version{record.version.epoch, 2 * record.version.get_sequence()};
-  observation.record = share_record(context_.record_pool,
-                                    VerifiedRecord{update.user, signed_version, record.body, key});
+  observation.record = share_record(
+      context_.record_pool,
+      VerifiedRecord{update.user, signed_version, record.body, key, record.body.leases});
   observation.is_detached = record.version.is_detached();
   return &observation;
 }
@@ -294,6 +295,19 @@ void ContactBook::show_presence(TimePoint now, const std::string& user_name,
     context_.emit_event(
         now, {.kind = EventKind::presence_changed, .user = user_name, .presence = presence});
   }
+}
+
+overlay::AddressList ContactBook::get_attachments(UserId user) const {
+  overlay::AddressList attachments;
+  if (const Observation* observation = find_observation(user);
+      observation != nullptr && !observation->is_detached) {
+    for (const Lease lease : observation->record->leases) {
+      if (lease != Lease{}) {
+        attachments.push_back(get_address(lease));
+      }
+    }
+  }
+  return attachments;
 }
 
 Presence ContactBook::get_shown_presence(UserId user) const {

@@ -54,6 +54,8 @@ class ContactBook {
   overlay::PresenceKey get_own_key() const { return get_contacts().get_header().own_key; }
   std::vector<UserId> list_users() const { return get_contacts().list_users(); }
   Presence get_shown_presence(UserId user) const;
+  /// Returns the attachments in the contact's held record, which may have changed since.
+  overlay::AddressList get_attachments(UserId user) const;
 
  private:
   static constexpr int prefix_bit_count = 11;

@@ -24,6 +24,9 @@ class PresenceClient final : public overlay::Component,
   /// Returns the presence that the user has chosen, or `offline` without a session.
   Presence get_presence() const;
 
+  overlay::AddressList get_cached_attachments(UserId user) const override {
+    return book_.get_attachments(user);
+  }
   void find_user(TimePoint now, UserId user,
                  overlay::Callback<overlay::Location> callback) override;
   void set_call_party(TimePoint now, std::optional<UserId> user) override;

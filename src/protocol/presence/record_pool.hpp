@@ -21,6 +21,7 @@ struct VerifiedRecord {
   Version version;  ///< Without the detached bit.
   RecordContent content;
   crypto::PublicKey signing_key{};
+  std::array<Lease, attachments_max> leases{};
 
   bool operator==(const VerifiedRecord&) const = default;
 };

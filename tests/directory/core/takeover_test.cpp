@@ -101,13 +101,13 @@ TEST_F(TakeoverTest, ImportedBlockListAppliesUntilTheCallerIsUnblocked) {
   EXPECT_TRUE(request_permit(second_device, caller));
 }
 
-TEST_F(TakeoverTest, LateGoodbyeOfReplacedSessionChangesNothing) {
+TEST_F(TakeoverTest, LateSignOutOfReplacedSessionChangesNothing) {
   SessionDevice& old_device = add_signed_in_device("ann");
-  std::vector<Packet> goodbye;
-  record_packets(old_device, goodbye, false);
+  std::vector<Packet> sign_out_packets;
+  record_packets(old_device, sign_out_packets, false);
   old_device.run_command({CommandKind::sign_out});
   SessionDevice& new_device = add_signed_in_device("ann");
-  replay_packets(goodbye);
+  replay_packets(sign_out_packets);
   EXPECT_TRUE(can_ring(new_device));
   new_device.restart_process();
   EXPECT_TRUE(new_device.wait_until_signed_in(reply_deadline));

@@ -160,7 +160,7 @@ TEST_F(AttachmentsTest, SupernodeDetectsADeadClientWithin15Seconds) {
   EXPECT_EQ(count_primary_clients(), 3U);
 }
 
-TEST_F(AttachmentsTest, GoodbyeFreesTheSlotAtOnce) {
+TEST_F(AttachmentsTest, DetachFreesTheSlotAtOnce) {
   add_supernodes(3);
   Machine& client = add_attached_client();
   client.peer->handle_change(network.now, overlay::Change::session_ending);
@@ -169,7 +169,7 @@ TEST_F(AttachmentsTest, GoodbyeFreesTheSlotAtOnce) {
   EXPECT_THAT(client.get_attachments(), IsEmpty());
 }
 
-TEST_F(AttachmentsTest, ReplacedSessionIsRefusedAndItsLateGoodbyeChangesNothing) {
+TEST_F(AttachmentsTest, ReplacedSessionIsRefusedAndItsLateDetachChangesNothing) {
   add_supernodes(1);
   Machine& old_device = add_attached_client();
   Machine& new_device = *add_clients(1).front();

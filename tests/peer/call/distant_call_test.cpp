@@ -72,6 +72,22 @@ TEST_P(DistantCallTest, CalleeWhoIsNotCachedRingsOneRoundTripLater) {
                              std::max<Duration>(peer::ring_delay_max, 3 * rtt) + 1ms));
 }
 
+TEST_P(DistantCallTest, SecondCallNeedsNoLookup) {
+  caller.cached_attachments.clear();
+  wait_for_reply(caller, dial_callee(caller));
+  run_command(caller, CommandKind::hang_up);
+  network.run_for(15s);
+  callee.events.clear();
+  connect_distant_call();
+}
+
+TEST_P(DistantCallTest, CalleeWhoSharesASupernodeNeedsNoLookup) {
+  caller.cached_attachments.clear();
+  caller.attach_to(list_supernodes(1));
+  network.run_for(5s);
+  connect_distant_call();
+}
+
 INSTANTIATE_TEST_SUITE_P(RoundTrips, DistantCallTest, testing::Values(300, 700, 1000, 1200, 1400));
 
 }  // namespace

@@ -229,6 +229,15 @@ TEST_F(PresenceClientTest, LateDisconnectOfReplacedSessionLeavesUserOnline) {
   EXPECT_EQ(ann.find_user("bob").value().supernodes.size(), 2);
 }
 
+TEST_F(PresenceClientTest, CachesTheAttachmentsOfContactsOnly) {
+  PresenceDevice& ann = add_device("ann");
+  const PresenceDevice& bob = add_device("bob", {0, 1});
+  const PresenceDevice& eve = add_device("eve");
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(ann.client.get_cached_attachments(bob.ticket.claims.user), bob.attachments);
+  EXPECT_TRUE(ann.client.get_cached_attachments(eve.ticket.claims.user).empty());
+}
+
 TEST_F(PresenceClientTest, LookupWithoutAttachmentFailsAtOnce) {
   pool.clear();
   PresenceDevice& ann = add_device("ann");
