@@ -46,8 +46,9 @@ struct Attachment {
 
 class AttachmentSet {
  public:
-  /// Confirmed attachments and open attempts together.
-  static constexpr std::size_t entries_max = 3 * attachments_max;
+  /// Confirmed attachments and open attempts together. When 60% of the pool has died, 0.2% of the
+  /// clients that lost everything fill it with dead supernodes.
+  static constexpr std::size_t entries_max = 5 * attachments_max;
   using Addresses = absl::InlinedVector<Address, entries_max>;
 
   auto begin() { return entries_.begin(); }

@@ -222,7 +222,8 @@ void Attachments::count_timeouts(TimePoint now) {
       entry.keepalive_time = now;  // The client was suspended, so the silence proves nothing.
       continue;
     }
-    entry.overdue_time = now + get_liveness_timeout(now, entry);
+    const Duration timeout = get_liveness_timeout(now, entry);
+    entry.overdue_time = now + timeout;
     ++entry.timeout_count;
     // The first timeout asks whether the others live. The last reports the suspect to them.
     if (entry.is_confirmed() &&
@@ -230,7 +231,11 @@ void Attachments::count_timeouts(TimePoint now) {
         probe_limiter_.try_consume(now, probe_rate)) {
       probe_attachments(now);
     }
-    if (entry.timeout_count >= overdue_timeout_count) {
+    // A failure that took every attachment has taken most of the cache too.
+    const bool is_likely_dead =
+        is_silent_ && !entry.is_confirmed() &&
+        port_.get_receive_time(port_.connect(now, entry.address)) <= now - timeout;
+    if (entry.timeout_count >= overdue_timeout_count || is_likely_dead) {
       mark_overdue(now, entry);
     }
   }
