@@ -32,6 +32,7 @@ struct PendingAccountRequest {
   std::string user_name;
   bool is_creation = false;
   proto::ChallengeRequest challenge_request;
+  TimePoint arrival_time;
   /// If set, the request is a renewal, and only `requester` is used besides.
   std::shared_ptr<const PendingRenewal> renewal;
 };

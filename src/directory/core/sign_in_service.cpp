@@ -10,17 +10,20 @@ namespace {
 constexpr std::uint64_t command_age_ms_max = std::uint64_t{1} << 40;
 
 /// Returns the latest date at which the user can have given the command, or nothing if the command
-/// of the stored login is proven to be later. `now` is within the request's round trip.
-std::optional<LogDate> date_command(const LogDate& now, const proto::ChallengeRequest& request,
+/// of the stored login is proven to be later. The request arrived `log_delay` before `now`.
+std::optional<LogDate> date_command(const LogDate& now, Duration log_delay,
+                                    const proto::ChallengeRequest& request,
                                     const std::optional<LogDate>& stored) {
-  LogDate date{now.era, now.time - std::chrono::milliseconds(
-                                       std::min(request.command_age_ms(), command_age_ms_max))};
+  const std::chrono::milliseconds age(std::min(request.command_age_ms(), command_age_ms_max));
+  LogDate date{now.era, now.time - log_delay - age};
   const Duration earlier_time(request.command_time_ns());
   if (request.clock_era() == now.era) {
     date.time = std::min(date.time, earlier_time);
   }
   if (!stored || request.clock_era() == 0) {
-    return date < stored ? std::nullopt : std::optional(date);
+    // The log's delay covers the lag of this replica's clock, so a command that follows a grant is
+    // never refused.
+    return LogDate{now.era, now.time - age} < stored ? std::nullopt : std::optional(date);
   }
   // A renewal loses a tie, or two logins could displace each other for ever. Time is only ever
   // missing between two eras, so the earlier date proves nothing about an era before its own.
@@ -95,8 +98,12 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
     return propose_renewal(now, context_, requester, user, exchange.ephemeral_key,
                            request->renew());
   }
-  PendingAccountRequest pending{requester, device_id, request->user_name(),
-                                request->has_create_account(), request->get_challenge()};
+  PendingAccountRequest pending{requester,
+                                device_id,
+                                request->user_name(),
+                                request->has_create_account(),
+                                request->get_challenge(),
+                                now};
   if (request->has_get_challenge()) {
     context_.propose_read(now, std::move(pending));
     return true;
@@ -193,13 +200,18 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
     return;  // The client retransmits to the other replicas.
   }
   const CredentialId device{crypto::derive_user_id(pending.user_name), pending.device_id};
-  const auto date = date_command(*exact_now, pending.challenge_request,
-                                 context_.state.get_login_times().find_date(device.user));
+  const SessionRow* row = context_.state.get_sessions().find_row(device.user);
+  // This sign-in has committed, its grant was lost, and a key rotation has voided its challenge.
+  const bool is_owner =
+      row != nullptr && row->owner_id == context_.authority.derive_owner_id(
+                                             device.id, pending.challenge_request.resume_token());
+  const auto date = date_command(
+      *exact_now, now - pending.arrival_time, pending.challenge_request,
+      is_owner ? std::nullopt : context_.state.get_login_times().find_date(device.user));
   if (!date) {
     context_.sender.send_failure(pending.requester, {ErrorCode::superseded});
     return;
   }
-  const SessionRow* row = context_.state.get_sessions().find_row(device.user);
   const std::uint32_t generation = row != nullptr ? row->generation : 0;
   const ChallengeTag tag = context_.authority.derive_challenge_tag(
       *pending.requester.generation, device, generation, *date, account.password_verifier,

@@ -233,6 +233,8 @@ void SignIn::send_password_step(TimePoint now) {
   request.set_user_name(progress_->user_name);
   if (!progress_->challenge) {
     *request.mutable_get_challenge() = progress_->challenge_request;
+    request.mutable_get_challenge()->set_resume_token(
+        create_device_record().derive_resume_token(context_.suite, 0));
     auto encode_plaintext = [request,
                              command_time = progress_->command_time](TimePoint now) mutable {
       request.mutable_get_challenge()->set_command_age_ms(
@@ -260,8 +262,6 @@ void SignIn::send_password_step(TimePoint now) {
 
 // The directory keeps the earlier of the two dates, and refuses if the stored login is later.
 void SignIn::renew_challenge(TimePoint now) {
-  progress_->challenge_request.set_clock_era(progress_->challenge->clock_era());
-  progress_->challenge_request.set_command_time_ns(progress_->challenge->command_time_ns());
   progress_->challenge.reset();
   send_password_step(now);
 }
@@ -320,8 +320,11 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
        directory::decode_hint(as_byte_view(response->challenge().supernodes()))) {
     context_.links.start_handshake(now, supernode);
   }
-  if (answer.round_trip > date_error_target &&
-      progress_->challenge_request.clock_era() != progress_->challenge->clock_era()) {
+  proto::ChallengeRequest& next_request = progress_->challenge_request;
+  const bool is_first_date = next_request.clock_era() != progress_->challenge->clock_era();
+  next_request.set_clock_era(progress_->challenge->clock_era());
+  next_request.set_command_time_ns(progress_->challenge->command_time_ns());
+  if (is_first_date && answer.round_trip > date_error_target) {
     renew_challenge(now);
   } else {
     send_password_step(now);

@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_takeover cedarline_session)
+cedarline_add_library(cedarline_takeover cedarline_presence_protocol cedarline_session)

@@ -1,5 +1,7 @@
 #include "peer/takeover/takeover_monitor.hpp"
 
+#include "protocol/presence/update.hpp"
+
 namespace cedarline::peer {
 namespace {
 
@@ -56,12 +58,11 @@ void TakeoverMonitor::handle_message(TimePoint now, const link::Message& message
 void TakeoverMonitor::request_proof(TimePoint now, link::LinkId link) {
   port_.send_request(
       now, link, link::Channel::takeover, {}, command_timeout,
-      [this](TimePoint now, std::optional<ByteView> response) {
-        wire::Reader reader(response.value_or(ByteView()));
-        const auto ticket = crypto::read_ticket(reader);
-        if (ticket &&
-            crypto::verify_ticket(context_.suite, context_.config.network.ticket_keys, *ticket)) {
-          context_.broadcast.handle_session_seen(now, {ticket->claims.user, ticket->claims.epoch});
+      [this](TimePoint now, std::optional<ByteView> ticket) {
+        if (const auto session = ticket && !ticket->empty()
+                                     ? presence::verify_encoded_ticket(context_, *ticket)
+                                     : std::nullopt) {
+          context_.broadcast.handle_session_seen(now, *session);
         }
       });
 }

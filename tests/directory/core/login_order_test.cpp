@@ -108,6 +108,28 @@ TEST_F(LoginOrderTest, DelayedRequestForChallengeDoesNotMakeLoginLookNewer) {
   expect_newer_login_wins();
 }
 
+TEST_F(LoginOrderTest, SlowLogDoesNotMakeLoginLookNewer) {
+  cut_off_device(older);
+  older.start_command(sign_in);
+  network.run_for(1s);
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  network.filter = nullptr;
+  // Each challenge waits for the end of a stall.
+  for (int stall_count = 0; stall_count < 2; ++stall_count) {
+    cluster.log_faults.loss_probability = 1;
+    network.run_for(1400ms);
+    cluster.log_faults.loss_probability = 0;
+    bool is_answered = false;
+    network.filter = [&](const Packet& packet) {
+      is_answered |= directory::has_type(packet.datagram, directory::DatagramType::reply);
+      return true;
+    };
+    network.run_until([&] { return is_answered; }, reply_deadline);
+    network.filter = nullptr;
+  }
+  expect_newer_login_wins();
+}
+
 TEST_F(LoginOrderTest, ResumeOfUnknownDeviceClaimsNewerSessionOnlyIfOneFollowedTheLoss) {
   ASSERT_FALSE(older.run_command(sign_in).error);
   ASSERT_FALSE(newer.run_command(sign_in).error);

@@ -85,6 +85,23 @@ TEST_F(KeyRenewalTest, KeyFileSignsInWithoutAPasswordOnlyUntilItIsRetired) {
   EXPECT_EQ(try_sign_in_without_password("eve"), ErrorCode::wrong_password);
 }
 
+TEST_F(KeyRenewalTest, SignInWhoseGrantWasLostIsNotRefusedByItsOwnCommit) {
+  SessionDevice& device = add_device();
+  network.one_way_delay = 100ms;
+  device.start_command(make_sign_in("bob"));
+  network.run_for(250ms);
+  network.filter = [&](const Packet& packet) {
+    return packet.destination.address != device.host.address;
+  };
+  network.run_for(reply_deadline);
+  ASSERT_EQ(fetch_location(ann_, "bob").value().epoch, Epoch{1});
+  cluster.keys.network_serial = 1;
+  retire_keys();
+  network.one_way_delay = 10ms;
+  network.filter = nullptr;
+  EXPECT_TRUE(device.wait_until_signed_in(90s));
+}
+
 TEST_F(KeyRenewalTest, RetiredSessionSecretIsRejectedUntilItIsRenewed) {
   retire_keys();
   EXPECT_FALSE(can_ring(ann_));
