@@ -13,6 +13,7 @@
 #include "harness/checker/promises/sign_in_deadline.hpp"
 #include "harness/checker/promises/single_session.hpp"
 #include "harness/checker/promises/storm_recovery.hpp"
+#include "harness/checker/promises/takeover_deadline.hpp"
 #include "harness/checker/verdict.hpp"
 #include "harness/history/record_codec.hpp"
 
@@ -36,10 +37,10 @@ struct Checker::Analyzers {
   void visit_analyzers(const Visitor& visitor) {
     std::apply(
         [&](auto&... analyzers) { (visitor(analyzers), ...); },
-        std::tie(durability, sign_in_deadline, single_session, no_stale_ring, call_continuity,
-                 storm_recovery, presence_lag, call_occupancy, call_setup, audio_quality,
-                 time_to_callable, orphan_recovery, supernode_pool, directory_load, recovery_time,
-                 network_traffic, client_counts, clock_agreement, verdict_rules));
+        std::tie(durability, sign_in_deadline, single_session, takeover_deadline, no_stale_ring,
+                 call_continuity, storm_recovery, presence_lag, call_occupancy, call_setup,
+                 audio_quality, time_to_callable, orphan_recovery, supernode_pool, directory_load,
+                 recovery_time, network_traffic, client_counts, clock_agreement, verdict_rules));
   }
 
   void advance_time(Duration time) {
@@ -92,6 +93,7 @@ struct Checker::Analyzers {
   Durability durability{state};
   SignInDeadline sign_in_deadline{state};
   SingleSession single_session{state};
+  TakeoverDeadline takeover_deadline{state, single_session.get_result()};
   NoStaleRing no_stale_ring{state};
   CallContinuity call_continuity{state};
   StormRecovery storm_recovery{state};

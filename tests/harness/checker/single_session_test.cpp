@@ -35,6 +35,15 @@ TEST_F(SingleSession, RetryOfAnOlderLoginMustNotWin) {
   expect_violation("single_session", "retry of its older login");
 }
 
+TEST_F(SingleSession, LoginsOverOneSecondApartAreOrderedUnlessRoundTripsAreLonger) {
+  add_login(8900ms, 11, 1, record::SignInRefused{ErrorCode::unavailable, 2000});
+  add_takeover();
+  add_record(12s, 11, record::SignedIn{Epoch{3}});
+  expect_violation("single_session", "retry of its older login");
+  add_record(9s, 11, record::ImpairmentChanged{.is_degraded = true});
+  expect_pass();
+}
+
 TEST_F(SingleSession, NewerLoginMustNotLoseToAnOlderOneThatIsStillRetried) {
   add_login(1s, 10, 1, record::SignInRefused{ErrorCode::unavailable, 20'000});
   add_record(21'500ms, 10, record::SignedIn{Epoch{2}});

@@ -26,16 +26,14 @@ void TakeoverDeadline::handle_record(const Device& device, const record::SignedI
     }
     ++session_count_;
     if (!is_newer) {
-      obligations_.push_back({&device, other, {}, nullptr, now, now});
+      obligations_.push_back({&device, other, {}, now});
       return;
     }
-    obligations_.push_back({other, &device, {}, nullptr, now, now});
+    obligations_.push_back({other, &device, {}, now});
     if (const auto call = connected_calls_.find(other->index); call != connected_calls_.end()) {
-      const auto& ends = call_ends_.at(call->second);
-      for (const Device* end : ends) {
+      for (const Device* end : call_ends_.at(call->second)) {
         ++call_end_count_;
-        obligations_.push_back({end, &device, call->second,
-                                end == ends.front() ? ends.back() : ends.front(), now, now});
+        obligations_.push_back({end, &device, call->second, now});
       }
     }
   }
@@ -65,18 +63,20 @@ void TakeoverDeadline::remove_call_end(const Device& device) {
   }
 }
 
-bool TakeoverDeadline::has_stable_path(const Device& device) const {
-  const Duration changed_at =
-      std::max(device.rebound_at,
-               device.reachable_since > device.started_at ? device.reachable_since : infinite_past);
-  return device.status.is_reachable && !delays_packets(device.impairment) &&
-         changed_at + reattach_time_max <= state_.get_time();
-}
-
-bool TakeoverDeadline::can_be_notified(const Device& device) const {
+Duration TakeoverDeadline::get_path_start(const Device& device) const {
+  const auto get_stable_time = [](const Device& host) {
+    if (!host.status.is_reachable || delays_packets(host.impairment)) {
+      return infinite_future;
+    }
+    return std::max(host.rebound_at,
+                    host.reachable_since > host.started_at ? host.reachable_since : infinite_past);
+  };
   const Device* supernode = state_.find_device(device.primary.supernode);
-  return has_stable_path(device) && supernode != nullptr && has_stable_path(*supernode) &&
-         supernode->status.is_supernode && !supernode->start.is_silent_dropper;
+  if (supernode == nullptr || !supernode->status.is_supernode ||
+      supernode->start.is_silent_dropper || supernode->impairment.is_cut_off_from_directory) {
+    return infinite_future;
+  }
+  return std::max(get_stable_time(device), get_stable_time(*supernode));
 }
 
 bool TakeoverDeadline::is_fulfilled(const Obligation& obligation) const {
@@ -97,23 +97,19 @@ bool TakeoverDeadline::check_obligation(Obligation& obligation) {
     ++result_.checked_count;
     return true;
   }
-  if (!can_be_notified(device)) {
-    obligation.reachable_since = now;
-  }
-  const Duration time_max =
-      obligation.reachable_since == obligation.replaced_at ? notice_time_max : reattach_time_max;
-  if (now <= obligation.reachable_since + time_max +
-                 state_.get_clock_error(device, *obligation.new_device)) {
+  obligation.path_start = std::max(obligation.path_start, std::min(get_path_start(device), now));
+  const Duration deadline =
+      std::max(obligation.replaced_at, obligation.path_start + reattach_time_max) + notice_time_max;
+  if (now <= deadline + state_.get_clock_error(device, *obligation.new_device)) {
     return false;
   }
   state_.add_violation(
       result_, device,
       fmt::format(
-          "{} still continues, although device {} replaced the session at {} and the news "
-          "could reach this device from {}",
+          "{} still continues at {}, although device {} replaced the session at {}",
           obligation.call ? fmt::format("call {}", to_underlying(*obligation.call)) : "its session",
-          obligation.new_device->index, state_.format_time(obligation.replaced_at),
-          state_.format_time(obligation.reachable_since)));
+          state_.format_time(deadline), obligation.new_device->index,
+          state_.format_time(obligation.replaced_at)));
   return true;
 }
 

@@ -9,8 +9,8 @@ namespace cedarline::harness::checker {
 /// The part of `single_session` that has a deadline. Within 5 s of a newer session's grant, the
 /// replaced device reports `superseded`, after which it has no presence, and its call ends.
 ///
-/// That holds wherever the news can reach: at a device that stays attached over an unimpaired path,
-/// and at the other end of its call. A device that regains such a path later gets 30 s from then.
+/// That holds wherever the news can reach: at each end that stays attached over an unimpaired path.
+/// For one that regains such a path, the 5 s start 30 s later.
 class TakeoverDeadline : public Analyzer {
  public:
   TakeoverDeadline(const RunState& state, PromiseResult& result)
@@ -29,14 +29,13 @@ class TakeoverDeadline : public Analyzer {
     const Device* new_device = nullptr;
     /// What must end: this call, or else the session of `device`.
     std::optional<CallId> call;
-    const Device* other_end = nullptr;
     Duration replaced_at{};
     /// Since when the news has been able to reach the device.
-    Duration reachable_since{};
+    Duration path_start = infinite_past;
   };
 
-  bool has_stable_path(const Device& device) const;
-  bool can_be_notified(const Device& device) const;
+  /// Returns when the device or its primary supernode last regained its path, or infinite_future.
+  Duration get_path_start(const Device& device) const;
   bool is_fulfilled(const Obligation& obligation) const;
   /// Returns whether the obligation is closed.
   bool check_obligation(Obligation& obligation);
