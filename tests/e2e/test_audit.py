@@ -1,15 +1,18 @@
 """A short run of the audit, and records that its checker must reject."""
 
+import json
+import sys
 from pathlib import Path
 from typing import Any
 
 import pytest
 
 from audit.checker import check_record
-from audit.record import Event, Process, Record, Request
-from audit.runner import run_audit
+from audit.record import Event, FaultPeriod, Process, Record, Request, Takeover
+from audit.topology import is_time_namespace_entered_at_exec
 from audit.verdict import Verdict
-from driver import Message
+from driver import REPOSITORY, Message
+from namespaces import run_in_namespaces
 
 # The name of a process, and something that it did.
 Step = tuple[str, Request | Event]
@@ -35,6 +38,26 @@ def make_ring(start_time: float, end_time: float) -> list[Step]:
             ("old", make_event(end_time, "call_ended", call_id=7, reason="superseded"))]
 
 
+def make_retried_login(name: str, time: float, result: Event, read_delay: float = 0) -> list[Step]:
+    return [(name, make_request(time, "sign_in", {}, "unavailable", delay=4.5)),
+            (name, make_request(time, "get_status", {}, delay=read_delay)), (name, result)]
+
+
+def list_violated_rules(steps: list[Step], **record_fields: Any) -> list[str]:
+    processes = {name: Process(name, user, 0)
+                 for name, user in (("old", "ann"), ("new", "ann"), ("bob", "bob"))}
+    for name, step in VALID_STEPS + steps:
+        if isinstance(step, Request):
+            processes[name].requests.append(step)
+        else:
+            processes[name].events.append(step)
+    verdict = Verdict()
+    check_record(Record(list(processes.values()), **record_fields), verdict)
+    return list(verdict.violations)
+
+
+LATE_GRANT = make_event(20, "signed_in", epoch=4)
+LATE_REFUSAL = make_event(20, "sign_in_refused", error="superseded", retry_after_ms=1000)
 VALID_STEPS = [("old", make_request(0, "create_account", {"password": "a"})),
                *make_login("old", 1, epoch=2),
                ("old", make_request(2, "add_contact", {"user": "bob"})),
@@ -57,13 +80,19 @@ VALID_STEPS = [("old", make_request(0, "create_account", {"password": "a"})),
                             ("new", make_request(12, "get_profile", {}, display_name=""))]),
     ("durability.password", make_login("new", 11, epoch=4, password="b")),
     ("durability.password", [("new", make_request(11, "create_account", {"password": "b"}))]),
-    ("single_session.epoch_order", make_login("old", 11, epoch=1)),
+    ("single_session.epoch_order", [("old", make_request(10.5, "sign_in", {"password": "a"},
+                                                         epoch=2))]),
     ("single_session.unique_epoch", make_login("old", 10, epoch=3)),
     ("single_session.newest_login_wins", [("old", make_event(11, "signed_in", epoch=4))]),
+    ("single_session.newest_login_wins", make_retried_login("old", 9, LATE_GRANT)),
+    (None, make_retried_login("old", 9, LATE_GRANT, read_delay=0.5)),
+    ("single_session.newest_login_is_not_refused", make_retried_login("old", 11.2, LATE_REFUSAL)),
+    (None, make_retried_login("old", 9, LATE_REFUSAL)),
     ("single_session.no_stale_command", [("old", make_request(11, "block_user", {"user": "bob"}))]),
     ("no_stale_ring.start", make_ring(11, 12)),
     ("no_stale_ring.end", make_ring(9, 11)),
     ("no_stale_ring.callee_rang", [("new", make_request(11, "call", {"user": "bob"}, call_id=7))]),
+    (None, [("old", make_request(7.95, "call", {"user": "bob"}, call_id=7)), *make_ring(8, 9)]),
     ("sign_in_deadline.one_reply_in_time",
      [("new", make_request(11, "sign_in", {}, "unavailable", delay=5.1))]),
     ("sign_in_deadline.retry_after",
@@ -73,19 +102,50 @@ VALID_STEPS = [("old", make_request(0, "create_account", {"password": "a"})),
     ("interface.fields", [("old", make_event(11, "call_ended"))]),
 ])
 def test_checker_names_the_violated_rule(expected_rule: str | None, steps: list[Step]) -> None:
-    processes = {name: Process(name, user, 0)
-                 for name, user in (("old", "ann"), ("new", "ann"), ("bob", "bob"))}
-    for name, step in VALID_STEPS + steps:
-        if isinstance(step, Request):
-            processes[name].requests.append(step)
-        else:
-            processes[name].events.append(step)
-    verdict = Verdict()
-    check_record(Record(list(processes.values())), verdict)
-    assert list(verdict.violations) == ([expected_rule] if expected_rule else [])
+    assert list_violated_rules(steps) == ([expected_rule] if expected_rule else [])
 
 
+@pytest.mark.parametrize("expected_rule, clock_loss_time, steps", [
+    (None, 15, make_retried_login("old", 9, LATE_GRANT)),
+    ("newest_login_wins", 9.5, make_retried_login("old", 9, LATE_GRANT)),
+    ("newest_login_wins", 15, [("old", LATE_GRANT)]),
+    ("newest_login_is_not_refused", 15, make_retried_login("old", 11.2, LATE_REFUSAL)),
+])
+def test_loss_of_all_clocks_excuses_only_a_login_that_was_pending_across_it(
+        expected_rule: str | None, clock_loss_time: float, steps: list[Step]) -> None:
+    faults = [FaultPeriod("reboot", True, 9, 16, clock_loss_time)]
+    assert list_violated_rules(steps, faults=faults) == (
+        [f"single_session.{expected_rule}"] if expected_rule else [])
+
+
+@pytest.mark.parametrize("expected_rule, call_end_time, session_end_time, faults, steps", [
+    (None, 14.9, 14.9, [], []),
+    ("call_ends", 15.1, 11, [], []),
+    ("session_ends", 11, 15.1, [], []),
+    ("call_ends", 15.1, 11, [FaultPeriod("minor", False, 9, 20)], []),
+    ("call_ends", 15.1, 11, [FaultPeriod("major", True, 15.05, 20)], []),
+    (None, 24.9, 24.9, [FaultPeriod("major", True, 14, 20)], []),
+    ("call_ends_after_fault", 25.1, 11, [FaultPeriod("major", True, 14, 20)], []),
+    ("presence_is_refused", 11, 11, [], [("old", make_request(15, "set_presence", {}))]),
+    ("presence_is_not_shown", 11, 11, [],
+     [("bob", make_event(16, "presence_changed", user="ann", presence="busy"))]),
+])
+def test_checker_judges_the_end_of_a_replaced_session(
+        expected_rule: str | None, call_end_time: float, session_end_time: float,
+        faults: list[FaultPeriod], steps: list[Step]) -> None:
+    steps = [*steps, ("old", make_event(session_end_time, "superseded", epoch=2)),
+             ("old", make_event(11, "call_ended", call_id=7, reason="superseded")),
+             ("bob", make_event(call_end_time, "call_ended", call_id=7, reason="superseded"))]
+    takeover = Takeover("old", "bob", 7, 10, 40, {"old": 10, "bob": 10})
+    assert list_violated_rules(steps, faults=faults, takeovers=[takeover]) == (
+        [f"single_session.replaced_{expected_rule}"] if expected_rule else [])
+
+
+@pytest.mark.skipif(not is_time_namespace_entered_at_exec(), reason="needs time namespaces")
 def test_short_audit_finds_no_violation(tmp_path: Path) -> None:
-    verdict, faults = run_audit(tmp_path, seed=1, duration=20, user_count=4, replica_count=3)
-    assert not verdict.violations, verdict.format_table()
-    assert faults and verdict.checked_counts["durability.contact"] > 0
+    # The shell sends the summary to standard error, which pytest shows after a failure.
+    run_in_namespaces("sh", "-c", '"$@" >&2', "-", sys.executable,
+                      REPOSITORY / "tools/run_audit.py", "--in-namespaces", "--seconds", 20,
+                      "--users", 4, "--out", tmp_path / "audit")
+    checked_counts = json.loads((tmp_path / "audit/verdict.json").read_text())["checked_counts"]
+    assert checked_counts["availability.after_fault"] and checked_counts["durability.contact"]

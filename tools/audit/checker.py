@@ -3,7 +3,9 @@
 import math
 
 from audit.durability import LIST_WRITES, check_durability
-from audit.record import Event, Grant, Process, Record, Request
+from audit.logins import RETRIED_ERRORS, check_logins
+from audit.record import Event, Process, Record
+from audit.takeovers import check_takeover
 from audit.verdict import Verdict
 from driver import REPLY_DEADLINE, Message
 
@@ -15,7 +17,6 @@ EVENT_FIELDS = {"signed_in": {"epoch"}, "sign_in_refused": {"retry_after_ms"},
                 "presence_changed": {"user", "presence"}, "role_changed": {"role"}}
 REPLY_FIELDS = {"sign_in": {"epoch"}, "call": {"call_id"}, "list_contacts": {"contacts"}}
 REFUSAL_FIELDS = {"error", "message", "retry_after_ms"}
-RETRIED_ERRORS = ("overloaded", "rate_limited", "storage_failure", "unavailable")
 
 
 def check_interface(process: Process, verdict: Verdict) -> None:
@@ -55,44 +56,21 @@ def check_refusals(process: Process, verdict: Verdict) -> None:
                                process.name, event)
 
 
-def is_displaced(login: Request, rival: Request) -> bool:
-    """Return whether the successful login `rival` is certainly newer than `login`."""
-    if login.outcome == "ok":
-        return bool(login.replies[0]["epoch"] < rival.replies[0]["epoch"])
-    return login.send_time + REPLY_DEADLINE < rival.send_time and (
-        login.reply_time < rival.send_time)
-
-
-def check_grant(record: Record, grant: Grant, logins: list[Request], verdict: Verdict) -> None:
-    """`logins` holds the successful sign_in requests of the grant's user."""
-    user = grant.process.user
-    evidence = (grant.process.name, "got epoch", grant.epoch, "at", grant.time)
-    verdict.check_rule("single_session.unique_epoch",
-                       sum(other.epoch == grant.epoch for other in record.grants[user]) == 1,
-                       *evidence)
-    own_logins = [login for login in grant.process.list_logins(grant.time)
-                  if login.outcome not in ("wrong_password", "unknown_user")]
-    rivals = [login for login in logins if login.replies[0]["epoch"] < grant.epoch]
-    verdict.check_rule("single_session.newest_login_wins",
-                       any(not any(is_displaced(login, rival) for rival in rivals)
-                           for login in own_logins), *evidence, own_logins[-1:])
-
-
 def check_sessions(record: Record, verdict: Verdict) -> None:
-    logins: dict[str, list[Request]] = {user: [] for user in record.grants}
     for process, request in record.list_requests("sign_in", *SESSION_COMMANDS):
         if request.outcome != "ok":
             continue
         rule, epoch = "no_stale_command", process.get_epoch(request.reply_time)
         if request.command == "sign_in":
             rule, epoch = "epoch_order", request.replies[0]["epoch"]
-            logins[process.user].append(request)
         verdict.check_rule(f"single_session.{rule}",
                            request.send_time < record.get_replacement_time(process.user, epoch),
                            process.name, request)
-    for user, grants in record.grants.items():
+    for grants in record.grants.values():
         for grant in grants:
-            check_grant(record, grant, logins[user], verdict)
+            verdict.check_rule("single_session.unique_epoch",
+                               sum(other.epoch == grant.epoch for other in grants) == 1,
+                               grant.process.name, "got epoch", grant.epoch, "at", grant.time)
 
 
 def get_ring_end_time(process: Process, ring: Event) -> float:
@@ -113,7 +91,7 @@ def check_rings(record: Record, verdict: Verdict) -> None:
             verdict.check_rule("no_stale_ring.end", excess <= RING_END_TOLERANCE, *evidence)
     for process, request in record.list_requests("call"):
         if request.outcome == "ok":
-            expected_ring = (request.replies[0]["call_id"], process.user, request.arguments["user"])
+            expected_ring = (request.replies[0]["call_id"], *process.get_call_parties(request))
             verdict.check_rule("no_stale_ring.callee_rang", expected_ring in rings, process.name,
                                request)
 
@@ -123,5 +101,8 @@ def check_record(record: Record, verdict: Verdict) -> None:
         check_interface(process, verdict)
         check_refusals(process, verdict)
     check_sessions(record, verdict)
+    check_logins(record, verdict)
+    for takeover in record.takeovers:
+        check_takeover(record, takeover, verdict)
     check_rings(record, verdict)
     check_durability(record, verdict)

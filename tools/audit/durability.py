@@ -62,11 +62,13 @@ def collect_writes(record: Record) -> dict[Key, list[Write]]:
 
 
 def collect_reads(record: Record) -> Iterator[Read]:
+    listed_users = {request.arguments["user"] for _, request in record.list_requests(*LIST_WRITES)}
     for process, request in record.list_requests("list_contacts"):
         if request.outcome == "ok" and not request.replies[0].get("cached"):
             reply = request.replies[0]
             contacts = {contact["user"] for contact in reply["contacts"]}
-            for user in sorted(record.grants.keys() - {process.user}):
+            for user in sorted((listed_users - {process.user}).union(contacts,
+                                                                     reply["blocked_users"])):
                 yield Read((process.user, "contact", user), request, user in contacts)
                 yield Read((process.user, "block", user), request, user in reply["blocked_users"])
     for process, request in record.list_requests("get_profile"):
@@ -74,8 +76,8 @@ def collect_reads(record: Record) -> Iterator[Read]:
             yield Read((process.user, "profile", ""), request, request.replies[0]["display_name"])
     for process, request in record.list_requests("call"):
         if request.outcome in ("ok", "blocked"):
-            yield Read((request.arguments["user"], "block", process.user), request,
-                       request.outcome == "blocked")
+            caller, callee = process.get_call_parties(request)
+            yield Read((callee, "block", caller), request, request.outcome == "blocked")
     for process, request in record.list_requests("sign_in", "change_password", "create_account"):
         key = (process.user, "password", "")
         if request.command == "create_account":

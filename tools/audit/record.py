@@ -1,6 +1,7 @@
-"""What each peer process sent and received. Times are seconds of CLOCK_BOOTTIME."""
+"""What each peer process sent and received. Times are seconds of the recorder's boot clock."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from driver import Message
@@ -58,6 +59,13 @@ class Process:
         return max((int(event.fields["epoch"]) for event in self.list_events("signed_in")
                     if event.time <= time), default=0)
 
+    def get_call_parties(self, call: Request) -> tuple[str, str]:
+        """Return the caller and the callee. Of two users who dial each other, either may ring."""
+        target = call.arguments["user"]
+        is_callee = any(ring.fields["call_id"] == call.replies[0].get("call_id")
+                        and call.send_time < ring.time for ring in self.list_events("ringing"))
+        return (target, self.user) if is_callee else (self.user, target)
+
     def get_running_time(self, start_time: float, end_time: float) -> float:
         """Return the part of the interval in which the process was alive and not paused."""
         end_time = min(end_time, self.end_time)
@@ -75,13 +83,48 @@ class Grant:
     epoch: int
 
 
+@dataclass
+class FaultPeriod:
+    """From the injection of a fault until every replica serves again."""
+
+    name: str
+    is_major: bool
+    start_time: float
+    end_time: float = math.inf
+    # When replicas started although each running one had lost its boot clock or its disk.
+    clock_loss_time: float = math.inf
+
+
+@dataclass
+class Takeover:
+    """The replacement of the session of `old_process` during its call with `party_process`."""
+
+    old_process: str
+    party_process: str
+    call_id: int
+    grant_time: float
+    # Both processes ran, and neither was told to hang up, until then.
+    end_time: float
+    # For each process, since when the trial's own fault has let it reach a supernode.
+    reachable_times: dict[str, float]
+    # Whether the ends reached each other without a supernode throughout.
+    has_direct_path: bool = False
+    description: str = ""
+
+
 class Record:
-    def __init__(self, processes: list[Process]) -> None:
+    def __init__(self, processes: list[Process], faults: Sequence[FaultPeriod] = (),
+                 takeovers: Sequence[Takeover] = ()) -> None:
         self.processes = processes
+        self.faults = faults
+        self.takeovers = takeovers
         self.grants: dict[str, list[Grant]] = {process.user: [] for process in processes}
         for process in processes:
             self.grants[process.user] += [Grant(process, event.time, event.fields["epoch"])
                                           for event in process.list_events("signed_in")]
+
+    def get_process(self, name: str) -> Process:
+        return next(process for process in self.processes if process.name == name)
 
     def list_requests(self, *commands: str) -> list[tuple[Process, Request]]:
         return [(process, request) for process in self.processes

@@ -1,23 +1,36 @@
 """Runs the workload and the faults together, and then checks convergence and a restart storm."""
 
+import collections
 import contextlib
-import dataclasses
 import itertools
 import json
 import threading
+import time
 import traceback
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from audit.checker import check_record
+from audit.deployment import Deployment
 from audit.faults import RECOVERY_TIMEOUT, FaultInjector
-from audit.record import Record
+from audit.network_faults import NetworkFaults
+from audit.process_faults import ProcessFaults
+from audit.record import Process, Record
+from audit.recorder import RecordedPeer
+from audit.stalls import measure_stalls
+from audit.trials import LoginRaces, TakeoverTrials, Trials
 from audit.verdict import Verdict
 from audit.workload import Account, Device
-from driver import PRESENCE_DEADLINE, Peer, connect_call, wait_for_audio, wait_until
+from driver import PRESENCE_DEADLINE, connect_call, read_clock, wait_for_audio, wait_until
 
 DEVICES_PER_USER = 3
+# For this many users of the random workload, one more user runs each kind of trial.
+USERS_PER_TRIAL_USER = 3
+# The end of the fault period has only minor faults, which suspend no deadline.
+MINOR_FAULT_SHARE = 0.2
+TRIAL_KINDS: dict[str, Callable[[Path, Deployment, int], Trials]] = {"race": LoginRaces,
+                                                                     "takeover": TakeoverTrials}
 STORM_FRACTION = 0.3
 STORM_RECOVERY_DEADLINE = 600.0
 
@@ -33,10 +46,11 @@ def check_assertions(verdict: Verdict, rule: str) -> Iterator[None]:
         verdict.check_rule(rule, True)
 
 
-def run_under_load(devices: list[Device], run_faults: Callable[[], None], verdict: Verdict) -> None:
+def run_under_load(workloads: list[Device | Trials], run_faults: Callable[[], None],
+                   verdict: Verdict) -> None:
     stop_event = threading.Event()
-    with ThreadPoolExecutor(len(devices)) as executor:
-        futures = [executor.submit(device.run_workload, stop_event) for device in devices]
+    with ThreadPoolExecutor(len(workloads)) as executor:
+        futures = [executor.submit(workload.run_workload, stop_event) for workload in workloads]
         try:
             with check_assertions(verdict, "recovery.replicas_serve"):
                 run_faults()
@@ -82,7 +96,7 @@ def check_convergence(devices: list[Device], verdict: Verdict) -> None:
         wait_until(lambda: is_presence_correct(devices), PRESENCE_DEADLINE)
 
 
-def check_restart_storm(devices: list[Device], injector: FaultInjector, verdict: Verdict) -> None:
+def check_restart_storm(devices: list[Device], faults: ProcessFaults, verdict: Verdict) -> None:
     """Kill STORM_FRACTION of the supernodes and of `devices`, which hold one session each."""
     victims = devices[:max(1, int(STORM_FRACTION * len(devices)))]
     survivors = devices[len(victims):]
@@ -96,7 +110,7 @@ def check_restart_storm(devices: list[Device], injector: FaultInjector, verdict:
         wait_until(lambda: is_presence_correct(devices), PRESENCE_DEADLINE)
     for victim in victims:
         victim.stop_process()
-    injector.kill_supernode_share(STORM_FRACTION)
+    faults.kill_supernode_share(STORM_FRACTION)
     with check_assertions(verdict, "presence_lag.crash_is_shown"):
         wait_until(lambda: is_presence_correct(survivors), PRESENCE_DEADLINE)
     for victim in victims:
@@ -108,37 +122,85 @@ def check_restart_storm(devices: list[Device], injector: FaultInjector, verdict:
         wait_until(lambda: is_presence_correct(devices), PRESENCE_DEADLINE)
 
 
-def run_audit(output_directory: Path, seed: int, duration: float, user_count: int,
-              replica_count: int) -> tuple[Verdict, list[str]]:
-    """Write record.json into `output_directory`. Return the verdict and the faults injected."""
-    verdict = Verdict()
-    users = [f"user{index}" for index in range(user_count)]
-    devices = []
-    with FaultInjector(output_directory, replica_count, seed) as injector:
-        network_file = injector.network.network_file
-        call_ends = []
-        for user in ("caller", "callee"):
-            peer = Peer(network_file, output_directory / user, "--relay-only")
-            injector.callback(peer.stop_process)
-            peer.run_command("create_account", user=user, password=user)
-            peer.run_command("sign_in", user=user, password=user)
-            call_ends.append(peer)
-        connect_call(*call_ends)
+class Audit:
+    """Needs new network and mount namespaces."""
+
+    def __init__(self, output_directory: Path, seed: int, replica_count: int) -> None:
+        self.verdict = Verdict()
+        self._directory = output_directory
+        self._seed = seed
+        self._deployment = Deployment(output_directory / "network", replica_count)
+        self._processes: list[Process] = []
+
+    def run_and_check(self, duration: float, user_count: int) -> str:
+        """Write record.json and verdict.json into the output directory, and return a summary."""
+        with measure_stalls(self._directory / "sync-probe") as stalls, self._deployment:
+            self._deployment.start_nodes()
+            injector = FaultInjector(self._deployment, self._start_user("writer"), self.verdict,
+                                     self._seed)
+            devices = self._start_devices(user_count)
+            indexes = range(max(1, user_count // USERS_PER_TRIAL_USER))
+            trials = [self._deployment.enter_context(
+                kind(self._directory / f"{name}{index}", self._deployment, self._seed))
+                for name, kind in TRIAL_KINDS.items() for index in indexes]
+            self._run_phases(injector, devices, trials, duration)
+        workloads: list[Device | Trials] = [*devices, *trials]
+        record = Record(
+            self._processes + [process for workload in workloads for process in workload.records],
+            injector.periods, [takeover for trial in trials for takeover in trial.takeovers])
+        (self._directory / "record.json").write_text(json.dumps(
+            {"faults": record.faults, "fault_steps": injector.steps, "stalls": stalls,
+             "wall_clock_offset": time.time() - read_clock(), "takeovers": record.takeovers,
+             "processes": record.processes}, default=vars))
+        check_record(record, self.verdict)
+        (self._directory / "verdict.json").write_text(json.dumps(vars(self.verdict)))
+        fault_counts = collections.Counter(sorted(fault.name for fault in record.faults))
+        longest_stalls = {source: round(max((delay for _, delay in samples), default=0.0), 2)
+                          for source, samples in stalls.items()}
+        return (f"Faults: {dict(fault_counts)}\nLongest stalls in seconds: {longest_stalls}\n"
+                + self.verdict.format_table())
+
+    def _start_user(self, user: str, *options: str) -> RecordedPeer:
+        """Start a signed-in peer that no fault stops or cuts off."""
+        peer = RecordedPeer(Process(user, user, read_clock()), self._deployment.router.add_host(),
+                            self._deployment.network_file, self._directory / user, *options)
+        self._deployment.callback(lambda: self._processes.append(peer.finish_record()))
+        peer.create_account()
+        return peer
+
+    def _start_devices(self, user_count: int) -> list[Device]:
+        users = [f"user{index}" for index in range(user_count)]
+        devices = []
         for account, index in itertools.product(map(Account, users), range(DEVICES_PER_USER)):
-            devices.append(Device(output_directory / f"{account.user}-{index}", network_file,
-                                  account, users, seed))
-            injector.callback(devices[-1].stop_process)
-        run_under_load(devices, lambda: injector.run_faults(duration), verdict)
-        if not verdict.violations:
-            check_convergence(devices, verdict)
-        if not verdict.violations:
-            check_restart_storm(devices[::DEVICES_PER_USER], injector, verdict)
+            devices.append(Device(self._deployment.router.add_host(),
+                                  self._directory / f"{account.user}-{index}",
+                                  self._deployment.network_file, account, users, self._seed))
+            self._deployment.callback(devices[-1].stop_process)
+        return devices
+
+    def _run_phases(self, injector: FaultInjector, devices: list[Device], trials: list[Trials],
+                    duration: float) -> None:
+        call_ends = [self._start_user(user, "--relay-only") for user in ("caller", "callee")]
+        connect_call(*call_ends)
+        process_faults = ProcessFaults(injector)
+        network_faults = NetworkFaults(injector, [device.host for device in devices]
+                                       + [host for trial in trials for host in trial.hosts])
+
+        def run_faults() -> None:
+            minor_faults = process_faults.minor_faults + network_faults.minor_faults
+            major_faults = process_faults.major_faults + network_faults.major_faults
+            injector.run_faults(minor_faults, major_faults, (1 - MINOR_FAULT_SHARE) * duration)
+            injector.run_faults(minor_faults, [], MINOR_FAULT_SHARE * duration)
+
+        run_under_load([*devices, *trials], run_faults, self.verdict)
+        if self._is_network_usable():
+            check_convergence(devices, self.verdict)
+        if self._is_network_usable():
+            check_restart_storm(devices[::DEVICES_PER_USER], process_faults, self.verdict)
         for peer in call_ends:
-            with check_assertions(verdict, "call_continuity.relayed_call_survives"):
+            with check_assertions(self.verdict, "call_continuity.relayed_call_survives"):
                 assert not peer.list_events("call_ended"), peer.list_events("call_ended")
                 wait_for_audio(peer)
-    record = Record([process for device in devices for process in device.records])
-    (output_directory / "record.json").write_text(json.dumps(
-        {"faults": injector.log, "processes": list(map(dataclasses.asdict, record.processes))}))
-    check_record(record, verdict)
-    return verdict, [name for _, name in injector.log]
+
+    def _is_network_usable(self) -> bool:
+        return all(rule.startswith("availability.") for rule in self.verdict.violations)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from audit.record import Process, Request
 from audit.recorder import RecordedPeer
+from audit.topology import Host
 from driver import read_clock
 
 LIST_COMMANDS = {"add_contact": 5, "remove_contact": 3, "block_user": 1, "unblock_user": 4}
@@ -38,8 +39,9 @@ class Account:
 
 
 class Device:
-    def __init__(self, state_directory: Path, network_file: Path, account: Account,
+    def __init__(self, host: Host, state_directory: Path, network_file: Path, account: Account,
                  users: list[str], seed: int) -> None:
+        self.host = host
         self.account = account
         self.records: list[Process] = []
         self._state_directory = state_directory
@@ -87,8 +89,10 @@ class Device:
     def _start_process(self, logins: list[Request]) -> None:
         name = f"{self._state_directory.name}.{len(self.records)}"
         options = ["--relay-only"] if self._random.random() < 0.5 else []
+        if self._random.random() < 0.5:
+            self.host.reset_clocks(self._random)
         self.peer: RecordedPeer = RecordedPeer(
-            Process(name, self.account.user, read_clock(), logins), self._network_file,
+            Process(name, self.account.user, read_clock(), logins), self.host, self._network_file,
             self._state_directory, *options)
         self._handled_ring_count = 0
         self.peer.get_status()
@@ -160,7 +164,8 @@ class Device:
 
     def _pause_process(self) -> None:
         self._send_list_changes()
-        self.peer.pause_process(self._random.choice(PAUSE_DURATIONS))
+        with self.peer.keep_paused():
+            time.sleep(self._random.choice(PAUSE_DURATIONS))
 
     def _fail_state_writes(self) -> None:
         """Act while the session file cannot be replaced, because its temporary path is taken."""
