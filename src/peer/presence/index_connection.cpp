@@ -131,8 +131,7 @@ void IndexConnection::select_server(TimePoint now) {
 }
 
 void IndexConnection::open_stream(TimePoint now) {
-  state_.subscription = {static_cast<StreamId>(context_.random() | 1U),
-                         owner_.list_watched_users()};
+  state_.subscription = {StreamId{++stream_count_}, owner_.list_watched_users()};
   state_.publications_in_flight_count = 0;
   state_.poll_time = now;
 }

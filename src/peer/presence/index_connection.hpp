@@ -95,6 +95,8 @@ class IndexConnection {
   link::Port& port_;
   Owner& owner_;
   State state_;
+  /// Stream ids increase, so a server recognizes a late request of a replaced stream.
+  std::uint32_t stream_count_ = 0;
 };
 
 }  // namespace cedarline::presence

@@ -89,7 +89,11 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
       }
       break;
     case pb::Request::kSubscribe:
-      if (client.subscription_limiter.try_consume(now, subscription_rate)) {
+      // A late copy would displace the current stream until the client's next poll.
+      client.newest_stream =
+          std::max(client.newest_stream, StreamId{request.subscribe().stream_id()});
+      if (client.newest_stream == StreamId{request.subscribe().stream_id()} &&
+          client.subscription_limiter.try_consume(now, subscription_rate)) {
         return feed_.handle_subscribe(now, make_key(session.user), message.link,
                                       request.subscribe());
       }

@@ -28,6 +28,7 @@ class ClientService final : private Feed::Owner {
  private:
   struct Client {
     Epoch epoch{};
+    StreamId newest_stream{};
     RateLimiter publication_limiter;
     RateLimiter subscription_limiter;
     RateLimiter lookup_limiter;

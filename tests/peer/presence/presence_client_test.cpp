@@ -206,11 +206,12 @@ TEST_F(PresenceClientTest, OverlappingChangesAreAllApplied) {
 }
 
 TEST_F(PresenceClientTest, ReplacedDeviceAndItsCallPartyLearnOfTheNewSession) {
-  PresenceDevice& old_device = add_device("bob");
+  // Where both devices attach, the attachment layer tells the old one, and the index does not.
+  PresenceDevice& old_device = add_device("bob", {0, 1, 2});
   PresenceDevice& eve = add_device("eve");
   eve.client.set_call_party(network.now, old_device.ticket.claims.user);
   network.run_for(3s);
-  const link::SessionId session = add_device("bob").get_session_id();
+  const link::SessionId session = add_device("bob", {1, 2, 3}).get_session_id();
   EXPECT_TRUE(network.run_until([&] { return old_device.seen_sessions.contains(session); }, 1s));
   EXPECT_TRUE(network.run_until([&] { return eve.seen_sessions.contains(session); }, 2s));
 }
