@@ -38,11 +38,13 @@ class Trials(contextlib.ExitStack):
         self._deployment = deployment
         self._router = deployment.router
         self._random = random.Random(f"{seed} {directory.name}")
+        self._stop_event = threading.Event()
         self._device_indexes = itertools.count()
         with contextlib.ExitStack() as cleanup:
             self._start_device(cleanup, self.hosts[0], self._user).create_account()
 
     def run_workload(self, stop_event: threading.Event) -> None:
+        self._stop_event = stop_event
         while not stop_event.wait(self._random.uniform(0, 1)):
             with contextlib.ExitStack() as cleanup:
                 self._run_trial(cleanup)
@@ -146,7 +148,7 @@ class TakeoverTrials(Trials):
             return
         time.sleep(max(0.0, grant_time + TAKEOVER_DEADLINE - read_clock()))
         is_set = not old.is_paused and self._set_stale_presence(old)
-        time.sleep(0 if is_reachable else self._random.choice(UNREACHABLE_DURATIONS))
+        self._stop_event.wait(0 if is_reachable else self._random.choice(UNREACHABLE_DURATIONS))
         end_faults.close()
         reachable_times = {
             peer.record.name: grant_time if is_reachable or peer is not victim else read_clock()
