@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include <google/protobuf/io/coded_stream.h>
-
 #include "crypto/user_name.hpp"
+#include "protocol/presence/varint.hpp"
 
 namespace cedarline::presence {
 namespace {
@@ -16,14 +15,10 @@ constexpr std::uint8_t format_version = 3;
 Prefix compute_prefix(UserId user) { return static_cast<Prefix>(to_underlying(user) >> 48); }
 
 Shared<ContactRow> encode_row(RecordPool* pool, const overlay::ContactEntry& contact) {
-  using google::protobuf::io::CodedOutputStream;
   const std::optional<overlay::PresenceKey>& key = contact.access.presence_key;
   wire::Writer writer;
-  for (const std::uint64_t value :
-       {std::uint64_t{contact.access.list_version}, key ? std::uint64_t{key->version} + 1 : 0}) {
-    CodedOutputStream::WriteVarint64ToArray(
-        value, writer.extend(CodedOutputStream::VarintSize64(value)).data());
-  }
+  write_varint(writer, contact.access.list_version);
+  write_varint(writer, key ? std::uint64_t{key->version} + 1 : 0);
   if (key) {
     writer.write(key->key);
   }
@@ -33,13 +28,10 @@ Shared<ContactRow> encode_row(RecordPool* pool, const overlay::ContactEntry& con
 }
 
 std::optional<overlay::ContactEntry> decode_row(ByteView row) {
-  google::protobuf::io::CodedInputStream input(row.data(), static_cast<int>(row.size()));
+  wire::Reader reader(row);
   overlay::ContactEntry contact;
-  std::uint64_t key_field = 0;
-  if (!input.ReadVarint32(&contact.access.list_version) || !input.ReadVarint64(&key_field)) {
-    return std::nullopt;
-  }
-  wire::Reader reader(row.subspan(input.CurrentPosition()));
+  contact.access.list_version = static_cast<std::uint32_t>(read_varint(reader));
+  const std::uint64_t key_field = read_varint(reader);
   if (key_field != 0) {
     contact.access.presence_key = {static_cast<std::uint32_t>(key_field - 1),
                                    reader.read<crypto::ShortKey>()};

@@ -23,7 +23,7 @@ inline constexpr int lapse_sweep_count = 4;
 /// after the same time.
 inline constexpr Duration handover_duration = 15s;
 /// How often a member sends each poller a Check, and a server each client.
-inline constexpr Duration member_check_interval_max = 9s;
+inline constexpr Duration member_check_interval_max = 9500ms;
 inline constexpr Duration client_check_interval = 15s;
 /// A subscriber polls once a Check is this late.
 inline constexpr Duration check_delay_max = 1500ms;

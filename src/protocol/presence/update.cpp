@@ -1,6 +1,7 @@
 #include "protocol/presence/update.hpp"
 
 #include "protocol/presence/constants.hpp"
+#include "protocol/presence/varint.hpp"
 
 namespace cedarline::presence {
 namespace {
@@ -11,6 +12,32 @@ bool append_bytes(Bytes& batch, ByteView bytes) {
   }
   batch.insert(batch.end(), bytes.begin(), bytes.end());
   return true;
+}
+
+void write_header(wire::Writer& writer, UpdateKind kind, UserId user, const Version& version) {
+  writer.write(kind, user);
+  write_varint(writer, to_underlying(version.epoch));
+  write_varint(writer, version.revision);
+}
+
+void write_body(wire::Writer& writer, const RecordBody& body) {
+  write_varint(writer, body.list_version);
+  write_varint(writer, body.key_version);
+  writer.write(body.change_tags, body.encrypted_presence, body.leases.front());
+  for (const Lease standby : std::span(body.leases).subspan(1)) {
+    writer.write(get_address(standby));
+  }
+}
+
+void read_body(wire::Reader& reader, RecordBody& body) {
+  body.list_version = static_cast<std::uint32_t>(read_varint(reader));
+  body.key_version = static_cast<std::uint32_t>(read_varint(reader));
+  body.change_tags = reader.read<ChangeTags>();
+  body.encrypted_presence = reader.read<decltype(body.encrypted_presence)>();
+  body.leases.front() = reader.read<Lease>();
+  for (Lease& standby : std::span(body.leases).subspan(1)) {
+    standby = make_lease(reader.read_address(), 0);
+  }
 }
 
 UpdateKind select_kind(const Version& version, const Version& base, Granularity granularity) {
@@ -25,13 +52,13 @@ bool read_update(wire::Reader& reader, Update& update) {
   Record& record = update.record;
   update.kind = reader.read<UpdateKind>();
   update.user = reader.read<UserId>();
-  record.version = {reader.read<Epoch>(), reader.read<std::uint32_t>()};
+  record.version = {Epoch{read_varint(reader)}, static_cast<std::uint32_t>(read_varint(reader))};
   if (update.kind > UpdateKind::complete ||
       (update.kind >= UpdateKind::body && record.version.epoch == Epoch{})) {
     return false;
   }
   if (update.kind >= UpdateKind::body) {
-    record.body = reader.read<RecordBody>();
+    read_body(reader, record.body);
     record.signature = reader.read<crypto::Signature>();
   }
   if (update.kind == UpdateKind::complete) {
@@ -51,9 +78,10 @@ bool append_update(Bytes& batch, const Record& record, const Version& base,
                    Granularity granularity) {
   const UpdateKind kind = select_kind(record.version, base, granularity);
   wire::Writer writer;
-  writer.write(kind, record.get_user(), record.version.epoch, record.version.revision);
+  write_header(writer, kind, record.get_user(), record.version);
   if (kind >= UpdateKind::body) {
-    writer.write(record.body, record.signature);
+    write_body(writer, record.body);
+    writer.write(record.signature);
   }
   if (kind == UpdateKind::complete) {
     crypto::write_ticket(writer, record.ticket);
@@ -63,7 +91,7 @@ bool append_update(Bytes& batch, const Record& record, const Version& base,
 
 bool append_header(Bytes& batch, UpdateKind kind, UserId user, const Version& version) {
   wire::Writer writer;
-  writer.write(kind, user, version.epoch, version.revision);
+  write_header(writer, kind, user, version);
   return append_bytes(batch, writer.get_view());
 }
 

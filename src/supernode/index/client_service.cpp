@@ -146,11 +146,15 @@ void ClientService::handle_user_removed(TimePoint now, UserId user) {
   sessions_.mark_watch_changed(now, user);
 }
 
-Duration ClientService::complete_check(TimePoint /*now*/, SubscriberKey key, pb::Check& check) {
+Duration ClientService::complete_check(TimePoint now, SubscriberKey key, pb::Check& check) {
   check.set_incarnation(get_incarnation(membership_.get_own_lease()));
   check.set_published_revision(publications_.get_version(UserId{to_underlying(key)}).revision);
   check.set_delay_ms(static_cast<std::uint32_t>(get_delay() / 1ms));
-  check.set_lacks_uplink(messenger_.get_budget().get_transfer_delay() > service_delay_max);
+  // A backlog alone is no reason to leave: in a storm every server has one, and a move adds to it.
+  const UplinkBudget& budget = messenger_.get_budget();
+  check.set_lacks_uplink(
+      budget.get_transfer_delay() > service_delay_max ||
+      (budget.get_delay() > client_check_interval && membership_.select_delegate(now) != Lease{}));
   return client_check_interval;
 }
 

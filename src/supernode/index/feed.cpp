@@ -218,6 +218,9 @@ void Feed::write_check(TimePoint now, Subscriber& subscriber, pb::Check& check) 
   }
   schedule_check(subscriber, round_down_to_maintenance(
                                  now + owner_.complete_check(now, subscriber.key, check)));
+  if (check.delay_ms() * 1ms < queue_deadline) {
+    check.clear_delay_ms();  // Nobody acts on it, and Checks are a third of the traffic.
+  }
   updates.resume_users();
   schedule_updates(subscriber, changed_subscribers_);
 }

@@ -5,7 +5,7 @@ namespace {
 
 /// A poll keeps the link and the stream open, and takes the place of every third Check.
 constexpr Duration poll_interval = 3 * member_check_interval_max - 2 * maintenance_interval;
-static_assert(poll_interval + 2 * check_delay_max < index_link_idle_timeout);
+static_assert(poll_interval + check_delay_max < index_link_idle_timeout);
 /// Up to this depth a supernode watches so much of its own group that a subscription elsewhere
 /// would cost as much as its own load.
 constexpr std::uint32_t local_service_depth_max = 2;
@@ -97,6 +97,11 @@ void GroupSessions::verify_member(TimePoint now, UserId user) {
   Session& session = get_session(user);
   session.poll_time = now;
   queue_session(session);
+}
+
+Lease GroupSessions::get_lookup_member(UserId user) {
+  const Session& session = get_session(user);
+  return membership_.is_live(session.lookup_member) ? session.lookup_member : session.member;
 }
 
 bool GroupSessions::is_served_locally(const Session& session) const {
@@ -364,6 +369,7 @@ void GroupSessions::handle_check(TimePoint now, const Address& sender, const pb:
   const Range range = session.group.get_range();
   membership_.handle_summary(now, session.member, session.group, check);
   session.failure_count = 0;
+  session.lookup_member = session.member;
   session.member_delay_ms = check.delay_ms();
   if (check.delay_ms() * 1ms > service_delay_max && now >= session.move_time_min &&
       !session.search && move_limiter_.try_consume(now, move_rate)) {

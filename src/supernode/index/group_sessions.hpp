@@ -27,8 +27,9 @@ class GroupSessions {
   void mark_watch_changed(TimePoint now, UserId user);
   /// Polls the member for `user` at once, so that its failure is noticed.
   void verify_member(TimePoint now, UserId user);
-  /// Returns the member in use for the group of `user`, to which a link is open, or 0.
-  Lease get_member(UserId user) { return get_session(user).member; }
+  /// The member of the group of `user` that was last heard from, to which a link is open, or 0.
+  Lease get_lookup_member(UserId user);
+  void set_lookup_member(UserId user, Lease member) { get_session(user).lookup_member = member; }
 
   pb::Response handle_updates(TimePoint now, const Address& sender, const pb::Updates& message);
   void handle_check(TimePoint now, const Address& sender, const pb::Check& check);
@@ -48,6 +49,7 @@ class GroupSessions {
   struct Session {
     Group group;
     Lease member{};  ///< 0 until a search has found one.
+    Lease lookup_member{};
     Subscription subscription;
     /// Null unless a search is open. The probes' callbacks hold weak references.
     std::shared_ptr<Search> search;

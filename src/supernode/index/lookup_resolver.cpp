@@ -34,7 +34,7 @@ void LookupResolver::send_queries(TimePoint now, const Key& key, Lookup& lookup)
   std::vector<Lease>& queried = lookup.queried_members;
   const Lease first_member = group == membership_.get_own_group()
                                  ? membership_.get_own_lease()
-                                 : sessions_.get_member(lookup.user);
+                                 : sessions_.get_lookup_member(lookup.user);
   std::vector<Lease> members{first_member};
   if (!queried.empty() || first_member == Lease{}) {
     members = membership_.list_selectable(now, membership_.find_host_group(now, group));
@@ -61,8 +61,8 @@ void LookupResolver::send_queries(TimePoint now, const Key& key, Lookup& lookup)
           lookup.hedge_time, now + messenger_.get_retransmit_timeout(now, get_address(member)));
     }
     messenger_.send_to_supernode(now, get_address(member), query,
-                                 [this, key](TimePoint time, const pb::Response* response) {
-                                   handle_response(time, key, response);
+                                 [this, key, member](TimePoint time, const pb::Response* response) {
+                                   handle_response(time, key, member, response);
                                  });
   }
   if (!members.empty()) {
@@ -70,7 +70,8 @@ void LookupResolver::send_queries(TimePoint now, const Key& key, Lookup& lookup)
   }
 }
 
-void LookupResolver::handle_response(TimePoint now, const Key& key, const pb::Response* response) {
+void LookupResolver::handle_response(TimePoint now, const Key& key, Lease member,
+                                     const pb::Response* response) {
   const auto entry = lookups_.find(key);
   if (entry == lookups_.end()) {
     return;
@@ -86,7 +87,9 @@ void LookupResolver::handle_response(TimePoint now, const Key& key, const pb::Re
     *lookup.answer.mutable_supernodes() = response->supernodes();
   }
   const bool is_final = is_valid && (response->supernodes_size() > 0 || !response->is_incomplete());
-  if (!is_final && lookup.open_count == 0) {
+  if (is_final) {
+    sessions_.set_lookup_member(lookup.user, member);
+  } else if (lookup.open_count == 0) {
     send_queries(now, key, lookup);
   }
   if (is_final || lookup.open_count == 0) {

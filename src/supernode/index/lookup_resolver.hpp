@@ -36,7 +36,7 @@ class LookupResolver {
   };
 
   void send_queries(TimePoint now, const Key& key, Lookup& lookup);
-  void handle_response(TimePoint now, const Key& key, const pb::Response* response);
+  void handle_response(TimePoint now, const Key& key, Lease member, const pb::Response* response);
 
   overlay::Context& context_;
   Messenger& messenger_;

@@ -68,6 +68,14 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const A
     return anti_entropy_.handle_repair(now, request.repair(),
                                        request.delay_ms() * 1ms >= loading_delay);
   }
+  if (request.has_delegation()) {
+    store_.apply_batch(now, as_byte_view(request.delegation()), {});
+    if (is_backlogged() || request.delegation().size() > batch_size_max) {
+      return make_refusal();
+    }
+    queued_batches_.push_back(request.delegation());
+    return pb::Response{};
+  }
   store_.apply_batch(now, as_byte_view(request.broadcast()), {});
   return std::nullopt;
 }
@@ -216,22 +224,53 @@ bool MemberService::send_broadcast(TimePoint now) {
     recipients_.pop_back();
     return true;
   }
+  if (!queued_batches_.empty()) {
+    broadcast_.set_broadcast(std::move(queued_batches_.front()));
+    queued_batches_.pop_front();
+    recipients_ = membership_.list_selectable(no_deadline, membership_.get_own_group());
+    std::erase(recipients_, membership_.get_own_lease());
+    return true;
+  }
   if (!broadcasts_.can_send()) {
     return false;
   }
   if (const Bytes batch = broadcasts_.take_batch(*this); !batch.empty()) {
     broadcasts_.acknowledge_batch();
-    broadcast_.set_broadcast(batch.data(), batch.size());
-    recipients_ = membership_.list_selectable(no_deadline, membership_.get_own_group());
-    std::erase(recipients_, membership_.get_own_lease());
+    queue_or_delegate_batch(now, std::string(as_string_view(batch)));
   }
   return true;
 }
 
+bool MemberService::is_backlogged() const {
+  const UplinkBudget& budget = messenger_.get_budget();
+  return budget.get_delay() > queue_deadline ||
+         static_cast<double>(estimate_backlog()) >
+             budget.get_rate_max() * to_seconds(queue_deadline);
+}
+
+void MemberService::queue_or_delegate_batch(TimePoint now, std::string batch) {
+  const Lease delegate = is_backlogged() ? membership_.select_delegate(now) : Lease{};
+  if (delegate == Lease{}) {
+    queued_batches_.push_back(std::move(batch));
+    return;
+  }
+  pb::Request request;
+  request.set_delay_ms(membership_.get_own_delay_ms());
+  request.set_delegation(batch);
+  messenger_.send_to_supernode(
+      now, get_address(delegate), std::move(request),
+      [this, batch = std::move(batch)](TimePoint, const pb::Response* response) {
+        if (response == nullptr || response->is_refused()) {
+          queued_batches_.push_back(batch);
+        }
+      });
+}
+
 std::size_t MemberService::estimate_backlog() const {
+  const std::size_t queued_size =
+      broadcasts_.get_pending_count() * update_size_mean + queued_batches_.size() * batch_size_max;
   return feed_.estimate_backlog() + recipients_.size() * broadcast_.broadcast().size() +
-         broadcasts_.get_pending_count() * update_size_mean *
-             (membership_.get_own_group_size() - 1);
+         queued_size * (membership_.get_own_group_size() - 1);
 }
 
 void MemberService::run_maintenance(TimePoint now, bool is_sweep_due) {

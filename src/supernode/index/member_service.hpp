@@ -42,6 +42,9 @@ class MemberService final : private Feed::Owner {
   /// Returns false until servers have had time to publish the records of a group that has merged
   /// with this one, or fallen to it.
   bool is_settled(Position position) const;
+  bool is_backlogged() const;
+  /// A member with a backlog sends one copy to a member without, which broadcasts it.
+  void queue_or_delegate_batch(TimePoint now, std::string batch);
   /// Returns the number of pollers as a multiple of an even share.
   double compute_poller_load() const;
 
@@ -52,6 +55,7 @@ class MemberService final : private Feed::Owner {
   ReplicaStore store_;
   AntiEntropy anti_entropy_;
   UpdateStream broadcasts_{Granularity::leases};
+  std::deque<std::string> queued_batches_;
   pb::Request broadcast_;
   /// The members that broadcast_ has yet to be sent to.
   std::vector<Lease> recipients_;

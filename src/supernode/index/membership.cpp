@@ -185,7 +185,7 @@ bool Membership::accept_member_message(TimePoint now, const Address& sender,
   if (lease == Lease{} || !get_own_group().contains(get_position(sender))) {
     return false;
   }
-  peers_[lease] = {now + ping_interval, request.delay_ms() * 1ms};
+  peers_[lease] = {now + ping_interval, request.delay_ms() * 1ms, request.is_backlogged()};
   return true;
 }
 
@@ -364,6 +364,16 @@ Membership::Candidate Membership::select_partner(TimePoint now) const {
     }
   }
   return partner;
+}
+
+Lease Membership::select_delegate(TimePoint now) const {
+  for (const Lease lease : list_selectable(now, get_own_group())) {
+    if (const auto peer = peers_.find(lease);
+        lease != own_lease_ && peer != peers_.end() && !peer->second.is_backlogged) {
+      return lease;
+    }
+  }
+  return {};
 }
 
 // The view allows two depths. Taking the higher once any member has makes the pool settle on one.

@@ -74,11 +74,14 @@ class Membership {
   std::vector<Lease> list_selectable(TimePoint now, Group group) const;
   /// Returns another member of the own group at random, among those that report the least delay.
   Candidate select_partner(TimePoint now) const;
+  /// Returns another member of the own group that reports no backlog, or 0.
+  Lease select_delegate(TimePoint now) const;
 
  private:
   struct Peer {
     TimePoint ping_time;
     Duration delay = loading_delay;
+    bool is_backlogged = false;
   };
 
   void send_ping(TimePoint now, const Address& address, Group group, ProbeCallback callback = {});

@@ -15,6 +15,7 @@ Messenger::Messenger(overlay::Context& context, const Address& own_address, Owne
 void Messenger::send_to_supernode(TimePoint now, const Address& address, pb::Request request,
                                   Callback callback) {
   request.set_sender_port(own_address_.port);
+  request.set_is_backlogged(budget_.get_delay() > queue_deadline);
   const link::LinkId link =
       address == own_address_ ? loopback_link : supernode_receiver_.port.connect(now, address);
   const bool has_priority = request.has_lookup() || request.has_ping();
@@ -37,9 +38,12 @@ void Messenger::send_on_link(TimePoint now, link::LinkId link, link::Channel cha
     port.send_message(now, link, channel, payload.get_view());
     return;
   }
+  const Duration retransmit_timeout = port.get_rtt_estimator(link).get_retransmit_timeout();
+  // A lookup is repeated to other members, and repeats to a dead one would crowd out call signals.
+  const Duration timeout =
+      request.has_lookup() ? 3 * retransmit_timeout : compute_request_timeout(retransmit_timeout);
   port.send_request(
-      now, link, channel, payload.get_view(),
-      compute_request_timeout(port.get_rtt_estimator(link).get_retransmit_timeout()),
+      now, link, channel, payload.get_view(), timeout,
       [this, callback = std::move(callback)](TimePoint time, std::optional<ByteView> bytes) {
         const auto response = parse_response(bytes);
         callback(time, response ? &*response : nullptr);

@@ -1,4 +1,6 @@
 // Bulk transfers must not keep changes from their watchers.
+#include <ranges>
+
 #include <gtest/gtest.h>
 
 #include "support/presence_network.hpp"
@@ -36,6 +38,33 @@ TEST_F(PresenceBacklogTest, BusyMemberSendsAFreshChangeToALoadingOne) {
   network.run_for(200ms);
   const auto location = ann.find_user("bob");
   EXPECT_TRUE(location && !location->supernodes.empty());
+}
+
+TEST_F(PresenceBacklogTest, MemberWithoutUplinkDelegatesItsBroadcasts) {
+  add_supernodes(16);
+  network.run_for(10s);
+  for (int index = 0; index < 40; ++index) {
+    link_accounts("ann", "user" + std::to_string(index));
+    add_device("user" + std::to_string(index), {0});
+  }
+  PresenceDevice& ann = add_device("ann", {1});
+  network.run_for(10s);
+  supernodes[0].config.supernode.uplink_kbps = 100;
+  // A broadcast is a long datagram of one size to every other member.
+  std::map<std::pair<Address, std::size_t>, std::set<Address>> destinations;
+  network.filter = [&](Packet& packet) {
+    if (packet.source != pool[0] && packet.datagram.size() > 600) {
+      destinations[{packet.source, packet.datagram.size()}].insert(packet.destination.address);
+    }
+    return true;
+  };
+  for (PresenceDevice& device : devices) {
+    device.run_command({.kind = CommandKind::set_presence, .presence = Presence::away});
+  }
+  network.run_for(8s);
+  EXPECT_EQ(std::ranges::count(ann.shown_presence | std::views::values, Presence::away), 40);
+  EXPECT_TRUE(std::ranges::any_of(destinations,
+                                  [](const auto& entry) { return entry.second.size() >= 15; }));
 }
 
 TEST_F(PresenceBacklogTest, LongSubscriptionLoadsOverASlowPath) {
