@@ -6,7 +6,6 @@
 
 #include "cli/commands.hpp"
 #include "config/network_file.hpp"
-#include "config/values.hpp"
 #include "directory/replica/account_file.hpp"
 #include "directory/replica/bulk_import.hpp"
 #include "directory/replica/cluster_files.hpp"
@@ -58,14 +57,9 @@ void add_init_command(CLI::App& app) {
           CLI::Range(config::password_cost_min.memory_kib, config::password_cost_max.memory_kib))
       ->capture_default_str();
   command.callback([=] {
-    directory::ClusterOptions options{.password_cost = *cost};
-    for (const std::string& text : *addresses) {
-      const auto address = config::resolve_address(text);
-      if (!address) {
-        throw InputError("--replica: " + address.error().message);
-      }
-      options.replica_addresses.push_back(*address);
-    }
+    const directory::ClusterOptions options{
+        .replica_addresses = config::parse_named_addresses("--replica", *addresses),
+        .password_cost = *cost};
     const directory::ClusterFiles files = directory::create_cluster_files(*root, options);
     fmt::print("Give {} to clients. Move each replica's directory to its host, and run:\n",
                files.network_file.string());
@@ -90,7 +84,7 @@ void add_import_command(CLI::App& app) {
   command.callback([=] {
     const std::vector<fs::path> config_files(configs->begin(), configs->end());
     const fs::path network_file = directory::load_replica_config(config_files[0]).network_file;
-    const directory::AccountFile file(*input, config::load_network_file(network_file),
+    const directory::AccountFile file(*input, config::load_unresolved_network_file(network_file),
                                       *drops_unknown_users, std::cerr);
     directory::import_accounts(config_files, file.get_account_count(),
                                [&](std::uint64_t index) { return file.read_account(index); });

@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
-#include "config/values.hpp"
 #include "directory/replica/resizing.hpp"
 
 namespace cedarline::cli {
@@ -18,14 +17,7 @@ struct ResizeArguments {
 };
 
 void run_addition(const ResizeArguments& arguments) {
-  std::vector<Address> addresses;
-  for (const std::string& text : arguments.addresses) {
-    const auto address = config::resolve_address(text);
-    if (!address) {
-      throw InputError("--replica: " + address.error().message);
-    }
-    addresses.push_back(*address);
-  }
+  const auto addresses = config::parse_named_addresses("--replica", arguments.addresses);
   const auto config_files =
       directory::add_replicas(arguments.config_file, addresses, arguments.output_directory);
   fmt::print("Move each new replica's directory to its host, and run:\n");

@@ -18,7 +18,8 @@ struct StatusArguments {
 };
 
 void run_status(const StatusArguments& arguments) {
-  const overlay::NetworkConfig network = config::load_network_file(arguments.network_file);
+  const overlay::NetworkConfig network =
+      config::load_unresolved_network_file(arguments.network_file);
   const auto format_status =
       arguments.is_json ? status::format_status_json : status::format_status_text;
   if (arguments.is_watching) {

@@ -43,7 +43,7 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
   check_range("the supernode capacity", options.supernode.capacity, 1, supernode_capacity_max);
   check_range("the supernode uplink in kbit/s", options.supernode.uplink_kbps,
               supernode_uplink_kbps_min, supernode_uplink_kbps_max);
-  return {.network = config::load_network_file(options.network_file),
+  return {.network = config::load_unresolved_network_file(options.network_file),
           .supernode = options.supernode,
           .allows_direct_media = options.allows_direct_media};
 }
@@ -61,6 +61,7 @@ Client::Runner::Runner(ClientOptions options)
       peer_(config_, {*transport_, random_, crypto::get_sodium_suite(), state_store_,
                       password_hasher_, *this}),
       driver_(network_loop_, peer_, transport_.get()),
+      network_watcher_(network_loop_, *transport_, peer_, driver_),
       shutdown_timer_(network_loop_, [this](TimePoint now) { advance_shutdown(now); }) {
   if (!options_.on_audio_frame) {
     voice_ = std::make_unique<audio::VoiceEngine>(
@@ -132,21 +133,22 @@ void Client::Runner::post_command(Command command, ReplyCallback callback) {
   }
   const std::scoped_lock lock(submission_mutex_);
   queued_submission_times_.push(runtime::read_boot_clock());
-  network_loop_.post(
-      [this, command = std::move(command), callback = std::move(callback)]() mutable {
-        const TimePoint submission_time = take_submission_time();
-        if (phase_ != Phase::running) {
-          callback(make_shutdown_refusal());
-        } else if (command.kind == CommandKind::get_status) {
-          callback({.status = get_status()});
-        } else {
-          const CommandId id{++command_count_};
-          open_commands_.emplace(id, OpenCommand{std::move(callback), submission_time});
-          const TimePoint now = runtime::read_boot_clock();
-          peer_.handle_command(now, id, std::move(command), now - submission_time);
-          driver_.update_timer();
-        }
-      });
+  network_loop_.post([this, command = std::move(command),
+                      callback = std::move(callback)]() mutable {
+    const TimePoint submission_time = take_submission_time();
+    if (phase_ != Phase::running) {
+      callback(make_shutdown_refusal());
+    } else if (command.kind == CommandKind::get_status) {
+      callback({.status = get_status()});
+    } else {
+      const CommandId id{++command_count_};
+      open_commands_.emplace(
+          id, OpenCommand{std::move(callback), submission_time, transport_->count_routed_sends()});
+      const TimePoint now = runtime::read_boot_clock();
+      peer_.handle_command(now, id, std::move(command), now - submission_time);
+      driver_.update_timer();
+    }
+  });
 }
 
 void Client::Runner::post_audio_frame(CallId call_id, Bytes frame) {
@@ -201,8 +203,31 @@ Status Client::Runner::get_status() const {
 }
 
 void Client::Runner::handle_reply(CommandId id, const Reply& reply) {
-  if (const auto entry = open_commands_.extract(id)) {
+  const auto entry = open_commands_.extract(id);
+  if (!entry) {
+    return;
+  }
+  if (!reply.error) {
     entry.mapped().callback(reply);
+    return;
+  }
+  Reply refusal = reply;
+  if (reply.error->code == ErrorCode::outcome_unknown &&
+      transport_->count_routed_sends() == entry.mapped().routed_send_count) {
+    refusal.error =
+        make_error(ErrorCode::unavailable, "the request could not be sent", default_retry_after)
+            .value();
+  }
+  explain_timeout(*refusal.error);
+  entry.mapped().callback(refusal);
+}
+
+void Client::Runner::explain_timeout(Error& error) const {
+  using enum ErrorCode;
+  if (error.code == unavailable || error.code == outcome_unknown || error.code == unreachable) {
+    if (const std::string cause = network_watcher_.describe_failure(); !cause.empty()) {
+      error.message += ": " + cause;
+    }
   }
 }
 
@@ -216,7 +241,9 @@ void Client::Runner::handle_event(const Event& event) {
   }
   if (queued_handler_count_ < queued_handlers_for_event_max) {
     is_dropping_events_ = false;
-    post_handler([this, event] { options_.on_event(event); });
+    Event explained = event;
+    explain_timeout(explained.error);
+    post_handler([this, explained = std::move(explained)] { options_.on_event(explained); });
   } else if (!std::exchange(is_dropping_events_, true)) {
     report_warning(
         fmt::format("events were dropped because {} were unread", queued_handlers_for_event_max));

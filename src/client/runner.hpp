@@ -8,6 +8,7 @@
 
 #include "audio/voice_engine.hpp"
 #include "cedarline/client.hpp"
+#include "client/network_watcher.hpp"
 #include "crypto/secure_random.hpp"
 #include "peer/peer.hpp"
 #include "runtime/file_state_store.hpp"
@@ -39,16 +40,22 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   struct OpenCommand {
     ReplyCallback callback;
     TimePoint submission_time;
+    /// The transport's count when the command started.
+    std::uint64_t routed_send_count = 0;
   };
 
   void handle_reply(CommandId id, const Reply& reply) override;
   void handle_event(const Event& event) override;
   void handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) override;
   void handle_trace(const overlay::Trace& trace) override;
+  void handle_network_config() override { network_watcher_.handle_network_config(); }
+  void handle_silent_directory() override { network_watcher_.handle_silent_directory(); }
 
   Status get_status() const;
   TimePoint take_submission_time();
   TimePoint get_storage_deadline() const;
+  /// Adds the cause to the message of a timeout, if it is on this machine.
+  void explain_timeout(Error& error) const;
   void track_call(const Event& event);
   void report_warning(const std::string& message);
   void advance_shutdown(TimePoint now);
@@ -71,6 +78,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   runtime::ThreadedPasswordHasher password_hasher_;
   peer::Peer peer_;
   runtime::NodeDriver driver_;
+  client::NetworkWatcher network_watcher_;
 
   std::uint64_t command_count_ = 0;
   std::optional<CallId> connected_call_;

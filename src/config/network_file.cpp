@@ -24,12 +24,11 @@ std::string format_string_array(const std::vector<Element>& elements, Formatter 
   return text + "]";
 }
 
-std::vector<std::string> format_replicas(const overlay::NetworkConfig& network) {
-  std::vector<std::string> replicas;
+std::vector<NamedAddress> list_replicas(const overlay::NetworkConfig& network) {
+  std::vector<NamedAddress> replicas;
+  replicas.reserve(network.replicas.size());
   for (const Address& address : network.replicas) {
-    const std::string_view host = network.get_replica_host(replicas.size());
-    replicas.push_back(host.empty() ? to_string(address)
-                                    : fmt::format("{}:{}", host, address.port));
+    replicas.emplace_back(address, std::string(network.get_replica_host(replicas.size())));
   }
   return replicas;
 }
@@ -75,27 +74,47 @@ overlay::NetworkConfig read_without_replicas(const Table& table) {
 }  // namespace
 
 overlay::NetworkConfig load_network_file(const std::filesystem::path& path) {
+  overlay::NetworkConfig network = load_unresolved_network_file(path);
+  if (const Result<> resolved = resolve_replicas(network); !resolved) {
+    throw InputError(fmt::format("{}: replicas: {}", path.string(), resolved.error().message));
+  }
+  return network;
+}
+
+overlay::NetworkConfig load_unresolved_network_file(const std::filesystem::path& path) {
   const Document document = Document::load_file(path);
   overlay::NetworkConfig network = read_network_config(document.get_root());
   document.reject_unknown_keys();
   return network;
 }
 
-Result<> add_replica(overlay::NetworkConfig& network, std::string_view text) {
-  const Result<Address> address = resolve_address(text);
-  if (!address) {
-    return tl::unexpected(address.error());
+Result<> add_replica(overlay::NetworkConfig& network, const NamedAddress& address) {
+  const std::string text = format_named_address(address);
+  if ((address.host.empty() && address.ip == 0) || address.port == 0) {
+    return make_error(ErrorCode::invalid_argument, "clients cannot send to " + text);
   }
-  if (address->ip == 0 || address->port == 0) {
-    return make_error(ErrorCode::invalid_argument, "clients cannot send to " + to_string(*address));
+  if (std::ranges::count(list_replicas(network), text, format_named_address) != 0) {
+    return make_error(ErrorCode::invalid_argument, "duplicate address " + text);
   }
-  if (std::ranges::count(network.replicas, *address) != 0) {
-    return make_error(ErrorCode::invalid_argument, "duplicate address " + to_string(*address));
-  }
-  const std::string host = trim_text(text.substr(0, text.rfind(':')));
   network.replica_hosts.resize(network.replicas.size());
-  network.replica_hosts.push_back(parse_address(host + ":1") ? "" : host);
-  network.replicas.push_back(*address);
+  network.replica_hosts.push_back(address.host);
+  network.replicas.push_back(address);
+  return {};
+}
+
+Result<> resolve_replicas(overlay::NetworkConfig& network) {
+  std::vector<Address> addresses;
+  for (const NamedAddress& replica : list_replicas(network)) {
+    const Result<Address> address = resolve_named_address(replica);
+    if (!address) {
+      return tl::unexpected(address.error());
+    }
+    if (std::ranges::count(addresses, *address) != 0) {
+      return make_error(ErrorCode::invalid_argument, "duplicate address " + to_string(*address));
+    }
+    addresses.push_back(*address);
+  }
+  network.replicas = std::move(addresses);
   return {};
 }
 
@@ -107,7 +126,7 @@ overlay::NetworkConfig load_network_keys(const std::filesystem::path& path) {
 overlay::NetworkConfig read_network_config(const Table& table) {
   overlay::NetworkConfig network = read_without_replicas(table);
   for (const Value& replica : table.get_value("replicas").to_array(1, overlay::replicas_max)) {
-    if (const Result<> added = add_replica(network, replica.to_text()); !added) {
+    if (const Result<> added = add_replica(network, replica.to_named_address()); !added) {
       replica.throw_error(added.error().message);
     }
   }
@@ -122,7 +141,8 @@ std::string format_network_config(const overlay::NetworkConfig& network) {
                 "\n# Signed configuration {}, which replicas and supernodes pass on.\n"
                 "signed = \"{}\"\n",
                 network.serial, format_hex(network.signed_form));
-  return fmt::format(R"(# The public description of a Cedarline network. It holds no secret.
+  return fmt::format(
+      R"(# The public description of a Cedarline network. It holds no secret.
 version = {}
 
 # The directory replicas, as "host:port". Each listens there on UDP and TCP.
@@ -145,12 +165,11 @@ signing_key = "{}"
 pass_count = {}
 memory_kib = {}
 )",
-                     format_version, format_string_array(format_replicas(network), std::identity()),
-                     format_hex(network.directory_key),
-                     format_string_array(network.ticket_keys, format_hex),
-                     format_hex(std::bit_cast<ByteArray<8>>(network.password_salt)),
-                     format_hex(network.signing_key), signed_form, network.password_cost.pass_count,
-                     network.password_cost.memory_kib);
+      format_version, format_string_array(list_replicas(network), format_named_address),
+      format_hex(network.directory_key), format_string_array(network.ticket_keys, format_hex),
+      format_hex(std::bit_cast<ByteArray<8>>(network.password_salt)),
+      format_hex(network.signing_key), signed_form, network.password_cost.pass_count,
+      network.password_cost.memory_kib);
 }
 
 void write_network_file(const std::filesystem::path& path, const overlay::NetworkConfig& network) {

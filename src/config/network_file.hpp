@@ -1,6 +1,7 @@
 // network.toml: the public description of a network, which every client has.
 #pragma once
 
+#include "config/named_address.hpp"
 #include "config/toml_reader.hpp"
 #include "overlay/config.hpp"
 
@@ -11,17 +12,22 @@ using overlay::replicas_max;
 inline constexpr crypto::PasswordCost password_cost_min{.pass_count = 1, .memory_kib = 8};
 inline constexpr crypto::PasswordCost password_cost_max{.pass_count = 16, .memory_kib = 1 << 20};
 
-/// Throws InputError.
+/// Resolves the replicas' host names once. Throws InputError.
 overlay::NetworkConfig load_network_file(const std::filesystem::path& path);
 
-/// The same without the replicas, so it needs no resolver.
+/// The same without resolving.
+overlay::NetworkConfig load_unresolved_network_file(const std::filesystem::path& path);
+
+/// The same without the replicas.
 overlay::NetworkConfig load_network_keys(const std::filesystem::path& path);
 
-/// Reads the keys of network.toml from `table`.
+/// Reads the keys of network.toml from `table`, without resolving.
 overlay::NetworkConfig read_network_config(const Table& table);
 
-/// Appends a replica that is given as "host:port", and resolves a host name now.
-Result<> add_replica(overlay::NetworkConfig& network, std::string_view text);
+Result<> add_replica(overlay::NetworkConfig& network, const NamedAddress& address);
+
+/// Fails if a host name does not resolve, or two replicas have one address.
+Result<> resolve_replicas(overlay::NetworkConfig& network);
 
 std::string format_network_config(const overlay::NetworkConfig& network);
 

@@ -45,6 +45,14 @@ Address Value::to_address() const {
   return *address;
 }
 
+NamedAddress Value::to_named_address() const {
+  const Result<NamedAddress> address = parse_named_address(to_text());
+  if (!address) {
+    throw_error(address.error().message);
+  }
+  return *address;
+}
+
 std::filesystem::path Value::to_path() const {
   const std::string text = to_text();
   if (text.empty() || text.find('\0') != std::string::npos) {

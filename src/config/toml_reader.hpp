@@ -20,6 +20,7 @@
 #include "base/bytes.hpp"
 #include "base/enum_names.hpp"
 #include "base/result.hpp"
+#include "config/named_address.hpp"
 #include "config/range.hpp"
 
 namespace cedarline::config {
@@ -51,6 +52,8 @@ class Value {
   Range<Scalar> to_range(Scalar min, Scalar max) const;
   /// "host:port", where the host is an IPv4 address or a name, which is resolved now.
   Address to_address() const;
+  /// The same without resolving.
+  NamedAddress to_named_address() const;
   /// A relative path is relative to the directory of the file.
   std::filesystem::path to_path() const;
   std::vector<Value> to_array(std::size_t size_min, std::size_t size_max) const;

@@ -1,17 +1,14 @@
 #include "config/values.hpp"
 
-#include <netdb.h>
-
 #include <sstream>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
 #include <sodium/utils.h>
 #include <toml++/toml.h>
 
-#include "runtime/sockets.hpp"
+#include "config/named_address.hpp"
 
 namespace cedarline::config {
 namespace {
@@ -59,33 +56,7 @@ std::string format_duration(Duration duration) {
 }
 
 Result<Address> resolve_address(std::string_view text) {
-  const std::size_t colon = text.rfind(':');
-  const std::string host = trim_text(text.substr(0, colon));
-  std::uint32_t port = 0;
-  if (colon == std::string_view::npos ||
-      !absl::SimpleAtoi(std::string(text.substr(colon + 1)), &port) || port > UINT16_MAX) {
-    return make_error(
-        ErrorCode::invalid_argument,
-        fmt::format("expected \"host:port\" with a port of at most 65535, found {:?}", text));
-  }
-  // The resolver would accept "10.1" and octal fields, and ask DNS about "10.0.0.256".
-  if (host.find_first_not_of("0123456789.") == std::string::npos) {
-    if (const auto address = parse_address(fmt::format("{}:{}", host, port))) {
-      return *address;
-    }
-    return make_error(ErrorCode::invalid_argument,
-                      fmt::format("{:?} is not an IPv4 address", host));
-  }
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
-  addrinfo* results = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &results); error != 0) {
-    return make_error(
-        ErrorCode::unavailable,
-        fmt::format("cannot resolve host {:?} to an IPv4 address: {}", host, gai_strerror(error)));
-  }
-  const Address address = runtime::to_address(*reinterpret_cast<sockaddr_in*>(results->ai_addr));
-  freeaddrinfo(results);
-  return Address{address.ip, static_cast<std::uint16_t>(port)};
+  return parse_named_address(text).and_then(resolve_named_address);
 }
 
 std::string format_hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }

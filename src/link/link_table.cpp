@@ -92,8 +92,54 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   wire::Writer frame;
   frame.write(FrameType::request, transmission.destination, request_id, transmission.attempt)
       .write_bytes(transmission.payload);
-  connections_.send_frame(now, *link, frame.get_view(),
-                          get_traffic_class(transmission.destination));
+  send_attempt(now, *link, frame.get_view(), transmission.destination, transmission.attempt);
+}
+
+void LinkTable::send_attempt(TimePoint now, Link& link, ByteView frame, Channel channel,
+                             std::uint8_t attempt) {
+  const TrafficClass traffic_class = get_traffic_class(channel);
+  if (frame.size() <= half_size_max || !is_split_attempt(attempt)) {
+    connections_.send_frame(now, link, frame, traffic_class);
+    return;
+  }
+  const auto frame_id =
+      static_cast<std::uint32_t>(to_underlying(link.connection_id) + link.sent_packet_count);
+  const auto send_half = [&](FrameType type, ByteView bytes) {
+    wire::Writer half;
+    connections_.send_frame(now, link, half.write(type, frame_id).write_bytes(bytes).get_view(),
+                            traffic_class);
+  };
+  send_half(FrameType::first_half, frame.first(frame.size() / 2));
+  send_half(FrameType::second_half, frame.subspan(frame.size() / 2));
+}
+
+bool LinkTable::handle_half(TimePoint now, Link& link, bool is_first, wire::Reader& frame) {
+  const auto frame_id = frame.read<std::uint32_t>();
+  const ByteView bytes = frame.read_remaining();
+  if (!frame.is_valid() || bytes.size() > half_size_max) {
+    return false;
+  }
+  const auto whole =
+      reassembler_.get_mutable().add_half({link.id, frame_id, is_first, to_bytes(bytes)});
+  reassembler_.reset_if_empty();
+  if (!whole) {
+    return true;
+  }
+  wire::Reader reader(*whole);
+  const auto type = reader.read<FrameType>();
+  return (type == FrameType::request || type == FrameType::response) &&
+         handle_frame(now, link, type, reader);
+}
+
+void LinkTable::handle_route_change(TimePoint now) {
+  get_protocol_selector().handle_route_change();
+  for (const auto& [request_id, transmission] : transmissions_) {
+    if (std::exchange(transmission->timeout_count, 0) > 0) {
+      timers_.erase({transmission->timer, request_id});
+      transmission->timer = std::min(transmission->timer, now);
+      timers_.emplace(transmission->timer, request_id);
+    }
+  }
 }
 
 void LinkTable::stop_awaiting_handshake(LinkId link, std::uint32_t request_id) {
@@ -163,6 +209,9 @@ void LinkTable::handle_response(TimePoint now, Link& link, const RequestHandle& 
 }
 
 bool LinkTable::handle_frame(TimePoint now, Link& link, FrameType type, wire::Reader& frame) {
+  if (type == FrameType::first_half || type == FrameType::second_half) {
+    return handle_half(now, link, type == FrameType::first_half, frame);
+  }
   if (type != FrameType::message && type != FrameType::request && type != FrameType::response) {
     return false;
   }

@@ -8,6 +8,7 @@
 #include <absl/container/btree_set.h>
 
 #include "link/connections.hpp"
+#include "link/frame_reassembler.hpp"
 #include "link/handler_table.hpp"
 
 namespace cedarline::link {
@@ -45,6 +46,9 @@ class LinkTable final : public Node, private Connections::Owner {
   ProtocolSelector& get_protocol_selector() { return connections_.get_protocol_selector(); }
   Protocol get_preferred_protocol() { return get_protocol_selector().get_preferred_protocol(); }
 
+  /// Repeats the transmissions that have timed out, without their back-off.
+  void handle_route_change(TimePoint now);
+
   /// Takes the datagrams of wire::Family::link.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
     connections_.handle_datagram(now, source, datagram);
@@ -77,11 +81,15 @@ class LinkTable final : public Node, private Connections::Owner {
   };
 
   void send_message(TimePoint now, Link& link, Channel destination, ByteView payload);
+  /// Sends the frame of a request or of its response.
+  void send_attempt(TimePoint now, Link& link, ByteView frame, Channel channel,
+                    std::uint8_t attempt);
   void start_transmission(TimePoint now, Transmission transmission);
   void send_transmission(TimePoint now, std::uint32_t request_id);
   void stop_awaiting_handshake(LinkId link, std::uint32_t request_id);
   /// Removes the transmission and returns its callback.
   ResponseCallback finish_transmission(std::uint32_t request_id);
+  bool handle_half(TimePoint now, Link& link, bool is_first, wire::Reader& frame);
   void handle_response(TimePoint now, Link& link, const RequestHandle& request, ByteView payload);
 
   void handle_link_writable(TimePoint now, Link& link) override;
@@ -94,6 +102,7 @@ class LinkTable final : public Node, private Connections::Owner {
   absl::btree_map<std::uint32_t, std::unique_ptr<Transmission>> transmissions_;
   absl::btree_set<std::pair<TimePoint, std::uint32_t>> timers_;
   Lazy<absl::btree_set<std::pair<LinkId, std::uint32_t>>> awaiting_handshake_;
+  Lazy<FrameReassembler> reassembler_;
   std::uint32_t request_count_ = 0;
   /// The request whose handler is running. Only a response to it measures the round trip.
   const RequestHandle* current_request_ = nullptr;

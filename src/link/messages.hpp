@@ -29,6 +29,8 @@ enum class FrameType : std::uint8_t {
   response,        ///< Request id, attempt (0 if the response was deferred), payload.
   path_challenge,  ///< Path token.
   path_response,   ///< Path token.
+  first_half,      ///< Frame id, bytes of a request or response frame.
+  second_half,     ///< Frame id, the remaining bytes.
 };
 
 /// A challenge is then no larger than the smallest request.

@@ -73,7 +73,7 @@ void Port::send_response(TimePoint now, const RequestHandle& request, ByteView p
       .write(FrameType::response, request.request_id,
              is_immediate ? current->attempt : std::uint8_t{0})
       .write_bytes(payload);
-  table_.connections_.send_frame(now, *link, frame.get_view(), get_traffic_class(channel_));
+  table_.send_attempt(now, *link, frame.get_view(), channel_, request.attempt);
 }
 
 void Port::send_ping(LinkId link) {

@@ -34,6 +34,12 @@ class ProtocolSelector {
   [[nodiscard]] bool handle_replica_answer(TimePoint now, Protocol protocol);
   void handle_udp_probe_timeout() { has_replica_udp_ = false; }
 
+  /// The new path may block UDP although the old one passed it, or the reverse.
+  void handle_route_change() {
+    supernode_udp_expiry_ = next_probe_time_ = TimePoint::min();
+    has_replica_udp_ = false;
+  }
+
  private:
   const RttEstimator& typical_rtt_;
   /// A firewall may treat replicas and supernodes differently, so UDP is confirmed for each apart.

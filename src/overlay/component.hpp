@@ -19,7 +19,7 @@ namespace cedarline::overlay {
 enum class Change : std::uint8_t {
   started,              ///< Every component has been constructed. Constructors send nothing.
   signed_in,            ///< There is a new session, and links now present its ticket.
-  session_ending,       ///< The last chance to send a goodbye: sign-out or graceful shutdown.
+  session_ending,       ///< The last chance to detach: sign-out or graceful shutdown.
   signed_out,           ///< The session has ended by this device's decision.
   superseded,           ///< The session has been replaced.
   attachments_changed,  ///< The set of attachments, or its primary, has changed.
@@ -27,6 +27,7 @@ enum class Change : std::uint8_t {
   attachments_silent,   ///< All attachments are silent, or a lost primary finds no replacement.
   network_changed,      ///< PeerConfig::network has been replaced by a newer configuration.
   ticket_renewed,       ///< The session has a new ticket, with the same claims.
+  route_changed,        ///< The machine's routes, or the IP of a replica's host name, have changed.
 };
 
 /// Receives the notifications that components broadcast through Context::broadcast.

@@ -17,6 +17,7 @@ inline constexpr std::size_t ticket_keys_max = 3;
 /// The public description of a network: the contents of network.toml. A peer's copy is replaced
 /// between inputs when a newer signed one arrives, so read it at each use.
 struct NetworkConfig {
+  /// The IP of a replica that has a host name is 0 until the name is resolved.
   std::vector<Address> replicas;
   /// The host name of each replica, or "" for one that was given by address. It may be shorter.
   std::vector<std::string> replica_hosts;

@@ -79,6 +79,11 @@ class Observer {
   /// `sequence` counts the sender's frames from 0. A frame arrives at most once, in any order.
   virtual void handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) = 0;
   virtual void handle_trace(const Trace& trace) = 0;
+
+  /// Each means that the replicas' host names should be resolved: the peer has adopted a newer
+  /// network configuration, or a directory request has been unanswered for a second.
+  virtual void handle_network_config() {}
+  virtual void handle_silent_directory() {}
 };
 
 struct Environment {

@@ -238,6 +238,19 @@ Status Peer::get_status() const {
   return status;
 }
 
+const overlay::NetworkConfig& Peer::get_network() const { return components_->config.network; }
+
+void Peer::set_replica_ip(std::size_t replica_index, std::uint32_t ip) {
+  CEDARLINE_CHECK(!get_network().get_replica_host(replica_index).empty());
+  components_->own_config->network.replicas[replica_index].ip = ip;
+}
+
+void Peer::handle_route_change(TimePoint now) {
+  components_->advance_uplink(now);
+  components_->links.handle_route_change(now);
+  components_->handle_change(now, overlay::Change::route_changed);
+}
+
 void Peer::prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const {
   if (depth == 0) {
     batch.add_object(components_.get());

@@ -27,11 +27,18 @@ class Peer final : public Node {
   /// audio_frame_interval. A call without frames is muted, and stays up on heartbeats.
   void send_audio(TimePoint now, CallId call_id, ByteView frame);
 
-  /// Ends calls, hands over the supernode role and says goodbye. The session stays resumable.
+  /// Ends calls, hands over the supernode role and detaches. The session stays resumable.
   void request_shutdown(TimePoint now);
   bool is_ready_to_exit() const;
 
   Status get_status() const;
+
+  const overlay::NetworkConfig& get_network() const;
+  /// For a replica that has a host name. Call handle_route_change afterwards.
+  void set_replica_ip(std::size_t replica_index, std::uint32_t ip);
+  /// Repeats unanswered directory requests, and renews attachments and call paths, without waiting
+  /// for their timers. A retry time that the directory has assigned still holds.
+  void handle_route_change(TimePoint now);
 
   /// Returns when handle_timeout must end a ring whose permit is not renewed, or no_deadline. The
   /// StateStore may call it.

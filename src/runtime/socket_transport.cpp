@@ -3,6 +3,8 @@
 #include <thread>
 
 #include "base/constants.hpp"
+#include "runtime/nat64_socket.hpp"
+#include "runtime/routes.hpp"
 #include "runtime/tcp_connections.hpp"
 #include "runtime/udp_socket.hpp"
 
@@ -56,6 +58,12 @@ void SocketTransport::send(const Endpoint& destination, ByteView datagram) {
     ++counters_.dropped_send_count;
     return;
   }
+  // The kernel would deliver it to this machine.
+  if (destination.address.ip == INADDR_ANY) {
+    errno = ENETUNREACH;
+    count_failed_send();
+    return;
+  }
   if (destination.protocol == Protocol::udp) {
     udp_socket_->send_datagram(destination.address, datagram);
     return;
@@ -64,6 +72,43 @@ void SocketTransport::send(const Endpoint& destination, ByteView datagram) {
     tcp_connections_ = std::make_unique<TcpConnections>(*this);
   }
   tcp_connections_->send_datagram(destination, datagram);
+}
+
+void SocketTransport::count_failed_send() {
+  ++counters_.dropped_send_count;
+  counters_.unroutable_send_count += is_route_missing() ? 1 : 0;
+}
+
+std::uint64_t SocketTransport::count_routed_sends() {
+  udp_socket_->flush_sends();
+  return counters_.sent_datagram_count - counters_.unroutable_send_count;
+}
+
+void SocketTransport::set_nat64_prefix(const std::optional<Nat64Prefix>& prefix) {
+  if (!prefix) {
+    nat64_socket_.reset();
+  } else if (!nat64_socket_) {
+    if (Descriptor socket = open_socket(SOCK_DGRAM, AF_INET6); socket.is_open()) {
+      nat64_socket_ = std::make_unique<Nat64Socket>(*this, std::move(socket));
+    }
+  }
+  nat64_prefix_ = nat64_socket_ ? std::make_unique<Nat64Prefix>(*prefix) : nullptr;
+}
+
+bool SocketTransport::has_route(const Address& destination) const {
+  return destination.ip != INADDR_ANY &&
+         (find_source_ip(destination) != 0 ||
+          (nat64_prefix_ && has_ipv6_route(nat64_prefix_->embed_address(destination))));
+}
+
+void SocketTransport::handle_route_change(std::uint32_t source_ip) {
+  if (options_.address.ip != INADDR_ANY) {
+    return;
+  }
+  udp_socket_->handle_route_change(source_ip);
+  if (tcp_connections_) {
+    tcp_connections_->close_outdated_connections();
+  }
 }
 
 bool SocketTransport::set_udp_filter(std::span<sock_filter> program) {

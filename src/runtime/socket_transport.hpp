@@ -6,10 +6,12 @@
 #include <span>
 
 #include "runtime/event_loop.hpp"
+#include "runtime/nat64_prefix.hpp"
 #include "runtime/transport_options.hpp"
 
 namespace cedarline::runtime {
 
+class Nat64Socket;
 class TcpConnections;
 class UdpSocket;
 
@@ -26,7 +28,17 @@ class SocketTransport final : public Transport {
   /// Without a receiver, datagrams are discarded. Not to be called from the receiver.
   void set_receiver(Receiver receiver) { receiver_ = std::move(receiver); }
 
+  /// Drops a datagram to IP 0, which stands for a host name that is not resolved.
   void send(const Endpoint& destination, ByteView datagram) override;
+
+  /// With a prefix, destinations that have no IPv4 route are reached over IPv6.
+  void set_nat64_prefix(const std::optional<Nat64Prefix>& prefix);
+  bool has_route(const Address& destination) const;
+  /// Stops sending from local IPs that the routes no longer select. `source_ip` is the one by which
+  /// the directory, and so every other peer, now knows this machine, or 0.
+  void handle_route_change(std::uint32_t source_ip);
+  /// Returns the number of sends so far that may have left the machine.
+  std::uint64_t count_routed_sends();
 
   /// Replaces the UDP socket's classic BPF program. If the kernel refuses it, removes the previous
   /// one and returns false.
@@ -41,10 +53,13 @@ class SocketTransport final : public Transport {
   const TransportCounters& get_counters() const { return counters_; }
 
  private:
+  friend class Nat64Socket;
   friend class TcpConnections;
   friend class UdpSocket;
 
   void bind_sockets();
+  /// Counts a dropped send, whose cause is in errno.
+  void count_failed_send();
   void deliver_datagram(TimePoint now, const ReceivedDatagram& datagram);
 
   EventLoop& loop_;
@@ -53,6 +68,9 @@ class SocketTransport final : public Transport {
   Receiver receiver_;
   std::unique_ptr<UdpSocket> udp_socket_;
   std::unique_ptr<TcpConnections> tcp_connections_;  ///< Null until it is needed.
+  /// Both are null without a prefix.
+  std::unique_ptr<Nat64Prefix> nat64_prefix_;
+  std::unique_ptr<Nat64Socket> nat64_socket_;
 };
 
 }  // namespace cedarline::runtime

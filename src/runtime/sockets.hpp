@@ -17,8 +17,8 @@ inline Address to_address(const sockaddr_in& address) {
 }
 
 /// The descriptor is not open if the call failed.
-inline Descriptor open_socket(int type) {
-  return Descriptor(socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+inline Descriptor open_socket(int type, int family = AF_INET) {
+  return Descriptor(socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
 inline bool set_socket_option(const Descriptor& socket, int level, int name, int value = 1) {
@@ -29,6 +29,16 @@ inline bool bind_socket(const Descriptor& socket, const Address& address) {
   const sockaddr_in local = to_socket_address(address);
   return bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof(local)) == 0;
 }
+
+/// Returns false, and sets errno, if the handshake could not start.
+template <typename SocketAddress>
+bool start_connecting(const Descriptor& socket, const SocketAddress& target) {
+  return connect(socket.get(), reinterpret_cast<const sockaddr*>(&target), sizeof(target)) == 0 ||
+         errno == EINPROGRESS;
+}
+
+/// Returns whether errno says that the routing table has no route, or an `unreachable` one.
+inline bool is_route_missing() { return errno == ENETUNREACH || errno == EHOSTUNREACH; }
 
 inline Address get_socket_address(const Descriptor& socket) {
   sockaddr_in local{};

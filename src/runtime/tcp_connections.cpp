@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 
 #include "runtime/frame_decoder.hpp"
+#include "runtime/routes.hpp"
 
 namespace cedarline::runtime {
 namespace {
@@ -81,6 +82,15 @@ void TcpConnections::reject_connection(const Endpoint& remote, Duration accept_d
   }
 }
 
+void TcpConnections::close_outdated_connections() {
+  for (auto next = connections_.begin(); next != connections_.end();) {
+    const Connection& connection = *(next++)->second;
+    if (connection.remote.protocol == Protocol::tcp && has_outdated_source(connection.socket)) {
+      close_connection(connection);
+    }
+  }
+}
+
 void TcpConnections::accept_connections() {
   const TimePoint now = read_boot_clock();
   if (now < next_accept_time_) {
@@ -135,6 +145,7 @@ bool TcpConnections::acquire_slot(std::uint32_t remote_ip) {
 
 TcpConnections::Connection* TcpConnections::dial_connection(const Address& remote) {
   if (connections_.size() - accepted_count_ >= transport_.options_.tcp_connections_max) {
+    errno = EMFILE;
     return nullptr;
   }
   Descriptor socket = open_socket(SOCK_STREAM);
@@ -144,13 +155,17 @@ TcpConnections::Connection* TcpConnections::dial_connection(const Address& remot
   if (!socket.is_open() || !bind_socket(socket, {transport_.options_.address.ip, 0})) {
     return nullptr;
   }
-  const sockaddr_in target = to_socket_address(remote);
-  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&target), sizeof(target)) != 0 &&
-      errno != EINPROGRESS) {
-    return nullptr;
-  }
-  // Dialling an unused local port in the ephemeral range can connect a socket to itself.
-  if (get_socket_address(socket) == remote) {
+  if (!start_connecting(socket, to_socket_address(remote))) {
+    if (!is_route_missing() || !transport_.nat64_prefix_) {
+      return nullptr;
+    }
+    socket = open_socket(SOCK_STREAM, AF_INET6);
+    if (!start_connecting(socket, transport_.nat64_prefix_->embed_address(remote))) {
+      return nullptr;
+    }
+  } else if (get_socket_address(socket) == remote) {
+    // Dialling an unused local port in the ephemeral range can connect a socket to itself.
+    errno = ECONNREFUSED;
     return nullptr;
   }
   return &add_connection({remote, Protocol::tcp}, std::move(socket));
@@ -182,6 +197,10 @@ void TcpConnections::send_datagram(const Endpoint& destination, ByteView datagra
     connection = entry->second.get();
   } else if (destination.protocol == Protocol::tcp) {
     connection = dial_connection(destination.address);
+    if (connection == nullptr) {
+      transport_.count_failed_send();
+      return;
+    }
   }
   if (connection == nullptr || connection->send_queue.size() >= send_queue_size_max) {
     ++transport_.counters_.dropped_send_count;

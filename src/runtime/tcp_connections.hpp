@@ -20,6 +20,8 @@ class TcpConnections {
   void start_listening(const Address& address);
   void send_datagram(const Endpoint& destination, ByteView datagram);
   void reject_connection(const Endpoint& remote, Duration accept_delay);
+  /// Closes the dialled connections whose route now selects another local IP.
+  void close_outdated_connections();
 
  private:
   struct Connection;
@@ -27,6 +29,7 @@ class TcpConnections {
   void wait_for_connections();
   void accept_connections();
   bool acquire_slot(std::uint32_t remote_ip);
+  /// Returns null, and sets errno, if it fails.
   Connection* dial_connection(const Address& remote);
   Connection& add_connection(const Endpoint& remote, Descriptor socket);
   void read_stream(Connection& connection);

@@ -44,6 +44,8 @@ struct TransportCounters {
   std::uint64_t received_datagram_count = 0;
   /// Sends that were dropped locally: a full queue, no route or no connection.
   std::uint64_t dropped_send_count = 0;
+  /// Of those, the ones that had no route or no resolved address.
+  std::uint64_t unroutable_send_count = 0;
   /// UDP datagrams and TCP frames above datagram_size_max.
   std::uint64_t oversized_datagram_count = 0;
 };

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/constants.hpp"
+#include "runtime/nat64_socket.hpp"
 
 namespace cedarline::runtime {
 namespace {
@@ -19,6 +20,7 @@ constexpr Duration coalescing_interval = 1ms;
 constexpr Duration coalescing_duration = 4 * coalescing_interval;
 /// Per generation; about 1.7 MB.
 constexpr std::size_t local_ip_entries_max = 100'000;
+constexpr std::size_t former_source_ips_max = 16;
 /// Covers preemption between a system call and the reads of the two clocks.
 constexpr Duration timestamp_tolerance = 100ms;
 
@@ -220,8 +222,7 @@ void UdpSocket::send_datagram(const Address& destination, ByteView datagram) {
   if (!send_batch_) {
     const auto try_send = [&] { return send_unbatched(socket_, destination, source_ip, datagram); };
     if (!send_or_fragment(socket_, try_send)) {
-      ++transport_.counters_.dropped_send_count;
-      forget_local_ip(destination);
+      handle_failed_send(destination, datagram);
     }
     return;
   }
@@ -251,9 +252,30 @@ void UdpSocket::flush_sends() {
   while (index < size) {
     if (!send_or_fragment(socket_, try_send)) {
       // The error belongs to the first datagram alone.
-      ++transport_.counters_.dropped_send_count;
-      forget_local_ip(to_address(send_batch_->buffers[index++].address));
+      const MessageBuffers& buffers = send_batch_->buffers[index++];
+      handle_failed_send(to_address(buffers.address),
+                         ByteView(buffers.payload).first(buffers.segment.iov_len));
     }
+  }
+}
+
+void UdpSocket::handle_failed_send(const Address& destination, ByteView datagram) {
+  if (!is_route_missing() || !transport_.nat64_socket_ ||
+      !transport_.nat64_socket_->try_send(destination, datagram)) {
+    transport_.count_failed_send();
+  }
+  forget_local_ip(destination);
+}
+
+void UdpSocket::handle_route_change(std::uint32_t source_ip) {
+  local_ips_ = {};
+  if (source_ip_ != 0) {
+    former_source_ips_.push_back(source_ip_);
+  }
+  source_ip_ = source_ip;
+  std::erase(former_source_ips_, source_ip);
+  if (former_source_ips_.size() > former_source_ips_max) {
+    former_source_ips_.erase(former_source_ips_.begin());
   }
 }
 
@@ -276,6 +298,9 @@ double UdpSocket::measure_buffer_use() const {
 }
 
 void UdpSocket::remember_local_ip(const Address& remote, std::uint32_t local_ip) {
+  if (std::ranges::count(former_source_ips_, local_ip) > 0) {
+    return;
+  }
   if (local_ips_[0].size() >= local_ip_entries_max) {
     local_ips_[1] = std::exchange(local_ips_[0], {});
   }

@@ -19,6 +19,8 @@ class UdpSocket {
 
   Address get_local_address() const { return get_socket_address(socket_); }
   void send_datagram(const Address& destination, ByteView datagram);
+  void flush_sends();
+  void handle_route_change(std::uint32_t source_ip);
   bool set_filter(std::span<sock_filter> program);
   double measure_buffer_use() const;
 
@@ -28,7 +30,7 @@ class UdpSocket {
 
   void receive_batch();
   void schedule_receive(TimePoint now, unsigned received_count);
-  void flush_sends();
+  void handle_failed_send(const Address& destination, ByteView datagram);
   void remember_local_ip(const Address& remote, std::uint32_t local_ip);
   void forget_local_ip(const Address& remote);
   std::uint32_t find_local_ip(const Address& remote) const;
@@ -45,6 +47,11 @@ class UdpSocket {
   /// On a wildcard socket, the local IP that each remote address last sent to: its NAT accepts
   /// replies only from there. Two generations bound the size, the newer first.
   std::array<LocalIpMap, 2> local_ips_;
+  /// See SocketTransport::handle_route_change.
+  std::uint32_t source_ip_ = 0;
+  /// Former values of source_ip_. Datagrams may still arrive there, but a reply from there would
+  /// leave by the new route, which drops it.
+  std::vector<std::uint32_t> former_source_ips_;
 };
 
 }  // namespace cedarline::runtime

@@ -8,6 +8,11 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+std::string format_address(const ReplicaReport& report) {
+  return report.host.empty() ? to_string(report.address)
+                             : fmt::format("{}:{}", report.host, report.address.port);
+}
+
 std::string_view get_replica_state(const ReplicaReport& report) {
   if (!report.status) {
     return "unreachable";
@@ -60,8 +65,11 @@ std::string format_status_json(const NetworkStatus& status) {
   Json replicas = Json::array();
   for (const ReplicaReport& report : status.replicas) {
     replicas.push_back({{"index", replicas.size()},
-                        {"address", to_string(report.address)},
+                        {"address", format_address(report)},
                         {"state", get_replica_state(report)}});
+    if (!report.local_error.empty()) {
+      replicas.back()["error"] = report.local_error;
+    }
     if (report.status) {
       replicas.back().update({{"revision", report.status->revision},
                               {"admission", describe_admission(*report.status)}});
@@ -86,8 +94,9 @@ std::string format_status_text(const NetworkStatus& status) {
                                  status.replicas.size());
   for (std::size_t index = 0; index < status.replicas.size(); ++index) {
     const ReplicaReport& report = status.replicas[index];
-    text += fmt::format("  {}  {:<21}  {}", index, to_string(report.address),
-                        get_replica_state(report));
+    text +=
+        fmt::format("  {}  {:<21}  {}", index, format_address(report), get_replica_state(report));
+    text += report.local_error.empty() ? "" : ": " + report.local_error;
     text += report.status ? fmt::format(", revision {}\n", report.status->revision) : "\n";
   }
   const directory::ReplicaStatus& totals = status.totals;

@@ -1,8 +1,10 @@
 #include "status/status_query.hpp"
 
 #include <bit>
+#include <future>
 
 #include "crypto/secure_random.hpp"
+#include "runtime/host_resolver.hpp"
 #include "runtime/socket_transport.hpp"
 
 namespace cedarline::status {
@@ -42,15 +44,51 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
   return summary;
 }
 
+ReplicaReport resolve_replica(ReplicaReport report) {
+  if (report.host.empty()) {
+    return report;
+  }
+  if (const auto ip = runtime::look_up_ip(report.host)) {
+    report.address.ip = *ip;
+  } else {
+    report.local_error = ip.error().message;
+  }
+  return report;
+}
+
+std::vector<ReplicaReport> resolve_replicas(const overlay::NetworkConfig& network) {
+  std::vector<std::future<ReplicaReport>> lookups(network.replicas.size());
+  for (std::size_t index = 0; index < lookups.size(); ++index) {
+    lookups[index] =
+        std::async(std::launch::async, resolve_replica,
+                   ReplicaReport{.address = network.replicas[index],
+                                 .host = std::string(network.get_replica_host(index))});
+  }
+  std::vector<ReplicaReport> reports(lookups.size());
+  std::ranges::transform(lookups, reports.begin(), [](auto& lookup) { return lookup.get(); });
+  return reports;
+}
+
 }  // namespace
 
 NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout) {
-  std::vector<ReplicaReport> reports(network.replicas.size());
-  std::ranges::transform(network.replicas, reports.begin(),
-                         [](const Address& address) { return ReplicaReport{address}; });
+  std::vector<ReplicaReport> reports = resolve_replicas(network);
   const std::uint64_t nonce = crypto::SecureRandom()();
   runtime::EventLoop loop;
   runtime::SocketTransport transport(loop, {.accepts_tcp = false});
+  const auto lacks_route = [&](const ReplicaReport& report) {
+    return report.address.ip != 0 && !transport.has_route(report.address);
+  };
+  if (std::ranges::any_of(reports, lacks_route)) {
+    if (const auto addresses = runtime::look_up_host(runtime::nat64_discovery_host, AF_INET6)) {
+      transport.set_nat64_prefix(runtime::Nat64Prefix::find_prefix(*addresses));
+    }
+    for (ReplicaReport& report : reports) {
+      if (lacks_route(report)) {
+        report.local_error = "this machine has no route to it, by IPv4 or by NAT64";
+      }
+    }
+  }
   transport.set_receiver([&](TimePoint, const runtime::ReceivedDatagram& datagram) {
     const auto report =
         std::ranges::find(reports, datagram.source.address, &ReplicaReport::address);

@@ -9,6 +9,8 @@ namespace cedarline::status {
 struct ReplicaReport {
   Address address;
   std::optional<directory::ReplicaStatus> status;  ///< Absent if the replica did not answer.
+  std::string host;                                ///< Empty if it was given by address.
+  std::string local_error;                         ///< Why this machine could not ask it, if so.
 };
 
 /// The pool as the most current replica sees it, and admission over all serving replicas.
@@ -20,7 +22,8 @@ struct NetworkStatus {
   bool can_carry_calls() const { return serving_replica_count > 0 && totals.supernode_count > 0; }
 };
 
-/// Asks every replica, and blocks until all have answered or `timeout` has passed.
+/// Resolves host names, asks every replica, and blocks until all have answered or `timeout` has
+/// passed since.
 NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout = 1s);
 
 }  // namespace cedarline::status

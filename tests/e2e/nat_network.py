@@ -13,8 +13,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from driver import (CEDARLINE, START_TIMEOUT, Peer, connect_call, make_password, run_cedarline,
-                    wait_for_audio, wait_until)
+from driver import (CEDARLINE, START_TIMEOUT, Argument, Peer, connect_call, make_password,
+                    run_cedarline, wait_for_audio, wait_until)
 
 SERVER_ADDRESS = "198.18.0.1"
 SUPERNODE_COUNT = 3
@@ -78,27 +78,47 @@ class NatNetwork(contextlib.ExitStack):
         self.site_indices = itertools.count(1)
 
     def start_directory(self, port: int = 7000) -> None:
+        self.create_files(f"{SERVER_ADDRESS}:{port}")
+        self.start_replica(None, 0)
+        self.wait_for_status("1 of 1 serving")
+
+    def create_files(self, *replica_addresses: str) -> None:
         run_cedarline("init", "--dir", self.network_file.parent, "--password-memory-kib", 8,
-                      "--replica", f"{SERVER_ADDRESS}:{port}").check_returncode()
-        config_file, = self.network_file.parent.glob("replica-0/replica.toml")
-        replica = subprocess.Popen([CEDARLINE, "directory", "--config", config_file],
+                      "--replica", *replica_addresses).check_returncode()
+
+    def start_process(self, namespace: str | None, *command: Argument) -> subprocess.Popen[bytes]:
+        process = subprocess.Popen([*make_command_prefix(namespace), *map(str, command)],
                                    stdout=sys.stderr)
-        self.callback(replica.wait)
-        self.callback(replica.terminate)
-        wait_until(lambda: "1 of 1 serving" in
-                   run_cedarline("status", "--network", self.network_file).stdout, START_TIMEOUT)
+        self.callback(process.wait)
+        self.callback(process.terminate)
+        return process
+
+    def start_replica(self, namespace: str | None, index: int) -> None:
+        self.start_process(namespace, CEDARLINE, "directory", "--config",
+                           self.network_file.parent / f"replica-{index}/replica.toml")
+
+    def wait_for_status(self, text: str) -> None:
+        wait_until(lambda: text in run_cedarline("status", "--network", self.network_file).stdout,
+                   START_TIMEOUT)
 
     def start_servers(self) -> None:
         self.start_directory()
+        self.start_supernodes()
+
+    def start_supernodes(self) -> None:
         for index in range(SUPERNODE_COUNT):
             supernode = self.start_user(None, f"supernode{index}", "--supernode", "always",
                                         "--listen", f"{SERVER_ADDRESS}:{8000 + index}")
             supernode.wait_for_event("role_changed", role="supernode")
 
-    def start_user(self, namespace: str | None, user: str, *options: str) -> Peer:
+    def start_device(self, namespace: str | None, user: str, *options: str) -> Peer:
         peer = Peer(self.network_file, self.directory / user, *options,
                     command_prefix=make_command_prefix(namespace))
         self.callback(peer.stop_process, signal.SIGKILL)
+        return peer
+
+    def start_user(self, namespace: str | None, user: str, *options: str) -> Peer:
+        peer = self.start_device(namespace, user, *options)
         peer.run_command("create_account", user=user, password=make_password(user))
         peer.sign_in(user)
         return peer

@@ -117,6 +117,28 @@ TEST_F(LinkTest, LargestPayloadOpensALinkAndIsEncrypted) {
   }
 }
 
+TEST_F(LinkTest, LargestRequestAndResponseCrossAPathThatDropsLargeDatagrams) {
+  network.filter = [](Packet& packet) { return packet.datagram.size() <= 900; };
+  std::string text(payload_size_max, 'x');
+  std::ranges::generate(text, [&] { return static_cast<char>(random()); });
+  EXPECT_TRUE(exchange_request(text));
+  EXPECT_TRUE(exchange_request(text.substr(1)));
+  EXPECT_EQ(server->drops.malformed + client.drops.malformed, 0);
+}
+
+TEST(FrameReassembler, JoinsOnlyTheHalvesOfOneFrameAndDropsTheOldest) {
+  FrameReassembler reassembler;
+  EXPECT_FALSE(reassembler.add_half({LinkId{1}, 0, false, {2}}));
+  EXPECT_FALSE(reassembler.add_half({LinkId{2}, 0, true, {3}}));
+  EXPECT_FALSE(reassembler.add_half({LinkId{1}, 1, true, {4}}));
+  EXPECT_EQ(reassembler.add_half({LinkId{1}, 0, true, {1}}), Bytes({1, 2}));
+  for (std::uint32_t id = 1; id < FrameReassembler::halves_max; ++id) {
+    EXPECT_FALSE(reassembler.add_half({LinkId{3}, id, true, {}}));
+  }
+  EXPECT_EQ(reassembler.add_half({LinkId{1}, 1, false, {5}}), Bytes({4, 5}));
+  EXPECT_FALSE(reassembler.add_half({LinkId{2}, 0, false, {6}}));
+}
+
 TEST_F(LinkTest, OnlyALinkOfThePresenceIndexAloneExpiresEarly) {
   const auto measure_exchange_after_pause = [&] {
     EXPECT_TRUE(exchange_request("first"));

@@ -16,6 +16,7 @@ namespace cedarline::directory {
 namespace {
 
 namespace fs = std::filesystem;
+using config::NamedAddress;
 
 constexpr std::uint32_t loopback_ip = 0x7f000001;
 
@@ -27,18 +28,22 @@ ClusterFiles get_paths(const fs::path& root, std::size_t replica_count) {
   return files;
 }
 
-void check_addresses(std::vector<Address> addresses) {
+void check_addresses(std::vector<NamedAddress> addresses) {
   if (!is_valid_replica_count(addresses.size())) {
     throw InputError(fmt::format("expected 1, 3 or 5 replicas, found {}", addresses.size()));
   }
-  std::ranges::sort(addresses);
+  std::ranges::sort(addresses, {}, [](const NamedAddress& address) {
+    return std::tie(address.host, address.ip, address.port);
+  });
   for (auto address = addresses.begin(); address != addresses.end(); ++address) {
     const auto next = std::next(address);
     const int end_port =
-        next != addresses.end() && next->ip == address->ip ? next->port : UINT16_MAX + 1;
+        next != addresses.end() && next->ip == address->ip && next->host == address->host
+            ? next->port
+            : UINT16_MAX + 1;
     if (address->port == 0 || address->port + replica_port_count > end_port) {
       throw InputError(fmt::format("the replica at {} needs {} consecutive ports of its own",
-                                   to_string(*address), replica_port_count));
+                                   format_named_address(*address), replica_port_count));
     }
   }
 }
@@ -55,15 +60,22 @@ void check_absent(const ClusterFiles& files) {
   }
 }
 
-Address add_port_offset(const Address& address, int offset) {
-  return {address.ip, static_cast<std::uint16_t>(address.port + offset)};
+NamedAddress add_port_offset(NamedAddress address, int offset) {
+  address.port += offset;
+  return address;
+}
+
+// The public address of a host behind 1:1 NAT is not a local one, and a host may resolve its own
+// name to a loopback address.
+Address select_listen_address(const NamedAddress& address) {
+  const std::uint32_t ip = address.host == "localhost" ? loopback_ip : address.ip;
+  return {ip >> 24 == loopback_ip >> 24 ? ip : 0, address.port};
 }
 
 /// Returns `config` with the paths and addresses of replica `index`.
-ReplicaConfig make_config(ReplicaConfig config, const std::vector<Address>& replica_addresses,
+ReplicaConfig make_config(ReplicaConfig config, const std::vector<NamedAddress>& replica_addresses,
                           std::uint32_t index, const fs::path& directory) {
-  const Address& address = replica_addresses[index];
-  const bool is_loopback = address.ip >> 24 == loopback_ip >> 24;
+  const Address address = select_listen_address(replica_addresses[index]);
   config.index = index;
   config.data_directory = directory / "data";
   config.key_directory = directory / "keys";
@@ -71,10 +83,10 @@ ReplicaConfig make_config(ReplicaConfig config, const std::vector<Address>& repl
   config.network_file = directory / "network.toml";
   config.client_listen_address = address;
   config.peer_listen_address = add_port_offset(address, 1);
-  config.health_listen_address =
-      add_port_offset({is_loopback ? address.ip : loopback_ip, address.port}, 1 + peer_port_count);
+  config.health_listen_address = add_port_offset(
+      Address{address.ip != 0 ? address.ip : loopback_ip, address.port}, 1 + peer_port_count);
   config.peer_addresses.clear();
-  for (const Address& replica_address : replica_addresses) {
+  for (const NamedAddress& replica_address : replica_addresses) {
     config.peer_addresses.push_back(add_port_offset(replica_address, 1));
   }
   return config;
@@ -93,13 +105,17 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
   check_addresses(options.replica_addresses);
   ClusterFiles files = get_paths(root, options.replica_addresses.size());
   check_absent(files);
+  overlay::NetworkConfig network{
+      .password_cost = options.password_cost,
+      .password_salt = options.password_salt.value_or(crypto::SecureRandom()())};
+  for (const NamedAddress& address : options.replica_addresses) {
+    if (const Result<> added = config::add_replica(network, address); !added) {
+      throw InputError(added.error().message);
+    }
+  }
   const KeyFile key_file{generate_key(), generate_key()};
   fs::create_directories(root);
-  overlay::NetworkConfig network{
-      .replicas = options.replica_addresses,
-      .password_cost = options.password_cost,
-      .password_salt = options.password_salt.value_or(crypto::SecureRandom()()),
-      .signing_key = create_signing_key_file(root / signing_key_file_name)};
+  network.signing_key = create_signing_key_file(root / signing_key_file_name);
   set_public_keys(key_file, network);
 
   const ReplicaConfig settings{.thread_count = options.thread_count,
@@ -124,10 +140,10 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
 }
 
 std::vector<ReplicaConfig> plan_added_replicas(const fs::path& root, const ReplicaConfig& existing,
-                                               const std::vector<Address>& addresses) {
-  std::vector<Address> all_addresses;
+                                               const std::vector<NamedAddress>& addresses) {
+  std::vector<NamedAddress> all_addresses;
   all_addresses.reserve(existing.peer_addresses.size() + addresses.size());
-  for (const Address& peer_address : existing.peer_addresses) {
+  for (const NamedAddress& peer_address : existing.peer_addresses) {
     all_addresses.push_back(add_port_offset(peer_address, -1));
   }
   all_addresses.insert(all_addresses.end(), addresses.begin(), addresses.end());
@@ -160,8 +176,8 @@ std::vector<fs::path> create_added_replica_files(const ReplicaConfig& existing,
 }
 
 ClusterFiles list_cluster_files(const fs::path& root) {
-  return get_paths(root,
-                   config::load_network_file(get_paths(root, 0).network_file).replicas.size());
+  return get_paths(
+      root, config::load_unresolved_network_file(get_paths(root, 0).network_file).replicas.size());
 }
 
 }  // namespace cedarline::directory

@@ -20,7 +20,7 @@ inline constexpr std::uint16_t replica_port_count = 1 + peer_port_count + 1;
 
 struct ClusterOptions {
   /// 1, 3 or 5 client addresses. Each takes replica_port_count consecutive ports.
-  std::vector<Address> replica_addresses;
+  std::vector<config::NamedAddress> replica_addresses;
   crypto::PasswordCost password_cost;
   /// By default, a random one.
   std::optional<std::uint64_t> password_salt;
@@ -41,7 +41,7 @@ ClusterFiles create_cluster_files(const std::filesystem::path& root, const Clust
 /// follow the peers of `existing`, and have its settings. Throws InputError.
 std::vector<ReplicaConfig> plan_added_replicas(const std::filesystem::path& root,
                                                const ReplicaConfig& existing,
-                                               const std::vector<Address>& addresses);
+                                               const std::vector<config::NamedAddress>& addresses);
 
 /// Returns each one's replica.toml. They have no data, and download it when they start.
 std::vector<std::filesystem::path> create_added_replica_files(

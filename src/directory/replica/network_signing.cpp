@@ -97,10 +97,14 @@ void add_replicas(const std::vector<std::string>& replicas, overlay::NetworkConf
     throw InputError(fmt::format("--replica: expected at most {} replicas, found {}",
                                  overlay::replicas_max, replicas.size()));
   }
-  for (const std::string& replica : replicas) {
+  for (const auto& replica : config::parse_named_addresses("--replica", replicas)) {
     if (const Result<> added = config::add_replica(network, replica); !added) {
       throw InputError("--replica: " + added.error().message);
     }
+  }
+  // Clients that adopted a list of mistyped names would lose the directory.
+  if (const Result<> resolved = config::resolve_replicas(network); !resolved) {
+    throw InputError("--replica: " + resolved.error().message);
   }
 }
 
@@ -121,11 +125,12 @@ crypto::PublicKey create_signing_key_file(const fs::path& path) {
 
 SigningResult sign_network(const SigningOptions& options) {
   const ReplicaConfig config = load_replica_config(options.config_file);
-  // The names of replicas that are being replaced may no longer resolve.
   overlay::NetworkConfig network = options.replicas.empty()
-                                       ? config::load_network_file(config.network_file)
+                                       ? config::load_unresolved_network_file(config.network_file)
                                        : config::load_network_keys(config.network_file);
-  add_replicas(options.replicas, network);
+  if (!options.replicas.empty()) {
+    add_replicas(options.replicas, network);
+  }
   KeyFile key_file = load_key_file(config.key_directory);
   const fs::path path = get_signing_key_path(options);
   SigningKeyFile file =

@@ -7,6 +7,7 @@
 #include "base/result.hpp"
 #include "directory/replica/key_file.hpp"
 #include "directory/replica/monitoring_server.hpp"
+#include "directory/replica/peer_resolver.hpp"
 #include "directory/replica/system_store_io.hpp"
 #include "directory/supervisor/control_server.hpp"
 #include "directory/supervisor/event_log.hpp"
@@ -30,7 +31,7 @@ SupervisorOptions make_supervisor_options(const ReplicaConfig& config) {
           .key_directory = config.key_directory,
           .runtime_directory = config.runtime_directory,
           .peer_listen_address = config.peer_listen_address,
-          .peer_addresses = config.peer_addresses,
+          .peer_addresses = list_dialled_addresses(config.peer_addresses),
           .log_retention_size = std::uint64_t{config.log_retention_mib} << 20,
           .thread_count = config.thread_count,
           .scrub_interval = std::chrono::seconds(config.scrub_interval_seconds),
@@ -54,6 +55,7 @@ class Replica {
         lock_(config.runtime_directory),
         state_(make_supervisor_options(config)),
         forwarder_(state_),
+        peer_resolver_(loop, state_, forwarder_),
         monitoring_server_(config.health_listen_address, state_, service_),
         member_io_(create_system_member_io(state_)),
         member_supervisor_(state_, *member_io_, state_.options.log_retention_size),
@@ -62,6 +64,7 @@ class Replica {
         maintenance_timer_(loop, [this](TimePoint now) { run_maintenance(now); }) {
     service_.keys.store(load_keys(config));
     service_.config.store(config);
+    peer_resolver_.set_addresses(config.peer_addresses);
     state_.data_directory.clean_up();
     control_server_.emplace(state_, std::bind_front(&Replica::handle_resize, this));
     log_event("replica_started", {{"replica", config.index}});
@@ -115,8 +118,7 @@ class Replica {
       throw InputError("the root_secret of the key file cannot change");
     }
     service_.keys.store(keys);
-    state_.set_peer_addresses(config.peer_addresses);
-    forwarder_.close_outdated_connections();
+    peer_resolver_.set_addresses(config.peer_addresses);
     service_.config.modify([&](ReplicaConfig& current) {
       current.policy = config.policy;
       current.sign_in_capacity = config.sign_in_capacity;
@@ -144,6 +146,7 @@ class Replica {
 
   void run_maintenance(TimePoint now) try {
     maintenance_timer_.set_deadline(now + maintenance_interval);
+    peer_resolver_.resolve_addresses();
     const ReplicaHealth health = assess_health(state_, service_);
     if (health.state != logged_health_.state || health.is_leader != logged_health_.is_leader) {
       log_event("state_changed", {{"state", health.state}, {"is_leader", health.is_leader}});
@@ -162,6 +165,7 @@ class Replica {
   runtime::DirectoryLock lock_;
   ReplicaState state_;
   PeerForwarder forwarder_;
+  PeerResolver peer_resolver_;
   MonitoringServer monitoring_server_;
   std::unique_ptr<MemberIo> member_io_;
   MemberSupervisor member_supervisor_;

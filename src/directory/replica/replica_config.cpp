@@ -60,6 +60,7 @@ scrub_interval_seconds = {scrub_interval}
 # How fast the store is checked.
 scrub_mib_per_second = {scrub_rate}
 
+# Local addresses. 0.0.0.0 is every interface, which also suits a host behind 1:1 NAT.
 [listen]
 clients = "{clients}"
 peers = "{peers}"
@@ -72,12 +73,12 @@ fs::path read_path(const config::Table& table, std::string_view key) {
   return fs::absolute(table.get_value(key).to_path()).lexically_normal();
 }
 
-Address read_peer_address(const config::Value& value) {
-  const Address address = value.to_address();
-  if (address.port + peer_port_count - 1 > UINT16_MAX) {
+/// Returns `value`.
+config::Value check_peer_ports(const config::Value& value) {
+  if (value.to_named_address().port + peer_port_count - 1 > UINT16_MAX) {
     value.throw_error(fmt::format("{} consecutive ports are needed", peer_port_count));
   }
-  return address;
+  return value;
 }
 
 /// A path inside the file's directory is written relative to it, so that the directory can move.
@@ -98,7 +99,7 @@ ReplicaConfig load_replica_config(const fs::path& path) {
   ReplicaConfig config;
   const config::Value peer_addresses = root.get_value("peer_addresses");
   for (const config::Value& value : peer_addresses.to_array(1, replica_count_max)) {
-    config.peer_addresses.push_back(read_peer_address(value));
+    config.peer_addresses.push_back(check_peer_ports(value).to_named_address());
   }
   if (!is_valid_replica_count(config.peer_addresses.size())) {
     peer_addresses.throw_error("expected 1, 3 or 5 addresses");
@@ -120,7 +121,7 @@ ReplicaConfig load_replica_config(const fs::path& path) {
   root.read_integer("scrub_mib_per_second", config.scrub_mib_per_second, 1, mib_max);
   const config::Table listen = root.get_table("listen");
   config.client_listen_address = listen.get_value("clients").to_address();
-  config.peer_listen_address = read_peer_address(listen.get_value("peers"));
+  config.peer_listen_address = check_peer_ports(listen.get_value("peers")).to_address();
   config.health_listen_address = listen.get_value("health").to_address();
   config.policy = config::read_policy(root.get_table("policy"));
   document.reject_unknown_keys();
@@ -130,8 +131,8 @@ ReplicaConfig load_replica_config(const fs::path& path) {
 void write_replica_config(const fs::path& path, const ReplicaConfig& config) {
   std::vector<std::string> peer_addresses;
   peer_addresses.reserve(config.peer_addresses.size());
-  for (const Address& address : config.peer_addresses) {
-    peer_addresses.push_back(config::quote_string(to_string(address)));
+  for (const config::NamedAddress& address : config.peer_addresses) {
+    peer_addresses.push_back(config::quote_string(config::format_named_address(address)));
   }
   using fmt::arg;
   runtime::write_file_atomically(

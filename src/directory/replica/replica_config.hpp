@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "base/address.hpp"
+#include "config/named_address.hpp"
 #include "directory/core/config.hpp"
 
 namespace cedarline::directory {
@@ -49,7 +49,7 @@ struct ReplicaConfig {
 
   /// Where this replica dials each replica, for etcd's traffic too. Changing an address closes the
   /// connections to the previous one.
-  std::vector<Address> peer_addresses;
+  std::vector<config::NamedAddress> peer_addresses;
   /// The whole tier's sign-ins per second; 0 means whatever the replicas can do.
   std::uint32_t sign_in_capacity = 0;
   Policy policy;

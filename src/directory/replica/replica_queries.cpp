@@ -15,7 +15,11 @@ constexpr Duration wait_poll_interval = 200ms;
 }  // namespace
 
 ControlClient connect_to_replica(const ReplicaConfig& config, std::uint32_t index) {
-  return {config.peer_addresses[index], rpc::TlsFiles(config.key_directory), index};
+  const auto address = config::resolve_named_address(config.peer_addresses[index]);
+  if (!address) {
+    throw InputError("peer_addresses: " + address.error().message);
+  }
+  return {*address, rpc::TlsFiles(config.key_directory), index};
 }
 
 std::optional<recovery::ReplicaStatus> query_status(const ReplicaConfig& config,
@@ -25,6 +29,8 @@ std::optional<recovery::ReplicaStatus> query_status(const ReplicaConfig& config,
         .call_method(&ControlClient::Stub::GetStatus, rpc::Empty(), status_timeout);
   } catch (const rpc::RpcError&) {
     return std::nullopt;
+  } catch (const InputError&) {
+    return std::nullopt;  // The name of a lost replica may have been removed from DNS.
   }
 }
 

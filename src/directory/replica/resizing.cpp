@@ -48,7 +48,7 @@ void send_request(const ReplicaConfig& config, recovery::ReplicaSet replicas,
 }  // namespace
 
 std::vector<fs::path> add_replicas(const fs::path& config_file,
-                                   const std::vector<Address>& addresses,
+                                   const std::vector<config::NamedAddress>& addresses,
                                    const fs::path& output_directory) {
   ReplicaConfig config = load_replica_config(config_file);
   if (const fs::path key = rpc::TlsFiles(config.key_directory).authority_key; !fs::exists(key)) {
@@ -63,7 +63,8 @@ std::vector<fs::path> add_replicas(const fs::path& config_file,
   rpc::ResizeRequest request;
   request.set_replica_count(previous_count + added.size());
   for (const ReplicaConfig& replica : added) {
-    request.add_added_peer_addresses(to_string(replica.peer_addresses[replica.index]));
+    request.add_added_peer_addresses(
+        config::format_named_address(replica.peer_addresses[replica.index]));
   }
   send_request(config, recovery::make_replica_range(previous_count), request);
   return create_added_replica_files(config, added);

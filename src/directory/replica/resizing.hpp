@@ -5,14 +5,14 @@
 #include <filesystem>
 #include <vector>
 
-#include "base/address.hpp"
+#include "config/named_address.hpp"
 
 namespace cedarline::directory {
 
 /// Makes the running replicas admit new ones with these client addresses, and creates the new
 /// ones' files in `output_directory`. Returns their replica.toml files.
 std::vector<std::filesystem::path> add_replicas(const std::filesystem::path& config_file,
-                                                const std::vector<Address>& addresses,
+                                                const std::vector<config::NamedAddress>& addresses,
                                                 const std::filesystem::path& output_directory);
 
 /// Removes all but the first `remaining_count` replicas. Returns once they may be stopped.

@@ -59,6 +59,12 @@ void Attachments::handle_change(TimePoint now, overlay::Change change) {
     start_session(now);
   } else if (change == session_ending || change == signed_out || change == superseded) {
     end_session(now, change == session_ending);
+  } else if (change == route_changed && is_active_) {
+    if (entries_.count_entries(&Attachment::is_healthy) == 0) {
+      handle_reconnection(now);
+    }
+    probe_attachments(now);
+    update_attachments(now);
   }
 }
 

@@ -29,6 +29,11 @@ class Call {
   bool handle_routed_packet(TimePoint now, ByteView payload, const ReturnRoute& route);
 
   void handle_session_seen(TimePoint now, const link::SessionId& session);
+  void handle_route_change(TimePoint now) {
+    if (connection) {
+      connection->handle_route_change(now);
+    }
+  }
   void send_audio(TimePoint now, ByteView frame);
   void update_call(Schedule& schedule);
 

@@ -194,6 +194,14 @@ void CallConnection::send_audio(TimePoint now, ByteView payload) {
   audio_.send_frame(now, payload, is_redundant());
 }
 
+void CallConnection::handle_route_change(TimePoint now) {
+  for (Path& path : paths_) {
+    if (path.is_usable() && path.is_confirmed() && !state_.is_closing()) {
+      sender_.send_probe(now, path, path.remote);
+    }
+  }
+}
+
 void CallConnection::start_ringing(TimePoint now) {
   state_.local.phase = call::EndState::RINGING;
   puncher_.start_punch(now);

@@ -47,6 +47,8 @@ class CallConnection {
 
   void send_audio(TimePoint now, ByteView payload);
   void update_connection(Schedule& schedule);
+  /// Probes every path, so that each relay and the other end learn this end's new address.
+  void handle_route_change(TimePoint now);
 
   void start_ringing(TimePoint now);
   void set_answered() { state_.local.phase = call::EndState::ANSWERED; }

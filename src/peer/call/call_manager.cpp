@@ -260,6 +260,10 @@ bool CallManager::admit_incoming_call(TimePoint now, const Address& router) {
 // Broadcasts can arrive from within an update, so they only end calls; the next update sends.
 void CallManager::handle_change(TimePoint now, overlay::Change change) {
   using enum overlay::Change;
+  if (change == route_changed && context_.active_call != nullptr) {
+    context_.active_call->handle_route_change(now);
+    context_.update_time = now;
+  }
   const bool ends_session = change == signed_in || change == session_ending ||
                             change == signed_out || change == superseded;
   if (!ends_session && change != shutdown_requested && change != attachments_changed) {

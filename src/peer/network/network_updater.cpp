@@ -20,7 +20,7 @@ static_assert(network::signed_form_size_max <= link::payload_size_max);
 
 std::unique_ptr<overlay::PeerConfig> load_updatable_config(
     const overlay::PeerConfig& config, const overlay::Environment& environment) {
-  if (config.network.signing_key == crypto::PublicKey{}) {
+  if (config.network.signing_key == crypto::PublicKey{} && config.network.replica_hosts.empty()) {
     return nullptr;
   }
   auto copy = std::make_unique<overlay::PeerConfig>(config);
@@ -54,7 +54,7 @@ void NetworkUpdater::handle_network_serial(TimePoint now, std::uint32_t serial,
     return;
   }
   if (!supernode) {
-    request_from_replicas();
+    request_from_replicas(now);
     return;
   }
   port_.send_request(now, port_.connect(now, *supernode), link::Channel::network_update, padding,
@@ -66,12 +66,19 @@ void NetworkUpdater::handle_network_serial(TimePoint now, std::uint32_t serial,
 }
 
 // All of them, because some may not have been given the new configuration yet.
-void NetworkUpdater::request_from_replicas() {
-  nonce_ = nonce_ != 0 ? nonce_ : context_.random() | 1;
+void NetworkUpdater::request_from_replicas(TimePoint now) {
+  if (nonce_ == 0) {
+    nonce_ = context_.random() | 1;
+    first_request_time_ = now;
+  }
   const wire::Writer request =
       directory::encode_network_datagram(DatagramType::network_request, {nonce_, padding});
-  for (const Address& replica : network_.replicas) {
-    context_.transport.send({replica, context_.links.get_preferred_protocol()}, request.get_view());
+  for (const Protocol protocol : context_.links.get_protocol_selector().select_protocols(
+           now, link::ServerKind::replica, context_.links.get_preferred_protocol(),
+           now - first_request_time_)) {
+    for (const Address& replica : network_.replicas) {
+      context_.transport.send({replica, protocol}, request.get_view());
+    }
   }
 }
 
@@ -101,6 +108,7 @@ void NetworkUpdater::adopt_config(TimePoint now, ByteView signed_form) {
   record.write(record_version, pinned_key_, network_.signing_key).write_bytes(network_.signed_form);
   // If the write is lost, the peer learns the configuration again.
   context_.state_store.queue_record(overlay::StateKey::network, record.get_view());
+  context_.observer.handle_network_config();
   context_.broadcast.handle_change(now, overlay::Change::network_changed);
 }
 

@@ -8,7 +8,7 @@
 namespace cedarline::peer {
 
 /// Returns a copy of `config` with the stored network configuration, if that is newer. Returns null
-/// if the network has no signing key, and so cannot change.
+/// if the network has no signing key and no host names, and so cannot change.
 std::unique_ptr<overlay::PeerConfig> load_updatable_config(const overlay::PeerConfig& config,
                                                            const overlay::Environment& environment);
 
@@ -27,7 +27,7 @@ class NetworkUpdater final : private link::Handler {
 
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
-  void request_from_replicas();
+  void request_from_replicas(TimePoint now);
   void adopt_config(TimePoint now, ByteView signed_form);
 
   overlay::Context& context_;
@@ -36,6 +36,7 @@ class NetworkUpdater final : private link::Handler {
   link::Port port_;
   /// Of the requests to replicas; 0 while none is open.
   std::uint64_t nonce_ = 0;
+  TimePoint first_request_time_;
   RateLimiter replica_request_limiter_;
   RateLimiter supernode_request_limiter_;
 };

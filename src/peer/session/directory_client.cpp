@@ -20,14 +20,19 @@ constexpr Duration commit_delay = 20ms;
 constexpr Duration batch_delay_max = 60ms;
 /// A replica grants a sign-in without a slot after at most 100 ms in its socket and one batch.
 constexpr Duration sign_in_retransmit_timeout_min = 220ms;
+constexpr Duration reported_silence_min = 1s;
 constexpr Duration replica_search_timeout = 2s;
 /// A flooded replica drops the probes that have no cookie. It verifies none, so any value serves.
 constexpr std::uint64_t udp_probe_cookie = UINT64_MAX;
 
-std::uint64_t hash_addresses(const std::vector<Address>& addresses) {
+/// A replica that has a host name stays the same replica when the name is resolved.
+std::uint64_t hash_replicas(const overlay::NetworkConfig& network) {
   std::uint64_t hash = 0;
-  for (const Address& address : addresses) {
-    hash = hash_integers(hash, address.to_integer());
+  for (std::size_t index = 0; index < network.replicas.size(); ++index) {
+    const Address& address = network.replicas[index];
+    const std::string_view host = network.get_replica_host(index);
+    hash = hash_integers(hash, host.empty() ? address.to_integer()
+                                            : std::hash<std::string_view>()(host) + address.port);
   }
   return hash;
 }
@@ -45,14 +50,15 @@ DirectoryClient::DirectoryClient(overlay::Context& context, SupernodeSampler sam
       sample_supernodes_(std::move(sample_supernodes)),
       port_(context.links, link::Channel::tunnel_client, *this),
       replica_rtts_(context.config.network.replicas.size()),
-      replica_list_hash_(hash_addresses(context.config.network.replicas)),
+      replica_list_hash_(hash_replicas(context.config.network)),
       preferred_replica_index_(context.random.draw_below(replica_rtts_.size())) {
   CEDARLINE_CHECK(!replica_rtts_.empty() && replica_rtts_.size() <= UINT8_MAX);
 }
 
 bool DirectoryClient::update_replicas(TimePoint now) {
   const std::vector<Address>& replicas = context_.config.network.replicas;
-  if (const auto hash = hash_addresses(replicas); std::exchange(replica_list_hash_, hash) == hash) {
+  if (const auto hash = hash_replicas(context_.config.network);
+      std::exchange(replica_list_hash_, hash) == hash) {
     return false;
   }
   replica_rtts_.assign(replicas.size(), {});
@@ -63,11 +69,17 @@ bool DirectoryClient::update_replicas(TimePoint now) {
     for (Transmission& transmission : exchange.transmissions) {
       transmission.path.replica_index = wrap_index(transmission.path.replica_index);
     }
+  }
+  restart_requests(now);
+  return true;
+}
+
+void DirectoryClient::restart_requests(TimePoint now) {
+  for (const auto& [id, exchange] : exchanges_) {
     if (exchange.request.key.type != DatagramType::probe_request) {
       restart_request(now, id);
     }
   }
-  return true;
 }
 
 void DirectoryClient::refresh_keys(TimePoint now) {
@@ -318,6 +330,10 @@ void DirectoryClient::handle_timeout(TimePoint now) {
   for (auto next = exchanges_.begin(); next != exchanges_.end();) {
     const RequestId id = next->first;
     Exchange& exchange = next->second;
+    if (exchange.failure.code == ErrorCode::unavailable &&
+        now - exchange.unanswered_since >= reported_silence_min) {
+      context_.observer.handle_silent_directory();
+    }
     if (exchange.request.deadline <= now) {
       finish_exchange(now, id, {exchange.failure});
     } else if (exchange.next_step_time <= now) {

@@ -92,6 +92,8 @@ class DirectoryClient final : private link::Handler {
 
   /// Adopts the replicas of a new network configuration. Returns whether they have changed.
   bool update_replicas(TimePoint now);
+  /// Calls restart_request for every request but the probes.
+  void restart_requests(TimePoint now);
   /// Repeats each request whose rejected key has a replacement now.
   void refresh_keys(TimePoint now);
 

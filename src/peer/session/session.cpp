@@ -177,6 +177,15 @@ void Session::handle_change(TimePoint now, Change change) {
   if (change == Change::started || change == Change::network_changed) {
     plan_renewal(now);
   }
+  if (change == Change::route_changed) {
+    client_.restart_requests(now);
+    if (renewal_ && !active_) {
+      renewal_->schedule_attempt(now);
+    }
+    if (sign_in_.is_in_progress()) {
+      sign_in_.handle_reconnection(now);
+    }
+  }
   if (change == Change::network_changed) {
     client_.refresh_keys(now);
     if (client_.update_replicas(now) && active_) {

@@ -41,6 +41,9 @@ class SignIn {
   void repeat_resume(TimePoint now);
   void fail_resume(TimePoint now, const directory::Failure& failure);
 
+  /// Requires is_in_progress. Ends the back-off after unanswered attempts.
+  void handle_reconnection(TimePoint now);
+
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const;
 
@@ -83,7 +86,6 @@ class SignIn {
   void start_attempt(TimePoint now);
   TimePoint get_attempt_timer() const;
   void start_connectivity_probe(TimePoint now);
-  void handle_reconnection(TimePoint now);
   void find_nearest_replica(TimePoint now);
   void handle_nearest_replica(TimePoint now, std::uint8_t replica_index);
   /// Returns the record that the grant of a password sign-in completes.

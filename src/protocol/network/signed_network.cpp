@@ -63,7 +63,8 @@ crypto::PublicKey find_newest_signer(const crypto::Suite& suite, const SignedNet
 Address select_address(const overlay::NetworkConfig& trusted, const Replica& replica) {
   Address address = wire::to_address(replica.address());
   for (std::size_t index = 0; index < trusted.replicas.size(); ++index) {
-    if (!replica.host().empty() && trusted.get_replica_host(index) == replica.host()) {
+    if (!replica.host().empty() && trusted.get_replica_host(index) == replica.host() &&
+        trusted.replicas[index].ip != 0) {
       address.ip = trusted.replicas[index].ip;
     }
   }

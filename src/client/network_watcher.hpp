@@ -1,0 +1,41 @@
+#pragma once
+
+#include "peer/peer.hpp"
+#include "runtime/host_resolver.hpp"
+#include "runtime/node_driver.hpp"
+#include "runtime/routes.hpp"
+
+namespace cedarline::client {
+
+/// Tells a peer and its transport what the machine knows of the network: changes of its routes, the
+/// addresses of the replicas' host names, and the NAT64 prefix.
+class NetworkWatcher {
+ public:
+  NetworkWatcher(runtime::EventLoop& loop, runtime::SocketTransport& transport, peer::Peer& peer,
+                 runtime::NodeDriver& driver);
+
+  /// Each may be called from within the peer.
+  void handle_network_config();
+  void handle_silent_directory();
+
+  /// Returns why this machine can send to no replica, or "" if it can.
+  std::string describe_failure() const;
+
+ private:
+  void handle_route_change(TimePoint now);
+  void schedule_update();
+  void update_peer(TimePoint now);
+  void update_transport();
+  std::uint32_t find_source_ip() const;
+
+  runtime::SocketTransport& transport_;
+  peer::Peer& peer_;
+  runtime::NodeDriver& driver_;
+  runtime::RouteMonitor route_monitor_;
+  runtime::HostResolver replica_resolver_;
+  /// It has a host only while there is no IPv4 route to the directory.
+  runtime::HostResolver nat64_resolver_;
+  runtime::Timer update_timer_;
+};
+
+}  // namespace cedarline::client

@@ -1,0 +1,66 @@
+#include "directory/replica/peer_resolver.hpp"
+
+#include "directory/supervisor/event_log.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+constexpr Duration first_report_delay = 2s;
+constexpr Duration report_interval = 1min;
+
+}  // namespace
+
+std::vector<Address> list_dialled_addresses(std::span<const config::NamedAddress> addresses) {
+  std::vector<Address> dialled(addresses.size());
+  std::ranges::transform(addresses, dialled.begin(), [](const Address& address) {
+    return address.ip == 0 ? Address() : address;
+  });
+  return dialled;
+}
+
+void PeerResolver::set_addresses(std::vector<config::NamedAddress> addresses) {
+  const std::scoped_lock lock(mutex_);
+  addresses.at(state_.options.replica_index) = {};
+  for (config::NamedAddress& address : addresses) {
+    const auto known = std::ranges::find(addresses_, address.host, &config::NamedAddress::host);
+    if (!address.host.empty() && known != addresses_.end()) {
+      address.ip = known->ip;
+    }
+  }
+  addresses_ = std::move(addresses);
+  report_time_ = runtime::read_boot_clock() + first_report_delay;
+  apply_addresses();
+}
+
+void PeerResolver::resolve_addresses() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> hosts(addresses_.size());
+  std::ranges::transform(addresses_, hosts.begin(), &config::NamedAddress::host);
+  resolver_.set_hosts(hosts);
+  const TimePoint now = runtime::read_boot_clock();
+  const bool is_report_due = now >= report_time_;
+  report_time_ = is_report_due ? now + report_interval : report_time_;
+  for (std::uint32_t index = 0; index < addresses_.size(); ++index) {
+    config::NamedAddress& address = addresses_[index];
+    if (address.host.empty()) {
+      continue;
+    }
+    if (const std::uint32_t ip = resolver_.get_ip(address.host); ip != 0 && ip != address.ip) {
+      address.ip = ip;
+      log_event("host_resolved", {{"host", address.host}, {"address", to_string(address)}});
+      apply_addresses();
+    } else if (address.ip == 0 && is_report_due) {
+      log_failure("host_unresolved", resolver_.describe_failure(address.host));
+    }
+    if (!state_.get_peer(index).get_status()) {
+      resolver_.handle_silent_server();
+    }
+  }
+}
+
+void PeerResolver::apply_addresses() {
+  state_.set_peer_addresses(list_dialled_addresses(addresses_));
+  forwarder_.close_outdated_connections();
+}
+
+}  // namespace cedarline::directory
