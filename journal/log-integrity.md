@@ -48,7 +48,8 @@ and 4 to 5 s of CPU time, a fifth of it in the Python driver.
 |---|---|---|
 | First | 16 | 1, the mock's: it failed `sync_file_range` without flags, a probe that does no I/O, and RocksDB asserted |
 | Seeds 2001-2300 | 300 | 1: a random block made a running etcd hang, and the scrub waited for it. Two more took 36 and 39 s: etcd answers a snapshot request that it cannot read with empty chunks without end |
-| Seeds 1-607 | 607 | 1: a hung voter knew of its damage, but kept running because the quorum needed its vote. It now stops, and the replicas form a generation |
+| From seed 1, stopped | 607 | 1: a hung voter knew of its damage, but kept running because the quorum needed its vote. It now stops, and the replicas form a generation |
+| From seed 1, stopped | 641 | 1: a leader that could read nothing kept leading, so no learner got a snapshot. Its choice of a successor depended on its own store, which was gone |
 
 The scrub's copy now has a timeout, and any failure of it leads to a direct read while etcd is paused. That also replaced
 three attempts against races with etcd's own file deletions.

@@ -127,6 +127,21 @@ def test_learner_does_not_keep_a_copy_of_a_damaged_database(cluster: Cluster) ->
     assert absent.get_metric("damaged_logs_total") == 0
 
 
+def test_replica_joins_while_the_leader_cannot_read_its_disk(stopped_cluster: Cluster) -> None:
+    disks = {replica: MockDisk(replica) for replica in stopped_cluster.replicas}
+    for replica in disks:
+        replica.set_config_value("scrub_interval_seconds", 1)
+    start_replicas(stopped_cluster.replicas)
+    leader, follower, joining = stopped_cluster.list_leader_first()
+    stopped_cluster.write_contacts(follower)
+    joining.stop_process()
+    disks[leader].fail_operation("read", disks[leader].data_directory)
+    wait_for_counter(leader, "damaged_stores")
+    start_replicas([joining])
+    disks[leader].clear_fault()
+    stopped_cluster.check_durability()
+
+
 @pytest.mark.parametrize("is_needed_for_quorum", [False, True])
 def test_etcd_that_hangs_on_a_damaged_database_is_replaced(cluster: Cluster,
                                                            is_needed_for_quorum: bool) -> None:

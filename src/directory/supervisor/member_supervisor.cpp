@@ -55,18 +55,23 @@ bool has_predecessor(etcd::MemberClient& client, std::uint32_t replica_index) {
              [](const recovery::Member& member) { return member.address.replica_index; }) > 1;
 }
 
-bool has_quorum_without_own_member(const recovery::ClusterView& view) {
+std::vector<std::uint32_t> list_other_active_voters(const recovery::ClusterView& view) {
   std::vector<std::uint32_t> voters = recovery::list_active_voters(view);
   std::erase(voters, view.own_index);
-  return voters.size() >= view.get_majority_size();
+  return voters;
+}
+
+bool has_quorum_without_own_member(const recovery::ClusterView& view) {
+  return list_other_active_voters(view).size() >= view.get_majority_size();
 }
 
 void transfer_leadership_at_random(etcd::MemberClient& client, const recovery::ClusterView& view,
                                    std::uint64_t random_value) {
-  const auto peers = recovery::list_up_to_date_peers(view);
-  if (view.get_own_status().member().is_leader() && !peers.empty()) {
+  const std::vector<std::uint32_t> voters = list_other_active_voters(view);
+  if (view.get_own_status().member().is_leader() && !voters.empty()) {
     log_event("leader_transfer_started");
-    client.transfer_leadership(peers[random_value % peers.size()]->member().member_id());
+    const std::uint32_t successor_index = voters[random_value % voters.size()];
+    client.transfer_leadership(view.statuses[successor_index]->member().member_id());
   }
 }
 
