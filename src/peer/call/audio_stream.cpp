@@ -1,6 +1,13 @@
 #include "peer/call/audio_stream.hpp"
 
 namespace cedarline::peer {
+namespace {
+
+constexpr Duration congestion_pause = 60s;
+/// Enough for a search to measure the delay of the other paths.
+constexpr std::uint32_t congested_frames_per_copy = 10;
+
+}  // namespace
 
 void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant) {
   const TimePoint previous_time = std::exchange(send_time_, now);
@@ -11,17 +18,41 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant)
   }
   pause_time_ = follows_pause ? pause_time_ : now + audio_pause_timeout;
   const wire::Writer frame = encode_frame(AudioFrame{sent_frame_count_++, payload, follows_pause});
-  const Path* send_path = state_.find_send_path(paths_);
-  const bool uses_all_paths = send_path == nullptr || is_redundant || now < redundancy_expiry_;
+  const Path* send_path = choose_main_path(now);
+  main_path_ = send_path != nullptr ? send_path->id : main_path_;
+  const bool is_searching = state_.find_send_path(paths_) == nullptr;
+  const bool sends_copies = is_congested(now) && send_path != nullptr
+                                ? is_searching && sent_frame_count_ % congested_frames_per_copy == 0
+                                : is_searching || is_redundant || now < redundancy_expiry_;
   // A copy for every spare relay would overload the few that survive a mass failure.
-  std::array<std::size_t, 2> relay_counts{};
+  std::array<std::size_t, 2> copy_counts{};
+  const auto takes_copy = [&](const Path& path) {
+    return !path.is_relay() ||
+           (is_searching ? ++copy_counts.at(path.is_own ? 1 : 0) <= relays_per_end_max
+                         : !path.is_draining && !path.is_degraded && ++copy_counts.front() == 1);
+  };
   for (Path& path : paths_) {
-    if (&path == send_path ||
-        (uses_all_paths && path.may_deliver() &&
-         (!path.is_relay() || ++relay_counts.at(path.is_own ? 1 : 0) <= relays_per_end_max))) {
+    if (&path == send_path || (sends_copies && path.may_deliver() && takes_copy(path))) {
       paths_.send_frame(now, path, path.remote, frame.get_view(), state_.get_relay_type(path));
     }
   }
+}
+
+bool AudioStream::is_congested(TimePoint now) const {
+  return now < congestion_time_ + congestion_pause;
+}
+
+// A congested end keeps its path during a search, unless that path has fallen silent here too.
+const Path* AudioStream::choose_main_path(TimePoint now) const {
+  const Path* requested = state_.find_send_path(paths_);
+  if (requested != nullptr || !is_congested(now)) {
+    return requested;
+  }
+  const Path* path = paths_.find_path(state_.get_remote().requested_path.value_or(main_path_));
+  const bool is_alive =
+      path != nullptr && path->is_usable() &&
+      (state_.local.requested_path || now < path->receive_time + audio_pause_timeout);
+  return is_alive ? path : nullptr;
 }
 
 void AudioStream::handle_frame(TimePoint now, const AudioFrame& frame) {

@@ -17,6 +17,8 @@ class AudioStream {
 
   /// With `is_redundant`, the frame goes on all paths, whichever the other end asks for.
   void send_frame(TimePoint now, ByteView payload, bool is_redundant);
+  /// Stops nearly all copies for a while, because this end's uplink may be full.
+  void handle_congestion(TimePoint now) { congestion_time_ = now; }
   void handle_frame(TimePoint now, const AudioFrame& frame);
 
   bool is_streaming(TimePoint now) const { return now < pause_time_; }
@@ -25,13 +27,19 @@ class AudioStream {
   std::uint32_t get_sent_frame_count() const { return sent_frame_count_; }
 
  private:
+  bool is_congested(TimePoint now) const;
+  /// Returns the path that carries every frame, or null if all do.
+  const Path* choose_main_path(TimePoint now) const;
+
   PathSet& paths_;
   const CallState& state_;
   Callback callback_;
   std::uint32_t sent_frame_count_ = 0;
+  PathId main_path_ = PathId::first_relay;
   TimePoint send_time_ = never;
   TimePoint pause_time_ = never;
   TimePoint redundancy_expiry_ = never;
+  TimePoint congestion_time_ = never;
   crypto::ReplayWindow received_frames_;
 };
 

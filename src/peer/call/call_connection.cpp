@@ -176,6 +176,9 @@ bool CallConnection::handle_packet(TimePoint now, Path& path, const Endpoint& so
 
 void CallConnection::handle_state(TimePoint now, PathId path_id, const Endpoint& source,
                                   const StateFrame& frame) {
+  if (frame.is_congested) {
+    audio_.handle_congestion(now);
+  }
   if (state_.handle_frame(now, frame, paths_)) {
     puncher_.set_advertised_address(now, state_.get_remote().direct_address);
     router_.get_signals().set_reported_supernodes(frame.attachments);

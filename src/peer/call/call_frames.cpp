@@ -5,14 +5,8 @@
 namespace cedarline::peer {
 namespace {
 
-enum class FrameType : std::uint8_t {
-  audio,  ///< sequence, payload
-  state,  ///< size, call::EndState, padding
-  audio_after_pause,
-};
-
 /// Holds a state frame with every field at its largest.
-constexpr std::size_t padded_frame_size = 240;
+constexpr std::size_t padded_frame_size = 242;
 
 void write_probe(const Probe& probe, call::EndState::Probe& message) {
   message.set_token(probe.token);
@@ -35,7 +29,8 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
                    .acknowledged_version = message->acknowledged_version(),
                    .is_streaming = message->is_streaming(),
                    .uses_tcp = message->uses_tcp(),
-                   .audio_frame_count = message->audio_frame_count()};
+                   .audio_frame_count = message->audio_frame_count(),
+                   .is_congested = message->is_congested()};
   if (message->requested_path_id() != 0) {
     frame.state.requested_path = PathId{message->requested_path_id()};
   }
@@ -84,6 +79,7 @@ wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
   }
   message.set_is_streaming(frame.is_streaming);
   message.set_audio_frame_count(frame.audio_frame_count);
+  message.set_is_congested(frame.is_congested);
   message.set_uses_tcp(frame.uses_tcp);
   if (frame.probe) {
     write_probe(*frame.probe, *message.mutable_probe());

@@ -37,6 +37,7 @@ struct StateFrame {
   std::optional<Probe> echo;
   bool uses_tcp = false;
   std::uint32_t audio_frame_count = 0;
+  bool is_congested = false;
 };
 
 struct AudioFrame {

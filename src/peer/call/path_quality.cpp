@@ -20,7 +20,8 @@ constexpr Duration degraded_queue_delay = 250ms;
 
 }  // namespace
 
-void PathQuality::add_packet(TimePoint now, std::uint32_t packet_number, Duration delay) {
+void PathQuality::add_packet(TimePoint now, std::uint32_t packet_number, Duration delay,
+                             bool is_audio) {
   if (window_start_ == never) {
     window_start_ = now;
     base_delay_ = previous_delay_min_ = delay_min_ = delay;
@@ -38,7 +39,7 @@ void PathQuality::add_packet(TimePoint now, std::uint32_t packet_number, Duratio
     loss_ = std::max(loss_ - loss_gain, 0.0);  // It was counted as lost.
   } else {
     const std::uint32_t lost_count = packet_number - highest_packet_number_ - 1;
-    if (lost_count > 0) {
+    if (is_audio && lost_count > 0) {
       loss_ = 1 - (1 - loss_) * std::pow(1 - loss_gain, lost_count);
     }
     loss_ *= 1 - loss_gain;

@@ -10,8 +10,9 @@ namespace cedarline::peer {
 /// between the two ends' clocks, which is the same for every path of a call.
 class PathQuality {
  public:
-  /// `packet_number` has not been added before.
-  void add_packet(TimePoint now, std::uint32_t packet_number, Duration delay);
+  /// `packet_number` has not been added before. A gap before it counts as loss only if
+  /// `is_audio`, because the first probes of a path are often lost by design.
+  void add_packet(TimePoint now, std::uint32_t packet_number, Duration delay, bool is_audio);
 
   /// Returns the delay plus the delay that harms speech about as much as the loss does.
   Duration get_cost() const;

@@ -9,8 +9,8 @@ namespace {
 constexpr Duration measurement_duration = 400ms;
 /// Among the paths whose cost is this close to the lowest, the rank decides.
 constexpr Duration cost_tolerance = 120ms;
-/// Subtracted from the cost of the selected path.
-constexpr Duration cost_hysteresis = 40ms;
+/// Subtracted from the cost of the selected path, and of the direct one, which loads no supernode.
+constexpr Duration cost_discount = 40ms;
 /// How long a path that lost a search starts no other, by the number that it has lost.
 constexpr Backoff hold_down{2s, 64s};
 /// Grows while comparisons find no lasting improvement, as on a poor access link.
@@ -18,9 +18,15 @@ constexpr Backoff comparison_pause{500ms, 16s};
 /// A path whose cost has risen this much since the last comparison does not wait for the pause.
 constexpr Duration urgent_cost_increase = 300ms;
 
+/// The silence that starts a search, by the searches in close succession that the selected path has
+/// ended itself. A congested sender delivers in bursts, and searches would add to its load.
+constexpr Backoff silence_backoff{audio_silence_timeout, 4 * audio_silence_timeout};
+constexpr Duration false_alarm_lifetime = 2s;
+
 /// Lower is better. Both ends use one order, so they normally share a path and both see it fail.
-auto get_rank(TimePoint now, const Path& path) {
-  return std::tuple(path.quality.is_degraded(), now < path.hold_down_expiry, path.id);
+auto get_rank(TimePoint now, const Path& path, PathId selected) {
+  const bool was_left = path.is_relay() && path.lost_search_count > 0 && path.id != selected;
+  return std::tuple(path.quality.is_degraded(), now < path.hold_down_expiry, was_left, path.id);
 }
 
 }  // namespace
@@ -61,12 +67,13 @@ TimePoint PathSelector::get_silence_deadline(const Path& path, const RemoteSende
                ? std::min(heartbeat_deadline, probe_time + switch_timeout)
                : heartbeat_deadline;
   }
-  const Duration path_timeout = sender.is_redundant ? switch_timeout : audio_silence_timeout;
+  const Duration timeout = silence_backoff.get_limit(false_alarm_count_ - 1);
+  const Duration path_timeout = sender.is_redundant ? std::max(switch_timeout, timeout) : timeout;
   const TimePoint path_deadline =
       std::max(path.audio_time + path_timeout, change_time_ + switch_timeout);
   // A faster path may have announced the stream.
   return std::max({trial_deadline_, stream_start_time_ + rtt.get_rtt() / 2 + audio_silence_timeout,
-                   std::min(audio_time_ + audio_silence_timeout, path_deadline)});
+                   std::min(audio_time_ + timeout, path_deadline)});
 }
 
 // The other end hears the same silence and sends on all paths unasked, so a live standby delivers
@@ -81,6 +88,26 @@ Duration PathSelector::get_isolation_delay() const {
   return delay;
 }
 
+// Loss alone rarely leaves two probes unanswered on each of two paths.
+TimePoint PathSelector::get_outage_deadline() const {
+  TimePoint deadline = never;
+  int path_count = 0;
+  for (const Path& path : paths_) {
+    if (!path.is_usable() || path.receive_time == never) {
+      continue;
+    }
+    const TimePoint probe_time = path.probe_timer.get_first_send_time();
+    if (!path.probe_timer.is_unanswered() || path.receive_time > probe_time) {
+      return no_deadline;
+    }
+    const RttEstimator& rtt = paths_.get_rtt(path);
+    deadline =
+        std::max(deadline, probe_time + rtt.get_retransmit_timeout() + get_hedge_interval(rtt));
+    ++path_count;
+  }
+  return path_count > 1 ? deadline : no_deadline;
+}
+
 Path* PathSelector::find_best_path(TimePoint now,
                                    absl::FunctionRef<bool(const Path&)> is_candidate) const {
   absl::InlinedVector<Path*, 4> candidates;
@@ -93,13 +120,14 @@ Path* PathSelector::find_best_path(TimePoint now,
     return nullptr;
   }
   const auto get_cost = [this](const Path* path) {
-    return std::pair(path->is_draining, path->quality.get_cost() -
-                                            (path->id == selected_ ? cost_hysteresis : Duration{}));
+    return std::pair(path->is_draining,
+                     path->quality.get_cost() -
+                         (path->id == selected_ || !path->is_relay() ? cost_discount : Duration{}));
   };
   auto cost_max = get_cost(std::ranges::min(candidates, {}, get_cost));
   cost_max.second += cost_tolerance;
   return std::ranges::min(candidates, {}, [&](const Path* path) {
-    return std::pair(get_cost(path) > cost_max, get_rank(now, *path));
+    return std::pair(get_cost(path) > cost_max, get_rank(now, *path, selected_));
   });
 }
 
@@ -117,6 +145,7 @@ void PathSelector::update_selection(Schedule& schedule, const RemoteSender& send
 
 void PathSelector::check_selected_path(Schedule& schedule, const RemoteSender& sender) {
   const TimePoint now = schedule.now;
+  false_alarm_count_ = now < change_time_ + false_alarm_lifetime ? false_alarm_count_ : 0;
   const Path* previous = paths_.find_path(selected_);
   const bool is_draining = previous != nullptr && previous->is_draining;
   const Path* best = find_best_path(now, [&](const Path& path) {
@@ -128,7 +157,7 @@ void PathSelector::check_selected_path(Schedule& schedule, const RemoteSender& s
   }
   const Path* path = paths_.find_path(selected_);
   if (path == nullptr || !path->is_usable() ||
-      schedule.is_due(get_silence_deadline(*path, sender))) {
+      schedule.is_due(std::min(get_silence_deadline(*path, sender), get_outage_deadline()))) {
     start_search(now, {.follows_silence = true});
   } else if (is_remote_streaming_ && best != nullptr &&
              (best != path || path->quality.is_degraded()) &&
@@ -159,7 +188,9 @@ void PathSelector::continue_search(Schedule& schedule, Search& search) {
   const Path* best = find_best_path(now, [&](const Path& path) {
     return is_remote_streaming_ ? path.audio_time > change_time_ : has_answered(path);
   });
-  search.is_isolated = best == nullptr && schedule.is_due(change_time_ + get_isolation_delay());
+  search.is_isolated =
+      best == nullptr &&
+      schedule.is_due(std::min(change_time_ + get_isolation_delay(), get_outage_deadline()));
   if (best == nullptr) {
     // A relay that is short of uplink forwards audio only on a requested path, or revokes it then.
     best = find_best_path(now, has_answered);
@@ -168,6 +199,7 @@ void PathSelector::continue_search(Schedule& schedule, Search& search) {
     }
     search.deadline = std::min(search.deadline, now + get_loss_timeout(paths_.get_typical_rtt()));
   } else if (search.follows_silence && best->id == selected_) {
+    ++false_alarm_count_;
     select_path(now, selected_);
     return;
   } else if (search.follows_silence) {

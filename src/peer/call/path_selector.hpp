@@ -46,6 +46,8 @@ class PathSelector {
   void set_streaming(TimePoint now, std::uint32_t frame_count, bool is_streaming);
   TimePoint get_silence_deadline(const Path& path, const RemoteSender& sender) const;
   Duration get_isolation_delay() const;
+  /// Returns when unanswered probes show that no path works, even in a muted call.
+  TimePoint get_outage_deadline() const;
   Path* find_best_path(TimePoint now, absl::FunctionRef<bool(const Path&)> is_candidate) const;
   void check_selected_path(Schedule& schedule, const RemoteSender& sender);
   Duration get_comparison_pause(const Path& selected) const;
@@ -64,6 +66,7 @@ class PathSelector {
   TimePoint trial_deadline_ = never;
   /// Searches in close succession that followed no silence.
   int comparison_count_ = 0;
+  int false_alarm_count_ = 0;
   /// The cost of the path that won the last search.
   Duration compared_cost_{};
   bool is_remote_streaming_ = false;

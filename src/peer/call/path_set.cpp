@@ -93,6 +93,15 @@ void PathSet::update_remote_spares(TimePoint now, bool is_isolated) {
   }
 }
 
+bool PathSet::is_congested(TimePoint now) const {
+  constexpr Duration audio_age_max = 1s;
+  const auto has_audio = [&](const Path& path) { return now < path.audio_time + audio_age_max; };
+  return std::ranges::count_if(paths_, has_audio) > 1 &&
+         std::ranges::all_of(paths_, [&](const Path& path) {
+           return !has_audio(path) || path.quality.is_degraded();
+         });
+}
+
 wire::Writer PathSet::encrypt_packet(TimePoint now, Path& path, ByteView frame) const {
   wire::Writer packet;
   packet.write(++path.sent_packet_count, static_cast<std::uint16_t>(get_time_ms(now)));
@@ -123,7 +132,8 @@ bool PathSet::receive_packet(TimePoint now, Path& path, const Endpoint& source, 
   }
   last_delay_ += std::chrono::milliseconds(
       static_cast<std::int16_t>(get_time_ms(now) - send_time_ms - last_delay_.count()));
-  path.quality.add_packet(now, packet_number, last_delay_);
+  path.quality.add_packet(now, packet_number, last_delay_,
+                          frame.get_view().front() == to_underlying(FrameType::audio));
   path.receive_time = now;
   if (path.is_relay()) {
     path.remote = source;

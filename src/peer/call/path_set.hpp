@@ -19,6 +19,13 @@ enum class PathId : std::uint32_t {
   first_relay,
 };
 
+/// The first byte of a packet's plaintext.
+enum class FrameType : std::uint8_t {
+  audio,  ///< sequence, payload
+  state,  ///< size, call::EndState, padding
+  audio_after_pause,
+};
+
 /// Each end has one relay, and a second while it replaces the first.
 inline constexpr std::size_t relays_per_end_max = 2;
 /// Supernodes that an end names in advance, and reserves only when the call has lost every path.
@@ -114,6 +121,8 @@ class PathSet {
   /// The other end's spares are tried only while this end `is_isolated`, or once they deliver.
   void update_remote_spares(TimePoint now, bool is_isolated);
 
+  /// Returns whether audio arrives on several paths, and all of them are degraded.
+  bool is_congested(TimePoint now) const;
   /// Returns the estimate for a path through any supernode, from both ends' typical round trips.
   const RttEstimator& get_typical_rtt() const { return typical_rtt_; }
   const RttEstimator& get_rtt(const Path& path) const {

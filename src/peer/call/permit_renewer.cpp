@@ -14,6 +14,10 @@ Duration PermitRenewer::get_interval() const {
   return std::max((permit_lifetime - rtt.get_rtt()) / renewals_per_permit, hedge_interval_min);
 }
 
+bool PermitRenewer::can_start_ring(TimePoint now) const {
+  return now + permit_lifetime / renewals_per_permit < permit_.expiry;
+}
+
 void PermitRenewer::renew_permit(Schedule& schedule) {
   if (!schedule.is_due(request_time_ + get_interval())) {
     return;

@@ -17,8 +17,8 @@ class PermitRenewer {
   bool has_requested() const { return request_time_ != never; }
   /// Returns the permit that expires last; its expiry is `never` before the first.
   const overlay::RingPermit& get_permit() const { return permit_; }
-  /// Returns whether the permit lasts until the next one is expected.
-  bool can_start_ring(TimePoint now) const { return now + get_interval() < permit_.expiry; }
+  /// Returns whether the permit lasts for the longest interval between renewals.
+  bool can_start_ring(TimePoint now) const;
   std::optional<EndCause> get_refusal() const { return refusal_; }
 
  private:

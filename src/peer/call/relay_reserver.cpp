@@ -165,7 +165,15 @@ bool RelayReserver::is_healthy(Schedule& schedule, const Demand& demand, const P
 // The other end needs one timeout to learn of a relay and join it, and a probe needs another. The
 // result grows with the attempts, in case the estimate is low or the other end is gone.
 Duration RelayReserver::get_join_timeout() const {
-  const Duration timeout = 2 * get_loss_timeout(paths_.get_typical_rtt());
+  // A queue at either end delays every path, including the fastest.
+  std::optional<Duration> rtt_min;
+  for (const Path& path : paths_) {
+    if (path.rtt.has_sample()) {
+      rtt_min = std::min(rtt_min.value_or(Duration::max()), path.rtt.get_rtt());
+    }
+  }
+  const Duration timeout =
+      2 * std::max(get_loss_timeout(paths_.get_typical_rtt()), 2 * rtt_min.value_or(Duration{}));
   return Backoff{timeout, 4 * timeout}.get_limit(attempt_count_ / int{offers_per_end_max});
 }
 

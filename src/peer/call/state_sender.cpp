@@ -149,6 +149,7 @@ wire::Writer StateSender::encode_state(TimePoint now, const Path& path, std::opt
   frame.attachments = context_.attachments.get_attachments();
   frame.is_streaming = audio_.is_streaming(now);
   frame.audio_frame_count = audio_.get_sent_frame_count();
+  frame.is_congested = paths_.is_congested(now);
   frame.probe = probe;
   frame.echo = echo;
   frame.uses_tcp = context_.uses_tcp();

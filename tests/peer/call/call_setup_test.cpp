@@ -185,6 +185,15 @@ TEST_F(CallSetupTest, NothingRingsWithoutTheDirectory) {
   EXPECT_TRUE(callee.events.empty());
 }
 
+TEST_F(CallSetupTest, RingsInTimeAfterADirectoryFailoverOfTwoSeconds) {
+  sign_in_both();
+  world.is_directory_up = false;
+  dial_callee(caller);
+  network.run_for(2s);
+  world.is_directory_up = true;
+  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 1s));
+}
+
 TEST_F(CallSetupTest, RingStopsWhenThePermitExpires) {
   start_ringing();
   world.is_directory_up = false;

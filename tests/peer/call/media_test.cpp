@@ -75,6 +75,22 @@ TEST_F(MediaTest, SurvivesTheLossOfBothRelays) {
   expect_gaps_below(650ms);
 }
 
+TEST_F(MediaTest, AudioStartsInTimeWhenBothRelaysDieAtTheAnswer) {
+  network.one_way_delay = 50ms;
+  start_ringing();
+  network.run_for(2s);
+  for (const std::uint32_t index : {0, 3}) {
+    supernodes.erase(get_supernode_address(index));
+  }
+  filter = [](const Packet& packet) {
+    return !has_type(packet, wire::Family::relay, call::RelayType::signal);
+  };
+  run_command(callee, CommandKind::answer);
+  stream_audio(900ms);
+  EXPECT_FALSE(caller.audio_frames.empty());
+  EXPECT_FALSE(callee.audio_frames.empty());
+}
+
 TEST_F(MediaTest, SurvivesTheLossOfEverySupernodeOfBothEnds) {
   connect_call();
   for (std::uint32_t index = 0; index < 6; ++index) {
@@ -282,8 +298,17 @@ TEST(CallFrameTest, LargestStateHasThePaddedSize) {
   const peer::VersionedState state{call::EndState::ANSWERED, call::EndState::BLOCKED, id,
                                    peer::RelayOffers(peer::offers_per_end_max, {id, address, true}),
                                    address};
-  const wire::Writer encoded = peer::encode_frame(
-      {UINT32_MAX, state, UINT32_MAX, {address, address, address}, true, probe, probe, true}, true);
+  const wire::Writer encoded = peer::encode_frame({UINT32_MAX,
+                                                   state,
+                                                   UINT32_MAX,
+                                                   {address, address, address},
+                                                   true,
+                                                   probe,
+                                                   probe,
+                                                   true,
+                                                   UINT32_MAX,
+                                                   true},
+                                                  true);
   EXPECT_EQ(encoded.size(), peer::encode_frame({}, true).size());
   EXPECT_EQ(std::get<peer::StateFrame>(*peer::parse_call_frame(encoded.get_view())).state, state);
 }

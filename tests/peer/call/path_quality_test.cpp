@@ -95,6 +95,23 @@ TEST_F(PathQualityTest, LossOnTheAccessLinkCausesFewSearches) {
   expect_gaps_below(200ms);
 }
 
+TEST_F(PathQualityTest, TcpEndWhoseUplinkHoldsOneCopySendsOne) {
+  caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+  connect_call();
+  TimePoint idle_time = network.now;
+  Duration queue_delay_max{};
+  filter = [&](Packet& packet) {
+    if (packet.source == caller.host.address) {
+      idle_time = std::max(idle_time, network.now) + audio_frame_interval * 2 / 3;
+      packet.extra_delay = idle_time - network.now;
+      queue_delay_max = std::max(queue_delay_max, packet.extra_delay);
+    }
+    return true;
+  };
+  stream_audio(60s);
+  EXPECT_LT(to_milliseconds(queue_delay_max).count(), 1500);
+}
+
 TEST_F(PathQualityTest, PausesInSpeechDoNotLookLikeLoss) {
   connect_call();
   filter = [](const Packet& packet) {
