@@ -50,6 +50,7 @@ and 4 to 5 s of CPU time, a fifth of it in the Python driver.
 | Seeds 2001-2300 | 300 | 1: a random block made a running etcd hang, and the scrub waited for it. Two more took 36 and 39 s: etcd answers a snapshot request that it cannot read with empty chunks without end |
 | From seed 1, stopped | 607 | 1: a hung voter knew of its damage, but kept running because the quorum needed its vote. It now stops, and the replicas form a generation |
 | From seed 1, stopped | 641 | 1: a leader that could read nothing kept leading, so no learner got a snapshot. Its choice of a successor depended on its own store, which was gone |
+| From seed 541, stopped | 200 | 1: the scrub missed an unreadable meta page, because etcd generates those pages for its copy. The trial's next fault then exceeded the minority |
 
 The scrub's copy now has a timeout, and any failure of it leads to a direct read while etcd is paused. That also replaced
 three attempts against races with etcd's own file deletions.

@@ -112,6 +112,16 @@ def test_scrub_repairs_files_that_nothing_else_reads(stopped_cluster: Cluster) -
     assert faulty.get_metric("damaged_stores_total") == 1
 
 
+def test_scrub_reads_the_meta_pages_of_the_database(stopped_cluster: Cluster) -> None:
+    disk = MockDisk(stopped_cluster.replicas[0])
+    disk.replica.set_config_value("scrub_interval_seconds", 1)
+    start_replicas(stopped_cluster.replicas)
+    stopped_cluster.write_contacts(disk.replica)
+    disk.fail_operation("read", disk.data_directory / ETCD_DATABASE, 100)
+    wait_until(lambda: disk.replica.count_events("member_started") == 2)
+    stopped_cluster.check_durability()
+
+
 def test_learner_does_not_keep_a_copy_of_a_damaged_database(cluster: Cluster) -> None:
     leader, _, absent = cluster.list_leader_first()
     absent.stop_process()

@@ -9,6 +9,24 @@ namespace {
 constexpr int depth_max = 32;
 constexpr const char* malformed_page = "a page of etcd's database is malformed";
 
+std::string read_bytes(std::istream& file, std::uint64_t offset, std::uint64_t size) {
+  std::string bytes(size, '\0');
+  file.seekg(static_cast<std::streamoff>(offset));
+  check_log(file.read(bytes.data(), std::ssize(bytes)).good(),
+            "etcd's database is truncated or unreadable");
+  return bytes;
+}
+
+std::optional<bolt::Meta> read_meta(std::istream& file, std::uint64_t offset) {
+  const std::string bytes = read_bytes(file, offset + sizeof(bolt::PageHeader),
+                                       sizeof(bolt::Meta) + sizeof(std::uint64_t));
+  wire::Reader reader(as_byte_view(bytes));
+  const auto meta = reader.read<bolt::Meta>();
+  const bool is_valid = reader.read<std::uint64_t>() == bolt::compute_checksum(meta) &&
+                        meta.magic == bolt::Meta().magic && meta.version == bolt::Meta().version;
+  return is_valid ? std::optional(meta) : std::nullopt;
+}
+
 }  // namespace
 
 struct BoltReader::Scan {
@@ -19,17 +37,20 @@ struct BoltReader::Scan {
   std::string last_branch_key;
 };
 
-BoltReader::BoltReader(std::istream& file) : file_(file) {
+bolt::Meta read_newest_meta(std::istream& file) {
   // A power loss can tear the newer meta page. The older one then describes an intact tree.
-  std::optional<bolt::Meta> meta = read_meta(0);
-  if (const auto second = read_meta(meta.value_or(meta_).page_size);
+  std::optional<bolt::Meta> meta = read_meta(file, 0);
+  if (const auto second = read_meta(file, meta.value_or(bolt::Meta()).page_size);
       second && (!meta || second->transaction_id > meta->transaction_id)) {
     meta = second;
   }
   if (!meta) {
     throw DamagedLogError("etcd's database has no valid meta page");
   }
-  meta_ = *meta;
+  return *meta;
+}
+
+BoltReader::BoltReader(std::istream& file) : file_(file), meta_(read_newest_meta(file)) {
   const Visitor add_bucket = [this](auto name, auto value) { bucket_values_.emplace(name, value); };
   Scan scan{.visit_pair = add_bucket, .has_buckets = true};
   scan_page(meta_.root.root_page_id, 0, scan);
@@ -58,32 +79,14 @@ void BoltReader::scan_bucket(const std::string& name, const Visitor& visit_pair)
   }
 }
 
-std::string BoltReader::read_bytes(std::uint64_t offset, std::uint64_t size) const {
-  std::string bytes(size, '\0');
-  file_.seekg(static_cast<std::streamoff>(offset));
-  check_log(file_.read(bytes.data(), std::ssize(bytes)).good(),
-            "etcd's database is truncated or unreadable");
-  return bytes;
-}
-
-std::optional<bolt::Meta> BoltReader::read_meta(std::uint64_t offset) const {
-  const std::string bytes =
-      read_bytes(offset + sizeof(bolt::PageHeader), sizeof(bolt::Meta) + sizeof(std::uint64_t));
-  wire::Reader reader(as_byte_view(bytes));
-  const auto meta = reader.read<bolt::Meta>();
-  const bool is_valid = reader.read<std::uint64_t>() == bolt::compute_checksum(meta) &&
-                        meta.magic == bolt::Meta().magic && meta.version == bolt::Meta().version;
-  return is_valid ? std::optional(meta) : std::nullopt;
-}
-
 void BoltReader::scan_page(std::uint64_t page_id, int depth, Scan& scan) const {
   check_log(page_id < meta_.page_count && depth < depth_max, malformed_page);
-  std::string node = read_bytes(page_id * meta_.page_size, meta_.page_size);
+  std::string node = read_bytes(file_, page_id * meta_.page_size, meta_.page_size);
   const auto header = wire::Reader(as_byte_view(node)).read<bolt::PageHeader>();
   check_log(header.page_id == page_id && page_id + header.overflow_count < meta_.page_count,
             malformed_page);
   if (header.overflow_count > 0) {
-    node += read_bytes((page_id + 1) * meta_.page_size,
+    node += read_bytes(file_, (page_id + 1) * meta_.page_size,
                        std::uint64_t{header.overflow_count} * meta_.page_size);
   }
   check_log(node.size() - scan_node(node, depth, scan) < meta_.page_size, malformed_page);

@@ -10,6 +10,9 @@
 
 namespace cedarline::directory::etcd {
 
+/// Reads both meta pages, of which etcd writes only one at a time. Throws DamagedLogError.
+bolt::Meta read_newest_meta(std::istream& file);
+
 /// Reads a bbolt file that no process writes. It checks every redundant field of each page that it
 /// reads, and throws DamagedLogError.
 class BoltReader {
@@ -25,8 +28,6 @@ class BoltReader {
  private:
   struct Scan;
 
-  std::string read_bytes(std::uint64_t offset, std::uint64_t size) const;
-  std::optional<bolt::Meta> read_meta(std::uint64_t offset) const;
   void scan_page(std::uint64_t page_id, int depth, Scan& scan) const;
   /// Returns the size of the node, which may be followed by padding.
   std::size_t scan_node(std::string_view node, int depth, Scan& scan) const;

@@ -180,10 +180,10 @@ std::optional<recovery::LogSummary> read_log(const fs::path& data_directory,
   return replay.replay_wal(wal);
 }
 
-std::uintmax_t get_database_size(const fs::path& data_directory) {
-  std::error_code error;
-  const std::uintmax_t size = fs::file_size(data_directory / "member/snap/db", error);
-  return error ? 0 : size;
+std::uintmax_t read_database_size(const fs::path& data_directory) {
+  std::ifstream file = open_log_file(data_directory / "member/snap/db");
+  const bolt::Meta meta = read_newest_meta(file);
+  return meta.page_count * meta.page_size;
 }
 
 }  // namespace cedarline::directory::etcd

@@ -21,7 +21,7 @@ struct ReadOptions {
 std::optional<recovery::LogSummary> read_log(const std::filesystem::path& data_directory,
                                              const ReadOptions& options = {});
 
-/// Returns 0 if the file is missing.
-std::uintmax_t get_database_size(const std::filesystem::path& data_directory);
+/// Reads only the meta pages, so the member may be running. Throws DamagedLogError.
+std::uintmax_t read_database_size(const std::filesystem::path& data_directory);
 
 }  // namespace cedarline::directory::etcd

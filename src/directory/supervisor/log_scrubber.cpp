@@ -104,9 +104,10 @@ void LogScrubber::copy_database(const fs::path& path, const std::stop_token& sto
     return from_seconds(static_cast<double>(size) /
                         static_cast<double>(state_.options.scrub_bytes_per_second));
   };
+  // This also verifies the meta pages, which etcd does not copy from the file.
   const Duration timeout =
       copy_timeout_min +
-      2 * get_paced_duration(etcd::get_database_size(state_.data_directory.get_log_path()));
+      2 * get_paced_duration(etcd::read_database_size(state_.data_directory.get_log_path()));
   std::ofstream output(path, std::ios::binary);
   process_.get_client()->read_database(timeout, stop_token, [&](std::string_view chunk) {
     // After a read error, etcd sends empty chunks without end.
