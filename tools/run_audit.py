@@ -5,6 +5,7 @@ Exits with 0 if every rule holds, 1 if one does not, and 2 on bad input.
 """
 
 import argparse
+import gc
 import os
 import sys
 from pathlib import Path
@@ -36,6 +37,8 @@ def main() -> int:
         os.execvp(UNSHARE[0], [*UNSHARE, sys.executable, *sys.argv, "--in-namespaces"])
     if not is_time_namespace_entered_at_exec():
         parser.error("resetting a host's clocks needs the time namespaces of Linux 6.2 or later")
+    # A full collection of the growing record stops every thread for over a second.
+    gc.disable()
     audit = Audit(arguments.out.resolve(), arguments.seed, arguments.replicas)
     print(audit.run_and_check(arguments.seconds, arguments.users))
     return 1 if audit.verdict.violations else 0

@@ -91,9 +91,15 @@ def check_rings(record: Record, verdict: Verdict) -> None:
             verdict.check_rule("no_stale_ring.end", excess <= RING_END_TOLERANCE, *evidence)
     for process, request in record.list_requests("call"):
         if request.outcome == "ok":
-            expected_ring = (request.replies[0]["call_id"], *process.get_call_parties(request))
-            verdict.check_rule("no_stale_ring.callee_rang", expected_ring in rings, process.name,
-                               request)
+            caller, callee = process.get_call_parties(request)
+            # A callee can be killed after it has told the caller, and before it prints the event.
+            is_callee_killed = any(
+                other.user == callee and request.send_time < other.end_time
+                and abs(other.end_time - request.reply_time) < RING_END_TOLERANCE
+                and other.get_epoch(other.end_time) for other in record.processes)
+            verdict.check_rule("no_stale_ring.callee_rang", is_callee_killed
+                               or (request.replies[0]["call_id"], caller, callee) in rings,
+                               process.name, request)
 
 
 def check_record(record: Record, verdict: Verdict) -> None:

@@ -29,6 +29,20 @@ def check_end_event(record: Record, takeover: Takeover, subject: str, events: li
                             end_time - start_time, TAKEOVER_DEADLINE, takeover, events)
 
 
+def check_display(record: Record, takeover: Takeover, changes: list[Event],
+                  verdict: Verdict) -> None:
+    """A device that returns may publish before it learns of its replacement, but not for long."""
+    deadline = find_reachable_time(record, max(takeover.reachable_times.values())) + (
+        TAKEOVER_DEADLINE)
+    end_times = [change.time for change in changes[1:]] + [math.inf]
+    displays = [(change, end_time) for change, end_time in zip(changes, end_times)
+                if change.fields["presence"] == STALE_PRESENCE and end_time > deadline
+                and takeover.grant_time + TAKEOVER_DEADLINE < change.time < takeover.end_time]
+    if deadline < takeover.end_time:
+        verdict.check_rule("single_session.replaced_presence_is_not_shown", not displays, displays,
+                           takeover)
+
+
 def check_takeover(record: Record, takeover: Takeover, verdict: Verdict) -> None:
     old, party = map(record.get_process, (takeover.old_process, takeover.party_process))
     for process in (old, party):
@@ -40,13 +54,8 @@ def check_takeover(record: Record, takeover: Takeover, verdict: Verdict) -> None
             else takeover.reachable_times[process.name], verdict)
     check_end_event(record, takeover, "session", old.list_events("superseded"),
                     takeover.reachable_times[old.name], verdict)
-    if find_reachable_time(record, takeover.grant_time) == takeover.grant_time:
-        displays = [event for event in party.list_events("presence_changed")
-                    if event.fields["presence"] == STALE_PRESENCE
-                    and takeover.grant_time + TAKEOVER_DEADLINE < event.time < takeover.end_time]
-        verdict.check_rule("single_session.replaced_presence_is_not_shown", not displays, displays,
-                           takeover)
     start_time = find_reachable_time(record, takeover.reachable_times[old.name])
+    check_display(record, takeover, party.list_events("presence_changed"), verdict)
     for request in old.list_requests("set_presence"):
         if request.send_time >= start_time + TAKEOVER_DEADLINE:
             verdict.check_rule("single_session.replaced_presence_is_refused",
