@@ -58,7 +58,8 @@ void Attachments::handle_change(TimePoint now, overlay::Change change) {
   if (change == signed_in) {
     start_session(now);
   } else if (change == session_ending || change == signed_out || change == superseded) {
-    end_session(now, change == session_ending);
+    // A supernode that has had no notice of the takeover would keep the presence until its timeout.
+    end_session(now, change != signed_out);
   } else if (change == route_changed && is_active_) {
     if (entries_.count_entries(&Attachment::is_healthy) == 0) {
       handle_reconnection(now);

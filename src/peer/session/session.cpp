@@ -91,11 +91,17 @@ void Session::sign_out(TimePoint now, std::optional<CommandId> id) {
 }
 
 void Session::end_session(TimePoint now, Change change) {
-  context_.links.set_ticket(nullptr);
-  active_.reset();
+  // A replaced session says goodbye on its links, which need its ticket until then.
+  const auto ended = std::exchange(active_, nullptr);
+  if (change != Change::superseded) {
+    context_.links.set_ticket(nullptr);
+  }
   plan_renewal(now);
   queue_.discard_requests(now);
   context_.broadcast.handle_change(now, change);
+  if (change == Change::superseded) {
+    context_.links.set_ticket(nullptr);
+  }
 }
 
 void Session::restart_session(TimePoint now) {

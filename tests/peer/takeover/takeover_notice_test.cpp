@@ -95,6 +95,29 @@ TEST_F(TakeoverNoticeTest, EndsCallAndPresenceAndStopsOnceAcknowledged) {
             Presence::offline);
 }
 
+TEST_F(TakeoverNoticeTest, DeviceWithdrawsThePresenceThatItPublishedBeforeItLearned) {
+  ASSERT_FALSE(old_device->run_command({CommandKind::add_contact, "bob"}).error);
+  ASSERT_FALSE(party->run_command({CommandKind::add_contact, "ann"}).error);
+  ASSERT_TRUE(wait_for_event(*party, EventKind::presence_changed, presence_lag_max));
+  network.filter = [&](const Packet& packet) { return packet.source != old_device->host.address; };
+  network.run_for(30s);
+  add_signed_in_device("ann");
+  network.run_for(2 * directory::notice_lifetime);
+  ASSERT_FALSE(
+      old_device->run_command({.kind = CommandKind::set_presence, .presence = Presence::busy})
+          .error);
+  network.filter = [&](const Packet& packet) {
+    return packet.source != old_device->host.address ||
+           wire::parse_header(packet.datagram).value().family == wire::Family::link;
+  };
+  ASSERT_TRUE(network.run_until([&] { return party->events.back().presence == Presence::busy; },
+                                presence_lag_max));
+  network.filter = nullptr;
+  ASSERT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+  network.run_for(takeover_deadline);
+  EXPECT_EQ(party->events.back().presence, Presence::offline);
+}
+
 TEST_F(TakeoverNoticeTest, ReachesPartyOfLongCallThroughTheIndex) {
   connect_call();
   network.run_for(5min);
