@@ -10,7 +10,9 @@ namespace cedarline::link {
 namespace {
 
 /// The most that queued classes add to the delay of audio in the router.
-constexpr Duration burst_duration = 10ms;
+constexpr Duration signalling_burst_duration = 40ms;
+/// Presence alone stays so far below it that no signal waits behind its large datagrams.
+constexpr Duration presence_burst_duration = 10ms;
 /// In each class, so that the queues take at most about 8 MB.
 constexpr std::size_t queued_datagrams_max = 2048;
 constexpr std::size_t tcp_header_size = 54;
@@ -52,6 +54,13 @@ void UplinkScheduler::send(const Endpoint& destination, ByteView datagram) {
 }
 
 void UplinkScheduler::charge_unpaced(std::size_t wire_size) {
+  const double charged_kbps = (1 - queued_share_min) * paced_share * uplink_kbps_;
+  if (!unpaced_charge_limiter_.try_consume(
+          now_,
+          {charged_kbps, std::max(charged_kbps * to_seconds(queue_delay_max), to_kbits(wire_size))},
+          to_kbits(wire_size))) {
+    return;
+  }
   const TimePoint start_time = std::max(idle_time_, now_);
   idle_time_ = std::min(start_time + get_transmit_time(wire_size),
                         std::max(start_time, now_ + queue_delay_max / 2));
@@ -59,17 +68,13 @@ void UplinkScheduler::charge_unpaced(std::size_t wire_size) {
 
 void UplinkScheduler::send_in_class(const Endpoint& destination, ByteView datagram,
                                     TrafficClass traffic_class) {
-  if (traffic_class == TrafficClass::relayed_audio) {
-    const std::size_t wire_size = transmit_datagram(destination, datagram, traffic_class);
-    const double charged_kbps = (1 - queued_share_min) * paced_share * uplink_kbps_;
-    if (audio_charge_limiter_.try_consume(
-            now_, {charged_kbps, charged_kbps * to_seconds(queue_delay_max)},
-            to_kbits(wire_size))) {
-      charge_unpaced(wire_size);
-    }
+  if (traffic_class == TrafficClass::relayed_audio || !is_pacing_) {
+    charge_unpaced(transmit_datagram(destination, datagram, traffic_class));
     return;
   }
-  if (queued_count_ == 0 && idle_time_ <= now_ + burst_duration) {
+  if (traffic_class == TrafficClass::presence
+          ? is_idle() && idle_time_ <= now_ + presence_burst_duration
+          : !has_signalling_backlog() && idle_time_ <= now_ + signalling_burst_duration) {
     send_paced(destination, datagram, traffic_class);
     return;
   }
@@ -90,25 +95,40 @@ void UplinkScheduler::advance_time(TimePoint now) {
     sent_rates_ = {factor * sent_rates_.total_kbps, factor * sent_rates_.signalling_kbps,
                    factor * sent_rates_.presence_kbps};
   }
-  while (queued_count_ > 0 && idle_time_ <= now + burst_duration) {
+  for (Queue& queue : queues_) {
+    while (queued_count_ > 0 && !queue.datagrams->empty() &&
+           queue.datagrams->front().expiry < now) {
+      queue.datagrams.get_mutable().pop_front();
+      --queued_count_;
+    }
+  }
+  while (queued_count_ > 0 && idle_time_ <= now + get_burst_duration()) {
     Queue& queue = *std::ranges::min_element(queues_, {}, [](const Queue& candidate) {
       return std::pair(candidate.datagrams->empty(), candidate.virtual_time);
     });
-    if (const Datagram& datagram = queue.datagrams->front(); datagram.expiry >= now) {
-      virtual_time_ = queue.virtual_time;
-      queue.virtual_time +=
-          static_cast<double>(datagram.bytes.size() + udp_header_size) / queue.weight;
-      send_paced(datagram.destination, datagram.bytes,
-                 static_cast<TrafficClass>(&queue - queues_.data()));
-    }
+    const Datagram& datagram = queue.datagrams->front();
+    virtual_time_ = queue.virtual_time;
+    queue.virtual_time +=
+        static_cast<double>(datagram.bytes.size() + udp_header_size) / queue.weight;
+    send_paced(datagram.destination, datagram.bytes,
+               static_cast<TrafficClass>(&queue - queues_.data()));
     queue.datagrams.get_mutable().pop_front();
     --queued_count_;
   }
 }
 
-// Waiting for half of the burst sends several datagrams for each timer.
+// Waiting for a part of the burst sends several datagrams for each timer.
 TimePoint UplinkScheduler::poll_timeout() const {
-  return queued_count_ == 0 ? no_deadline : idle_time_ - burst_duration / 2;
+  return queued_count_ == 0 ? no_deadline
+                            : idle_time_ - get_burst_duration() + presence_burst_duration / 2;
+}
+
+bool UplinkScheduler::has_signalling_backlog() const {
+  return has_backlog(TrafficClass::call_setup) || has_backlog(TrafficClass::attachment);
+}
+
+Duration UplinkScheduler::get_burst_duration() const {
+  return has_signalling_backlog() ? signalling_burst_duration : presence_burst_duration;
 }
 
 bool UplinkScheduler::has_backlog(TrafficClass traffic_class) const {

@@ -20,7 +20,7 @@ struct SentRates {
   double presence_kbps = 0;
 };
 
-/// Paces everything that an eligible peer sends to just under its uplink's rate. The queue then
+/// Paces everything that a supernode sends to just under its uplink's rate. The queue then
 /// forms here, where it is ordered by traffic class and bounded by age, and not in the router,
 /// where it would delay audio and make every timer retransmit.
 class UplinkScheduler final : public Transport {
@@ -29,8 +29,8 @@ class UplinkScheduler final : public Transport {
   static constexpr Duration queue_delay_max = 200ms;
 
   /// The rest of the uplink covers the error of its estimate.
-  static constexpr double paced_share = 0.95;
-  /// Of the paced rate. The queued classes keep it whatever audio takes.
+  static constexpr double paced_share = 0.98;
+  /// Of the paced rate. The queued classes keep it whatever the rest takes.
   static constexpr double queued_share_min = 0.2;
 
   UplinkScheduler(Transport& transport, std::uint32_t uplink_kbps)
@@ -45,6 +45,8 @@ class UplinkScheduler final : public Transport {
   void send_in_class(const Endpoint& destination, ByteView datagram,
                      TrafficClass traffic_class) override;
 
+  /// A peer that does not serve sends only its owner's traffic, which need not yield.
+  void set_pacing(bool is_pacing) { is_pacing_ = is_pacing; }
   void set_uplink_kbps(std::uint32_t kbps) { uplink_kbps_ = kbps; }
   std::uint32_t get_uplink_kbps() const { return uplink_kbps_; }
   /// With IP and transport headers.
@@ -69,6 +71,8 @@ class UplinkScheduler final : public Transport {
     Lazy<std::deque<Datagram>> datagrams;
   };
 
+  bool has_signalling_backlog() const;
+  Duration get_burst_duration() const;
   Duration get_transmit_time(std::size_t wire_size) const;
   void charge_unpaced(std::size_t wire_size);
   /// Returns the size on the wire.
@@ -78,7 +82,8 @@ class UplinkScheduler final : public Transport {
 
   Transport& transport_;
   std::uint32_t uplink_kbps_;
-  RateLimiter audio_charge_limiter_;
+  RateLimiter unpaced_charge_limiter_;
+  bool is_pacing_ = true;
   std::uint64_t sent_byte_count_ = 0;
   SentRates sent_rates_;
   TimePoint rate_decay_time_;
@@ -89,7 +94,7 @@ class UplinkScheduler final : public Transport {
   double virtual_time_ = 0;
   std::size_t queued_count_ = 0;
   /// Indexed by TrafficClass. Strict priority would let a flood of signals end every attachment.
-  std::array<Queue, 3> queues_{{{.weight = 4}, {.weight = 4}, {.weight = 2}}};
+  std::array<Queue, 3> queues_{{{.weight = 4}, {.weight = 4}, {.weight = 1}}};
 };
 
 }  // namespace cedarline::link

@@ -2,6 +2,7 @@
 
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
+#include "supernode/pool/timeout.hpp"
 #include "supernode/service.hpp"
 #include "wire/datagram.hpp"
 
@@ -21,9 +22,9 @@ constexpr double directory_partner_share = 0.25;
 /// The directory may list dead supernodes, so this long without an answer also means an empty pool.
 constexpr Duration pool_silence_timeout = 7s;
 /// The same, for a peer that has neither an attachment nor news of any supernode.
-constexpr Duration first_answer_timeout = 1500ms;
+constexpr Duration first_answer_timeout_min = 1500ms;
 /// A later answer of the directory may only mean that this peer's own network has returned.
-constexpr Duration mass_failure_answer_timeout = 700ms;
+constexpr Duration mass_failure_answer_timeout_min = 700ms;
 constexpr std::uint32_t pool_silence_unanswered_count = 3;
 /// About 10 s of unanswered gossip. While the directory answers, a mass failure is the likelier
 /// cause, and the count is that of 20 s, after which its sample lists only survivors.
@@ -160,7 +161,7 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
     is_shutting_down_ = true;
     election_.get_uptime_tracker().finish_run(now);
   } else if (change == attachments_silent && !service_ && reachability_.is_reachable()) {
-    mass_failure_deadline_ = now + mass_failure_answer_timeout;
+    mass_failure_deadline_ = now + compute_timeout(context_, 2, mass_failure_answer_timeout_min);
   }
   // Roles change only in ticks, because a broadcast may come from a component of the service.
   if (change != attachments_changed) {
@@ -232,6 +233,7 @@ void Supernode::update_uplink(TimePoint now) {
       std::max(static_cast<float>(uplink_kbps) / handshake_kbits, hello_rate_min));
   election_.set_uplink(uplink_kbps, !estimator_ || estimator_->get_capacity_kbps() > 0);
   if (estimator_) {
+    context_.uplink->set_pacing(service_ != nullptr);
     using enum uplink::Estimator::Mode;
     const auto client_mode = may_serve() && reachability_.is_reachable() ? idle : off;
     estimator_->set_mode(now, service_ ? serving : client_mode);
@@ -308,7 +310,8 @@ void Supernode::update_service(TimePoint now) {
   if (now >= drain_deadline_ || (host.is_draining() && service_->is_ready_to_exit())) {
     stop_serving(now);
   } else if (may_serve() && (now >= gossip_time_ || gossip_.get_unanswered_count() > 0 ||
-                             election_.get_deficit() > urgent_deficit)) {
+                             (election_.get_deficit() > urgent_deficit &&
+                              (context_.uplink == nullptr || context_.uplink->is_idle())))) {
     exchange_gossip(now);
   }
 }
@@ -499,7 +502,8 @@ bool Supernode::is_pool_empty(TimePoint now) const {
   const bool is_none_known =
       gossip_.get_view().count_live_entries() == 0 &&
       (reporter_.get_sample().supernodes.empty() ||
-       (attachments_.get_attachments().empty() && now - observation_time_ >= first_answer_timeout));
+       (attachments_.get_attachments().empty() &&
+        now - observation_time_ >= compute_timeout(context_, 3, first_answer_timeout_min)));
   const bool is_silent = now - observation_time_ >= pool_silence_timeout &&
                          gossip_.get_unanswered_count() >= pool_silence_unanswered_count;
   // Without a recent answer from the directory, this peer may be the one that is cut off.

@@ -44,15 +44,35 @@ TEST_F(UplinkSchedulerTest, AudioPassesAndTheOtherClassesShareTheRestByWeight) {
   scheduler.set_uplink_kbps(2000);
   offer_load({call_setup, attachment, presence, relayed_audio}, 10s);
   EXPECT_EQ(sent_kbits[relayed_audio], 10'000);
-  EXPECT_NEAR(sent_kbits[call_setup], 3600, 30);
-  EXPECT_NEAR(sent_kbits[attachment], 3600, 30);
-  EXPECT_NEAR(sent_kbits[presence], 1800, 30);
+  EXPECT_NEAR(sent_kbits[call_setup], 4300, 40);
+  EXPECT_NEAR(sent_kbits[attachment], 4300, 40);
+  EXPECT_NEAR(sent_kbits[presence], 1075, 30);
 }
 
 TEST_F(UplinkSchedulerTest, SignallingKeepsItsShareWhenAudioExceedsTheUplink) {
   scheduler.set_uplink_kbps(200);
   offer_load({call_setup, relayed_audio}, 10s);
-  EXPECT_NEAR(sent_kbits[call_setup], 380, 40);
+  EXPECT_NEAR(sent_kbits[call_setup], 392, 40);
+}
+
+TEST_F(UplinkSchedulerTest, SignalDoesNotWaitBehindABacklogOfPresence) {
+  offer_load({presence, presence}, 1s);
+  offer_load({call_setup}, 1ms);
+  EXPECT_EQ(sent_kbits[call_setup], 1);
+}
+
+TEST_F(UplinkSchedulerTest, UnpacedFloodLeavesTheQueuedClassesTheirShare) {
+  for (int index = 0; index < 10'000; ++index) {
+    scheduler.send({}, Bytes(1000, static_cast<std::uint8_t>(relayed_audio)));
+    offer_load({attachment}, 1ms);
+  }
+  EXPECT_GT(sent_kbits[attachment], 1800);
+}
+
+TEST_F(UplinkSchedulerTest, SendsEverythingAtOnceWithoutPacing) {
+  scheduler.set_pacing(false);
+  offer_load({call_setup, presence}, 1s);
+  EXPECT_EQ(sent_kbits[call_setup] + sent_kbits[presence], 2000);
 }
 
 TEST_F(UplinkSchedulerTest, MeasuresTheRateOfEachKindOfTraffic) {

@@ -1,7 +1,7 @@
 // A serving supernode and its clients: admission, rebalancing, isolation and handover.
 #include <gmock/gmock.h>
 
-#include "supernode/host/quota.hpp"
+#include "supernode/pool/quota.hpp"
 #include "support/attachment_network.hpp"
 
 namespace cedarline::supernode {

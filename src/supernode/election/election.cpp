@@ -97,7 +97,8 @@ bool Election::has_required_uplink() const {
   const double required_kbps = required_uplink_share * pool_uplink_kbps_ *
                                std::exp(-shortage_seconds_ / to_seconds(threshold_time_constant));
   return (shortage_seconds_ >= any_uplink_shortage_seconds && deficit_ >= 1) ||
-         ((is_uplink_measured_ || shortage_seconds_ >= unmeasured_shortage_seconds) &&
+         ((is_uplink_measured_ || pool_uplink_kbps_ == 0 ||
+           shortage_seconds_ >= unmeasured_shortage_seconds) &&
           uplink_kbps_ >=
               std::max<double>(required_kbps, compute_serving_kbps_min(pool_uplink_kbps_)));
 }

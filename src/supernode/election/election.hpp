@@ -74,7 +74,7 @@ class Election {
   UptimeTracker uptime_;
   std::uint32_t uplink_kbps_ = config_.supernode.uplink_kbps;
   bool is_uplink_measured_ = true;
-  /// The mean of the pool, as last observed.
+  /// The mean of the pool, as last observed; 0 for an empty pool.
   std::uint32_t pool_uplink_kbps_ = 0;
   double deficit_ = 0;
   /// The integral of the deficit, capped at 1, over the current shortage.

@@ -4,6 +4,7 @@
 
 #include "link/link_table.hpp"
 #include "supernode/election/reachability.pb.h"
+#include "supernode/pool/timeout.hpp"
 #include "wire/datagram.hpp"
 #include "wire/protobuf.hpp"
 
@@ -19,8 +20,11 @@ constexpr std::size_t intermediaries_max = 2;
 /// dialers that disagree or die change nothing.
 constexpr std::size_t confirming_arrival_count = 2;
 constexpr std::uint8_t silent_rounds_max = 4;
-constexpr Duration request_timeout = 1500ms;
-constexpr Duration round_timeout = 2s;
+/// In probe timeouts. A request may need a handshake, and a round has two in a row.
+constexpr int request_timeout_count = 4;
+constexpr int round_timeout_count = 6;
+constexpr Duration request_timeout_min = 1500ms;
+constexpr Duration round_timeout_min = 2s;
 constexpr Duration recheck_interval = 10min;
 /// Retries back off from 1 s to about 17 min.
 constexpr Duration retry_delay_min = 1s;
@@ -68,7 +72,7 @@ void Reachability::start_round(TimePoint now, std::vector<Address> partners,
   }
   lacks_partners_ = dialers.empty() || intermediaries.empty();
   is_round_delivered_ = false;
-  round_deadline_ = now + round_timeout;
+  round_deadline_ = now + compute_timeout(context_, round_timeout_count, round_timeout_min);
   if (lacks_partners_) {
     finish_round(now);
     return;
@@ -88,7 +92,8 @@ void Reachability::request_dial_back(TimePoint now, const Address& intermediary,
   request.set_dialer(dialer.to_integer());
   request.mutable_padding()->resize(padding_size);
   port_.send_request(now, port_.connect(now, intermediary), link::Channel::reachability,
-                     wire::serialize_message(request), request_timeout,
+                     wire::serialize_message(request),
+                     compute_timeout(context_, request_timeout_count, request_timeout_min),
                      [this](TimePoint, std::optional<ByteView> response) {
                        is_round_delivered_ |= response.has_value();
                      });
@@ -121,7 +126,8 @@ void Reachability::handle_message(TimePoint now, const link::Message& message) {
   forwarded.set_nonce(request->nonce());
   forwarded.set_target(message.source.address.to_integer());
   port_.send_request(now, port_.connect(now, next_hop), link::Channel::reachability,
-                     wire::serialize_message(forwarded), request_timeout, {});
+                     wire::serialize_message(forwarded),
+                     compute_timeout(context_, request_timeout_count, request_timeout_min), {});
 }
 
 void Reachability::handle_datagram(const Endpoint& source, ByteView datagram) {

@@ -2,7 +2,7 @@
 
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
-#include "supernode/host/quota.hpp"
+#include "supernode/pool/quota.hpp"
 
 namespace cedarline::supernode {
 namespace {

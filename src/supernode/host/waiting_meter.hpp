@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/attachment/protocol.hpp"
-#include "supernode/host/quota.hpp"
+#include "supernode/pool/quota.hpp"
 
 namespace cedarline::supernode {
 

@@ -2,8 +2,9 @@
 
 #include <cmath>
 
-#include "supernode/host/quota.hpp"
 #include "supernode/pool/pool_gossip.pb.h"
+#include "supernode/pool/quota.hpp"
+#include "supernode/pool/timeout.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::supernode {
@@ -77,7 +78,7 @@ void PoolGossip::start_exchange(TimePoint now, const Address& partner, bool is_c
   }
   pool::Exchange request = own_load_ ? build_exchange(now) : pool::Exchange{};
   request.set_is_candidate(is_candidate);
-  constexpr Duration exchange_timeout = 3s;
+  const Duration exchange_timeout = compute_timeout(context_, 5, 3s);
   port_.send_request(now, port_.connect(now, partner), link::Channel::pool_gossip,
                      wire::serialize_message(request), exchange_timeout,
                      [this, partner](TimePoint now, std::optional<ByteView> payload) {

@@ -24,10 +24,12 @@ constexpr double standby_charge_kbps = active_charge_kbps / 5;
 /// What one end may send per period. An active end is guaranteed 60 frames of 100 bytes, and a
 /// standby end has priority for its probes. The rest competes for the uplink that no call holds.
 constexpr std::size_t active_allowance_bytes = 10'000;
-constexpr std::size_t standby_allowance_bytes = 1500;
+constexpr std::size_t standby_allowance_bytes = 750;
 constexpr std::size_t end_bytes_per_period_max =
     80 * (ip_udp_header_size + call::prefix_size + call::packet_size_max);
 
+/// In a pool this full, a refused new call finds no better relay, and only floods it with requests.
+constexpr double full_pool_utilization = 0.95;
 /// For the probes of all standbys.
 constexpr double standby_uplink_share = 0.05;
 /// An evicted call keeps its guarantee for the time that its ends need to change to their standby.
@@ -126,7 +128,7 @@ std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation
   std::optional<TrafficClass> traffic_class;
   if (is_guaranteed && sender.byte_count < active_allowance_bytes) {
     traffic_class = TrafficClass::relayed_audio;
-  } else if (sender.offered_byte_count < standby_allowance_bytes && !sender.was_streaming &&
+  } else if (sender.byte_count < standby_allowance_bytes &&
              try_consume(standby_limiter_, standby_uplink_share * context_.get_uplink_kbps())) {
     traffic_class = TrafficClass::call_setup;
   } else if (sender.byte_count < end_bytes_per_period_max &&
@@ -136,7 +138,6 @@ std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation
               context_.uplink->is_idle())) {
     traffic_class = TrafficClass::relayed_audio;
   }
-  sender.offered_byte_count += size;
   sender.byte_count += traffic_class ? size : 0;
   return traffic_class;
 }
@@ -203,7 +204,10 @@ bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
   const double load_kbps = purpose == call::Reservation::STANDBY ? load_kbps_ : active_load_kbps_;
   const RelayBudget budget = get_budget();
   return load_kbps + active_charge_kbps <=
-         (purpose == call::Reservation::RECOVERY ? budget.ceiling_kbps : budget.admission_kbps);
+         (purpose == call::Reservation::RECOVERY || (purpose == call::Reservation::FIRST_PATH &&
+                                                     pool_utilization_ >= full_pool_utilization)
+              ? budget.ceiling_kbps
+              : budget.admission_kbps);
 }
 
 void Relay::add_to_totals(const Reservation& reservation, int sign) {
@@ -267,11 +271,8 @@ void Relay::handle_timeout(TimePoint now) {
   const double seconds = to_seconds(std::max(now - period_start_, accounting_period));
   period_start_ = now;
   for (Reservation& reservation : reservations_) {
-    std::size_t byte_count = 0;
-    for (End& end : reservation.ends) {
-      byte_count += std::exchange(end.byte_count, 0);
-      end.was_streaming = std::exchange(end.offered_byte_count, 0) > active_allowance_bytes / 2;
-    }
+    const std::size_t byte_count = std::exchange(reservation.ends[0].byte_count, 0) +
+                                   std::exchange(reservation.ends[1].byte_count, 0);
     add_to_totals(reservation, -1);
     if (reservation.active_expiry <= now) {
       reservation.active_expiry.reset();

@@ -45,10 +45,6 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
     std::optional<Endpoint> endpoint;
     /// Forwarded from this end in the current accounting period, with IP and UDP headers.
     std::size_t byte_count = 0;
-    /// The same, with the dropped packets.
-    std::size_t offered_byte_count = 0;
-    /// It sent audio in the last period, which would use up the priority of its probes.
-    bool was_streaming = false;
   };
 
   struct Reservation {

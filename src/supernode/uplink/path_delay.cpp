@@ -28,23 +28,27 @@ std::optional<ExcessDelay> PathDelay::add_sample(TimePoint send_time, Timestamp 
     forward_excess_ = std::clamp(measured_excess, Duration{}, rtt - rtt_min_);
     const Duration correction = measured_excess - forward_excess_;
     if (std::chrono::abs(correction) < correction_max) {
+      // A larger correction comes from a change of the route.
+      const Duration drift_limit =
+          from_seconds(clock_drift_max * std::abs(to_seconds(elapsed))) + 5ms;
       const Duration averaging_time =
           std::clamp<Duration>(send_time - *first_send_time_, 2s, drift_averaging_time_max);
-      clock_drift_ = std::clamp(clock_drift_ + to_seconds(correction) / to_seconds(averaging_time),
-                                -clock_drift_max, clock_drift_max);
+      clock_drift_ =
+          std::clamp(clock_drift_ + to_seconds(std::clamp(correction, -drift_limit, drift_limit)) /
+                                        to_seconds(averaging_time),
+                     -clock_drift_max, clock_drift_max);
       return ExcessDelay{forward_excess_, rtt - rtt_min_ - forward_excess_};
     }
   }
   first_send_time_ = send_time;
-  forward_excess_ = std::min(known_queue_delay, rtt);
-  rtt_min_ = rtt - forward_excess_;
+  restart_minimum(rtt, known_queue_delay);
   clock_drift_ = 0;
   return std::nullopt;
 }
 
-void PathDelay::raise_minimum(const ExcessDelay& delay) {
-  rtt_min_ += delay.forward + delay.reverse;
-  forward_excess_ -= delay.forward;
+void PathDelay::restart_minimum(Duration rtt, Duration known_queue_delay) {
+  forward_excess_ = std::min(known_queue_delay, rtt);
+  rtt_min_ = rtt - forward_excess_;
 }
 
 }  // namespace cedarline::uplink

@@ -20,7 +20,8 @@ class PathDelay {
   /// keeps a standing queue out of the new path's minimum.
   std::optional<ExcessDelay> add_sample(TimePoint send_time, Timestamp timestamp,
                                         TimePoint arrival_time, Duration known_queue_delay);
-  void raise_minimum(const ExcessDelay& delay);
+  /// Takes the last sample, whose round-trip time was `rtt`, for that of a new route.
+  void restart_minimum(Duration rtt, Duration known_queue_delay);
 
   bool has_sample() const { return first_send_time_.has_value(); }
 

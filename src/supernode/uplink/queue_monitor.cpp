@@ -32,6 +32,7 @@ struct Evidence {
 constexpr std::array<Evidence, 3> sufficient_evidence{
     {{25ms, 1, 5, 300ms}, {0ms, 1, 16, 1s}, {0ms, 0.7, 32, 1200ms}}};
 
+constexpr int route_change_sample_count = 3;
 /// Random loss alone rarely leaves fewer echoes.
 constexpr double lossless_echo_share = 0.75;
 
@@ -103,21 +104,30 @@ bool QueueMonitor::handle_echo(TimePoint arrival_time, const Datagram& echo) {
   reflector->rtt = arrival_time - probe->send_time;
   const Duration queue_delay = get_recent_delay(confirming_reflector_count);
   const Duration threshold = get_late_threshold();
-  const bool has_queue = queue_delay > threshold;
-  auto excess = reflector->delay.add_sample(probe->send_time, echo.timestamp, arrival_time,
-                                            has_queue ? queue_delay : Duration{});
-  if (excess) {
-    excess->forward = std::max(excess->forward - probe->scheduling_delay, Duration{});
-    // Simultaneous probes meet the same queue in the uplink, so their difference is jitter.
-    const auto simultaneous = std::ranges::find_if(probes_, [&](const Probe& other) {
-      return other.send_time == probe->send_time && other.excess;
-    });
-    if (simultaneous != probes_.end()) {
-      const Duration difference = std::chrono::abs(excess->forward - simultaneous->excess->forward);
-      jitter_ += (std::min(difference, 2 * threshold) - jitter_) / 32;
-    }
+  const Duration known_queue_delay = queue_delay > threshold ? queue_delay : Duration{};
+  const auto excess = reflector->delay.add_sample(probe->send_time, echo.timestamp, arrival_time,
+                                                  known_queue_delay);
+  if (!excess) {
+    return true;
   }
-  probe->excess = excess;
+  // A delay in both directions is a longer route or a worse radio link, and hides any queue.
+  if (excess->forward > threshold && excess->reverse > std::max(threshold, excess->forward / 2)) {
+    if (++reflector->symmetric_sample_count >= route_change_sample_count) {
+      reflector->delay.restart_minimum(reflector->rtt, known_queue_delay);
+    }
+    return true;
+  }
+  reflector->symmetric_sample_count = 0;
+  const Duration delay = std::max(excess->forward - probe->scheduling_delay, Duration{});
+  // Simultaneous probes meet the same queue in the uplink, so their difference is jitter.
+  const auto simultaneous = std::ranges::find_if(probes_, [&](const Probe& other) {
+    return other.send_time == probe->send_time && other.excess;
+  });
+  if (simultaneous != probes_.end()) {
+    jitter_ +=
+        (std::min(std::chrono::abs(delay - *simultaneous->excess), 2 * threshold) - jitter_) / 32;
+  }
+  probe->excess = delay;
   return true;
 }
 
@@ -127,7 +137,7 @@ Duration QueueMonitor::get_recent_delay(int count) const {
   Duration delay = Duration::max();
   for (auto probe = probes_.begin(); probe != probes_.end() && count > 0; ++probe) {
     if (probe->excess) {
-      delay = std::min(delay, probe->excess->forward);
+      delay = std::min(delay, *probe->excess);
       --count;
     }
   }
@@ -148,14 +158,14 @@ std::optional<Congestion> QueueMonitor::detect_congestion(TimePoint start_time) 
   const Duration threshold = get_late_threshold();
   absl::InlinedVector<Address, reflectors_max> late_reflectors;
   const Probe* newest = nullptr;
-  ExcessDelay common{Duration::max(), Duration::max()};
+  Duration common_delay = Duration::max();
   int sample_count = 0;
   int late_count = 0;
   for (const Probe& probe : probes_) {
     if (!probe.excess) {
       continue;
     }
-    const bool is_late = probe.excess->forward > threshold;
+    const bool is_late = *probe.excess > threshold;
     if (probe.send_time < start_time || (newest == nullptr && !is_late)) {
       break;
     }
@@ -165,24 +175,18 @@ std::optional<Congestion> QueueMonitor::detect_congestion(TimePoint start_time) 
     }
     ++late_count;
     newest = newest == nullptr ? &probe : newest;
-    common = {std::min(common.forward, probe.excess->forward),
-              std::min(common.reverse, probe.excess->reverse)};
+    common_delay = std::min(common_delay, *probe.excess);
     if (!absl::c_linear_search(late_reflectors, probe.reflector)) {
       late_reflectors.push_back(probe.reflector);
     }
     const auto is_met = [&](const Evidence& evidence) {
-      return common.forward > threshold + evidence.delay_margin &&
+      return common_delay > threshold + evidence.delay_margin &&
              late_count >= evidence.late_share * sample_count &&
              sample_count >= evidence.sample_count &&
              newest->send_time - probe.send_time >= evidence.duration;
     };
     if (late_reflectors.size() < required_count || !absl::c_any_of(sufficient_evidence, is_met)) {
       continue;
-    }
-    // A delay that is alike in both directions is a longer route or a worse radio link.
-    if (2 * common.reverse > common.forward) {
-      raise_minimums(common);
-      return std::nullopt;
     }
     Congestion congestion = measure_congestion(probe, *newest);
     congestion.is_intermittent = late_count < sample_count;
@@ -191,23 +195,14 @@ std::optional<Congestion> QueueMonitor::detect_congestion(TimePoint start_time) 
   return std::nullopt;
 }
 
-void QueueMonitor::raise_minimums(const ExcessDelay& delay) {
-  for (Reflector& reflector : reflectors_) {
-    reflector.delay.raise_minimum(delay);
-  }
-  for (Probe& probe : probes_) {
-    probe.excess.reset();
-  }
-}
-
 // The bytes between two probes left the uplink in the time between those probes' departures.
 Congestion QueueMonitor::measure_congestion(const Probe& oldest, const Probe& newest) const {
   const std::uint64_t byte_count = newest.sent_byte_count - oldest.sent_byte_count;
   const Duration send_duration = newest.send_time - oldest.send_time;
   const Duration delivery_duration =
-      std::max<Duration>(send_duration + newest.excess->forward - oldest.excess->forward, 1ms);
+      std::max<Duration>(send_duration + *newest.excess - *oldest.excess, 1ms);
   const double echo_share = get_echo_share(oldest.send_time);
-  return {.queue_delay = newest.excess->forward,
+  return {.queue_delay = *newest.excess,
           .sent_kbps = compute_kbps(byte_count, send_duration),
           .delivered_kbps = compute_kbps(byte_count, delivery_duration) *
                             (echo_share < lossless_echo_share ? echo_share : 1)};

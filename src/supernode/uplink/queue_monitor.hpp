@@ -16,7 +16,7 @@ struct Congestion {
   bool is_intermittent = false;
 };
 
-/// Detects a queue in this peer's own uplink: every probe in a row is late on its way out, to
+/// Detects a queue in this peer's own uplink: probes are late on their way out, to
 /// several reflectors and for some time. Loss alone, or silence, is never congestion. It sends
 /// nothing itself.
 class QueueMonitor {
@@ -51,6 +51,8 @@ class QueueMonitor {
     Address address;
     PathDelay delay;
     Duration rtt{};
+    /// Consecutive samples that were late in both directions.
+    int symmetric_sample_count = 0;
     /// Since its last echo.
     int unanswered_count = 0;
     TimePoint first_unanswered_time;
@@ -65,7 +67,8 @@ class QueueMonitor {
     bool is_answered = false;
     /// Its reflector has answered a later probe.
     bool is_lost = false;
-    std::optional<ExcessDelay> excess;
+    /// Of the way out.
+    std::optional<Duration> excess;
   };
 
   static bool is_overdue(TimePoint now, const Reflector& reflector);
@@ -74,7 +77,6 @@ class QueueMonitor {
   /// Returns the least forward excess of the last `count` samples, or 0 without any.
   Duration get_recent_delay(int count) const;
   Congestion measure_congestion(const Probe& oldest, const Probe& newest) const;
-  void raise_minimums(const ExcessDelay& delay);
 
   std::vector<Reflector> reflectors_;
   std::size_t next_reflector_index_ = 0;

@@ -142,6 +142,7 @@ TEST_F(RelayTest, ShortUplinkGoesToCallsInProgressThenToNewCallsThenToStandbys) 
   // Control traffic of 140 kbit/s leaves room for one call; a second must displace it.
   link::UplinkScheduler uplink(network.add_host({9, 1}), 380);
   supernode.context.uplink = &uplink;
+  supernode.relay.set_pool_utilization(0.5);
   for (Duration elapsed{}; elapsed < 20s; elapsed += 20ms) {
     uplink.advance_time(network.now + elapsed);
     uplink.send_in_class({}, Bytes(322), TrafficClass::attachment);
@@ -154,6 +155,8 @@ TEST_F(RelayTest, ShortUplinkGoesToCallsInProgressThenToNewCallsThenToStandbys) 
   start_call(5);
   EXPECT_FALSE(reserve_relay(owner, {6}, call::Reservation::FIRST_PATH));
   EXPECT_TRUE(reserve_relay(owner, {6}, call::Reservation::RECOVERY));
+  supernode.relay.set_pool_utilization(1);
+  EXPECT_TRUE(reserve_relay(owner, {7}, call::Reservation::FIRST_PATH));
   start_call(6);
   start_call(0);
   EXPECT_EQ(count_received(guest_address, MediaType::packet), 1);
@@ -210,7 +213,7 @@ TEST_F(RelayTest, CopiesOfAudioOnAStandbyYieldToQueuedControlTraffic) {
   while (uplink.is_idle()) {
     uplink.send_in_class({}, Bytes(1000), TrafficClass::presence);
   }
-  EXPECT_EQ(count_forwarded_copies(), 0);
+  EXPECT_NEAR(count_forwarded_copies(), 10, 5);  // The allowance for probes.
 }
 
 TEST_F(RelayTest, StandbyFloodNeitherFillsTheUplinkNorHarmsACall) {

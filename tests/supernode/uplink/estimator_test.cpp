@@ -193,7 +193,7 @@ TEST_F(EstimatorTest, IgnoresAQueueInItsDownlink) {
 }
 
 TEST_F(EstimatorTest, IgnoresALongerRoute) {
-  peer.get_extra_delay = [](std::uint32_t, bool) { return 200ms; };
+  peer.get_extra_delay = [](std::uint32_t index, bool) { return index < 4 ? 200ms : 100ms; };
   expect_no_decrease();
   peer.get_extra_delay = [](std::uint32_t, bool) { return 0ms; };
   expect_no_decrease();
