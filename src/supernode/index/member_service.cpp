@@ -227,6 +227,7 @@ bool MemberService::send_broadcast(TimePoint now) {
   if (!queued_batches_.empty()) {
     broadcast_.set_broadcast(std::move(queued_batches_.front()));
     queued_batches_.pop_front();
+    heartbeat_time_ = now + ping_interval - 3 * maintenance_interval;
     recipients_ = membership_.list_selectable(no_deadline, membership_.get_own_group());
     std::erase(recipients_, membership_.get_own_lease());
     return true;
@@ -298,6 +299,10 @@ void MemberService::run_maintenance(TimePoint now, bool is_sweep_due) {
     }
     return !membership_.is_joining(now);
   });
+  // An empty broadcast costs half as much as the pings that silence would cause.
+  if (now >= heartbeat_time_ && queued_batches_.empty() && !is_backlogged()) {
+    queued_batches_.emplace_back();
+  }
   anti_entropy_.run_maintenance(now);
 }
 

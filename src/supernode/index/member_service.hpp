@@ -57,6 +57,7 @@ class MemberService final : private Feed::Owner {
   UpdateStream broadcasts_{Granularity::leases};
   std::deque<std::string> queued_batches_;
   pb::Request broadcast_;
+  TimePoint heartbeat_time_ = TimePoint::min();
   /// The members that broadcast_ has yet to be sent to.
   std::vector<Lease> recipients_;
   /// The users that were broadcast while this member was joining, with the group size known then.

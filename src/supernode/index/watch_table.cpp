@@ -54,6 +54,11 @@ Digest WatchTable::compute_range_digest(Range range) const {
 bool WatchTable::handle_update(const Update& update) {
   const Version& version = update.record.version;
   RecordEntry* held = records_.find_entry(update.user);
+  // No status could show a record again that was stored with the detached bit.
+  if (held != nullptr && held->record->version.is_detached()) {
+    records_.erase_entry(update.user);
+    held = nullptr;
+  }
   const Version previous = get_state(held);
   if (!client_feed_.has_subscriber(update.user) ||
       (held != nullptr && is_missing(*held) &&

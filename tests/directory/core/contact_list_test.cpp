@@ -82,6 +82,24 @@ TEST_F(ContactListTest, LongestListsAreReadOverSlowLossyLinkAndCannotGrow) {
   EXPECT_THROW(cluster.import_account({.name = "eve", .contacts = users}, password), InputError);
 }
 
+TEST_F(ContactListTest, BackgroundReadOfALongListOutlastsTheCommandTimeout) {
+  std::vector<UserId> users;
+  for (const std::string& name : import_accounts(contacts_max)) {
+    users.push_back(crypto::derive_user_id(name));
+  }
+  cluster.import_account({.name = "ann", .contacts = users}, password);
+  SessionDevice& ann = add_signed_in_device("ann");
+  network.one_way_delay = 600ms;
+  EXPECT_FALSE(fetch_list(ann));
+  std::size_t contact_count = 0;
+  ann.get_session().fetch_contact_list_in_background(
+      network.now, [&](TimePoint, const Result<overlay::ContactList>& list) {
+        contact_count = list ? list->contacts.size() : 0;
+      });
+  network.run_for(presence_lag_max / 2);
+  EXPECT_EQ(contact_count, contacts_max);
+}
+
 TEST_F(ContactListTest, PipelinedChangesAreBatchedAndKeepTheirOrder) {
   const std::vector<std::string> names = import_accounts(300);
   SessionDevice& ann = add_signed_in_device("ann");
