@@ -7,10 +7,10 @@ namespace {
 
 /// Each notice costs one signature verification: about 3% of a core.
 constexpr Rate notice_rate{.units_per_second = 500, .burst_units = 500};
-/// Leaves most of the index's limit for one client to this peer's own calls.
-constexpr Rate lookup_rate{.units_per_second = 2, .burst_units = 10};
-/// The resumes of a storm leave the rest of the burst to sessions that are probably alive.
-constexpr Rate batched_lookup_rate{lookup_rate.units_per_second, lookup_rate.burst_units / 2};
+/// Leaves a part of the index's limit for one client to this peer's own calls.
+constexpr Rate lookup_rate{.units_per_second = 15, .burst_units = 30};
+/// For the resumes of a storm, which nearly all replace dead processes.
+constexpr Rate batched_lookup_rate{.units_per_second = 2, .burst_units = 5};
 constexpr std::uint8_t lookups_max = 3;
 constexpr Duration retry_interval = 1s;
 /// The requests on one link outlast every silence after which a client does not validate its
@@ -123,7 +123,8 @@ void NoticeRelay::deliver_notice(TimePoint now, const Key& key, Entry& entry) {
 
 void NoticeRelay::look_up_recipient(TimePoint now, const Key& key, Entry& entry) {
   if (!entry.signed_notice || entry.remaining_lookup_count == 0 ||
-      !lookup_limiter_.try_consume(now, entry.is_batched ? batched_lookup_rate : lookup_rate)) {
+      !(entry.is_batched ? batched_lookup_limiter_.try_consume(now, batched_lookup_rate)
+                         : lookup_limiter_.try_consume(now, lookup_rate))) {
     return;
   }
   const std::uint8_t retry_count = std::exchange(entry.remaining_lookup_count, 0) - 1;

@@ -71,6 +71,7 @@ class NoticeRelay {
   RateLimiter replica_limiter_;
   RateLimiter other_limiter_;
   RateLimiter lookup_limiter_;
+  RateLimiter batched_lookup_limiter_;
 };
 
 }  // namespace cedarline::peer

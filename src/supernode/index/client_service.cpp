@@ -8,7 +8,8 @@ constexpr Rate publication_rate{.units_per_second = 1 / to_seconds(publication_i
                                 .burst_units = 10};
 /// The burst holds the longest contact list twice.
 constexpr Rate subscription_rate{.units_per_second = 20, .burst_units = 120};
-constexpr Rate lookup_rate{.units_per_second = 5, .burst_units = 20};
+/// A client that is a supernode also looks up the recipients of takeover notices.
+constexpr Rate lookup_rate{.units_per_second = 20, .burst_units = 40};
 /// For all senders together. Each ticket costs one signature verification.
 constexpr Rate ticket_rate{.units_per_second = 200, .burst_units = 200};
 
