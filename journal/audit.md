@@ -225,4 +225,6 @@ The last two runs, summed, had 1,388 peer processes. A second model has not read
 **Open.** At 00e13da, `test_two_instances_get_correct_answers_while_the_leader_is_killed[4]` failed once, with three
 tests on 8 cores: an operation had no answer within 5 s. The replicas' logs show an ordinary election, and the kind of
 operation was not recorded. It then passed 21 times on that commit and 21 times on d34c1c2, so the cause is unknown. The
-assertion now prints the counts.
+assertion now prints the counts. On 0306744 it passed 44 more times, on 32 cores at a load of 40 to 70. A reading of the
+permit wait, the proposer's repeats, the reply size limit and the socket filter found no path that loses all eight
+transmissions. The filter is the least unlikely: the enrolment just before can close it, but it reopens in about 1 s.

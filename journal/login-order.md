@@ -29,3 +29,49 @@ complete, and 2,000 random schedules passed with the defect in place.
 | Dates decide who gets a challenge (chosen) | The log keeps a plain compare-and-set, and a first attempt reads no date. It costs 4 log bytes for each password sign-in, and a round trip for a loser |
 
 Only the chosen option was built.
+
+## Every attempt, and across gaps of the clock
+
+That design was wrong twice. A first attempt read no date, so a device that was cut off for up to 4.5 s displaced a
+newer login (16 of 16 trials). And the log clock omitted the downtime of rebooted hosts, so a login given during the
+outage looked older than one before it (12 of 12). `tests/e2e/test_takeover.py` shows both on 0306744.
+
+Now every challenge compares dates, with no margin. That costs a store read for each challenge.
+
+| Option for a gap | Verdict |
+|---|---|
+| Measure it with the wall clock | A step would order logins wrongly |
+| Jump the clock forward by more than any command's age | A login dated before the gap then loses to an older one dated after it |
+| Start a new era at each replica's reboot | A rolling reboot would discard the order, although a clock ran throughout |
+| Start one only if no exact clock commits for 2.5 s (chosen) | Password sign-ins wait about 3 s after all hosts reboot; the permit wait is 2.1 s anyway |
+
+One case stays undecidable: the newer login commits, all hosts reboot, and the older has never had a challenge. It
+looks the same as a login during the outage, which is far more common, so it wins. The audit saw that 7 times in two
+runs. The newer device could settle it, if it is alive; that was not built.
+
+My first versions had these faults:
+
+| Found by | Fault | Fix |
+|---|---|---|
+| `models/logins.pml` | Two logins with equal dates and lost grants displace each other for ever | A renewal loses a tie |
+| The same | A repeated command keeps a date of the old era, which then proves nothing | A sign-in of an earlier era is void, even as a duplicate |
+| `LoginOrderTest` | A sign-in is granted after the reboot but before the new era begins. The model starts the era at once | No password grant without an exact clock |
+| 1 of 150 random schedules, at 80 logins a user and hour | A login displaced one given 1.13 s later. I dated commands when the log answered, so its stalls counted | Date by the request's arrival. A first challenge still compares the later time, so that a command after a grant is never refused |
+| A second model's reading | After a key rotation voids its challenge, a sign-in loses to its own commit | The request names its owner id |
+
+Storing both ends of the interval, and letting a pending command win any overlap, would allow an error of both
+logins' round trips. Comparing the upper ends allows only the older one's.
+
+## Refusals of duplicated writes
+
+The client took a refusal for definite if it had no other transmission open, but the network can make one. Three
+refusals bypassed the log. A write over the request limit is now dropped, and its retransmission passes. A password
+change over the guess limit commits as an empty write, which uses up its sequence number. An account creation has no
+sequence number, so admission's refusal is `outcome_unknown` with the retry-after.
+
+## Wrong passwords from a shared address
+
+Over 5 a second refused every user at that address. Checking the password first, and refusing only wrong ones, would
+be no limit at all. Now an exhausted address lowers each account's allowance from it, from 10 and one per 30 s to 3 and
+one per 5 minutes. The price is that one address may try a few passwords on any number of accounts, bounded only by
+admission and by an Argon2id for each guess: a first wrong guess cannot be told from a user's first right one.

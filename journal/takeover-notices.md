@@ -1,0 +1,58 @@
+# Telling a replaced session
+
+## Problem
+
+Only the new device spread the news of a takeover, through its first presence record. If it died at its grant, the
+replaced session still talked 161 s later and set the user's presence. `tests/e2e/test_takeover.py` shows it on
+0306744. The promise is 5 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Each session polls the directory every 4 s | 2M requests a second at 8M online |
+| Notices in the replies to role reports | Reports are 3-5 s apart, so one lost reply misses the deadline |
+| An unsigned prompt, after which the client asks the directory | Fails where a client reaches a supernode but no replica |
+| Signed notices to supernodes (chosen) | One signature for each datagram |
+
+Only the last was built, with polling as a slow backstop. A resume by a copy of a state directory replaces a live
+session too, and looks the same as a restart. Notices from every replica would cost each resume twelve signatures, so
+resumes are batched for each supernode and sent by one replica. That bounds the datagrams by the number of supernodes.
+
+## What the checker found
+
+I assumed that a location hint always names one attachment. It does so only while the attachments are young, so the
+lookup in the presence index became the main route. The new rule of the checker then found the rest:
+
+| Step | Run | Late, of replaced sessions | Cause |
+|---|---|---|---|
+| Hint and lookup | `tests/mutants/scenario.toml`, 4 seeds | 6 of 4,698 | The new device attached to the old one's supernode first, which forgot the old link |
+| That supernode prompts the old client to ask the directory | 6 seeds | 19 of 7,076 | The client could not reach the directory. Other changes in between make the counts not comparable |
+| It also passes on the new device's ticket | 12 seeds | 0 of 14,128 | The rule now excuses a primary that is cut off from the directory too, which covers four of the five cases that I had read |
+| The same | `faults.toml`, 2 seeds | 1 of 6,537 | Each supernode was asked for about 5 lookups a second, and made 2 |
+| 15 lookups a second | `faults.toml` with 5% duplication and reordering, seeds 7-10 | 0 of 13,074 | |
+
+The last step raised the index's limit for one client from 5 to 20 lookups a second.
+
+Without notices, the mutants' scenario still passed: its new devices rarely die within the 0.4 s before they publish.
+`takeovers.toml` freezes them, and that mutant then has 13 and 19 violations on two seeds. A mutant that omits only the
+party's notice had 0 to 2, probably because a party also watches the other user's presence. `TakeoverNoticeTest` covers that.
+
+## Cost
+
+`sharp-storm` at 6,000 clients, simulated, seeds 1 and 2, against the mutant that sends no notice:
+
+| | Without | With |
+|---|---|---|
+| `call_failure_rate` | 0, 0 | 0, 0 |
+| `directory_amplification` | 1.022, 1.039 | 1.020, 1.031 |
+| Datagrams a second to the directory; the increase is acknowledgements | 77, 77 | 119, 126 |
+| Mean control traffic of a supernode, kbit/s | 277, 281 | 283, 287 |
+
+`cedarline load` has no supernodes, so it does not measure a replica's CPU time for notices. My estimate for 200,000
+resumes a second and 40,000 supernodes is one core on each replica.
+
+## Not built
+
+The index does not store a notice. A modified client that ignores one can attach to a supernode that has not heard
+it, and publish presence until the new session does. It can still neither ring, dial nor write.
