@@ -104,7 +104,8 @@ struct Peer::Components final : overlay::Listener {
   void answer_uplink_probe(TimePoint now, const Endpoint& source, ByteView datagram) {
     const auto probe = uplink::parse_datagram(source, datagram);
     if (probe && std::ranges::count(attachments.get_attachments(), source.address) > 0) {
-      uplink::answer_probe(context.transport, now, source.address, *probe);
+      uplink::answer_probe(context.transport, now - std::exchange(socket_delay, {}), source.address,
+                           *probe);
     } else {
       ++(probe ? drops.unauthenticated : drops.malformed);
     }
@@ -131,6 +132,8 @@ struct Peer::Components final : overlay::Listener {
   std::unique_ptr<link::UplinkScheduler> uplink;
   crypto::SessionKeys keys;
   DropCounters drops;
+  /// Of the current UDP datagram.
+  Duration socket_delay{};
   link::LinkTable links;
   overlay::Context context;
   Session session;
@@ -267,6 +270,7 @@ void Peer::prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) co
 }
 
 void Peer::set_queue_delay(TimePoint now, Duration delay) {
+  components_->socket_delay = delay;
   if (components_->supernode) {
     components_->supernode->set_queue_delay(now, delay);
   }

@@ -129,6 +129,42 @@ TEST_F(ElectionTest, RestartedCandidateNeedsNoDialBackAtTheSameAddress) {
   EXPECT_THAT(candidate.peer->roles, testing::IsEmpty());
 }
 
+TEST_F(ElectionTest, CandidateMeasuresItsUplinkAndRemembersItAtTheSameAddress) {
+  measures_uplinks = true;
+  config.supernode.uplink_kbps = 3000;
+  Machine& candidate = add_reserve_candidate();
+  EXPECT_EQ(load_history(candidate).uplink_kbps, 3000U);
+  network.filter = [](const Packet& packet) {
+    return wire::parse_header(packet.datagram)->family != wire::Family::uplink;
+  };
+  for (const std::uint32_t expected_kbps : {3000, 1000}) {
+    candidate.start_peer();
+    network.run_for(1s);
+    EXPECT_EQ(candidate.peer->context.get_uplink_kbps(), expected_kbps);
+    ++candidate.host.address.port;
+  }
+}
+
+TEST_F(ElectionTest, SupernodeWithAStandingQueueHandsItsClientsOver) {
+  measures_uplinks = true;
+  config.supernode.uplink_kbps = 2000;
+  add_stable_peers(20);
+  const Machines clients = add_clients(30);
+  network.run_for(60s);
+  const Machine& congested = *get_supernodes().front();
+  ASSERT_GT(congested.get_primary_client_count(), 0U);
+  network.filter = [&](Packet& packet) {
+    packet.extra_delay = packet.source == congested.host.address ? 100ms : 0ms;
+    return true;
+  };
+  EXPECT_TRUE(network.run_until([&] { return congested.get_role() == Role::draining; }, 12s));
+  network.run_for(40s);
+  EXPECT_THAT(get_clients_of(congested), testing::IsEmpty());
+  for (const Machine* client : clients) {
+    EXPECT_EQ(client->peer->detachment_count, 0);
+  }
+}
+
 TEST_F(ElectionTest, PromotesNoFlakyPeerWhileStableOnesRemain) {
   add_supernodes(4);
   const Machines flaky = add_flaky_peers(12);

@@ -47,6 +47,8 @@ struct PoolRegistry {
   std::map<UserId, std::uint64_t> epochs;
   /// Peers whose directory requests fail.
   std::function<bool(const Address&)> is_cut_off = [](const Address&) { return false; };
+  /// Eligible peers then run the estimator. Nothing else passes their scheduler.
+  bool measures_uplinks = false;
   int sign_in_count = 0;
   int fetch_count = 0;
   overlay::AddressList last_fetch_attachments;
@@ -86,6 +88,8 @@ struct AttachmentPeer final : Node,
                 drops},
         attachments(context, *this) {
     if (config.supernode.mode != overlay::SupernodeMode::never) {
+      context.uplink =
+          registry.measures_uplinks ? &uplink.emplace(host, config.supernode.uplink_kbps) : nullptr;
       supernode.emplace(context, *this, attachments);
     }
     host.node = this;
@@ -196,6 +200,7 @@ struct AttachmentPeer final : Node,
   link::LinkTable links;
   overlay::Context context;
   peer::Attachments attachments;
+  std::optional<link::UplinkScheduler> uplink;
   std::optional<supernode::Supernode> supernode;
   std::optional<overlay::SessionInfo> session;
   std::multimap<TimePoint, std::function<void(TimePoint)>> replies;
