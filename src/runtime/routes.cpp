@@ -19,7 +19,7 @@ std::optional<asio::ip::address> find_source(const sockaddr* destination, std::s
   const Descriptor socket = open_socket(SOCK_DGRAM, destination->sa_family);
   IpEndpoint source;
   socklen_t source_size = source.capacity();
-  if (connect(socket.get(), destination, size) != 0 ||
+  if (!socket.is_open() || connect(socket.get(), destination, size) != 0 ||
       getsockname(socket.get(), source.data(), &source_size) != 0) {
     return std::nullopt;
   }

@@ -112,6 +112,20 @@ TEST(NetworkFile, RoundTripsAndRejectsBadValues) {
               ThrowsMessage<InputError>(HasSubstr("version")));
 }
 
+TEST(NetworkFile, KeepsHostNamesWithoutResolvingThem) {
+  overlay::NetworkConfig network{.ticket_keys = {{1}}};
+  EXPECT_TRUE(add_replica(network, parse_named_address(" One.invalid : 7400").value()));
+  EXPECT_TRUE(add_replica(network, parse_named_address("two.invalid:7400").value()));
+  EXPECT_FALSE(add_replica(network, parse_named_address("ONE.invalid:7400").value()));
+  const overlay::NetworkConfig copy =
+      read_network_config(Document::parse_text(format_network_config(network), "n").get_root());
+  EXPECT_THAT(copy.replica_hosts, testing::ElementsAre("one.invalid", "two.invalid"));
+  EXPECT_THAT(copy.replicas, testing::Each(Address{0, 7400}));
+  for (const char* text : {"[::1]:80", "udp://one.invalid:80", "one invalid:80"}) {
+    EXPECT_FALSE(parse_named_address(text)) << text;
+  }
+}
+
 TEST(PolicyTable, SwitchesOverrideThePresetAndRoundTrip) {
   const auto parse_policy = [](const std::string& text) {
     return read_policy(Document::parse_text(text, "p").get_root().get_table("policy"));

@@ -25,6 +25,9 @@ DNS_ADDRESS = "198.18.0.53"
 IPV6_ROUTER = "2001:db8:1::1"
 NAT64_PREFIX = "2001:db8:64::"
 CONTACT_COUNT = 25
+# The smallest that docs/links.md allows.
+PATH_MTU = 928
+IP_HEADER_SIZE = 20
 
 DROP_RULES = """
 table inet filter {{
@@ -186,7 +189,7 @@ def check_small_path_mtu(network: NatNetwork) -> None:
     (network.directory / "client1/contacts").unlink(missing_ok=True)
 
     # The UDP length is that of the whole datagram, so first fragments are dropped too.
-    drop_packets("site1", "udp length > 1104")
+    drop_packets("site1", f"udp length > {PATH_MTU - IP_HEADER_SIZE}")
     start_time = read_clock()
     peer = network.start_device("client1", "client1", "--supernode", "never")
     wait_until(lambda: [contact["presence"] for contact in

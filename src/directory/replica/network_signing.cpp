@@ -102,10 +102,6 @@ void add_replicas(const std::vector<std::string>& replicas, overlay::NetworkConf
       throw InputError("--replica: " + added.error().message);
     }
   }
-  // Clients that adopted a list of mistyped names would lose the directory.
-  if (const Result<> resolved = config::resolve_replicas(network); !resolved) {
-    throw InputError("--replica: " + resolved.error().message);
-  }
 }
 
 fs::path get_signing_key_path(const SigningOptions& options) {
@@ -128,8 +124,12 @@ SigningResult sign_network(const SigningOptions& options) {
   overlay::NetworkConfig network = options.replicas.empty()
                                        ? config::load_unresolved_network_file(config.network_file)
                                        : config::load_network_keys(config.network_file);
-  if (!options.replicas.empty()) {
-    add_replicas(options.replicas, network);
+  add_replicas(options.replicas, network);
+  // Clients that adopted mistyped names would lose the directory. A rotation must not wait for DNS.
+  if (!options.rotation_step) {
+    if (const Result<> resolved = config::resolve_replicas(network); !resolved) {
+      throw InputError("replicas: " + resolved.error().message);
+    }
   }
   KeyFile key_file = load_key_file(config.key_directory);
   const fs::path path = get_signing_key_path(options);

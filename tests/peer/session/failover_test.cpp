@@ -109,6 +109,16 @@ TEST(FailoverTest, DeviceThatBootsBeforeItsLinkSignsInSoonAfterIt) {
   }
 }
 
+TEST(FailoverTest, RouteChangeEndsTheBackoffOfAResume) {
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    DistantWorld world(seed);
+    SessionDevice& device = world.add_signed_in_device("ann");
+    restart_in_partition(world, device, 1s + static_cast<int>(seed) * 13100ms);
+    device.get_session().handle_change(world.network.now, overlay::Change::route_changed);
+    EXPECT_TRUE(device.wait_until_signed_in(500ms)) << "seed " << seed;
+  }
+}
+
 TEST(FailoverTest, DistantDeviceSendsAPermitRequestTwiceAndOnlyOverUdp) {
   DistantWorld world(1);
   world.network.one_way_delay = 600ms;
