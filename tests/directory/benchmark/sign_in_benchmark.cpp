@@ -65,7 +65,7 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
   /// Serves the added requests through one log entry, and returns the number of sign-ins granted.
   std::uint64_t run_batch() {
     const std::uint64_t initial_count = count_grants();
-    now_ += 10ms;
+    now_ += 100ms;  // Above every batch interval.
     for (const Bytes& request : std::exchange(requests_, {})) {
       replicas_[0]->handle_datagram(now_, {}, request);
     }
