@@ -3,13 +3,16 @@
 import json
 import signal
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pytest
 
 from cluster import (PEER_PORT, RECOVERY_TIMEOUT, UNUSED_PORT, Cluster, Replica, kill_replicas,
                      start_replicas)
-from driver import CEDARLINE, Message, run_cedarline, wait_until
+from driver import CEDARLINE, REPOSITORY, Message, run_cedarline, wait_until
+from namespaces import run_in_namespaces
 
 SERVICE_DEADLINE = 15.0
 MEMBER_STALL_TIMEOUT = 60.0
@@ -67,6 +70,11 @@ def test_rollback_to_before_a_return_waits_for_the_returned_replica(cluster: Clu
     cluster.check_unavailable([faulty, lagging])
     returned.start_process()
     cluster.check_durability()
+
+
+def test_removal_of_a_cut_off_follower_fails_no_write(tmp_path: Path) -> None:
+    run_in_namespaces("env", f"PYTHONPATH={REPOSITORY / 'tools'}", sys.executable,
+                      Path(__file__).with_name("cut_follower.py"), tmp_path)
 
 
 def query_status(cluster: Cluster) -> Message:

@@ -50,10 +50,12 @@ class Deployment(contextlib.ExitStack):
                            for index in range(SUPERNODE_COUNT)]
         self.nodes = self.replicas + self.supernodes
 
-    def start_nodes(self) -> None:
+    def start_replicas(self) -> None:
         for node in self.replicas:
             self.start_node(node)
         wait_until(self.are_all_replicas_serving, START_TIMEOUT)
+
+    def start_supernodes(self) -> None:
         for node in self.supernodes:
             self.start_node(node)
         wait_until(lambda: all('"role":"supernode"' in node.log_file.read_text()

@@ -16,9 +16,10 @@ from driver import Peer, is_running, read_clock, wait_until
 
 RECOVERY_TIMEOUT = 90.0
 SERVICE_DEADLINE = 15.0
+SERVICE_CHECK_INTERVAL = 0.1
 FAULT_DURATIONS = (0.3, 1.0, 3.0, 6.0)
-# On both sides of the 10 s after which a replica is removed.
-LONG_FAULT_DURATIONS = (*FAULT_DURATIONS, 10.5, 14.0)
+# On both sides of the removal of an absent replica, which is after 10 to 12 s.
+LONG_FAULT_DURATIONS = (*FAULT_DURATIONS, 12.0, 16.0)
 
 Fault = Callable[[], None]
 Element = TypeVar("Element")
@@ -68,7 +69,7 @@ class FaultInjector:
         start_time = read_clock()
         while (not self._writer.try_command("update_profile", display_name=str(read_clock()))["ok"]
                and read_clock() - start_time <= SERVICE_DEADLINE):
-            time.sleep(0.1)
+            time.sleep(SERVICE_CHECK_INTERVAL)
         self._verdict.check_delay(f"availability.{case}", read_clock() - start_time,
                                   SERVICE_DEADLINE, "from", start_time, self.periods[-1])
 
@@ -76,9 +77,10 @@ class FaultInjector:
         time.sleep(self.random.choice(durations))
 
     def check_service_during_fault(self) -> None:
-        self.check_service("in_minor_fault")
-        self.wait_during_fault(LONG_FAULT_DURATIONS)
-        self.check_service("in_minor_fault")
+        end_time = read_clock() + self.random.choice(LONG_FAULT_DURATIONS)
+        while read_clock() < end_time:
+            self.check_service("in_minor_fault")
+            time.sleep(SERVICE_CHECK_INTERVAL)
 
     def choose_minority(self) -> list[Node]:
         """Return a largest minority of replicas. It has the leader at least half the time."""

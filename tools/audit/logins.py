@@ -55,10 +55,13 @@ def resolve_login(process: Process, request: Request) -> Login:
     return login
 
 
-def is_displaced(login: Login, rival: Login) -> bool:
-    """Return whether the granted login `rival` is certainly newer than `login`."""
+def is_displaced(login: Login, rival: Login, grant: Grant) -> bool:
+    """Return whether the granted login `rival` certainly denies `grant` to `login`."""
     assert rival.epoch is not None
-    return login.is_older_than(rival) or (login.epoch is not None and login.epoch < rival.epoch)
+    if login.epoch is not None and login.epoch < grant.epoch:
+        # The grant is a resume. The login's own grant is judged separately.
+        return login.epoch < rival.epoch
+    return login.is_older_than(rival)
 
 
 def check_grant(record: Record, grant: Grant, logins: list[Login], verdict: Verdict) -> None:
@@ -69,7 +72,8 @@ def check_grant(record: Record, grant: Grant, logins: list[Login], verdict: Verd
     rivals = [login for login in logins if login.epoch is not None and login.epoch < grant.epoch]
 
     def is_justified() -> bool:
-        return any(not any(is_displaced(login, rival) for rival in rivals) for login in own_logins)
+        return any(not any(is_displaced(login, rival, grant) for rival in rivals)
+                   for login in own_logins)
 
     # No clock measures a downtime of all replica hosts. A login that is pending across it cannot
     # be told from one given during it, which must win. Such wins are counted apart.

@@ -135,7 +135,8 @@ class Audit:
     def run_and_check(self, duration: float, user_count: int) -> str:
         """Write record.json and verdict.json into the output directory, and return a summary."""
         with measure_stalls(self._directory / "sync-probe") as stalls, self._deployment:
-            self._deployment.start_nodes()
+            self._deployment.start_replicas()
+            self._deployment.start_supernodes()
             injector = FaultInjector(self._deployment, self._start_user("writer"), self.verdict,
                                      self._seed)
             devices = self._start_devices(user_count)

@@ -109,8 +109,8 @@ std::vector<std::string> make_identity_flags(const recovery::MemberAddress& own_
 }
 
 std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
-    const Host& host, const fs::path& data_directory, const Address& peer_address,
-    std::uint32_t slot, std::span<const recovery::MemberAddress> members, Duration rtt_max) {
+    const Host& host, const fs::path& data_directory, std::uint32_t slot,
+    std::span<const recovery::MemberAddress> members, Duration rtt_max) {
   std::vector<std::string> flags = make_identity_flags({host.get_replica_index(), slot}, members);
   const Duration election_timeout =
       std::max(election_timeout_min + rtt_max, round_trips_per_election_timeout * rtt_max);
@@ -118,8 +118,7 @@ std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
   flags.push_back(fmt::format("--heartbeat-interval={}",
                               election_timeout / heartbeats_per_election_timeout / 1ms));
   flags.emplace_back("--initial-cluster-state=existing");
-  flags.push_back("--listen-peer-urls=https://" +
-                  to_string(get_member_address(peer_address, slot)));
+  flags.push_back("--listen-peer-urls=" + format_peer_url({host.get_replica_index(), slot}));
   return std::make_unique<MemberProcess>(host, data_directory, flags);
 }
 

@@ -55,8 +55,8 @@ class MemberProcess {
   /// Starts an initial voter, from a restored seed, or a learner, from an empty `data_directory`.
   /// Its timeouts follow `rtt_max`, the round trip to the most distant replica.
   static std::unique_ptr<MemberProcess> start_clustered(
-      const Host& host, const std::filesystem::path& data_directory, const Address& peer_address,
-      std::uint32_t slot, std::span<const recovery::MemberAddress> members, Duration rtt_max = {});
+      const Host& host, const std::filesystem::path& data_directory, std::uint32_t slot,
+      std::span<const recovery::MemberAddress> members, Duration rtt_max = {});
 
   MemberProcess(const Host& host, const std::filesystem::path& data_directory,
                 const std::vector<std::string>& flags);

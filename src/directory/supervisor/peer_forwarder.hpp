@@ -6,9 +6,9 @@
 
 namespace cedarline::directory {
 
-/// Forwards the local etcd member's outgoing connections, which stay encrypted end to end, to the
-/// configured peer addresses. It refuses connections to a replica that does not answer, for which
-/// a starting member would otherwise wait 10 s.
+/// Carries the local etcd member's connections, which stay encrypted end to end, to and from the
+/// other replicas. It refuses connections to a replica that does not answer, for which a starting
+/// member would otherwise wait 10 s.
 class PeerForwarder {
  public:
   explicit PeerForwarder(ReplicaState& state);

@@ -57,8 +57,7 @@ class SystemMemberIo final : public MemberIo {
 
   std::unique_ptr<RunningMember> start_member(const MemberStart& start) override {
     return std::make_unique<SystemMember>(
-        state_, etcd::MemberProcess::start_clustered(state_.host, log_path_,
-                                                     state_.options.peer_listen_address, start.slot,
+        state_, etcd::MemberProcess::start_clustered(state_.host, log_path_, start.slot,
                                                      start.members, state_.get_view().rtt_max));
   }
 
