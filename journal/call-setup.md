@@ -75,7 +75,7 @@ time to callable went from 0.70 s to 0.65 s, with held invites and faster hints 
 
 | Not built | Reason |
 |---|---|
-| Ring on the invite and the permit alone, two round trips sooner | A supernode could withhold an invite and ring the callee at any later time |
+| Ring on the invite and the permit alone, two round trips sooner | A supernode could withhold an invite and ring the callee at any later time (built later with a date: call-round-trips.md) |
 | Never give a direct call a second relay | A NAT rebind in a storm could find the only relay dead |
 | A static key exchange instead of the two signatures | It saves an estimated fifth of each end's public-key work, and a stolen key would then impersonate everyone to its owner |
 

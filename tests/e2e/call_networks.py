@@ -16,6 +16,7 @@ from nat_network import (NatNetwork, add_namespace, configure_root_namespace, ma
                          run_command)
 
 FRAMES_PER_SECOND = 50
+PROBES_PER_SECOND = 5
 RECOVERY_TIMEOUT = 25
 PORT_FILTER_RULES = """
 table ip firewall {
@@ -75,11 +76,13 @@ def read_uplink(namespace: str) -> tuple[int, int]:
     return int(match[1]), int(match[2])
 
 
-def is_relay_idle(namespace: str) -> bool:
-    interval = 0.2
+def is_relay_idle(namespace: str, call_count: int) -> bool:
+    """Return whether the relay sends less than its probes and one direction of one call."""
+    start_time = read_clock()
     sent_count = read_uplink(namespace)[0]
-    time.sleep(interval)
-    return read_uplink(namespace)[0] - sent_count < FRAMES_PER_SECOND * interval
+    time.sleep(0.4)
+    packet_rate = (read_uplink(namespace)[0] - sent_count) / (read_clock() - start_time)
+    return packet_rate < FRAMES_PER_SECOND + PROBES_PER_SECOND * call_count
 
 
 def count_missing_frames(peers: list[Peer]) -> int:
@@ -108,7 +111,7 @@ def impair_relay(network: NatNetwork, call_count: int, is_lossy: bool) -> Messag
     else:
         run_command("relay0", f"{shaper} {512 * call_count // 7}kbit")
     while read_clock() < min(last_bad_time + 4, start_time + RECOVERY_TIMEOUT):
-        is_idle = is_relay_idle("relay0")
+        is_idle = is_relay_idle("relay0", call_count)
         # At the shaped rate, 15 packets for each call are a queue of about 300 ms.
         if not is_idle if is_lossy else read_uplink("relay0")[1] > 15 * call_count:
             last_bad_time = read_clock()

@@ -1,7 +1,6 @@
 #include "supernode/relay/call_router.hpp"
 
 #include "link/link_table.hpp"
-#include "link/uplink_scheduler.hpp"
 #include "protocol/call/messages.pb.h"
 #include "wire/protobuf.hpp"
 
@@ -27,13 +26,6 @@ constexpr double validated_uplink_share = 0.13;
 /// After a mass failure most signals are for users who are not attached, and the notices that say
 /// so must not displace the signals that can be delivered.
 constexpr double not_attached_uplink_share = 0.02;
-/// Behind a longer queue, signals are dropped on arrival. Otherwise the queue would drop replies,
-/// reservations and first packets too, and waste the uplink that their signals have already used.
-constexpr Duration signal_queue_delay_max = 150ms;
-/// Behind a longer queue, so are those beyond a low rate for each user and type of signal. The
-/// users whom many dial again and again then leave room for the others.
-constexpr Duration congested_queue_delay = 30ms;
-constexpr Rate congested_user_rate{.units_per_second = 0.5, .burst_units = 2};
 /// About the size of the headers around a signal's payload, and of a notice.
 constexpr std::size_t datagram_overhead_size = 60;
 constexpr std::size_t limiter_table_size_min = 256;
@@ -57,7 +49,6 @@ CallRouter::CallRouter(overlay::Context& context, overlay::SupernodeHost& host, 
       endpoint_limiters_(unvalidated_user_limiters_),
       ip_limiters_(unvalidated_user_limiters_),
       user_limiters_(unvalidated_user_limiters_),
-      congested_user_limiters_(unvalidated_user_limiters_),
       forwarding_limiters_(unvalidated_user_limiters_) {}
 
 void CallRouter::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
@@ -138,28 +129,12 @@ bool CallRouter::try_consume_uplink(TimePoint now, RateLimiter& limiter, double 
                              static_cast<double>(datagram_overhead_size + payload_size));
 }
 
-bool CallRouter::admit_signal(TimePoint now, const Origin& origin,
-                              const call::RelayDatagram& signal) {
-  const Duration queue_delay = context_.uplink != nullptr
-                                   ? context_.uplink->get_queue_delay(TrafficClass::call_setup)
-                                   : Duration{};
-  RateLimiter& limiter = get_limiter(congested_user_limiters_, signal.user, signal.payload.front());
-  RateLimiter charged = limiter;
-  const bool is_rare = charged.try_consume(now, congested_user_rate);
-  if (queue_delay > (is_rare ? signal_queue_delay_max : congested_queue_delay) ||
-      !check_sender_limits(now, origin, signal)) {
-    return false;
-  }
-  limiter = charged;
-  return true;
-}
-
 RateLimiter& CallRouter::get_limiter(LimiterTable& table, UserId user, std::uint64_t key) const {
   return table[hash_integers(hash_seed_, user, key) % table.size()];
 }
 
-bool CallRouter::check_sender_limits(TimePoint now, const Origin& origin,
-                                     const call::RelayDatagram& signal) {
+bool CallRouter::admit_signal(TimePoint now, const Origin& origin,
+                              const call::RelayDatagram& signal) {
   const auto try_consume = [&](LimiterTable& table, std::uint64_t key, const Rate& rate) {
     return get_limiter(table, signal.user, key).try_consume(now, rate);
   };

@@ -76,8 +76,6 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   bool try_consume_uplink(TimePoint now, RateLimiter& limiter, double share,
                           std::size_t payload_size) const;
   bool admit_signal(TimePoint now, const Origin& origin, const call::RelayDatagram& signal);
-  /// Challenges a sender that exceeds the limits of an unvalidated address.
-  bool check_sender_limits(TimePoint now, const Origin& origin, const call::RelayDatagram& signal);
   RateLimiter& get_limiter(LimiterTable& table, UserId user, std::uint64_t key) const;
   std::uint64_t add_return_route(TimePoint now, const ReturnRoute& route);
 
@@ -91,7 +89,6 @@ class CallRouter final : public overlay::SupernodeComponent, private link::Handl
   LimiterTable endpoint_limiters_;
   LimiterTable ip_limiters_;
   LimiterTable user_limiters_;
-  LimiterTable congested_user_limiters_;
   LimiterTable forwarding_limiters_;
   RateLimiter unvalidated_limiter_;
   RateLimiter validated_limiter_;
