@@ -4,6 +4,7 @@
 
 #include "config/network_file.hpp"
 #include "harness/workload/population.hpp"
+#include "link/messages.hpp"
 #include "wire/datagram.hpp"
 
 namespace cedarline::bench {
@@ -17,6 +18,14 @@ constexpr Duration attach_timeout = 60s;
 constexpr double idle_datagrams_per_second_max = 0.5;
 constexpr Duration idle_duration_min = 3s;
 
+/// Leaves out media, and the pings and uplink echoes that a user sends whether or not it calls.
+bool is_counted(ByteView datagram) {
+  const wire::Header header = wire::parse_header(datagram).value();
+  return header.family != wire::Family::media && header.family != wire::Family::uplink &&
+         (header.family != wire::Family::link ||
+          header.type != to_underlying(link::DatagramType::ping));
+}
+
 }  // namespace
 
 User::User(runtime::EventLoop& loop, const overlay::PeerConfig& config, std::uint32_t ip,
@@ -24,7 +33,7 @@ User::User(runtime::EventLoop& loop, const overlay::PeerConfig& config, std::uin
     : loop_(loop),
       config_(config),
       name_(harness::format_user_name(account)),
-      transport_(loop, {.address = {ip, 0}, .accepts_tcp = false}) {
+      transport_(loop, {.address = {ip, 0}, .accepts_tcp = false, .uses_kernel_timestamps = true}) {
   restart_peer();
   submit_command(
       {.kind = CommandKind::sign_in, .user = name_, .password = harness::format_password(account)});
@@ -35,7 +44,12 @@ void User::restart_peer() {
   peer_.emplace(config_, overlay::Environment{*this, random_, crypto::get_sodium_suite(),
                                               state_store_, *this, *this});
   peer_->start(runtime::read_boot_clock());
-  driver_.emplace(loop_, *peer_, &transport_);
+  driver_.emplace(loop_, *peer_);
+  transport_.set_receiver([this](TimePoint now, const runtime::ReceivedDatagram& datagram) {
+    // A supernode would otherwise take this generator's backlog for a queue in its own uplink.
+    peer_->set_queue_delay(now, now - datagram.arrival_time);
+    driver_->handle_datagram(now, datagram.source, datagram.bytes);
+  });
 }
 
 void User::place_call(User& callee) {
@@ -74,7 +88,7 @@ void User::check_call(CallId call_id) const {
 // A peer that gets a late answer falls back to TCP, but only UDP is compared.
 void User::send(const Endpoint& destination, ByteView datagram) {
   if (destination.protocol == Protocol::udp) {
-    server_datagram_count_ += wire::parse_header(datagram)->family != wire::Family::media ? 1 : 0;
+    server_datagram_count_ += is_counted(datagram) ? 1 : 0;
     // Deferred, so that encryption does not space out the packets of a burst.
     loop_.post(
         [this, destination, bytes = to_bytes(datagram)] { transport_.send(destination, bytes); });

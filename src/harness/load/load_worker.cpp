@@ -2,7 +2,6 @@
 
 #include <numeric>
 #include <random>
-#include <thread>
 
 #include <fmt/core.h>
 
@@ -65,18 +64,13 @@ void LoadWorker::handle_outcome(const Operation& operation, OperationOutcome out
 }
 
 void LoadWorker::run_ticks(const std::function<bool(TimePoint)>& tick) {
-  TimePoint next_tick_time;
-  runtime::Timer timer(loop_, [&](TimePoint timer_time) {
-    // Waiting on the sockets instead would make a replica on this machine wake this thread for each
-    // answer, which clients on other machines do not cost it.
-    std::this_thread::sleep_for(next_tick_time - timer_time);
-    const TimePoint now = runtime::read_boot_clock();
-    next_tick_time = now + tick_interval;
+  // Between ticks the thread waits on its sockets, as SIPp does, so that a replica on this machine
+  // pays for waking its generator as Kamailio does.
+  runtime::Timer timer(loop_, [&](TimePoint now) {
     clients_.handle_timeouts(now);
     requests_.retransmit_requests(now);
     if (tick(now)) {
-      // After the sockets have been flushed and read.
-      loop_.post([&] { timer.set_deadline(runtime::read_boot_clock()); });
+      timer.set_deadline(now + tick_interval);
     } else {
       loop_.stop();
     }
