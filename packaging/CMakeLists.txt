@@ -8,6 +8,7 @@ install(DIRECTORY ../docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT program
 # Only in the package: the services need its paths and its user.
 install(FILES cedarline-directory.service cedarline-supernode.service
         DESTINATION lib/systemd/system COMPONENT program EXCLUDE_FROM_ALL)
+install(FILES 30-cedarline.conf DESTINATION lib/sysctl.d COMPONENT program EXCLUDE_FROM_ALL)
 install(FILES supernode.conf DESTINATION /etc/cedarline COMPONENT program EXCLUDE_FROM_ALL)
 
 set(CPACK_GENERATOR DEB)

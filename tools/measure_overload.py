@@ -19,9 +19,12 @@ from single_replica import (CORES, THROTTLE_LIBRARY, SingleReplica, find_peak_ra
                             list_grants_per_second)
 
 CORE_SHARE_VARIABLE = "CEDARLINE_CORE_SHARE_FILE"
+DEFAULT_BUFFERS_LIBRARY = THROTTLE_LIBRARY.with_name("libbench_default_buffers.so")
 FRONT_END_CORE, *OTHER_CORES = CORES
 PEAK_USER_COUNT = 10_000
+PERMITS_PER_PEAK_RESUME = 0.05
 PEAK_SECONDS = 3
+COUNTER_NAMES = ("datagrams", "resumes", "overload_refusals", "cookies")
 PEAK_RATE_FACTOR = 1.15
 # The search must start below the peak.
 INITIAL_RATE_PER_CORE = 40_000
@@ -48,6 +51,11 @@ def throttle_front_end(core_share: float) -> Iterator[None]:
         set_core_share(1)
 
 
+def summarize_outcomes(counts: dict[str, Any]) -> dict[str, float]:
+    return {**{key: counts[key] for key in ("offered", "succeeded", "refused")},
+            "p99_ms": round(counts["latency_ms"]["p99"])}
+
+
 def measure_overload(replica: SingleReplica, options: argparse.Namespace) -> dict[str, Any]:
     def offer_rate(rate: float, user_count: int, seconds: int, *flags: str) -> dict[str, Any]:
         with (replica.enrol_users(f"--users={user_count}", f"--sign-ins={rate}",
@@ -61,6 +69,13 @@ def measure_overload(replica: SingleReplica, options: argparse.Namespace) -> dic
     rate = options.factor * peak
     # The margin lets the last arrivals find an idle user.
     user_count = round(1.3 * rate * options.seconds)
+    if options.open_loop:
+        result = offer_rate(rate, min(user_count, options.accounts), options.seconds,
+                            f"--permits={PERMITS_PER_PEAK_RESUME * peak}")
+        return {"peak_per_second": round(peak), "offered_per_second": round(rate),
+                "generator_lag_max_ms": result["generator_lag_ms"]["max"],
+                **{kind: summarize_outcomes(result[kind]) for kind in ("resume", "permit")}}
+    initial_counts = {name: replica.replica.get_metric(f"{name}_total") for name in COUNTER_NAMES}
     result = offer_rate(rate, user_count, options.seconds, "--real-clients")
     grants = list_grants_per_second(result)
     # A throttled front end that sleeps misses some of its turns, so the search can end too low.
@@ -72,6 +87,8 @@ def measure_overload(replica: SingleReplica, options: argparse.Namespace) -> dic
             "settled_goodput_share": round(statistics.fmean(grants[1:options.seconds]) / peak, 2),
             "drain_goodput_share": round(sum(grants) / result["elapsed_s"] / peak, 2),
             "generator_lag_max_ms": result["generator_lag_ms"]["max"],
+            **{name: round(replica.replica.get_metric(f"{name}_total") - count)
+               for name, count in initial_counts.items()},
             "grants_per_second": grants}
 
 
@@ -81,6 +98,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--factor", type=float, default=10, help="the load over the peak rate")
     parser.add_argument("--seconds", type=int, default=5, help="how long clients keep starting")
     parser.add_argument("--peak", type=float, help="resumes a second; by default it is measured")
+    parser.add_argument("--open-loop", action="store_true",
+                        help="one attempt for each resume, and permits beside them")
+    parser.add_argument("--default-buffers", action="store_true",
+                        help="limit the replica's socket buffers to 212,992 bytes")
     parser.add_argument("--accounts", type=int, default=400_000)
     parser.add_argument("--runs", type=int, default=3)
     return parser.parse_args()
@@ -91,7 +112,8 @@ def run_measurements(options: argparse.Namespace) -> None:
         share_file = replica.directory / "core-share"
         share_file.write_bytes(struct.pack("d", 1))
         os.environ[CORE_SHARE_VARIABLE] = str(share_file)
-        os.environ["LD_PRELOAD"] = str(THROTTLE_LIBRARY.resolve(strict=True))
+        libraries = [THROTTLE_LIBRARY, *[DEFAULT_BUFFERS_LIBRARY] * options.default_buffers]
+        replica.replica.preload_libraries(libraries)
         for _ in range(options.runs):
             with replica.run_process(1, OTHER_CORES, OTHER_CORES) as pid:
                 pin_front_end(pid)

@@ -1,5 +1,6 @@
 #include "runtime/socket_transport.hpp"
 
+#include <algorithm>
 #include <thread>
 
 #include "base/constants.hpp"
@@ -17,6 +18,15 @@ constexpr int free_port_attempts_max = 100;
 
 }  // namespace
 
+int measure_granted_buffer_size(int option_name, int size) {
+  const Descriptor socket = open_socket(SOCK_DGRAM);
+  set_socket_option(socket, SOL_SOCKET, option_name, size);
+  socklen_t value_size = sizeof(size);
+  getsockopt(socket.get(), SOL_SOCKET, option_name, &size, &value_size);
+  // The kernel doubles the size for its bookkeeping.
+  return size / 2;
+}
+
 SocketTransport::SocketTransport(EventLoop& loop, const TransportOptions& options)
     : loop_(loop), options_(options) {
   const TimePoint deadline = read_boot_clock() + options.bind_timeout;
@@ -27,6 +37,7 @@ SocketTransport::SocketTransport(EventLoop& loop, const TransportOptions& option
     } catch (const std::system_error& error) {
       // A failed UDP bind to port 0 has already tried every ephemeral port.
       const bool is_tcp_error = std::exchange(udp_socket_, nullptr) != nullptr;
+      extra_sockets_.clear();
       const bool may_retry = options.address.port == 0
                                  ? is_tcp_error && attempt < free_port_attempts_max
                                  : read_boot_clock() < deadline;
@@ -50,6 +61,9 @@ void SocketTransport::bind_sockets() {
     tcp_connections_->start_listening(address);
   }
   options_.address = address;
+  for (std::uint32_t index = 1; index <= options_.extra_socket_count; ++index) {
+    extra_sockets_.push_back(std::make_unique<UdpSocket>(*this, index));
+  }
 }
 
 void SocketTransport::send(const Endpoint& destination, ByteView datagram) {
@@ -111,14 +125,26 @@ void SocketTransport::handle_route_change(std::uint32_t source_ip) {
   }
 }
 
-bool SocketTransport::set_udp_filter(std::span<sock_filter> program) {
-  return udp_socket_->set_filter(program);
+bool SocketTransport::steer_datagrams(std::span<sock_filter> program) {
+  return udp_socket_->steer_datagrams(program);
 }
 
-double SocketTransport::measure_udp_buffer_use() const { return udp_socket_->measure_buffer_use(); }
+void SocketTransport::set_receive_buffer_size(std::uint32_t socket_index, int size) {
+  extra_sockets_.at(socket_index - 1)->set_receive_buffer_size(size);
+}
 
-void SocketTransport::reject_connection(const Endpoint& remote, Duration accept_delay) {
-  tcp_connections_->reject_connection(remote, accept_delay);
+bool SocketTransport::has_udp_backlog() const {
+  return udp_socket_->has_backlog() || std::ranges::any_of(extra_sockets_, &UdpSocket::has_backlog);
+}
+
+void SocketTransport::flush_sends() { udp_socket_->flush_sends(); }
+
+void SocketTransport::drain_connection(const Endpoint& remote) {
+  tcp_connections_->drain_connection(remote);
+}
+
+void SocketTransport::limit_accepts(Duration interval, int backlog_size) {
+  tcp_connections_->limit_accepts(interval, backlog_size);
 }
 
 void SocketTransport::deliver_datagram(TimePoint now, const ReceivedDatagram& datagram) {

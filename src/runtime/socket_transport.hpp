@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "runtime/event_loop.hpp"
 #include "runtime/nat64_prefix.hpp"
@@ -14,6 +15,10 @@ namespace cedarline::runtime {
 class Nat64Socket;
 class TcpConnections;
 class UdpSocket;
+
+/// Returns the buffer size that a UDP socket gets if it asks for `size` with `option_name`, which
+/// is SO_RCVBUF or SO_SNDBUF.
+int measure_granted_buffer_size(int option_name, int size);
 
 /// UDP and length-prefixed TCP on one address. The transports of a thread share their receive
 /// buffers, so a process can run tens of thousands.
@@ -40,14 +45,20 @@ class SocketTransport final : public Transport {
   /// Returns the number of sends so far that may have left the machine.
   std::uint64_t count_routed_sends();
 
-  /// Replaces the UDP socket's classic BPF program. If the kernel refuses it, removes the previous
-  /// one and returns false.
-  bool set_udp_filter(std::span<sock_filter> program);
-  /// Returns the share of the UDP receive buffer that is in use.
-  double measure_udp_buffer_use() const;
-  /// Closes an accepted connection, and postpones accepting further ones by `accept_delay`, up to a
-  /// second in all.
-  void reject_connection(const Endpoint& remote, Duration accept_delay);
+  /// Sets the classic BPF program that selects among all UDP sockets on the address, by their order
+  /// of binding. Returns false if the kernel refuses it.
+  bool steer_datagrams(std::span<sock_filter> program);
+  /// `socket_index` is from 1 to TransportOptions::extra_socket_count.
+  void set_receive_buffer_size(std::uint32_t socket_index, int size);
+  /// Returns whether the last read of a UDP socket filled its batch, and more has arrived.
+  bool has_udp_backlog() const;
+  /// Sends what TransportOptions::batches_sends has collected.
+  void flush_sends();
+  /// For the receiver of a datagram from `remote`. Reads no further from that connection, and
+  /// closes it after a time in which pending replies can still be sent.
+  void drain_connection(const Endpoint& remote);
+  /// Accepts connections at least `interval` apart, from a listen queue of `backlog_size`.
+  void limit_accepts(Duration interval, int backlog_size);
 
   Address get_local_address() const { return options_.address; }
   const TransportCounters& get_counters() const { return counters_; }
@@ -67,6 +78,7 @@ class SocketTransport final : public Transport {
   TransportCounters counters_;
   Receiver receiver_;
   std::unique_ptr<UdpSocket> udp_socket_;
+  std::vector<std::unique_ptr<UdpSocket>> extra_sockets_;
   std::unique_ptr<TcpConnections> tcp_connections_;  ///< Null until it is needed.
   /// Both are null without a prefix.
   std::unique_ptr<Nat64Prefix> nat64_prefix_;

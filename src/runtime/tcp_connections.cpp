@@ -20,9 +20,7 @@ constexpr std::size_t read_size_max = std::size_t{16} << 10;
 constexpr int accept_batch_size_max = 32;
 /// Without a free descriptor the listener stays readable, and waiting on it would spin.
 constexpr Duration accept_retry_delay = 100ms;
-constexpr Duration accept_delay_max = 1s;
-/// Connections are accepted one at a time for this long after a rejection.
-constexpr Duration single_accept_duration = 10s;
+constexpr Duration drain_duration = 1s;
 
 }  // namespace
 
@@ -43,6 +41,7 @@ struct TcpConnections::Connection : std::enable_shared_from_this<Connection> {
   /// While it is not empty, a wait for writability is pending.
   Bytes send_queue;
   bool is_connecting = false;
+  bool is_draining = false;
   std::list<Connection*>::iterator accepted_position;
 };
 
@@ -73,13 +72,15 @@ void TcpConnections::wait_for_connections() {
   listener_watcher_->wait_until_readable([this] { accept_connections(); });
 }
 
-void TcpConnections::reject_connection(const Endpoint& remote, Duration accept_delay) {
-  const TimePoint now = read_boot_clock();
-  next_accept_time_ =
-      std::min(std::max(next_accept_time_, now) + accept_delay, now + accept_delay_max);
+void TcpConnections::drain_connection(const Endpoint& remote) {
   if (const auto entry = connections_.find(remote); entry != connections_.end()) {
-    close_connection(*entry->second);
+    entry->second->is_draining = true;
   }
+}
+
+void TcpConnections::limit_accepts(Duration interval, int backlog_size) {
+  accept_interval_ = interval;
+  listen(listener_.get(), backlog_size);
 }
 
 void TcpConnections::close_outdated_connections() {
@@ -93,13 +94,12 @@ void TcpConnections::close_outdated_connections() {
 
 void TcpConnections::accept_connections() {
   const TimePoint now = read_boot_clock();
-  if (now < next_accept_time_) {
-    accept_retry_timer_.set_deadline(next_accept_time_);
+  if (now < last_accept_time_ + accept_interval_) {
+    accept_retry_timer_.set_deadline(last_accept_time_ + accept_interval_);
     return;
   }
-  // A whole batch would be read before its first rejection could postpone the rest.
-  const int batch_size =
-      now < next_accept_time_ + single_accept_duration ? 1 : accept_batch_size_max;
+  last_accept_time_ = now;
+  const int batch_size = accept_interval_ > 0s ? 1 : accept_batch_size_max;
   for (int count = 0; count < batch_size; ++count) {
     sockaddr_in source{};
     socklen_t size = sizeof(source);
@@ -252,6 +252,11 @@ void TcpConnections::read_stream(Connection& connection) {
   }
   if (!is_open) {
     close_connection(connection);
+    return;
+  }
+  if (connection.is_draining) {
+    connection.deadline = read_boot_clock() + drain_duration;
+    connection.timer.set_deadline(connection.deadline);
     return;
   }
   if (connection.remote.protocol == Protocol::tcp_accepted) {

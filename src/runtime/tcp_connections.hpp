@@ -19,7 +19,8 @@ class TcpConnections {
   /// Throws std::system_error.
   void start_listening(const Address& address);
   void send_datagram(const Endpoint& destination, ByteView datagram);
-  void reject_connection(const Endpoint& remote, Duration accept_delay);
+  void drain_connection(const Endpoint& remote);
+  void limit_accepts(Duration interval, int backlog_size);
   /// Closes the dialled connections whose route now selects another local IP.
   void close_outdated_connections();
 
@@ -41,7 +42,8 @@ class TcpConnections {
   Descriptor listener_;
   std::optional<DescriptorWatcher> listener_watcher_;
   Timer accept_retry_timer_;
-  TimePoint next_accept_time_ = TimePoint::min();
+  Duration accept_interval_{};
+  TimePoint last_accept_time_ = TimePoint::min();
   absl::flat_hash_map<Endpoint, std::shared_ptr<Connection>> connections_;
   /// The accepted connections by remote IP, the one that has been silent longest first.
   absl::flat_hash_map<std::uint32_t, std::list<Connection*>> accepted_by_ip_;

@@ -16,6 +16,10 @@ struct TransportOptions {
   bool accepts_tcp = true;
   /// SO_REUSEPORT, so that several threads share one address.
   bool reuses_port = false;
+  /// Further UDP sockets on the address, which only receive: see SocketTransport::steer_datagrams.
+  std::uint32_t extra_socket_count = 0;
+  /// This many of the first UDP sockets get several batches in each turn of the loop.
+  std::uint32_t priority_socket_count = 0;
   /// Collects the UDP sends of one loop iteration into sendmmsg calls. It costs 80 KB.
   bool batches_sends = false;
   /// A busy UDP socket is read once a millisecond, so that many datagrams share a wake-up.
@@ -34,6 +38,8 @@ struct ReceivedDatagram {
   Endpoint source;
   ByteView bytes;  ///< Valid during the callback.
   TimePoint arrival_time;
+  /// What an extra socket without priority has dropped since it was last read.
+  std::uint32_t drop_count = 0;
 };
 
 /// It may send, but not destroy the transport.

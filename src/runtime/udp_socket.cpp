@@ -13,6 +13,7 @@ namespace {
 
 /// Amortizes a system call, and bounds how long one socket keeps the loop.
 constexpr unsigned batch_size_max = 64;
+constexpr int priority_batch_count = 16;
 /// Above this rate of datagrams, wake-ups take a large share of the CPU time.
 constexpr Rate uncoalesced_rate{.units_per_second = 3000, .burst_units = 2 * batch_size_max};
 constexpr Duration coalescing_interval = 1ms;
@@ -118,7 +119,7 @@ Descriptor bind_udp_socket(const TransportOptions& options) {
   if (!socket.is_open()) {
     throw_system_error("cannot open a UDP socket");
   }
-  if (options.reuses_port) {
+  if (options.reuses_port || options.extra_socket_count > 0) {
     set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT);
   }
   if (options.uses_kernel_timestamps) {
@@ -156,18 +157,37 @@ struct UdpSocket::Batch {
   unsigned size = 0;
 };
 
-UdpSocket::UdpSocket(SocketTransport& transport)
+UdpSocket::UdpSocket(SocketTransport& transport, std::uint32_t index)
     : transport_(transport),
+      index_(index),
       socket_(bind_udp_socket(transport.options_)),
       watcher_(transport.loop_, socket_.get()),
-      receive_timer_(transport.loop_, [this](TimePoint) { receive_batch(); }),
-      send_batch_(transport.options_.batches_sends ? std::make_shared<Batch>() : nullptr) {
-  watcher_.wait_until_readable([this] { receive_batch(); });
+      receive_timer_(transport.loop_, [this](TimePoint) { receive_datagrams(); }),
+      send_batch_(transport.options_.batches_sends && index == 0 ? std::make_shared<Batch>()
+                                                                 : nullptr) {
+  watcher_.wait_until_readable([this] { receive_datagrams(); });
 }
 
 UdpSocket::~UdpSocket() { flush_sends(); }
 
-void UdpSocket::receive_batch() {
+void UdpSocket::receive_datagrams() {
+  const bool has_priority = index_ < transport_.options_.priority_socket_count;
+  receive_batch(index_ > 0 && !has_priority ? count_new_drops() : 0);
+  for (int count = 1; has_priority && was_batch_full_ && count < priority_batch_count; ++count) {
+    receive_batch(0);
+  }
+}
+
+// SO_RXQ_OVFL would report a drop only with a datagram that arrives after it, however much later.
+std::uint32_t UdpSocket::count_new_drops() {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
+  socklen_t size = sizeof(counters);
+  getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size);
+  const std::uint32_t drop_count = counters[SK_MEMINFO_DROPS];
+  return drop_count - std::exchange(reported_drop_count_, drop_count);
+}
+
+void UdpSocket::receive_batch(std::uint32_t drop_count) {
   thread_local const auto batch = std::make_unique<Batch>();
   // The kernel has overwritten the lengths in the headers that the previous call filled.
   for (unsigned index = 0; index < batch->size; ++index) {
@@ -187,15 +207,17 @@ void UdpSocket::receive_batch() {
     const MessageBuffers& buffers = batch->buffers[index];
     const Address source = to_address(buffers.address);
     if (const auto information = find_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)) {
-      remember_local_ip(source, ntohl(information->ipi_spec_dst.s_addr));
+      transport_.udp_socket_->remember_local_ip(source, ntohl(information->ipi_spec_dst.s_addr));
     }
     // Read per datagram: the process may be frozen inside a batch, and permits expire meanwhile.
     const TimePoint now = read_boot_clock();
     transport_.deliver_datagram(now, {{source, Protocol::udp},
                                       {buffers.payload.data(), size},
-                                      now - measure_queue_delay(header, now - last_empty_time_)});
+                                      now - measure_queue_delay(header, now - last_empty_time_),
+                                      std::exchange(drop_count, 0)});
   }
-  if (batch->size < batch_size_max) {
+  was_batch_full_ = batch->size == batch_size_max;
+  if (!was_batch_full_) {
     last_empty_time_ = receive_time;
   }
   flush_sends();
@@ -213,7 +235,7 @@ void UdpSocket::schedule_receive(TimePoint now, unsigned received_count) {
     watcher_.cancel_waits();
     receive_timer_.set_deadline(received_count == batch_size_max ? now : now + coalescing_interval);
   } else {
-    watcher_.wait_until_readable([this] { receive_batch(); });
+    watcher_.wait_until_readable([this] { receive_datagrams(); });
   }
 }
 
@@ -279,22 +301,10 @@ void UdpSocket::handle_route_change(std::uint32_t source_ip) {
   }
 }
 
-bool UdpSocket::set_filter(std::span<sock_filter> program) {
+bool UdpSocket::steer_datagrams(std::span<sock_filter> program) {
   const sock_fprog filter{static_cast<std::uint16_t>(program.size()), program.data()};
-  if (setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)) == 0) {
-    return true;
-  }
-  set_socket_option(socket_, SOL_SOCKET, SO_DETACH_FILTER);
-  return false;
-}
-
-double UdpSocket::measure_buffer_use() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
-  socklen_t size = sizeof(counters);
-  if (getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size) != 0) {
-    return 0;
-  }
-  return static_cast<double>(counters[SK_MEMINFO_RMEM_ALLOC]) / counters[SK_MEMINFO_RCVBUF];
+  return setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &filter, sizeof(filter)) ==
+         0;
 }
 
 void UdpSocket::remember_local_ip(const Address& remote, std::uint32_t local_ip) {

@@ -53,8 +53,12 @@ class Replica:
         self.config_file = directory / "replica.toml"
         self.data_directory = directory / "data"
         self.log_file = directory / "replica.log"
-        self.command_prefix: list[Path] = []
+        self.command_prefix: list[Path | str] = []
         self.process: subprocess.Popen[bytes] | None = None
+
+    def preload_libraries(self, libraries: list[Path]) -> None:
+        paths = ":".join(str(library.resolve(strict=True)) for library in libraries)
+        self.command_prefix = ["env", f"LD_PRELOAD={paths}"]
 
     def start_process(self) -> None:
         assert not self.process

@@ -4,18 +4,12 @@
 #include <vector>
 
 #include "base/policy.hpp"
+#include "base/rate_limiter.hpp"
 #include "directory/core/authority.hpp"
-#include "directory/core/capacity_estimator.hpp"
+#include "directory/core/overload_controller.hpp"
 #include "directory/core/replicated_state.hpp"
 
 namespace cedarline::directory {
-
-/// The socket queue delay above which a sign-in with a slot is not admitted. A later grant would
-/// not reach the client before it retransmits to another replica.
-constexpr Duration booked_queue_delay_max = 200ms;
-
-/// Returns whether `token` claims to be for the second step of a password sign-in, unverified.
-inline bool is_continuation_token(const AdmissionToken& token) { return token.slot % 2 == 1; }
 
 struct AdmissionRequest {
   /// Equal in all transmissions and retries of one sign-in.
@@ -24,11 +18,8 @@ struct AdmissionRequest {
   bool has_cookie = false;
   /// A resume is authenticated before admission; a password request is not.
   bool is_resume = false;
-  /// The socket's filter passes so few new sign-ins that many attempts get no answer in any case.
-  /// Refusals would then only take CPU time from grants.
-  bool is_heavily_filtered = false;
-  /// In the socket and before the log.
-  Duration queue_delay{};
+  QueueSample socket_queue;
+  Duration log_queue_delay{};
 };
 
 struct AdmissionDecision {
@@ -36,6 +27,7 @@ struct AdmissionDecision {
     admit,
     demand_cookie,
     refuse,
+    drop,     ///< A copy that was already queued when the first was answered.
     enqueue,  ///< Only without Policy::booked_retries.
   };
 
@@ -44,9 +36,22 @@ struct AdmissionDecision {
   AdmissionToken token;
 };
 
-/// Admits sign-ins at this replica's share of the capacity. The excess books slots in a virtual
-/// queue, which is only the time of its last slot: the clients hold the slots, as tokens.
-/// Thread-safe.
+/// What a replica process applies to its sockets, for all its front ends together.
+struct ReceiveLimits {
+  /// Of one front end's queue: one batch of recvmmsg.
+  static constexpr double queue_size_min = 64;
+
+  /// In datagrams, for each sign-in queue; nothing for no limit.
+  std::optional<double> queue_size_max;
+  /// No probe would be answered, so none should be queued.
+  bool excludes_probes = false;
+  /// The shortest time between two accepted TCP connections.
+  Duration accept_interval{};
+};
+
+/// Admits sign-ins while their queue is short, and at most at this replica's share of the
+/// configured capacity. The excess books slots in a virtual queue, which is only the time of its
+/// last slot: the clients hold the slots, as tokens. Thread-safe.
 class Admission {
  public:
   Admission(const Authority& authority, const ReplicatedState& state)
@@ -55,8 +60,14 @@ class Admission {
   AdmissionDecision decide_admission(TimePoint now, const Policy& policy,
                                      const AdmissionRequest& request);
 
-  /// Returns whether sign-ins saturate the replica, and then accounts for dropping one request.
-  bool try_shed_request(TimePoint now, const Policy& policy, Duration queue_delay);
+  void record_expired_sign_in(TimePoint now, Duration queue_delay);
+
+  /// For a probe without a cookie. An answer ends its client's back-off, so probes get only the
+  /// time that sign-ins leave.
+  bool try_admit_probe(TimePoint now, const QueueSample& socket_queue);
+
+  /// For a new sign-in or probe over TCP, which has no queue that would drop it.
+  bool try_pass_tcp_request(TimePoint now);
 
   /// `is_continuation` is for a page other than the first.
   bool try_admit_list_read(TimePoint now, Duration queue_delay, bool is_continuation);
@@ -70,6 +81,7 @@ class Admission {
   bool try_consume_capacity(TimePoint now);
 
   bool is_saturated(TimePoint now) const;
+  ReceiveLimits get_receive_limits(TimePoint now) const;
   void set_tier_capacity(double sign_ins_per_second);
   void fill_status(TimePoint now, ReplicaStatus& status) const;
 
@@ -81,6 +93,7 @@ class Admission {
     std::uint64_t client_id = 0;
     TimePoint slot = TimePoint::min();
     TimePoint admission_expiry = TimePoint::min();
+    TimePoint answer_time = TimePoint::min();
     std::uint32_t uncharged_count = 0;
   };
 
@@ -91,25 +104,24 @@ class Admission {
 
   /// Lowers a measured rate of sign-ins to this replica's share of the configured capacity.
   double limit_rate(double sign_ins_per_second) const;
-  /// Returns whether the configured capacity is below the measured one.
-  bool is_capped(double work) const;
-  void consume_capacity(TimePoint now, double work);
-  void charge_overhead(TimePoint now, double work);
+  Duration get_accept_interval(TimePoint now) const;
+  void consume_capacity(TimePoint now);
   AdmissionToken encode_token(TimePoint now, std::uint64_t client_id, const Slot& slot) const;
   std::optional<Slot> verify_token(TimePoint now, std::uint64_t client_id,
                                    const AdmissionToken& token) const;
   bool has_capacity(TimePoint now, bool has_slot) const;
-  AdmissionDecision book_slot(TimePoint now, RecentClient& client, double work);
+  AdmissionDecision book_slot(TimePoint now, RecentClient& client, double work,
+                              Duration queue_delay);
 
   const Authority& authority_;
   const ReplicatedState& state_;
   mutable std::mutex mutex_;
-  CapacityEstimator estimator_;
+  OverloadController controller_;
   double tier_capacity_ = 0;
-  Duration queue_delay_{};
-  /// When the sign-ins admitted so far would have been served at get_rate().
+  /// When the sign-ins admitted so far would have been served at the configured capacity.
   TimePoint service_time_ = TimePoint::min();
   TimePoint last_slot_ = TimePoint::min();
+  RateLimiter tcp_limiter_;
   /// A direct-mapped cache.
   std::vector<RecentClient> recent_clients_ = std::vector<RecentClient>(recent_client_count);
 };

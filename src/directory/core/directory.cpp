@@ -35,7 +35,7 @@ void Directory::handle_log_entry(TimePoint now, Revision revision, ByteView entr
 }
 
 void Directory::set_queue_delay(Duration queue_delay) {
-  components_->front_end.set_queue_delay(queue_delay);
+  components_->front_end.set_queue_sample({queue_delay});
 }
 
 void Directory::set_sign_in_capacity(double sign_ins_per_second) {

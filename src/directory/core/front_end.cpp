@@ -7,35 +7,11 @@ namespace {
 
 /// The client of an older request has tried every other replica, or has ended its attempt.
 constexpr Duration queue_delay_max = 2s;
-/// A replica that sign-ins saturate drops an older sign-in that has no slot. The client would
-/// retransmit before the refusal arrives, and each copy costs five times as much to refuse as to
-/// drop.
-constexpr Duration refusal_queue_delay_max = 150ms;
-/// The same while the socket's filter drops nearly all of those retransmissions.
-constexpr Duration filtered_queue_delay_max = 300ms;
 /// Bounds the memory of the arrival queue to about 100 MB.
 constexpr std::size_t arrival_queue_size_max = 200'000;
 
 bool is_later_page(const proto::PageRequest& page) {
   return page.offset() > 0 || page.is_block_list();
-}
-
-bool should_shed(const RequestEnvelope& request, Duration queue_delay, const FloodState& state) {
-  const AdmissionToken& token = request.header.token;
-  // A client whose probe with a cookie is dropped takes UDP for blocked.
-  if (request.type == DatagramType::session_request || is_continuation_token(token) ||
-      (request.type == DatagramType::probe_request && request.header.cookie != 0)) {
-    return false;
-  }
-  const bool has_slot = token.tag != 0;
-  if (state.is_socket_nearly_full && !has_slot) {
-    return true;
-  }
-  if (state.is_heavily_filtered) {
-    return queue_delay > filtered_queue_delay_max;
-  }
-  // Refusing a slot's holder books another slot, so a queue of them would never drain.
-  return queue_delay > (has_slot ? booked_queue_delay_max : refusal_queue_delay_max);
 }
 
 }  // namespace
@@ -65,6 +41,7 @@ ServiceContext FrontEnd::create_service_context(std::uint32_t index, Random& ran
 
 void FrontEnd::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   ++statistics_.datagram_count;
+  statistics_.expired_request_count += socket_queue_.drop_count;
   if (const auto nonce = parse_status_request(datagram)) {
     transport_.send(source, encode_status_reply(*nonce, core_.get_status(now)));
     return;
@@ -89,14 +66,17 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
     handle_unparsed_datagram(source, datagram);
     return;
   }
-  if (policy_.booked_retries && socket_queue_delay_ > queue_delay_max) {
-    shed_count_ += envelope->type != DatagramType::session_request ? 1 : 0;
+  if (policy_.booked_retries && socket_queue_.delay > queue_delay_max) {
+    if (envelope->type < DatagramType::session_request) {
+      core_.admission.record_expired_sign_in(now, queue_delay_max);
+    }
     ++statistics_.expired_request_count;
     return;
   }
-  if (should_shed(*envelope, socket_queue_delay_, flood_state_) &&
-      core_.admission.try_shed_request(now, policy_, socket_queue_delay_)) {
-    ++shed_count_;
+  if (source.protocol != Protocol::udp && envelope->type != DatagramType::session_request &&
+      envelope->header.cookie == 0 && envelope->header.token.tag == 0 &&
+      !core_.admission.try_pass_tcp_request(now)) {
+    is_connection_rejected_ = true;
     ++statistics_.expired_request_count;
     return;
   }
@@ -121,7 +101,17 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
       handle_session_request(now, input);
       break;
     default:
-      send_cookie(now, input.requester);
+      handle_probe_request(now, input);
+  }
+}
+
+// A client whose probe with a cookie is dropped takes UDP for blocked.
+void FrontEnd::handle_probe_request(TimePoint now, const Input& input) {
+  if (input.envelope.header.cookie != 0 || !policy_.booked_retries ||
+      core_.admission.try_admit_probe(now, socket_queue_)) {
+    send_cookie(now, input.requester);
+  } else {
+    ++statistics_.expired_request_count;
   }
 }
 
@@ -191,7 +181,7 @@ void FrontEnd::handle_session_request(TimePoint now, Input& input) {
     // Other peers will send to this address.
     send_cookie(now, requester);
   } else if ((request->has_get_page() || request->has_get_access()) && policy_.booked_retries &&
-             !core_.admission.try_admit_list_read(now, socket_queue_delay_,
+             !core_.admission.try_admit_list_read(now, socket_queue_.delay.value_or(0s),
                                                   is_later_page(request->get_page()))) {
     sender_.send_refusal(requester, sampling_random_.draw_duration(1s, 10s), {});
   } else {
@@ -242,8 +232,8 @@ bool FrontEnd::try_admit(TimePoint now, const Input& input, std::uint64_t client
        .token = input.envelope.header.token,
        .has_cookie = has_valid_cookie(now, input),
        .is_resume = input.envelope.type == DatagramType::resume_request,
-       .is_heavily_filtered = flood_state_.is_heavily_filtered,
-       .queue_delay = socket_queue_delay_ + core_.proposer.get_queue_delay(now)});
+       .socket_queue = socket_queue_,
+       .log_queue_delay = core_.proposer.get_queue_delay(now)});
   switch (decision.verdict) {
     case AdmissionDecision::Verdict::admit:
       return true;
@@ -252,6 +242,9 @@ bool FrontEnd::try_admit(TimePoint now, const Input& input, std::uint64_t client
       break;
     case AdmissionDecision::Verdict::refuse:
       sender_.send_refusal(input.requester, decision.retry_after, decision.token);
+      break;
+    case AdmissionDecision::Verdict::drop:
+      ++statistics_.expired_request_count;
       break;
     case AdmissionDecision::Verdict::enqueue:
       if (arrival_queue_.size() < arrival_queue_size_max) {

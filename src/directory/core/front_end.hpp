@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <utility>
 
 #include "directory/core/directory_core.hpp"
 #include "directory/core/exchange_cache.hpp"
@@ -8,13 +9,6 @@
 #include "directory/core/sign_in_service.hpp"
 
 namespace cedarline::directory {
-
-/// What a replica process knows of a flood at a front end's socket.
-struct FloodState {
-  bool is_socket_nearly_full = false;
-  /// See AdmissionRequest.
-  bool is_heavily_filtered = false;
-};
 
 /// Authenticates and admits requests, proposes their commands and answers them. It does all of a
 /// replica's cryptography, and holds no lock during the public-key work. A replica may have
@@ -32,10 +26,11 @@ class FrontEnd final : public Node {
   /// The state may be at the revision of the requests' entry or any later one.
   void answer_requests(TimePoint now, PendingRequests requests);
 
-  void set_queue_delay(Duration queue_delay) { socket_queue_delay_ = queue_delay; }
-  void set_flood_state(const FloodState& state) { flood_state_ = state; }
-  /// Counts the sign-ins and probes that were dropped because there was no time to refuse them.
-  std::uint64_t get_shed_count() const { return shed_count_; }
+  /// Describes the socket queue of the next datagram.
+  void set_queue_sample(const QueueSample& sample) { socket_queue_ = sample; }
+  /// Returns whether the last datagram came over TCP and was dropped. Reading more of its
+  /// connection would take the CPU time of grants.
+  bool take_connection_rejection() { return std::exchange(is_connection_rejected_, false); }
   const DirectoryStatistics& get_statistics() const { return statistics_; }
 
  private:
@@ -59,6 +54,7 @@ class FrontEnd final : public Node {
   void handle_unparsed_datagram(const Endpoint& source, ByteView datagram);
   void handle_password_request(TimePoint now, Input& input);
   void handle_resume_request(TimePoint now, Input& input);
+  void handle_probe_request(TimePoint now, const Input& input);
   void handle_session_request(TimePoint now, Input& input);
 
   /// Sets the requester's key. The plaintext is valid until the next call.
@@ -82,9 +78,8 @@ class FrontEnd final : public Node {
   SessionService session_service_;
   /// Only without Policy::booked_retries.
   std::deque<QueuedDatagram> arrival_queue_;
-  Duration socket_queue_delay_{};
-  FloodState flood_state_;
-  std::uint64_t shed_count_ = 0;
+  QueueSample socket_queue_{.delay = 0s};
+  bool is_connection_rejected_ = false;
   PlaintextBuffer plaintext_buffer_{};
 };
 

@@ -39,8 +39,10 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
                .boot_clock_id = runtime::read_boot_clock_id()},
               crypto::get_sodium_suite(), crypto::SecureRandom()(), *this, store),
         report_timer_(loop_, [this](TimePoint now) { exchange_state(now); }) {
+    const QueueLayout layout = prepare_receive_queues(initial_config_);
     while (front_ends_.size() < initial_config_.thread_count) {
-      front_ends_.emplace_back(core_, front_ends_.size(), initial_config_, state_, is_up_to_date_);
+      front_ends_.emplace_back(core_, front_ends_.size(), initial_config_, layout, state_,
+                               is_up_to_date_);
     }
   }
 

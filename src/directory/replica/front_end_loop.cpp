@@ -1,38 +1,36 @@
 #include "directory/replica/front_end_loop.hpp"
 
 #include <pthread.h>
+#include <sys/socket.h>
 
 #include <thread>
 
 #include "base/result.hpp"
+#include "directory/supervisor/event_log.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
 namespace {
 
-constexpr int socket_buffer_size = 8 << 20;
 /// For the whole replica. Leaves descriptors for the store under a limit of 20,000.
 constexpr std::size_t tcp_connections_max = 16'000;
 /// A wake-up costs as much CPU time as several requests, and a request waits for its batch anyway.
 /// So while datagrams arrive closer together than this, they are read only this often.
 constexpr Duration receive_interval = 2ms;
-/// Below this socket queue delay, nothing is shed.
-constexpr Duration backlog_queue_delay_min = 20ms;
-/// A fast front end's socket overflows before its delay is long enough for shedding.
-constexpr double socket_buffer_use_max = 0.75;
-constexpr Duration buffer_check_interval = 250us;
-/// A connection costs about as much as two resumes, so rejected ones take about 3% of the time.
-constexpr int service_durations_per_rejection = 60;
-constexpr Duration accept_delay_min = 1ms;
+/// About what a sign-in takes of the size that is set with SO_RCVBUF. It depends on the driver.
+constexpr double buffer_size_per_sign_in = 640;
 
-runtime::SocketTransport bind_transport(runtime::EventLoop& loop, const ReplicaConfig& config) {
+runtime::SocketTransport bind_transport(runtime::EventLoop& loop, const ReplicaConfig& config,
+                                        const std::optional<QueueLayout>& layout = std::nullopt) {
   try {
     return {loop,
             {.address = config.client_listen_address,
-             .reuses_port = config.thread_count > 1,
+             .reuses_port = layout && layout->front_end_count > 1,
+             .extra_socket_count = layout ? layout->count_sockets_per_front_end() - 1 : 0,
+             .priority_socket_count = layout ? layout->shard_count : 0,
              .batches_sends = true,
              .uses_kernel_timestamps = true,
-             .socket_buffer_size = socket_buffer_size,
+             .socket_buffer_size = QueueLayout::buffer_size,
              .tcp_connections_max = tcp_connections_max / config.thread_count,
              .bind_timeout = runtime::process_exit_timeout}};
   } catch (const std::system_error& error) {
@@ -40,15 +38,42 @@ runtime::SocketTransport bind_transport(runtime::EventLoop& loop, const ReplicaC
   }
 }
 
+int check_buffer_size(int option_name, std::string_view setting) {
+  const int size = runtime::measure_granted_buffer_size(option_name, QueueLayout::buffer_size);
+  if (size < QueueLayout::buffer_size) {
+    log_event("socket_buffer_small", {{"setting", setting},
+                                      {"granted_bytes", size},
+                                      {"requested_bytes", QueueLayout::buffer_size}});
+  }
+  return size;
+}
+
 }  // namespace
 
+QueueLayout prepare_receive_queues(const ReplicaConfig& config) {
+  // The sockets of a predecessor that is still exiting would shift the indexes in the group.
+  runtime::EventLoop loop;
+  bind_transport(loop, config);
+  check_buffer_size(SO_SNDBUF, "net.core.wmem_max");
+  return plan_queues(config.thread_count, check_buffer_size(SO_RCVBUF, "net.core.rmem_max"));
+}
+
 FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const ReplicaConfig& config,
-                           const SupervisorState& state, const std::atomic<bool>& is_up_to_date)
-    : policy_(config.policy),
-      transport_(bind_transport(loop_, config)),
+                           const QueueLayout& layout, const SupervisorState& state,
+                           const std::atomic<bool>& is_up_to_date)
+    : admission_(core.admission),
+      layout_(layout),
+      policy_(config.policy),
+      transport_(bind_transport(loop_, config, layout)),
       redirector_(state, transport_),
-      front_end_(core, index, policy_, rejecter_, random_),
+      front_end_(core, index, policy_, transport_, random_),
       driver_(loop_, front_end_) {
+  std::vector<sock_filter> program = build_steering_program(layout);
+  is_steering_ = transport_.steer_datagrams(program);
+  if (!is_steering_) {
+    log_failure("steering_failed",
+                "SO_ATTACH_REUSEPORT_CBPF was refused, so permits share the queues of sign-ins");
+  }
   transport_.set_receiver([&](TimePoint now, const runtime::ReceivedDatagram& datagram) {
     // A voter that has lost its quorum still counts as up to date.
     if (is_up_to_date && !redirector_.has_recovery_advice_for(now, datagram.bytes)) {
@@ -63,73 +88,52 @@ FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const Repli
 }
 
 void FrontEndLoop::serve_datagram(TimePoint now, const runtime::ReceivedDatagram& datagram) {
-  const bool is_udp = datagram.source.protocol == Protocol::udp;
-  const Duration queue_delay = measure_queue_delay(now, datagram);
-  const bool has_backlog = queue_delay > backlog_queue_delay_min;
-  const bool is_sampled = (has_backlog || pass_share_ < 1) && is_filterable(datagram.bytes);
-  if (is_sampled && !is_udp &&
-      (rejecter_.is_being_rejected(datagram.source) || !random_.draw_bernoulli(pass_share_))) {
-    reject_connection(datagram.source);
+  front_end_.set_queue_sample(datagram.source.protocol == Protocol::udp
+                                  ? QueueSample{now - datagram.arrival_time, datagram.drop_count}
+                                  : QueueSample{});
+  driver_.handle_datagram(now, datagram.source, datagram.bytes);
+  if (front_end_.take_connection_rejection()) {
+    transport_.drain_connection(datagram.source);
+  }
+}
+
+void FrontEndLoop::apply_receive_limits(TimePoint now) {
+  const auto [queue_size_max, excludes_probes, accept_interval] =
+      admission_.get_receive_limits(now);
+  if (!std::exchange(has_receive_limits_, queue_size_max.has_value()) && !queue_size_max) {
     return;
   }
-  if (now >= next_buffer_check_time_) {
-    next_buffer_check_time_ = now + buffer_check_interval;
-    flood_state_.is_socket_nearly_full =
-        has_backlog && transport_.measure_udp_buffer_use() > socket_buffer_use_max;
+  double buffer_size = QueueLayout::buffer_size;
+  double backlog_size = SOMAXCONN;
+  if (queue_size_max) {
+    const double queue_size =
+        std::max(*queue_size_max / layout_.front_end_count, ReceiveLimits::queue_size_min);
+    buffer_size = std::min(buffer_size, queue_size * buffer_size_per_sign_in / layout_.shard_count);
+    backlog_size = std::min(backlog_size, queue_size);
   }
-  const std::uint64_t shed_count = front_end_.get_shed_count();
-  front_end_.set_queue_delay(queue_delay);
-  front_end_.set_flood_state(flood_state_);
-  rejecter_.add_request(now, datagram.source);
-  driver_.handle_datagram(now, datagram.source, datagram.bytes);
-  const bool was_shed = front_end_.get_shed_count() != shed_count;
-  if (is_sampled && is_udp) {
-    pass_share_controller_.record_datagram(now, datagram.arrival_time, was_shed);
-    if (was_shed && flood_state_.is_socket_nearly_full) {
-      pass_share_controller_.record_overflow(now);
-    }
-    update_filter();
-  } else if (was_shed && !is_udp) {
-    rejecter_.remove_request(datagram.source);
-    reject_connection(datagram.source);
+  transport_.limit_accepts(accept_interval * layout_.front_end_count,
+                           static_cast<int>(backlog_size));
+  if (!is_steering_) {
+    return;
+  }
+  for (auto index = layout_.shard_count; index < layout_.count_sockets_per_front_end(); ++index) {
+    const bool is_excluded = queue_size_max && excludes_probes &&
+                             index / layout_.shard_count == to_underlying(QueueClass::probe);
+    transport_.set_receive_buffer_size(index, is_excluded ? 0 : static_cast<int>(buffer_size));
   }
 }
 
-void FrontEndLoop::reject_connection(const Endpoint& source) {
-  rejecter_.reject_connection(
-      source, std::max(accept_delay_min, service_durations_per_rejection *
-                                             pass_share_controller_.get_service_duration()));
-}
-
-// If the kernel refuses the filter, the front end still sheds by itself.
-void FrontEndLoop::update_filter() {
-  const double pass_share = pass_share_controller_.get_pass_share();
-  if (std::exchange(pass_share_, pass_share) != pass_share) {
-    std::vector<sock_filter> program = build_sign_in_filter(pass_share);
-    is_filter_attached_ = transport_.set_udp_filter(program);
-  }
-  flood_state_.is_heavily_filtered =
-      is_filter_attached_ && pass_share_controller_.is_heavily_filtered();
-}
-
-// TCP has no arrival times. Taking its delay for 0 would hide an overload from the admission.
-Duration FrontEndLoop::measure_queue_delay(TimePoint now,
-                                           const runtime::ReceivedDatagram& datagram) {
-  if (datagram.source.protocol == Protocol::udp) {
-    backlog_end_time_ = now + (now - datagram.arrival_time);
-  }
-  return std::max(backlog_end_time_ - now, Duration{});
-}
-
-// The sleep follows the current batch of datagrams. With a backlog, its end has already passed.
+// The sleep follows the current turn of the loop, unless a socket still has datagrams.
 void FrontEndLoop::schedule_sleep(TimePoint arrival_time) {
-  if (arrival_time > std::exchange(last_arrival_time_, arrival_time) + receive_interval ||
-      std::exchange(is_sleep_scheduled_, true)) {
+  const TimePoint previous_time =
+      std::exchange(last_arrival_time_, std::max(last_arrival_time_, arrival_time));
+  if (arrival_time > previous_time + receive_interval || std::exchange(is_sleep_scheduled_, true)) {
     return;
   }
   loop_.post([this] {
     is_sleep_scheduled_ = false;
-    if (posted_answer_count_ == 0) {
+    if (posted_answer_count_ == 0 && !transport_.has_udp_backlog()) {
+      transport_.flush_sends();
       const TimePoint end_time =
           std::min(last_arrival_time_ + receive_interval, front_end_.poll_timeout());
       std::this_thread::sleep_for(end_time - runtime::read_boot_clock());
@@ -156,10 +160,7 @@ void FrontEndLoop::post_answers(PendingRequests requests) {
 void FrontEndLoop::post_refresh(const Policy& policy) {
   loop_.post([this, policy] {
     policy_ = policy;
-    const TimePoint now = runtime::read_boot_clock();
-    rejecter_.erase_expired_requests(now);
-    pass_share_controller_.relax_filter(now);
-    update_filter();
+    apply_receive_limits(runtime::read_boot_clock());
     statistics_.store(front_end_.get_statistics());
   });
 }

@@ -5,23 +5,28 @@
 
 #include "crypto/secure_random.hpp"
 #include "directory/core/front_end.hpp"
-#include "directory/replica/connection_rejecter.hpp"
+#include "directory/replica/receive_queues.hpp"
 #include "directory/replica/redirector.hpp"
 #include "directory/replica/service_state.hpp"
-#include "directory/replica/sign_in_filter.hpp"
 #include "runtime/loop_thread.hpp"
 #include "runtime/node_driver.hpp"
+#include "runtime/socket_transport.hpp"
 
 namespace cedarline::directory {
+
+/// Waits until no other socket has the replica's address, and warns if the kernel's buffers are
+/// small. Throws InputError if the address cannot be bound.
+QueueLayout prepare_receive_queues(const ReplicaConfig& config);
 
 /// One FrontEnd with its own event loop and sockets. The kernel divides the clients among the loops
 /// of a replica by source address.
 class FrontEndLoop {
  public:
   /// Clients are redirected unless `is_up_to_date`. Throws InputError if the address cannot be
-  /// bound.
+  /// bound. The loops are constructed in the order of `index`.
   FrontEndLoop(DirectoryCore& core, std::uint32_t index, const ReplicaConfig& config,
-               const SupervisorState& state, const std::atomic<bool>& is_up_to_date);
+               const QueueLayout& layout, const SupervisorState& state,
+               const std::atomic<bool>& is_up_to_date);
 
   void run_until_stopped(const std::stop_token& stop_token);
 
@@ -34,29 +39,22 @@ class FrontEndLoop {
 
  private:
   void serve_datagram(TimePoint now, const runtime::ReceivedDatagram& datagram);
-  void reject_connection(const Endpoint& source);
-  void update_filter();
-  Duration measure_queue_delay(TimePoint now, const runtime::ReceivedDatagram& datagram);
+  void apply_receive_limits(TimePoint now);
   void schedule_sleep(TimePoint arrival_time);
 
+  const Admission& admission_;
+  QueueLayout layout_;
   Policy policy_;
   crypto::SecureRandom random_;
   runtime::EventLoop loop_;
   runtime::SocketTransport transport_;
   Redirector redirector_;
-  ConnectionRejecter rejecter_{loop_, transport_};
   FrontEnd front_end_;
   runtime::NodeDriver driver_;
   Guarded<DirectoryStatistics> statistics_;
-  PassShareController pass_share_controller_;
-  /// Of the socket's filter.
-  double pass_share_ = 1;
-  bool is_filter_attached_ = false;
-  FloodState flood_state_;
-  TimePoint next_buffer_check_time_;
+  bool is_steering_ = false;
+  bool has_receive_limits_ = false;
   TimePoint last_arrival_time_;
-  /// When the datagrams that are now in the UDP socket will have been read, by estimate.
-  TimePoint backlog_end_time_;
   bool is_sleep_scheduled_ = false;
   std::atomic<std::uint32_t> posted_answer_count_ = 0;
 };

@@ -20,6 +20,8 @@ constexpr Duration commit_delay = 20ms;
 constexpr Duration batch_delay_max = 60ms;
 /// A replica grants a sign-in without a slot after at most 100 ms in its socket and one batch.
 constexpr Duration sign_in_retransmit_timeout_min = 220ms;
+/// The same with a token, whose queue holds about 200 ms.
+constexpr Duration booked_retransmit_timeout_min = 300ms;
 constexpr Duration reported_silence_min = 1s;
 constexpr Duration replica_search_timeout = 2s;
 /// A flooded replica drops the probes that have no cookie. It verifies none, so any value serves.
@@ -214,7 +216,7 @@ Duration DirectoryClient::get_step_timeout(const Exchange& exchange) const {
   if (exchange.request.is_rtt_current && is_first_step && exchange.refusal_count == 0) {
     timeout = replica_rtts_[exchange.replica_index].get_rtt() + batch_delay_max;
   } else if (exchange.request.token.tag != 0) {
-    timeout = get_retransmit_timeout_max();
+    timeout = std::max(get_retransmit_timeout_max(), booked_retransmit_timeout_min);
   } else if (exchange.request.attempt_kind && is_first_step) {
     timeout = std::max(timeout, sign_in_retransmit_timeout_min);
   }

@@ -127,52 +127,6 @@ TEST_F(AdmissionTest, SaturatedReplicaRefusesAResumeWithoutACookie) {
             previous.overload_refusal_count + user_count / 10);
 }
 
-TEST_F(AdmissionTest, FloodedReplicaDropsOnlyTheSignInsThatAreTooOldToRefuse) {
-  cluster.set_sign_in_capacity(0);
-  std::vector<Packet> packets;
-  record_packets(devices[0], packets, false);
-  devices[0].restart_process();
-  const Packet packet = packets.at(0);
-  directory::Directory& replica = *cluster.replicas[0].directory;
-  // The probes of other devices would be counted too.
-  network.filter = [](const Packet& /*packet*/) { return false; };
-  const auto count_drops = [&](Duration queue_delay) {
-    const auto previous_count = replica.get_statistics().expired_request_count;
-    replica.set_queue_delay(queue_delay);
-    for (int count = 0; count < 2000; ++count) {
-      replica.handle_datagram(network.now, {packet.source, Protocol::udp}, packet.datagram);
-      network.run_for(200us);
-    }
-    return replica.get_statistics().expired_request_count - previous_count;
-  };
-  EXPECT_EQ(count_drops(120ms), 0);
-  EXPECT_EQ(count_drops(200ms), 2000);
-}
-
-TEST_F(AdmissionTest, FloodedReplicaDropsTheHoldersOfSlotsThatAreTooOldToGrant) {
-  cluster.set_sign_in_capacity(0);
-  network.filter = [](const Packet& /*packet*/) { return false; };
-  directory::Directory& replica = *cluster.replicas[0].directory;
-  const auto count_drops = [&](Duration queue_delay, const directory::AdmissionToken& token) {
-    const auto previous_count = replica.get_statistics().expired_request_count;
-    wire::Writer request = directory::encode_request(
-        cluster.suite, {directory::DatagramType::password_request, directory::ExchangeId{}},
-        {.token = token}, {});
-    request.pad_to(directory::envelope_size_max);
-    replica.set_queue_delay(queue_delay);
-    for (int count = 0; count < 4000; ++count) {
-      replica.handle_datagram(network.now, {}, request.get_view());
-      network.run_for(100us);
-    }
-    return replica.get_statistics().expired_request_count - previous_count;
-  };
-  constexpr directory::AdmissionToken slot_token{.slot = 2, .tag = 1};
-  constexpr directory::AdmissionToken continuation_token{.slot = 3, .tag = 1};
-  EXPECT_EQ(count_drops(190ms, slot_token), 0);
-  EXPECT_EQ(count_drops(210ms, slot_token), 4000);
-  EXPECT_EQ(count_drops(210ms, continuation_token), 0);
-}
-
 TEST_F(AdmissionTest, QueueOfListReadsDoesNotLowerTheSignInRateBelowTheirWork) {
   cluster.set_sign_in_capacity(0);
   std::vector<Packet> packets;
@@ -183,7 +137,7 @@ TEST_F(AdmissionTest, QueueOfListReadsDoesNotLowerTheSignInRateBelowTheirWork) {
   devices[0].restart_process();
   const Packet resume_request = packets.at(0);
   directory::Directory& replica = *cluster.replicas[0].directory;
-  replica.set_queue_delay(60ms);
+  replica.set_queue_delay(40ms);
   constexpr int pages_per_resume = 5;
   constexpr int resumes_per_second = 4000;
   for (int step = 0; step < resumes_per_second / 2; ++step) {

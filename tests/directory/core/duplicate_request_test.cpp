@@ -50,7 +50,7 @@ TEST_F(DuplicateRequestTest, AccountCreationThatOneReplicaShedsHasUnknownOutcome
       replica.directory->set_queue_delay(delay);
     }
   };
-  set_queue_delay(300ms);
+  set_queue_delay(500ms);
   record_packets(device, packets, true);
   const Reply reply = device.run_command({CommandKind::create_account, "new", password});
   set_queue_delay({});
