@@ -91,7 +91,7 @@ void Session::sign_out(TimePoint now, std::optional<CommandId> id) {
 }
 
 void Session::end_session(TimePoint now, Change change) {
-  // A replaced session says goodbye on its links, which need its ticket until then.
+  // A replaced session detaches over its links, which need its ticket until then.
   const auto ended = std::exchange(active_, nullptr);
   if (change != Change::superseded) {
     context_.links.set_ticket(nullptr);

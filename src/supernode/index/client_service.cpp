@@ -54,6 +54,11 @@ void ClientService::handle_client_detached(TimePoint now, const overlay::Attache
       request.set_closed_stream_id(to_underlying(stream));
       messenger_.send_on_link(now, client.link, link::Channel::presence_client, request);
     }
+    // A recent record may be from after the takeover, so it must not stand for a whole handover.
+    if (reason == overlay::DetachReason::superseded &&
+        now < entry->second.publication_time + handover_duration) {
+      publications_.withdraw_record(session, now + sign_out_report_delay);
+    }
     release_client(now, session);
     clients_.erase(entry);
   }
@@ -86,6 +91,7 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
     case pb::Request::kPublication:
       if (client.publication_limiter.try_consume(now, publication_rate) &&
           handle_publication(session, as_byte_view(request.publication()))) {
+        client.publication_time = now;
         return pb::Response{};
       }
       break;

@@ -29,6 +29,7 @@ class ClientService final : private Feed::Owner {
   struct Client {
     Epoch epoch{};
     StreamId newest_stream{};
+    TimePoint publication_time = TimePoint::min();
     RateLimiter publication_limiter;
     RateLimiter subscription_limiter;
     RateLimiter lookup_limiter;

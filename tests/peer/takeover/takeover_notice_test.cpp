@@ -42,6 +42,26 @@ class TakeoverNoticeTest : public testing::Test, public DirectoryWorld {
     network.run_for(permit_wait);
   }
 
+  void add_mutual_contacts() {
+    CEDARLINE_CHECK(!old_device->run_command({CommandKind::add_contact, "bob"}).error);
+    CEDARLINE_CHECK(!party->run_command({CommandKind::add_contact, "ann"}).error);
+    CEDARLINE_CHECK(wait_until_shown(Presence::online, presence_lag_max));
+  }
+
+  void set_old_presence(Presence presence) {
+    CEDARLINE_CHECK(
+        !old_device->run_command({.kind = CommandKind::set_presence, .presence = presence}).error);
+  }
+
+  bool wait_until_shown(Presence presence, Duration timeout) {
+    return network.run_until(
+        [&] {
+          const Event& event = party->events.back();
+          return event.kind == EventKind::presence_changed && event.presence == presence;
+        },
+        timeout);
+  }
+
   void resume_cloned_state() {
     SessionDevice& clone = add_device();
     clone.session_record = old_device->records.at(overlay::StateKey::session);
@@ -72,9 +92,7 @@ class TakeoverNoticeTest : public testing::Test, public DirectoryWorld {
 };
 
 TEST_F(TakeoverNoticeTest, EndsCallAndPresenceAndStopsOnceAcknowledged) {
-  ASSERT_FALSE(old_device->run_command({CommandKind::add_contact, "bob"}).error);
-  ASSERT_FALSE(party->run_command({CommandKind::add_contact, "ann"}).error);
-  ASSERT_TRUE(wait_for_event(*party, EventKind::presence_changed, presence_lag_max));
+  add_mutual_contacts();
   connect_call();
   add_signed_in_device("ann");
   network.run_for(takeover_deadline);
@@ -96,26 +114,30 @@ TEST_F(TakeoverNoticeTest, EndsCallAndPresenceAndStopsOnceAcknowledged) {
 }
 
 TEST_F(TakeoverNoticeTest, DeviceWithdrawsThePresenceThatItPublishedBeforeItLearned) {
-  ASSERT_FALSE(old_device->run_command({CommandKind::add_contact, "bob"}).error);
-  ASSERT_FALSE(party->run_command({CommandKind::add_contact, "ann"}).error);
-  ASSERT_TRUE(wait_for_event(*party, EventKind::presence_changed, presence_lag_max));
+  add_mutual_contacts();
   network.filter = [&](const Packet& packet) { return packet.source != old_device->host.address; };
   network.run_for(30s);
   add_signed_in_device("ann");
   network.run_for(2 * directory::notice_lifetime);
-  ASSERT_FALSE(
-      old_device->run_command({.kind = CommandKind::set_presence, .presence = Presence::busy})
-          .error);
+  set_old_presence(Presence::busy);
   network.filter = [&](const Packet& packet) {
     return packet.source != old_device->host.address ||
            wire::parse_header(packet.datagram).value().family == wire::Family::link;
   };
-  ASSERT_TRUE(network.run_until([&] { return party->events.back().presence == Presence::busy; },
-                                presence_lag_max));
+  ASSERT_TRUE(wait_until_shown(Presence::busy, presence_lag_max));
   network.filter = nullptr;
   ASSERT_TRUE(wait_for_event(*old_device, EventKind::superseded));
-  network.run_for(takeover_deadline);
-  EXPECT_EQ(party->events.back().presence, Presence::offline);
+  EXPECT_TRUE(wait_until_shown(Presence::offline, takeover_deadline));
+}
+
+// A supernode cannot tell whether a recent record precedes the takeover.
+TEST_F(TakeoverNoticeTest, NoticeWithdrawsARecentPresence) {
+  add_mutual_contacts();
+  set_old_presence(Presence::busy);
+  ASSERT_TRUE(wait_until_shown(Presence::busy, presence_lag_max));
+  old_device->host.node = nullptr;
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_until_shown(Presence::offline, takeover_deadline));
 }
 
 TEST_F(TakeoverNoticeTest, ReachesPartyOfLongCallThroughTheIndex) {
