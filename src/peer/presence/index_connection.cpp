@@ -80,6 +80,7 @@ void IndexConnection::handle_check(TimePoint now, const Address& supernode,
       check.digest() != owner_.compute_subscription_digest()) {
     open_stream(now);
   }
+  state_.subscription.limit_round(check);
 }
 
 void IndexConnection::handle_stream_closed(TimePoint now, const Address& supernode,

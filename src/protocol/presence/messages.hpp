@@ -83,6 +83,10 @@ class Subscription {
            check.next_sequence() >= sequence_ && check.round() >= round_;
   }
 
+  /// Call it after is_comparable. A late copy of the first request can reopen a closed stream,
+  /// whose rounds then start over.
+  void limit_round(const pb::Check& check) { round_ = std::min(round_, check.round()); }
+
  private:
   StreamId id_{};
   std::uint32_t round_ = 0;

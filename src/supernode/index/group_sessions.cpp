@@ -395,6 +395,7 @@ void GroupSessions::handle_check(TimePoint now, const Address& sender, const pb:
       session.subscription.is_comparable(check)) {
     watches_.confirm_range(range);
   }
+  session.subscription.limit_round(check);
   if (session.list_position || !is_member_suitable(now, session, session.member)) {
     queue_session(session);
   }

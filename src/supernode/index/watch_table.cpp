@@ -84,7 +84,8 @@ bool WatchTable::handle_update(const Update& update) {
 std::vector<UserId> WatchTable::sweep_records() {
   std::vector<UserId> missing_users;
   records_.erase_entries_if({}, [&](RecordEntry& entry) {
-    if (entry.unused_count == 0 || ++entry.unused_count < lapse_sweep_count) {
+    entry.unused_count += entry.unused_count > 0 ? 1 : 0;
+    if (entry.unused_count < lapse_sweep_count) {
       return false;
     }
     if (is_missing(entry)) {

@@ -86,6 +86,17 @@ TEST_F(PresenceRecordTest, TruncatedBatchIsMalformed) {
   }
 }
 
+TEST(PresenceSubscriptionTest, StreamThatTheProviderHasReopenedIsComparedAtItsSecondCheck) {
+  Subscription subscription(StreamId{1}, {});
+  ASSERT_TRUE(subscription.try_accept_round(5));
+  EXPECT_FALSE(subscription.try_accept_round(4));
+  pb::Check check;
+  check.set_digest(1);
+  EXPECT_FALSE(subscription.is_comparable(check));
+  subscription.limit_round(check);
+  EXPECT_TRUE(subscription.is_comparable(check));
+}
+
 TEST(PresenceSubscriptionTest, LongestVersionsFitInOneMessage) {
   SeededRandom random(1);
   Subscription subscription(StreamId{UINT32_MAX}, {});
