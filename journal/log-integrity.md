@@ -4,7 +4,7 @@ One flipped bit in one etcd database, with a power loss of all three replicas, l
 of 20 trials. The bit raised `consistent_index`, so the isolated etcd that built the seed skipped the WAL's last entries.
 The seed was checked only for the entries that it had, and then replaced both intact logs. Separately, EIO on the
 source's disk was not damage, so the same formation failed forever. Times are from a shared 32-core virtual machine at
-a load average of 25 to 80.
+a load average of 25 to 150.
 
 ## Options
 
@@ -51,6 +51,7 @@ and 4 to 5 s of CPU time, a fifth of it in the Python driver.
 | From seed 1, stopped | 607 | 1: a hung voter knew of its damage, but kept running because the quorum needed its vote. It now stops, and the replicas form a generation |
 | From seed 1, stopped | 641 | 1: a leader that could read nothing kept leading, so no learner got a snapshot. Its choice of a successor depended on its own store, which was gone |
 | From seed 541, stopped | 200 | 1: the scrub missed an unreadable meta page, because etcd generates those pages for its copy. The trial's next fault then exceeded the minority |
+| Seeds 641-1640, after these fixes | 1,000 | None. The four failed seeds pass too, but a seed does not fix the timing, so each fault has its own test |
 
 The scrub's copy now has a timeout, and any failure of it leads to a direct read while etcd is paused. That also replaced
 three attempts against races with etcd's own file deletions.
