@@ -43,7 +43,7 @@ from 0.8 to 0.85 so that such an overshoot is demoted.
 
 With `lose_state = true` (3,000 clients), nobody has a history. The pool reached its size at 42 s, but
 its quotas kept clients out until 78 s: callable p95 48.2 s. Running the ramp eight times faster while
-clients wait gave 25.2 s.
+clients wait gave 25.2 s. The ramp was later deleted: its ablation changed no metric (negative-control.md).
 
 ## The negative control
 

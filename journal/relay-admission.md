@@ -30,4 +30,5 @@ summed to 123%.
 With `uplink_kbps = 1200`, the default NATs and 24 calls per user-hour of 20 s, 9.2% of calls still fail
 (14.5% in the first version), and none is dropped. In a run of row 2, control traffic alone was 836 kbit/s at
 the start, and the failures ended as the pool grew. Fixed shares cannot cover that: a supernode needs one
-queue for its whole uplink, with priorities. random-scenarios.md records that scheduler and its results.
+queue for its whole uplink, with priorities. random-scenarios.md records that scheduler and its results,
+and uplink-sharing.md the end of the fixed shares.

@@ -40,4 +40,4 @@ adds to the overshoot of a cold start (promotion-rate.md).
 
 A still fails 4.6% of its calls, and the busiest supernode in B still fills its uplink for one
 10-second sample. The next step is one scheduler for a supernode's whole uplink, with keepalives and
-media first; random-scenarios.md records it.
+media first; random-scenarios.md records it, and uplink-estimator.md how its rate is measured.

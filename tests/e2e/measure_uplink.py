@@ -127,9 +127,9 @@ def measure_upload(supernode: Peer, rate_kbps: int, load_kbps: float, duration: 
         return int(supernode.get_status()["uplink_kbps"])
 
     with run_upload() as sizes:
-        # It has yielded at half of its load, or at the twentieth of the link that it always keeps.
+        # It has yielded at half of its load, or at the rate that it always keeps.
         yield_time = measure_time_until(
-            lambda: get_estimate() <= max(load_kbps / 2, 0.07 * rate_kbps), 10)
+            lambda: get_estimate() <= max(load_kbps / 2, min(0.07 * rate_kbps, 250)), 10)
         sizes.clear()
         time.sleep(duration)
         upload_kbps = sum(sizes) * 8 / 1000 / duration

@@ -97,6 +97,7 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
   if (!traffic_class) {
     return;
   }
+  sender.byte_count += size;
   const call::MediaDatagram forwarded{.type = call::MediaType::packet,
                                       .token = call::replace_side(parsed->token, other_side),
                                       .payload = parsed->payload};
@@ -120,26 +121,23 @@ bool Relay::try_activate(TimePoint now, Reservation& reservation) {
 }
 
 std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation& reservation,
-                                                End& sender, std::size_t size) {
+                                                const End& sender, std::size_t size) {
   const auto try_consume = [&](RateLimiter& limiter, double kbps) {
     return limiter.try_consume(now, to_byte_rate(kbps), static_cast<double>(size));
   };
   const bool is_guaranteed = reservation.active_expiry && now < reservation.guarantee_expiry;
-  std::optional<TrafficClass> traffic_class;
   if (is_guaranteed && sender.byte_count < active_allowance_bytes) {
-    traffic_class = TrafficClass::relayed_audio;
-  } else if (sender.byte_count < standby_allowance_bytes &&
-             try_consume(standby_limiter_, standby_uplink_share * context_.get_uplink_kbps())) {
-    traffic_class = TrafficClass::call_setup;
-  } else if (sender.byte_count < end_bytes_per_period_max &&
-             try_consume(spare_limiter_,
-                         get_budget().admission_kbps - active_count_ * active_charge_kbps) &&
-             (context_.uplink == nullptr || reservation.holds_uplink() ||
-              context_.uplink->is_idle())) {
-    traffic_class = TrafficClass::relayed_audio;
+    return TrafficClass::relayed_audio;
   }
-  sender.byte_count += traffic_class ? size : 0;
-  return traffic_class;
+  if (sender.byte_count < standby_allowance_bytes &&
+      try_consume(standby_limiter_, standby_uplink_share * context_.get_uplink_kbps())) {
+    return TrafficClass::call_setup;
+  }
+  const bool has_spare_uplink =
+      sender.byte_count < end_bytes_per_period_max &&
+      (context_.uplink == nullptr || reservation.holds_uplink() || context_.uplink->is_idle()) &&
+      try_consume(spare_limiter_, get_budget().admission_kbps - active_count_ * active_charge_kbps);
+  return has_spare_uplink ? std::optional(TrafficClass::relayed_audio) : std::nullopt;
 }
 
 bool Relay::try_bind(TimePoint now, const Endpoint& source, const call::RelayDatagram& datagram,

@@ -77,7 +77,7 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   bool try_activate(TimePoint now, Reservation& reservation);
   /// Returns nothing if the packet must be dropped.
   std::optional<TrafficClass> admit_packet(TimePoint now, const Reservation& reservation,
-                                           End& sender, std::size_t size);
+                                           const End& sender, std::size_t size);
   /// Adds the reservation to the totals, or removes it if `sign` is -1.
   void add_to_totals(const Reservation& reservation, int sign);
   /// Tells the calls that the uplink no longer carries to move, or all calls while draining.

@@ -25,6 +25,8 @@ constexpr Duration reflector_sampling_interval = 1s;
 constexpr double estimate_kbps_min = 24;
 /// What the peer keeps while it yields to traffic that would take everything.
 constexpr double yielding_capacity_share = 0.05;
+/// The capacity may be that of a link that has since become slower.
+constexpr double yielding_kbps_max = 250;
 /// The estimate falls so far below the delivered rate that the queue drains in this time.
 constexpr Duration drain_time = 600ms;
 constexpr double decrease_factor_min = 0.3;
@@ -216,7 +218,7 @@ void Estimator::handle_congestion(TimePoint now, const Congestion& congestion) {
       (!is_draining && now < congestion_time_ + congestion_episode_gap + congestion.queue_delay)) {
     factor = std::min(factor, yielding_decrease_factor);
   }
-  double floor_kbps = yielding_capacity_share * capacity_kbps_;
+  double floor_kbps = std::min(yielding_capacity_share * capacity_kbps_, yielding_kbps_max);
   if (is_overrun) {
     floor_kbps = std::min(floor_kbps, decrease_factor_max * congestion.delivered_kbps);
   }

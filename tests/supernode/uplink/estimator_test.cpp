@@ -135,6 +135,18 @@ TEST(EstimatorCapTest, StaysAtTheOwnersCap) {
   EXPECT_FALSE(peer.network.run_until([&] { return peer.get_estimate() != 700; }, 2min));
 }
 
+TEST(EstimatorCapacityTest, SlightOverloadOfAMuchSlowerLinkLeavesNoQueue) {
+  MeasuredPeer peer(20'000, 1s);
+  ASSERT_TRUE(peer.wait_until_measured());
+  peer.offer_load(540);
+  peer.network.run_for(10s);
+  peer.queue = harness::UplinkQueue({512, 1s});
+  peer.network.run_for(10s);
+  peer.queue_delay_max = {};
+  peer.network.run_for(60s);
+  EXPECT_LT(peer.queue_delay_max / 1ms, 150);
+}
+
 struct EstimatorTest : testing::Test {
   EstimatorTest() {
     EXPECT_TRUE(peer.wait_until_measured());
