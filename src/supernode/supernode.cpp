@@ -216,7 +216,10 @@ void Supernode::handle_tick(TimePoint now) {
 
   if (service_) {
     const bool is_handing_over = drain_deadline_ <= now + handover_timeout;
-    tick_time_ = now + (is_handing_over ? handover_tick_interval : tick_interval);
+    const bool is_short_of_uplink = sufficient_uplink_time_ < now && role_ == Role::supernode &&
+                                    now - sufficient_uplink_time_ < uplink_shortage_timeout;
+    tick_time_ =
+        now + (is_handing_over || is_short_of_uplink ? handover_tick_interval : tick_interval);
     return;
   }
   const bool is_urgent =
@@ -309,11 +312,16 @@ void Supernode::update_service(TimePoint now) {
   }
   if (now >= drain_deadline_ || (host.is_draining() && service_->is_ready_to_exit())) {
     stop_serving(now);
-  } else if (may_serve() && (now >= gossip_time_ || gossip_.get_unanswered_count() > 0 ||
-                             (election_.get_deficit() > urgent_deficit &&
-                              (context_.uplink == nullptr || context_.uplink->is_idle())))) {
+  } else if (may_serve() && is_gossip_due(now)) {
     exchange_gossip(now);
   }
+}
+
+bool Supernode::is_gossip_due(TimePoint now) const {
+  const bool is_urgent = gossip_.get_unanswered_count() > 0 ||
+                         (election_.get_deficit() > urgent_deficit &&
+                          (context_.uplink == nullptr || context_.uplink->is_idle()));
+  return now + (is_urgent ? tick_interval : Duration{}) >= gossip_time_;
 }
 
 void Supernode::exchange_gossip(TimePoint now) {
