@@ -2,7 +2,8 @@
 include(GNUInstallDirs)
 
 install(TARGETS cedarline COMPONENT program)
-install(FILES prometheus-alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT program)
+install(FILES prometheus-alerts.yml grafana-dashboard.json
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT program)
 install(DIRECTORY ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT program)
 install(DIRECTORY ../docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT program)
 # Only in the package: the services need its paths and its user.

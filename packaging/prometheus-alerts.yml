@@ -1,4 +1,5 @@
-# Alert rules for the directory replicas. docs/replica.md says what to do about each.
+# Alert rules for Cedarline. docs/replica.md and docs/operations.md say what to do about each.
+# Scrape and evaluate at least every 15 s.
 groups:
   - name: cedarline-directory
     rules:
@@ -69,3 +70,42 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: Supernodes have less than 5% spare capacity.}
+  - name: cedarline-calls
+    rules:
+      - alert: CallsFailing
+        expr: >-
+          sum(rate(cedarline_client_calls_total{result="failure"}[1m]))
+          / sum(rate(cedarline_client_calls_total{result!="unanswered"}[1m])) > 0.05
+          and sum(increase(cedarline_client_calls_total{result="failure"}[1m])) >= 3
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: Clients report that over 5% of calls fail.}
+      - alert: CallFailureRateHigh
+        expr: >-
+          sum(rate(cedarline_client_calls_total{result="failure"}[10m]))
+          / sum(rate(cedarline_client_calls_total{result!="unanswered"}[10m])) > 0.01
+          and sum(increase(cedarline_client_calls_total{result="failure"}[10m])) >= 10
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: Clients report that over 1% of calls fail.}
+      - alert: ClientsUnattached
+        expr: >-
+          sum(rate(cedarline_client_unattached_seconds_total[1m]))
+          / sum(rate(cedarline_client_signed_in_seconds_total[1m])) > 0.1
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: Over 10% of clients reach the directory but no supernode.}
+      - alert: ClientReportsMissing
+        expr: >-
+          sum(rate(cedarline_client_reports_total[2m])) == 0
+          and max(cedarline_directory_primary_clients) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: No client report is accepted. The call alerts cannot fire.}
+      - alert: ProbeCallsFailing
+        expr: >-
+          sum by (instance) (rate(cedarline_probe_calls_total{outcome!="success"}[1m]))
+          / sum by (instance) (rate(cedarline_probe_calls_total[1m])) > 0.25
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: Over 25% of a probe's calls fail.}

@@ -33,6 +33,8 @@ struct ClientOptions {
   SupernodeConfig supernode;
   /// Off: every call is relayed, and this end does not offer its address to the other.
   bool allows_direct_media = true;
+  /// Off: the directory gets no report of this client's call outcomes, state or version.
+  bool sends_telemetry = true;
   AudioOptions audio;
 
   // The handlers are optional. They and the reply handlers run one at a time, in order, on one

@@ -105,6 +105,13 @@ struct Contact {
   bool operator==(const Contact&) const = default;
 };
 
+struct CallQuality {
+  /// The share of the other end's audio frames, up to the latest received, that have not arrived.
+  double loss_rate = 0;
+  /// Of the path that carries this end's audio; not set until that path has been measured.
+  std::optional<std::chrono::microseconds> round_trip;
+};
+
 struct Status {
   std::string user;  ///< Empty when the device has no session to use or resume.
   bool is_signed_in = false;
@@ -123,6 +130,9 @@ struct Status {
   bool is_call_direct = false;
   std::vector<std::string>
       relays;  ///< Of the current call; unless it is direct, the first is in use.
+  /// Signed in and attached to a supernode that answers, so that calls can reach this client.
+  bool is_callable = false;
+  std::optional<CallQuality> call_quality;  ///< Set while a call is connected.
 };
 
 /// Every command gets exactly one reply within 5 s. It succeeded unless `error` is set.

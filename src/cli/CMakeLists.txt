@@ -13,6 +13,7 @@ target_link_libraries(
           cedarline_simulator
           cedarline_base
           cedarline_load
+          cedarline_probe
           cedarline_report
           cedarline_swarm
           cedarline_replica

@@ -32,6 +32,7 @@ void add_status_command(CLI::App& app);
 // Operators
 void add_directory_commands(CLI::App& app);
 void add_resize_commands(CLI::App& app);
+void add_probe_command(CLI::App& app);
 
 // Harness
 void add_simulate_command(CLI::App& app);

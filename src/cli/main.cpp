@@ -21,6 +21,7 @@ int run_command_line(int argument_count, char** arguments) {
   // Operators
   add_directory_commands(app);
   add_resize_commands(app);
+  add_probe_command(app);
 
   // Harness
   add_simulate_command(app);

@@ -87,6 +87,8 @@ void add_peer_command(CLI::App& app) {
       ->capture_default_str();
   command.add_flag("!--relay-only", options.allows_direct_media,
                    "Relay every call, and do not offer this address to the other party");
+  command.add_flag("!--no-telemetry", options.sends_telemetry,
+                   "Report no call outcomes, state or version to the directory");
   command.add_option("--sound-device", options.audio.sound_device,
                      "An ALSA device, or none [default when interactive, otherwise none]");
   command.add_option("--audio-input", options.audio.input_file, "A WAV file to speak in each call");

@@ -45,7 +45,8 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
               supernode_uplink_kbps_min, supernode_uplink_kbps_max);
   return {.network = config::load_unresolved_network_file(options.network_file),
           .supernode = options.supernode,
-          .allows_direct_media = options.allows_direct_media};
+          .allows_direct_media = options.allows_direct_media,
+          .sends_telemetry = options.sends_telemetry};
 }
 
 }  // namespace

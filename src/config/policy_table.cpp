@@ -47,12 +47,30 @@ Policy read_policy(const Table& table, const Policy& base) {
   return policy;
 }
 
-std::string format_policy(const Policy& policy) {
-  std::string text = fmt::format("[policy]\nstandby_count = {}\n", policy.standby_count);
-  for (const auto& [name, member] : switches) {
-    text += fmt::format("{} = {}\n", name, policy.*member);
+// Release 0.1 wrote every switch, with its default, to each replica.toml.
+Policy read_replica_policy(const Table& table) {
+  const Policy policy = read_policy(table);
+  const auto check_default = [&](std::string_view name, const auto& is_default) {
+    if (const auto value = table.find_value(name); value && !is_default(*value)) {
+      value->throw_error(
+          "this setting is for clients, and a replica does not send it to them; remove it. "
+          "A replica reads only booked_retries");
+    }
+  };
+  check_default("preset", [](const Value& value) { return value.to_choice(preset_names) == 0; });
+  check_default("standby_count",
+                [&](const Value&) { return policy.standby_count == Policy().standby_count; });
+  check_default("quota_ramp", [](const Value& value) { return value.to_bool(); });
+  for (const auto& entry : switches) {
+    check_default(entry.first, [&](const Value& value) {
+      return entry.second == &Policy::booked_retries || value.to_bool() == Policy().*entry.second;
+    });
   }
-  return text;
+  return policy;
+}
+
+std::string format_replica_policy(const Policy& policy) {
+  return fmt::format("[policy]\nbooked_retries = {}\n", policy.booked_retries);
 }
 
 }  // namespace cedarline::config

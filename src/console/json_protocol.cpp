@@ -112,8 +112,10 @@ OutputJson describe_error(const Error& error) {
 }
 
 OutputJson describe_status(const Status& status) {
+  const std::optional<CallQuality>& quality = status.call_quality;
   return {{"user", status.user},
           {"signed_in", status.is_signed_in},
+          {"callable", status.is_callable},
           {"epoch", status.epoch},
           {"presence", to_string(status.presence)},
           {"role", to_string(status.role)},
@@ -122,6 +124,11 @@ OutputJson describe_status(const Status& status) {
           {"primary_clients", status.primary_client_count},
           {"uplink_kbps", status.uplink_kbps},
           {"call_is_direct", status.is_call_direct},
+          {"call_loss_rate", quality ? OutputJson(quality->loss_rate) : OutputJson()},
+          {"call_round_trip_ms",
+           quality && quality->round_trip
+               ? OutputJson(static_cast<double>(quality->round_trip->count()) / 1e3)
+               : OutputJson()},
           {"relays", status.relays},
           {"audio_frames_sent", status.sent_audio_frame_count},
           {"audio_frames_received", status.received_audio_frame_count},

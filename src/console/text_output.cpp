@@ -21,18 +21,29 @@ std::string format_session(const Status& status) {
   return status.user.empty() ? "signed out" : "signing in as " + status.user;
 }
 
+std::string format_call_quality(const std::optional<CallQuality>& quality) {
+  if (!quality) {
+    return {};
+  }
+  return fmt::format(
+      "Call:         {:.1f}% loss, round trip {}\n", 100 * quality->loss_rate,
+      quality->round_trip ? fmt::format("{} ms", quality->round_trip->count() / 1000) : "unknown");
+}
+
 std::string format_status(const Status& status) {
   return fmt::format(
       "Session:      {}\n"
       "Address:      {}\n"
       "Role:         {}, with {} primary clients\n"
-      "Supernodes:   {}\n"
+      "Supernodes:   {}{}\n"
       "Relays:       {}{}\n"
-      "Audio frames: {} sent, {} received\n"
+      "{}Audio frames: {} sent, {} received\n"
       "Dropped:      {} malformed and {} unauthenticated datagrams",
       format_session(status), status.local_address, to_string(status.role),
-      status.primary_client_count, format_list(status.supernodes), format_list(status.relays),
-      status.is_call_direct ? " (the call is direct)" : "", status.sent_audio_frame_count,
+      status.primary_client_count, format_list(status.supernodes),
+      status.is_callable ? "" : " (not callable)", format_list(status.relays),
+      status.is_call_direct ? " (the call is direct)" : "",
+      format_call_quality(status.call_quality), status.sent_audio_frame_count,
       status.received_audio_frame_count, status.malformed_datagram_count,
       status.unauthenticated_datagram_count);
 }

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/call_outcome.hpp"
 #include "base/result.hpp"
 #include "crypto/ticket.hpp"
 #include "link/port.hpp"
@@ -45,6 +46,10 @@ class Listener {
 
   /// `user` is the other end of this peer's ringing or connected call, if it has one.
   virtual void handle_call_party_changed(TimePoint /*now*/, std::optional<UserId> /*user*/) {}
+
+  /// A call that this peer dialled `duration` ago has rung, or has ended without ringing.
+  virtual void handle_call_outcome(TimePoint /*now*/, CallOutcome /*outcome*/,
+                                   Duration /*duration*/) {}
 
   /// `supernode`, or else the directory, claims to hold the network configuration with `serial`.
   virtual void handle_network_serial(TimePoint /*now*/, std::uint32_t /*serial*/,

@@ -50,6 +50,7 @@ struct PeerConfig {
   Policy policy;
   /// Off: calls use relays only, and the other party never learns this address.
   bool allows_direct_media = true;
+  bool sends_telemetry = true;
 };
 
 }  // namespace cedarline::overlay

@@ -13,6 +13,7 @@
 #include "peer/presence/presence_client.hpp"
 #include "peer/session/session.hpp"
 #include "peer/takeover/takeover_monitor.hpp"
+#include "peer/telemetry/telemetry_reporter.hpp"
 #include "supernode/supernode.hpp"
 #include "wire/datagram.hpp"
 
@@ -35,7 +36,7 @@ std::unique_ptr<link::UplinkScheduler> create_uplink(const overlay::PeerConfig& 
 
 }  // namespace
 
-struct Peer::Components final : overlay::Listener {
+struct Peer::Components final : overlay::Listener, TelemetryReporter::Source {
   Components(const overlay::PeerConfig& initial_config, const overlay::Environment& environment)
       : own_config(load_updatable_config(initial_config, environment)),
         config(own_config ? *own_config : initial_config),
@@ -61,7 +62,8 @@ struct Peer::Components final : overlay::Listener {
         presence(context, session, attachments),
         calls(context, session, attachments, presence),
         takeovers(context, session, presence,
-                  [this](UserId user) { return supernode->find_client(user); }) {
+                  [this](UserId user) { return supernode->find_client(user); }),
+        telemetry(context, session, *this) {
     if (own_config) {
       network_updater = std::make_unique<NetworkUpdater>(context, own_config->network,
                                                          initial_config.network.signing_key);
@@ -82,6 +84,7 @@ struct Peer::Components final : overlay::Listener {
     if (supernode) {
       visitor(*supernode);
     }
+    visitor(telemetry);
   }
 
   void handle_change(TimePoint now, overlay::Change change) override {
@@ -91,6 +94,18 @@ struct Peer::Components final : overlay::Listener {
   void handle_call_party_changed(TimePoint now, std::optional<UserId> user) override {
     visit_components(
         [&](overlay::Component& component) { component.handle_call_party_changed(now, user); });
+  }
+
+  void handle_call_outcome(TimePoint now, CallOutcome outcome, Duration duration) override {
+    telemetry.handle_call_outcome(now, outcome, duration);
+  }
+
+  bool is_callable() const override {
+    return session.get_session() != nullptr && attachments.has_responsive_attachment();
+  }
+
+  std::uint32_t get_serving_uplink_kbps() const override {
+    return supernode && supernode->get_role() == Role::supernode ? context.get_uplink_kbps() : 0;
   }
 
   void handle_takeover_claimed(TimePoint now) override { takeovers.handle_takeover_claimed(now); }
@@ -144,6 +159,7 @@ struct Peer::Components final : overlay::Listener {
   std::unique_ptr<NetworkUpdater> network_updater;
   /// Null when the owner refuses the role.
   std::unique_ptr<supernode::Supernode> supernode;
+  TelemetryReporter telemetry;
 };
 
 Peer::Peer(const overlay::PeerConfig& config, const overlay::Environment& environment)
@@ -167,6 +183,9 @@ void Peer::handle_command(TimePoint now, CommandId id, Command command, Duration
       return;
     }
     command.user = std::move(*user_name);
+  }
+  if (command.kind == CommandKind::sign_in && components_->session.get_session() == nullptr) {
+    components_->telemetry.handle_sign_in_command(now - queue_delay);
   }
   switch (command.kind) {
     using enum CommandKind;
@@ -224,7 +243,9 @@ bool Peer::is_ready_to_exit() const {
 Status Peer::get_status() const {
   Status status{.user = std::string(components_->session.get_user_name()),
                 .malformed_datagram_count = components_->drops.malformed,
-                .unauthenticated_datagram_count = components_->drops.unauthenticated};
+                .unauthenticated_datagram_count = components_->drops.unauthenticated,
+                .is_callable = components_->is_callable(),
+                .call_quality = components_->calls.get_call_quality()};
   if (const overlay::SessionInfo* session = components_->session.get_session()) {
     status.is_signed_in = true;
     status.epoch = session->ticket.claims.epoch;
@@ -291,8 +312,9 @@ void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datag
   } else if (const auto notice = directory::parse_notice_datagram(datagram)) {
     components_->takeovers.handle_notice_datagram(now, source, *notice);
   } else if (header->family == wire::Family::directory) {
-    if (!components_->network_updater ||
-        !components_->network_updater->try_handle_reply(now, datagram)) {
+    if (!components_->telemetry.try_handle_reply(now, datagram) &&
+        (!components_->network_updater ||
+         !components_->network_updater->try_handle_reply(now, datagram))) {
       components_->session.handle_datagram(now, source, datagram);
     }
   } else if (header->family == wire::Family::media) {
@@ -316,6 +338,7 @@ void Peer::handle_timeout(TimePoint now) {
       component.handle_timeout(now);
     }
   });
+  components_->telemetry.update_reachability(now);
 }
 
 TimePoint Peer::poll_timeout() const {

@@ -37,6 +37,40 @@ Json describe_admission(const directory::ReplicaStatus& status) {
           {"backlog_ms", status.backlog_ms}};
 }
 
+/// Returns null if `total` is 0.
+Json compute_share(std::uint64_t part, std::uint64_t total) {
+  return total == 0 ? Json() : Json(static_cast<double>(part) / static_cast<double>(total));
+}
+
+Json compute_failure_rate(const directory::RecentTelemetry& telemetry) {
+  return compute_share(telemetry.failure_count, telemetry.success_count + telemetry.failure_count);
+}
+
+Json compute_unattached_share(const directory::RecentTelemetry& telemetry) {
+  return compute_share(telemetry.unattached_time_ms, telemetry.client_time_ms);
+}
+
+Json describe_telemetry(const directory::RecentTelemetry& telemetry) {
+  return {{"window_ms", to_milliseconds(directory::telemetry_window).count()},
+          {"successful_calls", telemetry.success_count},
+          {"failed_calls", telemetry.failure_count},
+          {"unanswered_calls", telemetry.unanswered_count},
+          {"unattached_share", compute_unattached_share(telemetry)}};
+}
+
+std::string format_share(const Json& share) {
+  return share.is_null() ? "unknown" : fmt::format("{:.2f}%", 100 * share.get<double>());
+}
+
+std::string format_telemetry_text(const directory::RecentTelemetry& telemetry) {
+  return fmt::format(
+      "Calls:     failure rate {}; {} succeeded, {} failed, {} unanswered in {:.0f} s of reports\n"
+      "Clients:   unattached share {}\n",
+      format_share(compute_failure_rate(telemetry)), telemetry.success_count,
+      telemetry.failure_count, telemetry.unanswered_count, to_seconds(directory::telemetry_window),
+      format_share(compute_unattached_share(telemetry)));
+}
+
 Json describe_recovery(const std::optional<directory::RecoveryAdvice>& advice) {
   if (!advice) {
     return {};
@@ -85,6 +119,8 @@ std::string format_status_json(const NetworkStatus& status) {
               {"replicas", replicas},
               {"pool", totals.is_serving ? pool : Json()},
               {"admission", describe_admission(totals)},
+              {"call_failure_rate", compute_failure_rate(totals.telemetry)},
+              {"client_reports", describe_telemetry(totals.telemetry)},
               {"recovery", describe_recovery(totals.recovery_advice)}}
       .dump();
 }
@@ -104,14 +140,15 @@ std::string format_status_text(const NetworkStatus& status) {
     return text + "Pool:      unknown\nAdmission: unavailable" +
            format_recovery_text(totals.recovery_advice);
   }
-  return text + fmt::format(
-                    "Pool:      {} supernodes, {} candidates{}\n"
-                    "Load:      {} primary clients, {:.1f} per supernode, {} free slots\n"
-                    "Admission: {}, up to {} sign-ins/s, backlog {} ms",
-                    totals.supernode_count, totals.candidate_count,
-                    status.can_carry_calls() ? "" : ": new calls fail", totals.primary_client_count,
-                    get_mean_load(totals), totals.free_slot_count, get_admission_state(totals),
-                    totals.admission_rate, totals.backlog_ms);
+  return text + format_telemetry_text(totals.telemetry) +
+         fmt::format(
+             "Pool:      {} supernodes, {} candidates{}\n"
+             "Load:      {} primary clients, {:.1f} per supernode, {} free slots\n"
+             "Admission: {}, up to {} sign-ins/s, backlog {} ms",
+             totals.supernode_count, totals.candidate_count,
+             status.can_carry_calls() ? "" : ": new calls fail", totals.primary_client_count,
+             get_mean_load(totals), totals.free_slot_count, get_admission_state(totals),
+             totals.admission_rate, totals.backlog_ms);
 }
 
 }  // namespace cedarline::status

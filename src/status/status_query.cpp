@@ -33,7 +33,9 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
     return std::tuple(status.is_serving, reachable_count, status.supernode_count, status.revision);
   });
   totals.admission_rate = 0;
+  totals.telemetry = {};
   for (const directory::ReplicaStatus& status : statuses) {
+    totals.telemetry += status.telemetry;
     if (status.is_serving) {
       ++summary.serving_replica_count;
       totals.admission_rate += status.admission_rate;

@@ -126,7 +126,7 @@ TEST(NetworkFile, KeepsHostNamesWithoutResolvingThem) {
   }
 }
 
-TEST(PolicyTable, SwitchesOverrideThePresetAndRoundTrip) {
+TEST(PolicyTable, SwitchesOverrideThePreset) {
   const auto parse_policy = [](const std::string& text) {
     return read_policy(Document::parse_text(text, "p").get_root().get_table("policy"));
   };
@@ -135,9 +135,24 @@ TEST(PolicyTable, SwitchesOverrideThePresetAndRoundTrip) {
   expected.standby_count = 1;
   EXPECT_EQ(parse_policy("[policy]\ndraining = true\npreset = 'naive'\nstandby_count = 1"),
             expected);
-  EXPECT_EQ(parse_policy(format_policy(expected)), expected);
   EXPECT_EQ(parse_policy(""), Policy{});
   EXPECT_THROW(parse_policy("policy.standby_count = 3"), InputError);
+}
+
+TEST(PolicyTable, ReplicaRejectsAChangedClientSwitch) {
+  const auto parse_policy = [](const std::string& text) {
+    return read_replica_policy(Document::parse_text(text, "p").get_root().get_table("policy"));
+  };
+  EXPECT_EQ(parse_policy(format_replica_policy(naive_policy)), Policy{.booked_retries = false});
+  EXPECT_EQ(parse_policy("[policy]\nstandby_count = 2\ndraining = true\nquota_ramp = true"),
+            Policy{});
+  for (const std::string line :
+       {"draining = false", "standby_count = 1", "preset = 'naive'", "quota_ramp = false"}) {
+    EXPECT_THAT([&] { parse_policy("[policy]\n" + line); },
+                testing::ThrowsMessage<InputError>(
+                    testing::AllOf(testing::HasSubstr(line.substr(0, line.find(' '))),
+                                   testing::HasSubstr("is for clients"))));
+  }
 }
 
 }  // namespace

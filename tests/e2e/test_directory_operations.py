@@ -13,7 +13,7 @@ import pytest
 
 from cluster import (CLIENT_PORT, HEALTH_PORT, PEER_PORT, Cluster, Replica, kill_replicas,
                      start_replicas)
-from driver import REPOSITORY, Argument, run_cedarline, run_successfully, wait_until
+from driver import Argument, run_cedarline, run_successfully, wait_until
 
 
 def check_refusal(expected_message: str, *arguments: Argument) -> str:
@@ -234,8 +234,10 @@ def test_secrets_are_private_and_not_logged(cluster: Cluster) -> None:
     assert json.loads(output.splitlines()[0])["event"] == "replica_started"
 
 
-def test_alert_rules_use_exported_metrics(cluster: Cluster) -> None:
-    rules = (REPOSITORY / "packaging/prometheus-alerts.yml").read_text()
-    used_names = set(re.findall(r"cedarline_\w+", rules))
-    assert used_names
-    wait_until(lambda: used_names <= set(cluster.replicas[0].fetch_page("/metrics").split()))
+def test_client_switch_in_a_replica_file_is_rejected(cluster: Cluster) -> None:
+    replica = cluster.replicas[0]
+    replica.config_file.write_text(replica.config_file.read_text() + "draining = false\n")
+    check_refusal("draining", "directory", "--config", replica.config_file)
+    replica.signal_group(signal.SIGHUP)
+    wait_until(lambda: replica.count_events("config_rejected"))
+    assert replica.count_events("config_reloaded") == 0

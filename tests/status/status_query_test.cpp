@@ -24,17 +24,24 @@ TEST(StatusQuery, CombinesReplicasAndFallsBackToTcp) {
           }
         });
   };
-  add_replica(Protocol::udp, {.is_serving = true, .supernode_count = 1, .admission_rate = 100});
+  add_replica(Protocol::udp, {.is_serving = true,
+                              .supernode_count = 1,
+                              .admission_rate = 100,
+                              .telemetry = {3, 0, 2, 900, 0}});
   add_replica(
       Protocol::tcp_accepted,
       {.is_serving = true, .supernode_count = 4, .is_shedding = true, .admission_rate = 50});
-  add_replica(Protocol::udp, {.is_serving = false, .supernode_count = 9, .admission_rate = 7});
+  add_replica(Protocol::udp, {.is_serving = false,
+                              .supernode_count = 9,
+                              .admission_rate = 7,
+                              .telemetry = {0, 1, 5, 100, 100}});
   add_replica(std::nullopt, {});
   const runtime::LoopThread thread(loop);
 
   const std::string text = format_status_text(query_network_status(network));
   for (const char* expected :
-       {"2 of 4 serving", "unreachable", "4 supernodes", "shedding, up to 150"}) {
+       {"2 of 4 serving", "unreachable", "4 supernodes", "shedding, up to 150",
+        "failure rate 25.00%; 3 succeeded, 1 failed, 7 unanswered", "unattached share 10.00%"}) {
     EXPECT_THAT(text, ::testing::HasSubstr(expected));
   }
 }

@@ -31,6 +31,9 @@ class PeerDevice final : public Node,
     return reply_.value();
   }
 
+  void send_audio(CallId call_id, ByteView frame) {
+    peer_.send_audio(cluster_.network.now, call_id, frame);
+  }
   Status get_status() const { return peer_.get_status(); }
   bool has_event(EventKind kind) const {
     return std::ranges::count(events, kind, &Event::kind) > 0;

@@ -4,6 +4,7 @@
 #include "directory/core/proposer.hpp"
 #include "directory/core/rate_limits.hpp"
 #include "directory/core/takeover_notifier.hpp"
+#include "directory/core/telemetry_collector.hpp"
 
 namespace cedarline::directory {
 
@@ -47,7 +48,8 @@ struct DirectoryCore {
 
   ReplicaStatus get_status(TimePoint now) const {
     ReplicaStatus status{.replica_index = replica_index,
-                         .is_serving = proposer.has_recent_commit(now)};
+                         .is_serving = proposer.has_recent_commit(now),
+                         .telemetry = telemetry.sum_recent_reports(now)};
     admission.fill_status(now, status);
     const auto lock = state.lock_for_reading();
     status.revision = to_underlying(state.get_revision());
@@ -64,6 +66,7 @@ struct DirectoryCore {
   TakeoverNotifier notifier;
   GuessLimiter guess_limiter;
   SessionLimiters session_limiters;
+  TelemetryCollector telemetry;
 };
 
 }  // namespace cedarline::directory

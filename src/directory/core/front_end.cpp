@@ -24,7 +24,8 @@ FrontEnd::FrontEnd(DirectoryCore& core, std::uint32_t index, const Policy& polic
       sampling_random_(random()),
       sender_(transport, core.suite, random, statistics_),
       sign_in_service_(create_service_context(index, random), core.guess_limiter),
-      session_service_(create_service_context(index, random), core.session_limiters) {}
+      session_service_(create_service_context(index, random), core.session_limiters,
+                       core.telemetry) {}
 
 ServiceContext FrontEnd::create_service_context(std::uint32_t index, Random& random) {
   return {.front_end_index = index,

@@ -7,6 +7,7 @@
 
 #include "base/ids.hpp"
 #include "base/rate_limiter.hpp"
+#include "directory/protocol/telemetry.hpp"
 
 namespace cedarline::directory {
 
@@ -57,6 +58,10 @@ struct SessionLimiters {
   KeyedRateLimiter locations{{.units_per_second = 10, .burst_units = 50}};
   /// Per user.
   KeyedRateLimiter old_passwords{{.units_per_second = 1.0 / 30, .burst_units = 10}};
+  KeyedRateLimiter telemetry_reports{
+      {.units_per_second = 1 / to_seconds(telemetry_interval_min), .burst_units = 3}};
+  /// Of the whole replica, under key 0. It holds the whole sample at telemetry_interval_min.
+  KeyedRateLimiter all_telemetry_reports{{.units_per_second = 5000, .burst_units = 5000}};
 };
 
 }  // namespace cedarline::directory

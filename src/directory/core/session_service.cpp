@@ -27,6 +27,10 @@ bool is_write_unapplied(const SessionRow& row, const Request& request) {
 }  // namespace
 
 void SessionService::handle_request(TimePoint now, PendingSessionRequest pending) {
+  if (pending.request.has_report_telemetry()) {
+    handle_telemetry_report(now, pending);
+    return;
+  }
   if (const KeyedRateLimiter* limiter = apply_rate_limits(now, pending)) {
     // Another copy of a write may commit, so only the log can refuse one. The client retransmits.
     if (!is_write(pending.request)) {
@@ -45,6 +49,22 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
   } else {
     context_.propose_command(now, command, std::move(pending));
   }
+}
+
+// A report takes no log entry, and nothing from the limits that the session's calls depend on. A
+// dropped one gets no answer: its client backs off and sends the samples again.
+void SessionService::handle_telemetry_report(TimePoint now, const PendingSessionRequest& pending) {
+  if (context_.admission.is_saturated(now) ||
+      limiters_.all_telemetry_reports.is_exhausted(now, 0) ||
+      !limiters_.telemetry_reports.try_consume(now, to_underlying(pending.session.user))) {
+    ++context_.statistics.dropped_report_count;
+    return;
+  }
+  limiters_.all_telemetry_reports.consume_unit(now, 0);
+  telemetry_.add_report(now, pending.request.report_telemetry());
+  proto::Response response;
+  response.mutable_pool()->set_supernode_count(context_.count_supernodes());
+  context_.sender.send_response(pending.requester, response);
 }
 
 const KeyedRateLimiter* SessionService::apply_rate_limits(TimePoint now,

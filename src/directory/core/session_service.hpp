@@ -4,6 +4,7 @@
 
 #include "directory/core/rate_limits.hpp"
 #include "directory/core/service_context.hpp"
+#include "directory/core/telemetry_collector.hpp"
 #include "directory/protocol/session_request.hpp"
 
 namespace cedarline::directory {
@@ -11,8 +12,9 @@ namespace cedarline::directory {
 /// Serves the requests of a signed-in session, once authenticated and validated.
 class SessionService {
  public:
-  SessionService(const ServiceContext& context, SessionLimiters& limiters)
-      : context_(context), limiters_(limiters) {}
+  SessionService(const ServiceContext& context, SessionLimiters& limiters,
+                 TelemetryCollector& telemetry)
+      : context_(context), limiters_(limiters), telemetry_(telemetry) {}
 
   void handle_request(TimePoint now, PendingSessionRequest pending);
   void answer_request(TimePoint now, const PendingSessionRequest& pending);
@@ -20,6 +22,7 @@ class SessionService {
  private:
   using Outcome = tl::expected<proto::Response, Failure>;
 
+  void handle_telemetry_report(TimePoint now, const PendingSessionRequest& pending);
   /// Returns the limiter that refuses the request, or null.
   const KeyedRateLimiter* apply_rate_limits(TimePoint now, const PendingSessionRequest& pending);
   /// The operation is not set for a read.
@@ -39,6 +42,7 @@ class SessionService {
 
   ServiceContext context_;
   SessionLimiters& limiters_;
+  TelemetryCollector& telemetry_;
 };
 
 }  // namespace cedarline::directory

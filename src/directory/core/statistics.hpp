@@ -31,6 +31,7 @@ struct DirectoryStatistics {
   std::uint64_t overload_refusal_count = 0;
   /// Requests dropped because a queue was too old or too long.
   std::uint64_t expired_request_count = 0;
+  std::uint64_t dropped_report_count = 0;
   std::uint64_t proposed_entry_count = 0;
   std::uint64_t repeated_entry_count = 0;
   std::uint64_t applied_entry_count = 0;

@@ -3,6 +3,7 @@
 #include "crypto/user_name.hpp"
 #include "directory/protocol/password.hpp"
 #include "directory/protocol/plaintext.hpp"
+#include "directory/protocol/telemetry.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -53,6 +54,8 @@ bool is_session_request_valid(UserId user, const Request& request) {
       return std::cmp_less_equal(request.get_supernodes().attachments_size(), attachments_max);
     case Request::kReportRole:
       return request.report_role().role() <= to_underlying(Role::draining);
+    case Request::kReportTelemetry:
+      return request.report_telemetry().calls_size() <= calls_per_report_max;
     default:
       return request.operation_case() != Request::OPERATION_NOT_SET;
   }

@@ -34,6 +34,9 @@ Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
                status.backlog_ms);
   const RecoveryAdvice advice = status.recovery_advice.value_or(RecoveryAdvice());
   writer.write(advice.replica_count, advice.missing_replicas, advice.unreachable_replicas);
+  const RecentTelemetry& telemetry = status.telemetry;
+  writer.write(telemetry.success_count, telemetry.failure_count, telemetry.unanswered_count,
+               telemetry.client_time_ms, telemetry.unattached_time_ms);
   return to_bytes(writer.get_view());
 }
 
@@ -59,6 +62,11 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
   if (advice.replica_count != 0) {
     status.recovery_advice = advice;
   }
+  status.telemetry = {.success_count = reader.read<std::uint32_t>(),
+                      .failure_count = reader.read<std::uint32_t>(),
+                      .unanswered_count = reader.read<std::uint32_t>(),
+                      .client_time_ms = reader.read<std::uint64_t>(),
+                      .unattached_time_ms = reader.read<std::uint64_t>()};
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
 }
 

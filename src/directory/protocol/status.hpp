@@ -5,9 +5,31 @@
 #include <optional>
 
 #include "base/bytes.hpp"
+#include "base/time.hpp"
 #include "directory/protocol/recovery_advice.hpp"
 
 namespace cedarline::directory {
+
+inline constexpr Duration telemetry_window = 120s;
+
+/// What clients have reported within telemetry_window. CallResult defines the three counts.
+struct RecentTelemetry {
+  std::uint32_t success_count = 0;
+  std::uint32_t failure_count = 0;
+  std::uint32_t unanswered_count = 0;
+  std::uint64_t client_time_ms = 0;
+  std::uint64_t unattached_time_ms = 0;
+
+  RecentTelemetry& operator+=(const RecentTelemetry& other) {
+    success_count += other.success_count;
+    failure_count += other.failure_count;
+    unanswered_count += other.unanswered_count;
+    client_time_ms += other.client_time_ms;
+    unattached_time_ms += other.unattached_time_ms;
+    return *this;
+  }
+  bool operator==(const RecentTelemetry&) const = default;
+};
 
 struct ReplicaStatus {
   std::uint32_t replica_index = 0;
@@ -29,6 +51,9 @@ struct ReplicaStatus {
   std::uint32_t backlog_ms = 0;
 
   std::optional<RecoveryAdvice> recovery_advice;
+
+  /// Of the reports that this replica received. Each goes to one replica.
+  RecentTelemetry telemetry;
 
   bool operator==(const ReplicaStatus&) const = default;
 };

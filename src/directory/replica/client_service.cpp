@@ -110,7 +110,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
       statistics = statistics + front_end.get_statistics();
       front_end.post_refresh(latest_config.policy);
     }
-    service_.report.store({core_.get_status(now), statistics});
+    service_.report.store({core_.get_status(now), statistics, core_.telemetry.get_totals()});
     report_timer_.set_deadline(now + report_interval);
   }
 

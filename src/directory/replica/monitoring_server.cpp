@@ -1,48 +1,14 @@
 #include "directory/replica/monitoring_server.hpp"
 
-#include <httplib.h>
-
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
-#include "base/result.hpp"
 #include "directory/replica/recovery_report.hpp"
+#include "directory/replica/telemetry_metrics.hpp"
 
 namespace cedarline::directory {
 namespace {
 
-constexpr std::size_t handler_thread_count = 4;
 constexpr int service_unavailable_status = 503;
 
-class MetricList {
- public:
-  template <typename Number>
-  void add_counter(const std::string& name, const char* help, Number value) {
-    add_metric(name + "_total", help, prometheus::MetricType::Counter).counter.value =
-        static_cast<double>(value);
-  }
-
-  template <typename Number>
-  void add_gauge(const std::string& name, const char* help, Number value) {
-    add_metric(name, help, prometheus::MetricType::Gauge).gauge.value = static_cast<double>(value);
-  }
-
-  /// Labels the last metric.
-  void add_label(const char* name, const std::string& value) {
-    families_.back().metric.back().label.push_back({name, value});
-  }
-
-  std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
-
- private:
-  prometheus::ClientMetric& add_metric(const std::string& name, const char* help,
-                                       prometheus::MetricType type) {
-    families_.push_back({"cedarline_directory_" + name, help, type, {}});
-    return families_.back().metric.emplace_back();
-  }
-
-  std::vector<prometheus::MetricFamily> families_;
-};
+using monitoring::MetricList;
 
 void add_request_metrics(MetricList& list, const DirectoryStatistics& counts) {
   list.add_counter("datagrams", "Datagrams received.", counts.datagram_count);
@@ -140,12 +106,20 @@ void add_integrity_metrics(MetricList& list, const IntegrityCounters& counters) 
 
 std::string format_metrics(const ReplicaState& state, const ServiceState& service) {
   const ServiceReport report = service.report.load();
-  MetricList list;
+  MetricList list("cedarline_directory_");
   add_replication_metrics(list, state, assess_health(state, service));
   add_integrity_metrics(list, state.integrity_counters);
   add_load_metrics(list, report.status);
   add_request_metrics(list, report.statistics);
-  return list.format_text();
+  return list.format_text() + format_telemetry_metrics(report);
+}
+
+monitoring::Page build_health_page(const ReplicaHealth& health) {
+  monitoring::Page page{format_health(health) + "\n", "application/json"};
+  if (!health.is_serving) {
+    page.status = service_unavailable_status;
+  }
+  return page;
 }
 
 }  // namespace
@@ -173,37 +147,8 @@ ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& servi
 
 MonitoringServer::MonitoringServer(const Address& address, const ReplicaState& state,
                                    const ServiceState& service)
-    : server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(handler_thread_count); };
-  // An idle connection would hold a handler thread.
-  server_->set_keep_alive_max_count(1);
-  server_->set_payload_max_length(0);
-  // The default, SO_REUSEPORT, would let two replicas share the port unnoticed.
-  server_->set_socket_options([](int socket) {
-    const int is_enabled = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-  });
-  server_->Get("/health", [&](const httplib::Request&, httplib::Response& response) {
-    const ReplicaHealth health = assess_health(state, service);
-    if (!health.is_serving) {
-      response.status = service_unavailable_status;
-    }
-    response.set_content(format_health(health) + "\n", "application/json");
-  });
-  server_->Get("/metrics", [&](const httplib::Request&, httplib::Response& response) {
-    response.set_content(format_metrics(state, service), "text/plain; version=0.0.4");
-  });
-  const std::string text = to_string(address);
-  if (!server_->bind_to_port(text.substr(0, text.find(':')), address.port)) {
-    throw InputError("cannot listen on the health address " + text);
-  }
-  thread_ = std::jthread([this] { server_->listen_after_bind(); });
-  // Server::stop does nothing before the server runs.
-  while (!server_->is_running()) {
-    std::this_thread::sleep_for(1ms);
-  }
-}
-
-MonitoringServer::~MonitoringServer() { server_->stop(); }
+    : server_("health address", address,
+              {{"/health", [&] { return build_health_page(assess_health(state, service)); }},
+               {"/metrics", [&] { return monitoring::Page{format_metrics(state, service)}; }}}) {}
 
 }  // namespace cedarline::directory

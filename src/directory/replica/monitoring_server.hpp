@@ -1,15 +1,9 @@
 #pragma once
 
-#include <memory>
-#include <thread>
-
 #include "directory/replica/health.hpp"
 #include "directory/replica/service_state.hpp"
 #include "directory/supervisor/replica_state.hpp"
-
-namespace httplib {
-class Server;
-}
+#include "monitoring/http_server.hpp"
 
 namespace cedarline::directory {
 
@@ -20,11 +14,9 @@ class MonitoringServer {
  public:
   /// Throws InputError if `address` cannot be bound.
   MonitoringServer(const Address& address, const ReplicaState& state, const ServiceState& service);
-  ~MonitoringServer();
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread thread_;
+  monitoring::HttpServer server_;
 };
 
 }  // namespace cedarline::directory

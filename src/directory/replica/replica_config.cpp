@@ -123,7 +123,7 @@ ReplicaConfig load_replica_config(const fs::path& path) {
   config.client_listen_address = listen.get_value("clients").to_address();
   config.peer_listen_address = check_peer_ports(listen.get_value("peers")).to_address();
   config.health_listen_address = listen.get_value("health").to_address();
-  config.policy = config::read_policy(root.get_table("policy"));
+  config.policy = config::read_replica_policy(root.get_table("policy"));
   document.reject_unknown_keys();
   return config;
 }
@@ -154,7 +154,7 @@ void write_replica_config(const fs::path& path, const ReplicaConfig& config) {
                   arg("clients", to_string(config.client_listen_address)),
                   arg("peers", to_string(config.peer_listen_address)),
                   arg("health", to_string(config.health_listen_address)),
-                  arg("policy", config::format_policy(config.policy))),
+                  arg("policy", config::format_replica_policy(config.policy))),
       {.mode = 0644});
 }
 

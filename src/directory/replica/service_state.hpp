@@ -4,6 +4,7 @@
 
 #include "directory/core/keys.hpp"
 #include "directory/core/statistics.hpp"
+#include "directory/core/telemetry_collector.hpp"
 #include "directory/protocol/status.hpp"
 #include "directory/replica/replica_config.hpp"
 #include "directory/supervisor/guarded.hpp"
@@ -13,6 +14,7 @@ namespace cedarline::directory {
 struct ServiceReport {
   ReplicaStatus status;
   DirectoryStatistics statistics;
+  TelemetryTotals telemetry;
 };
 
 /// What the client service shares with the rest of the replica.

@@ -35,6 +35,12 @@ class Attachments final : public overlay::Component,
   void report_unresponsive(TimePoint now, const Address& supernode) override;
 
   bool has_primary() const { return has_primary_; }
+  /// get_attachments also lists silent ones, until they are replaced.
+  bool has_responsive_attachment() const {
+    return entries_.count_entries([](const Attachment& entry) {
+      return entry.is_confirmed() && !entry.is_overdue;
+    }) > 0;
+  }
 
  private:
   void handle_message(TimePoint now, const link::Message& message) override;

@@ -57,8 +57,21 @@ const Path* AudioStream::choose_main_path(TimePoint now) const {
 
 void AudioStream::handle_frame(TimePoint now, const AudioFrame& frame) {
   if (received_frames_.try_accept(std::uint64_t{frame.sequence} + 1)) {
+    ++received_frame_count_;
+    received_sequence_max_ = std::max(received_sequence_max_, frame.sequence);
     callback_(now, frame);
   }
+}
+
+CallQuality AudioStream::get_quality() const {
+  CallQuality quality;
+  if (received_frame_count_ > 0) {
+    quality.loss_rate = 1 - received_frame_count_ / (received_sequence_max_ + 1.0);
+  }
+  if (const Path* path = state_.find_send_path(paths_); path != nullptr && path->rtt.has_sample()) {
+    quality.round_trip = std::chrono::ceil<std::chrono::microseconds>(path->rtt.get_rtt());
+  }
+  return quality;
 }
 
 }  // namespace cedarline::peer

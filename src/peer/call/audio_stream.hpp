@@ -25,6 +25,7 @@ class AudioStream {
   /// Returns when the last run of continuous frames has ended, or will unless a frame is sent.
   TimePoint get_pause_time() const { return pause_time_; }
   std::uint32_t get_sent_frame_count() const { return sent_frame_count_; }
+  CallQuality get_quality() const;
 
  private:
   bool is_congested(TimePoint now) const;
@@ -35,6 +36,8 @@ class AudioStream {
   const CallState& state_;
   Callback callback_;
   std::uint32_t sent_frame_count_ = 0;
+  std::uint32_t received_frame_count_ = 0;
+  std::uint32_t received_sequence_max_ = 0;
   PathId main_path_ = PathId::first_relay;
   TimePoint send_time_ = never;
   TimePoint pause_time_ = never;

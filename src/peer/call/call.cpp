@@ -150,7 +150,7 @@ void Call::finish_call(TimePoint now, EndCause cause, CallEndReason reason) {
   }
   context.update_time = now;
   if (last_stage == Stage::setup) {
-    handle_setup_failure(cause);
+    handle_setup_failure(now, cause);
   } else {
     context.peer.emit_event(now, {.kind = EventKind::call_ended, .call_id = id_, .reason = reason});
   }

@@ -51,6 +51,9 @@ class Call {
   virtual bool is_answerable() const { return false; }
   /// Returns when the permit of a ringing callee expires, and otherwise no_deadline.
   virtual TimePoint get_ring_expiry() const { return no_deadline; }
+  std::optional<CallQuality> get_quality() const {
+    return stage_ == Stage::connected ? std::optional(connection->get_quality()) : std::nullopt;
+  }
   /// Returns whether the call has ended and the other end is known to need no more messages.
   bool is_settled() const;
   bool is_closed() const;
@@ -66,7 +69,7 @@ class Call {
   /// The other end, or its session, has ended the connection.
   virtual void handle_remote_end(TimePoint now, EndCause cause);
   /// The call has ended before it rang.
-  virtual void handle_setup_failure(EndCause /*cause*/) {}
+  virtual void handle_setup_failure(TimePoint /*now*/, EndCause /*cause*/) {}
 
   /// If the call has ended, the connection only tells the other end so.
   void open_connection(TimePoint now, const Handshake& handshake);

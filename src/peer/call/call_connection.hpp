@@ -60,6 +60,7 @@ class CallConnection {
   /// Returns whether audio would follow an answer promptly, or as promptly as it ever will.
   bool is_ready_for_audio(Schedule& schedule) const;
   const RttEstimator& get_typical_rtt() const { return paths_.get_typical_rtt(); }
+  CallQuality get_quality() const { return audio_.get_quality(); }
   bool is_lost(Schedule& schedule);
   bool is_end_known() const { return state_.is_end_known(); }
   bool is_closed() const { return is_closed_; }

@@ -290,6 +290,10 @@ TimePoint CallManager::get_ring_expiry() const {
   return context_.active_call != nullptr ? context_.active_call->get_ring_expiry() : no_deadline;
 }
 
+std::optional<CallQuality> CallManager::get_call_quality() const {
+  return context_.active_call != nullptr ? context_.active_call->get_quality() : std::nullopt;
+}
+
 bool CallManager::is_ready_to_exit() const {
   return std::ranges::all_of(calls_, [](const auto& call) { return call->is_settled(); });
 }

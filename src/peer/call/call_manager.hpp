@@ -31,6 +31,7 @@ class CallManager final : public overlay::Component, private link::Handler {
   void send_audio(TimePoint now, CallId call_id, ByteView frame);
 
   TimePoint get_ring_expiry() const;
+  std::optional<CallQuality> get_call_quality() const;
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_session_seen(TimePoint now, const link::SessionId& session) override;

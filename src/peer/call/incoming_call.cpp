@@ -129,7 +129,7 @@ bool IncomingCall::is_ring_due(Schedule& schedule) const {
 }
 
 // The caller may not have the first reply yet, and would need another round trip to learn the end.
-void IncomingCall::handle_setup_failure(EndCause cause) {
+void IncomingCall::handle_setup_failure(TimePoint /*now*/, EndCause cause) {
   if (cause == call::EndState::BUSY) {
     reply_ = context.sign_invite_reply(caller_key_, {.is_busy = true});
   }

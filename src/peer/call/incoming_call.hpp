@@ -34,7 +34,7 @@ class IncomingCall final : public Call {
 
  private:
   void update_stage(Schedule& schedule) override;
-  void handle_setup_failure(EndCause cause) override;
+  void handle_setup_failure(TimePoint now, EndCause cause) override;
   void update_setup(Schedule& schedule);
   bool is_of_current_session() const;
   bool is_fresh() const;

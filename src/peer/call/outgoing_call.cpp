@@ -127,6 +127,7 @@ void OutgoingCall::apply_remote_phase(TimePoint now) {
   if (get_stage() == Stage::setup && phase >= call::EndState::RINGING) {
     start_ringing(now);
     context.peer.observer.handle_reply(command_id_, {.call_id = get_id()});
+    context.peer.broadcast.handle_call_outcome(now, CallOutcome::rang, now - creation_time);
   }
   if (get_stage() == Stage::ringing && phase == call::EndState::ANSWERED) {
     connect_call(now);
@@ -150,12 +151,39 @@ void OutgoingCall::merge_into(TimePoint now, CallId id) {
   end_call(now, call::EndState::HUNG_UP);
 }
 
-void OutgoingCall::handle_setup_failure(EndCause cause) {
+void OutgoingCall::handle_setup_failure(TimePoint now, EndCause cause) {
+  if (const auto outcome = classify_failure(now, cause)) {
+    context.peer.broadcast.handle_call_outcome(now, *outcome, now - creation_time);
+  }
   if (merged_id_) {
     context.peer.observer.handle_reply(command_id_, {.call_id = *merged_id_});
   } else {
     context.peer.fail_command(command_id_, describe_failure(cause));
   }
+}
+
+std::optional<CallOutcome> OutgoingCall::classify_failure(TimePoint now, EndCause cause) const {
+  if (merged_id_ || cause == call::EndState::BUSY) {
+    return merged_id_ ? CallOutcome::rang : CallOutcome::busy;
+  }
+  const UserLocator& locator = signals_.get_locator();
+  const bool is_timeout =
+      cause == call::EndState::CONNECTION_LOST ||
+      (cause == call::EndState::HUNG_UP && now - creation_time >= call_setup_duration_max);
+  if (!is_timeout || locator.is_user_unknown()) {
+    return std::nullopt;
+  }
+  if (!locate_start_time_) {
+    return CallOutcome::caller_signing_in;
+  }
+  if (!reply_.empty()) {
+    return CallOutcome::no_ring;
+  }
+  const std::optional<bool> is_listed = locator.is_user_listed();
+  if (!is_listed.has_value()) {
+    return CallOutcome::lookup_failed;
+  }
+  return *is_listed ? CallOutcome::callee_silent : CallOutcome::callee_offline;
 }
 
 Error OutgoingCall::describe_failure(EndCause cause) const {

@@ -24,11 +24,13 @@ class OutgoingCall final : public Call {
   void update_stage(Schedule& schedule) override;
   void apply_remote_phase(TimePoint now) override;
   void handle_remote_end(TimePoint now, EndCause cause) override;
-  void handle_setup_failure(EndCause cause) override;
+  void handle_setup_failure(TimePoint now, EndCause cause) override;
 
   void send_invites(Schedule& schedule, const overlay::SessionInfo& session);
   void handle_invite_reply(TimePoint now, ByteView payload);
   Error describe_failure(EndCause cause) const;
+  /// Returns nothing for an end that says nothing about the network.
+  std::optional<CallOutcome> classify_failure(TimePoint now, EndCause cause) const;
 
   CommandId command_id_;
   TimePoint reply_deadline_;

@@ -67,6 +67,9 @@ TimePoint UserLocator::get_hint_time(TimePoint start_time) const {
 
 void UserLocator::handle_index_result(TimePoint now, const Result<overlay::Location>& location) {
   --index_.open_count;
+  if (location) {
+    is_user_listed_ = !location->supernodes.empty();
+  }
   if (location && !location->supernodes.empty()) {
     index_answer_time_ = now;
     index_.location = *location;

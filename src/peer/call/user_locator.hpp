@@ -22,6 +22,8 @@ class UserLocator {
   /// Returns the latest hint with the highest epoch; its epoch is 0 before the first.
   const overlay::Location& get_hint() const { return hint_.location; }
   bool is_user_unknown() const { return is_user_unknown_; }
+  /// Returns whether the index's latest answer named supernodes, or nothing before its first.
+  std::optional<bool> is_user_listed() const { return is_user_listed_; }
 
  private:
   struct Source {
@@ -46,6 +48,7 @@ class UserLocator {
   TimePoint hint_retry_time_ = never;
   bool is_index_stale_ = false;
   bool is_user_unknown_ = false;
+  std::optional<bool> is_user_listed_;
 };
 
 }  // namespace cedarline::peer

@@ -31,6 +31,11 @@ class Session final : public overlay::Component,
   void validate_session(TimePoint now, std::optional<UserId> call_party,
                         overlay::Callback<> callback);
 
+  /// These two require a session.
+  directory::RequestKey get_request_key() const;
+  std::uint32_t get_supernode_count_at_grant() const { return active_->supernode_count; }
+  std::uint8_t get_preferred_replica_index() const { return client_.get_preferred_replica_index(); }
+
   /// Empty when the device has no session to use or resume.
   const std::string& get_user_name() const { return device_store_.get_record().user_name; }
 

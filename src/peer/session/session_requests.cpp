@@ -91,6 +91,12 @@ Result<overlay::ListChangeResult> convert_list_change(CommandKind kind, UserId t
 
 }  // namespace
 
+directory::RequestKey Session::get_request_key() const {
+  return {directory::DatagramType::session_request,
+          directory::CredentialId{active_->info.ticket.claims.user, active_->credential.id},
+          active_->credential.secret};
+}
+
 void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoint deadline,
                            DirectoryResponseCallback callback) {
   // A password change that waited for a password sign-in names the device record before it.
@@ -102,9 +108,7 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   }
   const crypto::TicketClaims& claims = active_->info.ticket.claims;
   const bool is_write = directory::is_write(request);
-  DirectoryRequest options{.key = {directory::DatagramType::session_request,
-                                   directory::CredentialId{claims.user, active_->credential.id},
-                                   active_->credential.secret},
+  DirectoryRequest options{.key = get_request_key(),
                            .reply_size_max = directory::get_reply_size_max(request),
                            .deadline = deadline,
                            .requires_direct_udp = request.has_report_role(),

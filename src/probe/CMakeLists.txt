@@ -1,0 +1,1 @@
+cedarline_add_library(cedarline_probe cedarline_console cedarline_monitoring)

@@ -1,0 +1,119 @@
+# For `promtool test rules`. Each outage shows in the metrics from 10m on.
+rule_files: [../../packaging/prometheus-alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: every supernode is dead
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 1x99
+      - series: 'cedarline_client_calls_total{result="success"}'
+        values: 0+20x40 800x20
+      - series: 'cedarline_client_calls_total{result="failure"}'
+        values: 0x40 20+20x20
+      - series: 'cedarline_client_calls_total{result="unanswered"}'
+        values: 0+5x60
+      - series: 'cedarline_client_signed_in_seconds_total'
+        values: 0+15000x99
+      - series: 'cedarline_client_unattached_seconds_total'
+        values: 0x40 14000+14000x20
+      - series: 'cedarline_directory_supernodes'
+        values: 5x40 0x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="CallsFailing"}', value: 1}
+          - {labels: '{alertname="ClientsUnattached"}', value: 1}
+          - {labels: '{alertname="NoSupernodes"}', value: 1}
+  - name: no client reaches a supernode, and only the probe dials
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 1x99
+      - series: 'cedarline_client_calls_total{result="success"}'
+        values: 0x60
+      - series: 'cedarline_client_calls_total{result="failure"}'
+        values: 0x60
+      - series: 'cedarline_client_calls_total{result="unanswered"}'
+        values: 0x60
+      - series: 'cedarline_client_signed_in_seconds_total'
+        values: 0+15000x99
+      - series: 'cedarline_client_unattached_seconds_total'
+        values: 0x40 14000+14000x20
+      - series: 'cedarline_directory_supernodes'
+        values: 5x60
+      - series: 'cedarline_probe_calls_total{outcome="success"}'
+        values: 0+3x40 120x20
+      - series: 'cedarline_probe_calls_total{outcome="no_ring"}'
+        values: 0x40 3+3x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="ClientsUnattached"}', value: 1}
+          - {labels: '{alertname="ProbeCallsFailing"}', value: 1}
+  - name: offline callees, one failure and a restart of the replica
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 1x99
+      - series: 'cedarline_client_calls_total{result="success"}'
+        values: 0+1x40 0+1x20
+      - series: 'cedarline_client_calls_total{result="failure"}'
+        values: 0x38 1 1 0x20
+      - series: 'cedarline_client_calls_total{result="unanswered"}'
+        values: 0+50x40 0+50x20
+      - series: 'cedarline_client_signed_in_seconds_total'
+        values: 0+15000x99
+      - series: 'cedarline_client_unattached_seconds_total'
+        values: 0+100x60
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m15s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples: []
+  - name: 2% of calls fail
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 1x99
+      - series: 'cedarline_client_calls_total{result="success"}'
+        values: 0+98x99
+      - series: 'cedarline_client_calls_total{result="failure"}'
+        values: 0+2x99
+      - series: 'cedarline_client_calls_total{result="unanswered"}'
+        values: 0x99
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="CallFailureRateHigh"}', value: 1}
+  - name: reports stop
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 1x99
+      - series: 'cedarline_client_reports_total'
+        values: 0+100x40 4000x40
+      - series: 'cedarline_directory_primary_clients'
+        values: 1000x80
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="ClientReportsMissing"}', value: 1}
