@@ -1,6 +1,6 @@
 # Faults on separate machines
 
-The figures that still hold are in `docs/many-machines.md`.
+[results-0.1.md](results-0.1.md#many-machines) has the final figures.
 
 ## The problem
 
@@ -140,7 +140,7 @@ was also lost, to a launch script that passed `--warm-up` twice and had not been
 ## The run on 400 machines
 
 The remaining machine time allowed one run, on 400 machines and not 1,000. Its figures are in
-`docs/many-machines.md`. It is invalid, and was not repeated.
+[results-0.1.md](results-0.1.md#many-machines). It is invalid, and was not repeated.
 
 A rehearsal of the launch script on five machines found that the replicas lacked `etcdctl`. Its second attempt
 kept all promises, but its 1,510 clients gave no presence sample at the full size's sampling rate. At 755 clients

@@ -4,7 +4,7 @@
 
 The simulator charges peers no CPU, and every 20,000-client scenario passed in it. `storm` runs the same
 clients and about 600 processes on one machine, and most of the first attempts were invalid because the
-load generator fell behind. This entry lists them all, so that the valid ones in `docs/storms.md` are
+load generator fell behind. This entry lists them all, so that the valid ones in [results-0.1.md](results-0.1.md#storms) are
 not read as the whole record.
 
 ## Attempts

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times each command on small and large inputs. docs/command-performance.md has the results."""
+"""Times each command on small and large inputs. See docs/performance.md."""
 
 import argparse
 import sys
@@ -18,7 +18,6 @@ GROUPS = {
     "up": (program_commands.time_local_network, "supernodes", [4, 64]),
 }
 
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     subparsers = parser.add_subparsers(required=True)
@@ -32,7 +31,6 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         table = arguments.time_group(Path(directory), arguments.sizes, arguments.repeat)
     print(table.format_markdown(), end="")
-
 
 if __name__ == "__main__":
     main()
