@@ -20,6 +20,18 @@ Simulated, 6,000 clients, the first 200 s, one seed; the times run from the link
 | The handshake's cookie counts as the answer, and the proposed supernode's handshake restarts | 0.69, 1.59 s | 0.80, 1.84 s | 1.55, 3.4 s | 2.98 s |
 | Replica probes start 300 ms apart; the sign-in goes to the replica that answered | 0.69, 1.57 s | 0.81, 2.01 s | 1.19, 2.4 s | 2.98 s |
 
+On real processes on eight machines the p99 was then 3.47 s. The slowest starts were busy hosts with a slow access link, which pay
+about six round trips. Three more steps, on seed 2, where the p99 was 3.05 s:
+
+| Step | Link to grant | Grant to attachment | Callable, p99 |
+|---|---|---|---|
+| Before | 0.74, 1.75 s | 0.29, 0.91 s | 3.05 s |
+| A resume opens links to three supernodes and proposes them, not one | 0.74, 1.73 s | 0.25, 0.84 s | 2.86 s |
+| The cache is stored each minute, not each five, so fewer proposals are dead or full | 0.74, 1.71 s | 0.21, 0.78 s | 2.79 s |
+| A round's three probes are 165 ms apart | 0.70, 1.69 s | 0.21, 0.75 s | 2.73 s |
+
+The last column has 520 samples and varies by about 0.2 s between builds; the others have 1,550.
+
 Three faults showed on the way:
 
 - A device without state or UDP probed replicas only over UDP, and so waited for its back-off: the 20 s.

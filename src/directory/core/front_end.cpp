@@ -160,9 +160,10 @@ void FrontEnd::handle_resume_request(TimePoint now, Input& input) {
   const SignInCommand command =
       sign_in_service_.prepare_resume(std::get<CredentialId>(input.envelope.key_id), *request);
   if (try_admit(now, input, command.session_id)) {
-    const Address supernode = wire::to_address(request->proposed_supernode);
+    std::array<Address, attachments_max> supernodes;
+    std::ranges::transform(request->proposed_supernodes, supernodes.begin(), wire::to_address);
     sign_in_service_.propose_sign_in(now, input.requester, command, request->keys, std::nullopt,
-                                     {&supernode, 1});
+                                     supernodes);
   }
 }
 

@@ -39,8 +39,8 @@ struct ResumeRequest {
   /// Rises with each process start; below 2^32.
   std::uint64_t counter = 0;
   SessionPublicKeys keys;
-  /// Address::to_integer of a supernode to which the device is already opening a link, or 0.
-  std::uint64_t proposed_supernode = 0;
+  /// Address::to_integer of the supernodes to which the device is already opening links, or 0.
+  std::array<std::uint64_t, attachments_max> proposed_supernodes{};
 };
 
 /// The directory's record of who may resume covers the token, and thereby the device's public key.

@@ -371,8 +371,9 @@ void Attachments::remove_entry(TimePoint now, Address address, Duration retry_de
   cache_.defer_supernode(address, now + retry_delay);
 }
 
-// The next resume proposes the nearest attachment. This session's proposal, which leads its hint,
-// is left out: a supernode that is near to everyone would otherwise gain clients with each restart.
+// The next resume proposes the nearest attachment first. This session's proposal, which leads its
+// hint, is left out: a supernode that is near to everyone would otherwise gain clients with each
+// restart.
 std::optional<Address> Attachments::select_resume_supernode(TimePoint now) {
   overlay::AddressList addresses = entries_.get_confirmed_addresses();
   if (!entries_.location_hint.empty()) {

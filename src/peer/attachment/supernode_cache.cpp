@@ -9,7 +9,7 @@ namespace cedarline::peer {
 namespace {
 
 constexpr std::uint8_t format_version = 1;
-constexpr Duration store_interval = 5min;
+constexpr Duration store_interval = 1min;
 
 bool contains_address(std::span<const Address> addresses, const Address& address) {
   return std::ranges::find(addresses, address) != addresses.end();
@@ -105,6 +105,16 @@ std::optional<Address> SupernodeCache::select_supernode(TimePoint now,
     fallback = fallback.value_or(entry.address);
   }
   return fallback;
+}
+
+overlay::AddressList SupernodeCache::get_first_supernodes() const {
+  overlay::AddressList addresses;
+  for (const Entry& entry : entries_) {
+    if (addresses.size() < attachments_max && !shares_failure_domain(addresses, entry.address)) {
+      addresses.push_back(entry.address);
+    }
+  }
+  return addresses;
 }
 
 TimePoint SupernodeCache::get_next_retry_time(std::span<const Address> held) const {

@@ -46,9 +46,8 @@ class SupernodeCache {
   /// The record starts with the result of `select_first`, if any.
   void store_if_due(TimePoint now, absl::FunctionRef<std::optional<Address>()> select_first);
 
-  std::optional<Address> get_first_supernode() const {
-    return entries_.empty() ? std::nullopt : std::optional(entries_.front().address);
-  }
+  /// Returns the first attachments_max entries in distinct failure domains.
+  overlay::AddressList get_first_supernodes() const;
 
  private:
   struct Entry {

@@ -8,6 +8,8 @@ constexpr Duration round_duration = 1s;
 constexpr Duration pause_increment = 4ms;
 constexpr Duration pause_max = 30s;
 constexpr std::size_t supernodes_per_round = 3;
+/// Interleaves the retransmissions of a round's probes, so one leaves soon after the link is up.
+constexpr Duration supernode_probe_gap = 165ms;
 /// With a third of the pool dead, 4% of connected devices take themselves for cut off.
 constexpr std::uint32_t disconnected_round_count = 1;
 /// The cache may be empty or stale, so a device that nobody answers also asks one replica for a
@@ -40,10 +42,17 @@ void ConnectivityProbe::handle_timeout(TimePoint now) {
   if (now >= round_time_) {
     silence_start_time_ = round_count_ == 0 ? now : silence_start_time_;
     round_time_ = now + round_duration + std::min(round_count_++ * pause_increment, pause_max);
-    has_cache_ = client_.probe_supernodes(now, supernodes_per_round, callback);
+    unprobed_supernodes_ = client_.sample_supernodes(supernodes_per_round);
+    has_cache_ = !unprobed_supernodes_.empty();
+    supernode_probe_time_ = has_cache_ ? now : no_deadline;
     if (is_disconnected() && directory_probe_time_ == no_deadline) {
       directory_probe_time_ = now;
     }
+  }
+  if (now >= supernode_probe_time_) {
+    client_.probe_supernode(now, unprobed_supernodes_.back(), callback);
+    unprobed_supernodes_.pop_back();
+    supernode_probe_time_ = unprobed_supernodes_.empty() ? no_deadline : now + supernode_probe_gap;
   }
   if (now < directory_probe_time_) {
     return;

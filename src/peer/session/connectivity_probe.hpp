@@ -25,7 +25,9 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   bool is_disconnected() const;
 
   void handle_timeout(TimePoint now);
-  TimePoint poll_timeout() const { return std::min(round_time_, directory_probe_time_); }
+  TimePoint poll_timeout() const {
+    return std::min({round_time_, supernode_probe_time_, directory_probe_time_});
+  }
 
  private:
   using Answer = DirectoryClient::ProbeAnswer;
@@ -35,6 +37,8 @@ class ConnectivityProbe : public std::enable_shared_from_this<ConnectivityProbe>
   DirectoryClient& client_;
   std::function<void(TimePoint)> handle_reconnection_;
   TimePoint round_time_ = no_deadline;
+  std::vector<Address> unprobed_supernodes_;
+  TimePoint supernode_probe_time_ = no_deadline;
   /// Set from the first round until anything arrives.
   TimePoint silence_start_time_ = no_deadline;
   TimePoint reconnection_time_ = TimePoint::min();

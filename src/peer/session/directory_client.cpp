@@ -122,28 +122,24 @@ void DirectoryClient::restart_request(TimePoint now, RequestId id,
   }
 }
 
-bool DirectoryClient::probe_supernodes(TimePoint now, std::size_t count,
-                                       const ProbeCallback& callback) {
+void DirectoryClient::probe_supernode(TimePoint now, const Address& supernode,
+                                      const ProbeCallback& callback) {
   // A handshake and a request, each with one retransmission.
   const Duration timeout = 4 * context_.links.get_typical_rtt().get_retransmit_timeout();
-  const std::vector<Address> supernodes = sample_supernodes_(count);
-  for (const Address& supernode : supernodes) {
-    port_.send_request(now, port_.connect(now, supernode), link::Channel::tunnel_server, {},
-                       timeout, [=, this](TimePoint now, std::optional<ByteView> response) {
-                         if (response) {
-                           wire::Reader reader(*response);
-                           const bool reaches_directory = reader.read<std::uint8_t>() != 0;
-                           if (const auto serial = reader.read<std::uint32_t>();
-                               serial > context_.config.network.serial) {
-                             context_.broadcast.handle_network_serial(now, serial, supernode);
-                           }
-                           callback(now, reaches_directory ? ProbeAnswer::reaches_directory
-                                                           : ProbeAnswer::lacks_directory);
+  port_.send_request(now, port_.connect(now, supernode), link::Channel::tunnel_server, {}, timeout,
+                     [=, this](TimePoint now, std::optional<ByteView> response) {
+                       if (response) {
+                         wire::Reader reader(*response);
+                         const bool reaches_directory = reader.read<std::uint8_t>() != 0;
+                         if (const auto serial = reader.read<std::uint32_t>();
+                             serial > context_.config.network.serial) {
+                           context_.broadcast.handle_network_serial(now, serial, supernode);
                          }
-                       });
-  }
+                         callback(now, reaches_directory ? ProbeAnswer::reaches_directory
+                                                         : ProbeAnswer::lacks_directory);
+                       }
+                     });
   handshake_callback_ = std::make_unique<ProbeCallback>(callback);
-  return !supernodes.empty();
 }
 
 void DirectoryClient::handle_handshake(TimePoint now) {

@@ -75,8 +75,9 @@ class DirectoryClient final : private link::Handler {
   /// Starts the transmissions of an unanswered request again, on urgent_schedule.
   void restart_request(TimePoint now, RequestId id, std::optional<std::uint8_t> replica_index = {});
 
-  /// Calls `callback` for every answer. Returns false if no supernode is cached.
-  bool probe_supernodes(TimePoint now, std::size_t count, const ProbeCallback& callback);
+  std::vector<Address> sample_supernodes(std::size_t count) { return sample_supernodes_(count); }
+  /// Calls `callback` for the handshake and for the response, and never if neither arrives.
+  void probe_supernode(TimePoint now, const Address& supernode, const ProbeCallback& callback);
   /// Sends one datagram, for which the replica keeps no state.
   void probe_replica(TimePoint now, std::uint8_t replica_index, Duration timeout, Callback callback,
                      bool uses_both_protocols = false);
@@ -170,7 +171,7 @@ class DirectoryClient final : private link::Handler {
   overlay::Context& context_;
   SupernodeSampler sample_supernodes_;
   link::Port port_;
-  /// Of the latest probe_supernodes, until a handshake is answered.
+  /// Of the latest probe_supernode, until a handshake is answered.
   std::unique_ptr<ProbeCallback> handshake_callback_;
   std::map<RequestId, Exchange> exchanges_;
   RequestId request_count_ = 0;

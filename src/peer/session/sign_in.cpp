@@ -44,13 +44,18 @@ void SignIn::start_resume(TimePoint now) {
       directory::DatagramType::resume_request,
       directory::CredentialId{crypto::derive_user_id(record.user_name), record.device.id},
       record.device.secret};
-  const auto supernode = SupernodeCache(context_.state_store).get_first_supernode();
   // Without Policy::ticket_reattach, a resume is the response to the loss of a supernode.
-  if (supernode && context_.config.policy.ticket_reattach) {
-    progress_->proposed_supernode = *supernode;
-    context_.links.start_handshake(now, *supernode);
+  if (context_.config.policy.ticket_reattach) {
+    progress_->proposed_supernodes = SupernodeCache(context_.state_store).get_first_supernodes();
+    start_handshakes(now);
   }
   start_attempt(now);
+}
+
+void SignIn::start_handshakes(TimePoint now) {
+  for (const Address& supernode : progress_->proposed_supernodes) {
+    context_.links.start_handshake(now, supernode);
+  }
 }
 
 void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& command) {
@@ -196,9 +201,8 @@ void SignIn::start_connectivity_probe(TimePoint now) {
 // rest.
 void SignIn::handle_reconnection(TimePoint now) {
   progress_->reconnection_expiry = now + reconnection_grace;
-  if (progress_->proposed_supernode != Address{}) {
-    context_.links.start_handshake(now, progress_->proposed_supernode);
-  } else if (!progress_->is_resume()) {
+  start_handshakes(now);
+  if (!progress_->is_resume()) {
     find_nearest_replica(now);
   }
   if (progress_->request != 0) {
@@ -218,12 +222,14 @@ void SignIn::send_resume(TimePoint now) {
     }
     progress_->is_counter_stored = true;
   }
+  std::array<std::uint64_t, attachments_max> proposed{};
+  std::ranges::transform(progress_->proposed_supernodes, proposed.begin(), &Address::to_integer);
   wire::Writer plaintext;
   plaintext.write(directory::ResumeRequest{
       record.derive_resume_token(context_.suite, record.token_nonce),
       record.resume_counter,
       {context_.keys.exchange.public_key, context_.keys.signing.public_key},
-      progress_->proposed_supernode.to_integer()});
+      proposed});
   send_request(now, {.plaintext = to_bytes(plaintext.get_view()),
                      .reply_size_max = directory::grant_reply_size_max});
 }

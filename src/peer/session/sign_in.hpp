@@ -72,7 +72,7 @@ class SignIn {
     TimePoint reconnection_expiry = TimePoint::min();
 
     std::optional<std::uint8_t> nearest_replica_index;
-    Address proposed_supernode;
+    overlay::AddressList proposed_supernodes;
     bool is_counter_stored = false;
     std::shared_ptr<PasswordProofs> proofs;
     std::optional<directory::proto::Challenge> challenge;
@@ -86,6 +86,7 @@ class SignIn {
   void start_attempt(TimePoint now);
   TimePoint get_attempt_timer() const;
   void start_connectivity_probe(TimePoint now);
+  void start_handshakes(TimePoint now);
   void find_nearest_replica(TimePoint now);
   void handle_nearest_replica(TimePoint now, std::uint8_t replica_index);
   /// Returns the record that the grant of a password sign-in completes.

@@ -39,7 +39,7 @@ TEST_F(SupernodeCacheTest, LongDeferralSurvivesTurnoverAndReferrals) {
 TEST_F(SupernodeCacheTest, RecordStartsWithTheSelectedSupernode) {
   cache.store_if_due(now, [] { return other_domain; });
   const SupernodeCache loaded(store);
-  EXPECT_EQ(loaded.get_first_supernode(), other_domain);
+  EXPECT_EQ(loaded.get_first_supernodes().front(), other_domain);
   SeededRandom random(1);
   EXPECT_THAT(loaded.sample_supernodes(random, 100),
               testing::UnorderedElementsAre(first, same_domain, other_domain));
