@@ -36,3 +36,19 @@ measured apart.
 The relay does one hash lookup, compares the source with the bound endpoint, and copies the packet. It
 computes SipHash only when an end binds. A loop over one reservation with 100-byte frames and a transport
 that discards took 22.7, 18.4 and 17.7 ns per packet (AMD EPYC, GCC 12, warm caches, no kernel).
+
+## The emulator's NATs against the kernel's
+
+`tests/e2e/test_nat.py` places a call for each ordered pair of NAT classes, between `cedarline peer`
+processes behind nftables routers in private network namespaces, and again in `simulate`. Both must
+give these media paths:
+
+| | Public | Cone | Symmetric | UDP blocked |
+|---|---|---|---|---|
+| Public | direct | direct | direct | relayed |
+| Cone (`masquerade`) | direct | direct | relayed | relayed |
+| Symmetric (`masquerade fully-random`) | direct | relayed | relayed | relayed |
+| UDP blocked | relayed | relayed | relayed | relayed |
+
+The routers drop unsolicited packets to their own address. Between two Linux routers that accept them,
+the hole punch fails and the call is relayed. The emulator has no such class.

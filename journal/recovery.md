@@ -96,3 +96,16 @@ disk is then reported corrupt before anything is loaded. Verifying whole files f
 
 We also concluded that a compaction could drop such a file while the replica runs. That was wrong:
 [store-integrity.md](store-integrity.md) has the evidence, and what replaced the check.
+
+## Recovery times
+
+`python3 tests/e2e/measure_recovery.py REPLICAS 5`, on loopback with 2,000 accounts, on a
+32-core AMD EPYC virtual machine that other work kept at a load average of 120:
+
+| Median and worst of 5 | 3 replicas | 5 replicas |
+|---|---|---|
+| Leader killed, until a write is acknowledged | 0.41 s, 0.52 s | 0.42 s, 0.51 s |
+| Leader paused | 0.50 s, 0.56 s | 0.39 s, 0.42 s |
+| Leader partitioned | 0.51 s, 0.58 s | 0.45 s, 0.71 s |
+| All replicas started after SIGKILL | 1.24 s, 1.30 s | 1.43 s, 1.88 s |
+| Wiped replica started, until it serves | 1.55 s, 1.66 s | 1.61 s, 1.97 s |

@@ -261,3 +261,28 @@ imitate with a lower limit on the number of groups. The violations, each with it
 1431 34128853 user 19320564 was busy from 1301.361 s (came_online), which was shown or outdated 130.1 s later
 1680 15218059 user 4283784 was online from 1503.096 s (came_online), which was still not shown 176.9 s later
 ```
+
+## The final engine and its models
+
+Time advances in windows of half the shortest round trip (1 to 10 ms), which is also the least delay
+of a packet. Hosts are therefore independent within a window, and threads run them in parallel. Each
+host receives its inputs in the order of time, sender and send order. Replicas run in parallel too;
+their log and their faults advance between windows. The checker has its own thread.
+
+Hosts share no protocol state. Supernodes store equal presence records in one immutable copy, which
+saves memory and passes no information. The heap uses transparent huge pages unless the kernel's
+setting is `never`. Blocks of up to 4 KiB come from [slabs](client-memory.md), for which the
+process reserves 1 TiB of address space, so it cannot run under a lower `ulimit -v` or strict overcommit.
+
+The warm-up lasts up to 160 s. Above 300,000 online it is longer by a ramp, 53 s at 8 million, in which
+the start rate rises slowly enough for the pool to grow with it.
+
+| Part | Model |
+|---|---|
+| Cryptography | Hashes of the same sizes. A wrong key or changed message fails; nothing is secret. |
+| Clocks | Each peer's boot and each replica drifts by up to 1%. A peer's clock has a random origin. |
+| etcd | One log that grows while a majority is connected. A commit takes 1-4 ms, plus the `directory.rtt` to the leader and from it to a majority. An election takes 300-600 ms and two round trips to a majority. Without a leader, a proposal is lost or committed late. |
+| Replica disk | A crash reverts it to its last checkpoint; a wiped disk gets another replica's, and a restored one that of the start of the measured period. |
+| Replica recovery | A delay of 1-2 s, then replay of the log. The recovery protocol itself is [tested on real processes](../docs/recovery.md). |
+| Replica CPU | Free in the warm-up. Then 15 µs for each datagram, 90 µs more for each password sign-in, 45 µs for each store read and 1 µs for each read of the contact table (from [measurements](results-0.1.md#cpu-time)), divided by `directory.threads`, behind a socket queue of 4,096 datagrams |
+| Peer CPU | Free by default. With `--supernode-cpu`, a supernode pays 8 µs for each datagram in or out and 75 µs for each key exchange or verification, divided by its share, behind a socket queue of 2,048 datagrams. |

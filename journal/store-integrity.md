@@ -53,3 +53,15 @@ that it had none that could follow the log, and downloaded one from a replica th
 decides before it withdraws the store (`test_recover_replaces_no_store`). Our first guess was another fault, which also
 existed: a forced formation compared a log only with the stores of its own generation. A store now records its
 generation's number.
+
+## The final sweep
+
+After `make test-programs`, `tools/sweep_disk_faults.py --out DIR --trials 1000` runs one trial on real
+processes for each seed. A trial writes, damages one of three disks or two of five, and aims half its faults
+at metadata. Each replica must then serve, pass both scrubs and a digest comparison, and hold every
+acknowledged write. A seccomp filter injects EIO, but not into etcd's memory-mapped reads. A power loss is
+SIGKILL and the loss of each store's unsynced WAL. `tests/e2e/test_disk_faults.py` has fixed cases and six seeds.
+
+With `--first-seed 641 --jobs 10`, all 1,000 trials pass, with 43,596 acknowledged writes. A replica
+reports damage in 622; the other faults change nothing that is read, or equal a rollback. The run takes
+22 minutes on a busy 32-core virtual machine.

@@ -63,3 +63,17 @@ discarded for lateness. None in `simulate` with 100 ms of jitter and 8% loss, or
 The unit tests use 20 ms of jitter and clocks 2% apart. Over 40 seeds, the queue under 90% cross traffic
 exceeded 100 ms in five (105 and 112 ms in the two that were read), and the test of a link that becomes
 slower failed once.
+
+## Final results on real processes
+
+Real processes behind `tc tbf`, relaying up to five calls, and then beside a TCP upload. Each cell gives the worse of two runs,
+with a queue of 1 s / 20 ms, on a loaded AMD EPYC
+(`unshare --map-root-user --net --mount python3 tests/e2e/measure_uplink.py DIRECTORY`):
+
+| Link, kbit/s | Estimate | Longest added delay, ms | Yields after, s | TCP's share of the link |
+|---|---|---|---|---|
+| 256 | 233 / 226 | 113 / 62 | 1.7 / 4.4 | 78% / 74% |
+| 1,000 | 975 / 943 | 65 / 32 | 1.0 / 2.0 | 80% / 55% |
+| 5,000 | 4,920 / 4,392 | 74 / 22 | 0.9 / 2.3 | 90% / 90% |
+| 20,000 | 19,751 / 19,499 | 62 / 24 | 1.0 / 2.3 | 94% / 94% |
+| 50,000 | 49,424 / 47,609 | 66 / 24 | 0.9 / 2.3 | 95% / 95% |
