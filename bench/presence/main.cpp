@@ -3,7 +3,7 @@
 // supernode then has the fellow members, records, changes, sessions and pollers of one among
 // 40,000. It lacks the other 511 rosters, and its sessions share links.
 //
-//   bench_presence simulate bench/presence/scenario.toml --out out --warm-up 160s --presence-sample
+//   bench_presence simulate bench/presence/scenario.toml --out out --warm-up 400s --presence-sample
 //   1
 #include <cstdio>
 
