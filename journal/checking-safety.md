@@ -65,3 +65,35 @@ under libfaketime showed otherwise.
 Relays, links and replicas each had a test against amplification, and dial-backs had none. A request with a payload of
 17 bytes that named a silent dialer made a supernode send it 408 bytes of hellos. Such a request now
 carries 512 bytes of padding. Sending one hello only would have made a round fail on one lost packet.
+
+## Named faults and their tests
+
+Tests whose names start with `test_` run real processes.
+
+| Fault | Result | Tests |
+|---|---|---|
+| A replaced session disconnects late | The user stays callable, and online if the new session publishes within 2 s | `test_late_disconnect_of_replaced_session_leaves_user_online_and_callable`, `TakeoverTest.LateSignOutOfReplacedSessionChangesNothing` |
+| A device is killed, and the user signs in through another replica | Only the new device rings | `test_killed_device_neither_rings_nor_resumes_after_a_login_elsewhere`, `TakeoverTest.SignInThroughAnotherReplicaLetsOnlyTheNewDeviceRing` |
+| A client restarts on its address while a relay holds its reservation | It is served | `CallSetupTest.ClientThatRestartsOnTheSameAddressIsServed` |
+| The wall clock steps an hour, or is earlier after a restart | Sign-in, back-off and expiry are unaffected | `test_wall_clock_step_affects_no_sign_in_back_off_or_expiry` (etcd's clock is not stepped) |
+| A wiped or old replica and a lagging one could form a majority | No write is lost | `test_faulty_and_lagging_replicas_wait_for_the_paused_one`, `test_faulty_replica_does_not_elect_a_running_lagging_one` |
+| A state transfer is cut | It restarts | `test_state_transfer_is_cut_part_way` |
+| The directory is overloaded | No `wrong_password`, and clients keep retrying | `AdmissionTest.OverloadedDirectoryNeverSaysWrongPasswordAndClientsKeepRetrying` |
+| A client's disk takes 6 s for a write | A refusal within 5 s, and the retry signs in; no resume precedes its counter's sync | `test_sign_in_on_a_slow_disk_is_refused_in_time_and_then_succeeds`, `test_command_that_waits_behind_a_slow_disk_is_answered_in_time`, `test_resume_is_not_sent_before_its_counter_is_synced` |
+| A state directory is cloned | One live session | `test_cloned_state_directory_leaves_one_live_session`, `TakeoverTest.ClonedStateDirectoryLeavesOneLiveSession` |
+
+## Where each check is
+
+`make test` runs all of these.
+
+| Check | Test |
+|---|---|
+| Every event kind on real processes | `tests/e2e/test_storm.py` |
+| [Random fault schedules](../docs/simulator.md) | `tests/e2e/test_simulate.py` |
+| Empty, old, corrupt and full disks, and faults during recovery | `tests/e2e/test_recovery.py` |
+| The client's deadline | `FailoverTest`, `SignInTest` |
+| Takeovers, retries and permits | `TakeoverTest`, `LoginOrderTest`, `TakeoverNoticeTest`, `DuplicateRequestTest`, `CallSetupTest` |
+| The rules of recovery, permits, logins and takeovers, exhaustively at a small size, and weakened rules that must fail | `tests/models/test_models.py`, on `models/*.pml` |
+| A short [audit](audit.md), and its checker | `tests/e2e/test_audit.py` |
+| The checker, on written histories | `tests/harness/checker` |
+| The checker, on broken builds | `tests/e2e/test_mutants.py` |

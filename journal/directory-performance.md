@@ -1,7 +1,7 @@
 # The directory's cost, threads and size
 
 Measured with `tools/measure_directory.py` on 8 cores of a busy AMD EPYC virtual machine. A comparison
-is of one run each unless it lists more. docs/directory-performance.md has the current figures.
+is of one run each unless it lists more. [results-0.1.md](results-0.1.md#the-directory) has the final figures.
 
 ## Rooflines
 
@@ -128,7 +128,7 @@ about 20% of the resumes while a replica was rebuilt.
 
 ## The second 30-minute run
 
-At da5bd40 the p99 was 31 ms, and nothing was refused or unanswered; `docs/directory-performance.md` has the tables.
+At da5bd40 the p99 was 31 ms, and nothing was refused or unanswered; [results-0.1.md](results-0.1.md#production-size) has the tables.
 The code had the changes of [directory-latency.md](directory-latency.md), but the replicas also had ten cores of a
 faster machine, so the two runs do not measure those changes. The store's peak fell from 24.4 to 20.6 GiB, as
 expected of the session queue, and the contact table raised the memory from 2.8 to 4.6 GiB.

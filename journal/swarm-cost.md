@@ -87,7 +87,7 @@ away, and 128,690 clients were attached when the measured period began. That run
 shared the machine with it.
 
 With `--warm-up 400s --directory-cores 6`, the replicas kept up with the peak of 1,200 a second, at 0.8 to 1.0
-core each. So overload had cost nearly half of the goodput, as in docs/directory-performance.md. A warm-up
+core each. So overload had cost nearly half of the goodput, as in [results-0.1.md](results-0.1.md#goodput-under-overload). A warm-up
 under 3 minutes needs cheaper list reads, which came later ([contact-table.md](contact-table.md)).
 
 ## 20,000 clients, with the default options
