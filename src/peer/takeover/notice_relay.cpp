@@ -11,13 +11,15 @@ constexpr Rate notice_rate{.units_per_second = 500, .burst_units = 500};
 constexpr Rate lookup_rate{.units_per_second = 15, .burst_units = 30};
 /// For the resumes of a storm, which nearly all replace dead processes.
 constexpr Rate batched_lookup_rate{.units_per_second = 2, .burst_units = 5};
+/// For each retry_interval. It leaves the rest of lookup_rate to new notices.
+constexpr int deferred_lookups_max = 8;
 constexpr std::uint8_t lookups_max = 3;
 constexpr Duration retry_interval = 1s;
 /// The requests on one link outlast every silence after which a client does not validate its
 /// session itself.
 constexpr Duration request_timeout = 4s;
 constexpr std::uint8_t requests_max = attachment::primary_client_timeout / request_timeout + 1;
-/// Past it, only notices for attached clients are kept.
+/// Past it, only notices for attached clients are kept. The others get one lookup.
 constexpr std::size_t entries_max = 2048;
 
 }  // namespace
@@ -81,16 +83,15 @@ bool NoticeRelay::accept_notice(TimePoint now, RateLimiter& limiter, ByteView si
   const auto bytes = std::make_shared<const Bytes>(to_bytes(signed_notice));
   for (const directory::NewSession& session : notice->sessions) {
     const Key key{notice->recipient.value_or(session.user), session};
-    if (entries_.size() < entries_max || find_client_(key.first) != nullptr) {
-      Entry& entry =
-          entries_.try_emplace(key, Entry{bytes, now + directory::notice_lifetime}).first->second;
-      if ((std::exchange(lookup_mask, lookup_mask >> 1) & 1) != 0) {
-        entry.is_batched = !notice->recipient;
-        entry.remaining_lookup_count = lookups_max;
-        look_up_recipient(now, key, entry);
-      }
-      deliver_notice(now, key, entry);
+    Entry new_entry{bytes, now + directory::notice_lifetime};
+    const bool is_kept = entries_.size() < entries_max || find_client_(key.first) != nullptr;
+    Entry& entry = is_kept ? entries_.try_emplace(key, new_entry).first->second : new_entry;
+    if ((std::exchange(lookup_mask, lookup_mask >> 1) & 1) != 0) {
+      entry.is_batched = !notice->recipient;
+      entry.remaining_lookup_count = lookups_max;
+      look_up_recipient(now, key, entry);
     }
+    deliver_notice(now, key, entry);
     context_.broadcast.handle_session_seen(now, {session.user, Epoch{session.epoch}});
   }
   return true;
@@ -151,8 +152,12 @@ void NoticeRelay::handle_timeout(TimePoint now) {
   }
   retry_time_ = now + retry_interval;
   std::erase_if(entries_, [&](const auto& entry) { return entry.second.expiry <= now; });
+  int deferred_count = 0;
   for (auto& [key, entry] : entries_) {
-    look_up_recipient(now, key, entry);
+    if (entry.is_batched || (entry.signed_notice && entry.remaining_lookup_count > 0 &&
+                             ++deferred_count <= deferred_lookups_max)) {
+      look_up_recipient(now, key, entry);
+    }
     deliver_notice(now, key, entry);
   }
 }

@@ -151,6 +151,27 @@ TEST_F(TakeoverNoticeTest, ReachesPartyOfLongCallThroughTheIndex) {
   EXPECT_EQ(party->events.back().reason, CallEndReason::superseded);
 }
 
+// A replica that starts sends its stored notices again.
+TEST_F(TakeoverNoticeTest, EarlierNoticesDoNotDisplaceTheLookupOfANewOne) {
+  connect_call();
+  for (std::uint32_t number = 1; number <= 2100; ++number) {
+    const Bytes notice =
+        directory::sign_notice(cluster.suite, cluster.keys.generations.front().ticket_keys,
+                               {UserId{number}, {{UserId{number}, 2}}});
+    for (PeerDevice& peer : peers) {
+      cluster.replicas[0].host.send({peer.host.address},
+                                    directory::encode_notice_datagram({1, 1, notice}).get_view());
+    }
+    network.run_for(3ms);
+  }
+  network.run_for(2s);
+  old_device->host.node = nullptr;
+  drop_notices_to_attachments(*party);
+  add_signed_in_device("ann");
+  ASSERT_TRUE(wait_for_event(*party, EventKind::call_ended));
+  EXPECT_EQ(party->events.back().reason, CallEndReason::superseded);
+}
+
 TEST_F(TakeoverNoticeTest, SurvivesRestartsOfAllReplicasBeforeAndAfterTheSignIn) {
   connect_call();
   old_device->host.node = nullptr;
