@@ -166,3 +166,65 @@ recorded. With one replica at 3,500 a second for 6 s, stopped for 40 of every 48
 | 30% (chosen) | 9%, 14%, 12%, 9%, 13% |
 
 The slowdown itself covers 8% of such a run. An earlier pair of 8 s gave 2% and 9%: the first never lowered its rate far.
+
+## One controller, and a queue per class
+
+Everything above, from "Measuring capacity" on, describes release 0.1 (0306744). It had a capacity estimator, a second controller
+for the socket filter, and ten delay thresholds. With the usual `net.core.rmem_max` of 212,992, its one socket overflowed before
+any of them was reached: at 100,000 resumes a second, 18-36% got no answer and 9-30% of permits failed.
+
+A classic BPF program on an `SO_REUSEPORT` group now steers datagrams to four queues. The kernel's overflow replaces the filter,
+and the queue's size is the only actuator. Admission is by delay alone, so a wrong capacity estimate refuses nobody; it only
+spaces slots. With small buffers, each queue is 19 sockets. A queue in user space was rejected without a run: it would not be
+filled while a batch of grants is sent.
+
+### When to refuse
+
+`OverloadTest` runs the real admission on a modelled core, against clients that back off and do not probe. Goodput until the last
+grant; the first column has three seeds.
+
+| Rule | 10x for 5 s | 10x for 1 s | 10x for 12 s | 1.5x for 20 s |
+|---|---|---|---|---|
+| Never refuse while the queue drops | 69-70% | 87% | 86% | 54% |
+| Refuse below 6 drops per grant; book at 95% of the capacity | 58-59% | 87% | 75% | 52% |
+| The same, with slots after the dropped clients' return | 82-83% | 52% | 77% | 56% |
+| Below 8 drops, at 100% | 60-64% | 51% | 74% | 58% |
+| Below 8 drops, at 90% (chosen) | 81% | 49% | 86% | 59% |
+| Below 4 drops, at 95% | 82% | 76% | 79% | 56% |
+
+No rule reaches 90%: a refusal costs 0.45 of a grant, and a dropped client may stay away for 30 s. Leaving room for dropped clients
+costs a short flood much, because it overestimates them. The last rule was rejected by calculation: after one stall it would go on
+dropping at 1.2 times the capacity, where everyone can be answered. At twice the capacity, an open loop is answered but gets few
+grants (20% of the capacity).
+
+### What real clients showed
+
+Single runs of `tools/measure_overload.py` on a saturated machine, with 10x for 2 s. Each version includes the earlier ones.
+
+| Version | Result |
+|---|---|
+| Three queues, and a limit on accepts (10x for 5 s) | Never ended. Clients that no supernode answers probe the replica three times a second: 582,000 cookies for 35,000 clients |
+| Probes have their own queue and the lowest priority, so they recall clients exactly when there is time | Stalls of 3-10 s: one turn of the loop read thousands of TCP requests, and the limits expired meanwhile |
+| The history decays by time, and a long queue limits TCP before it drops | 500-650 grants a second; half the time went to dropping TCP requests |
+| A connection with a dropped request is no longer read, and closes after 1 s | 900 a second, then under 300 for the last 3,000 clients, whose copies were each refused |
+| Queued copies are dropped, holders of slots are not refused, and dropped probes mean a flood | Ended: 61% |
+
+A wrong guess was that limiting accepts would make closing connections unnecessary. The generator shares each connection among 30
+clients, which makes TCP worse than in production.
+
+At ce63b61, with 10x for 5 s, four runs side by side on 8 idle cores each gave 70%, 72% and 70% until the last grant, and 58% with
+small buffers, against 25-31% recorded for 0.1. The rate holds at 85-90% of the nominal peak for 40 s. The rest is lost in the last
+20 s, probably to probes and to clients that wait for the limit on TCP. With small buffers, 29% of the grants were duplicates:
+probably because a slowed turn of the loop reads all 19 sockets, so replies come after the retransmission.
+
+### Small buffers at full speed
+
+Three replicas and etcd on one core, 212,992 bytes, up to 100,000 resumes a second from 50,000 users for 5 s, alternating runs.
+
+| | Answered in 5 s | Granted, thousands | Permits failed | Permit p99, ms |
+|---|---|---|---|---|
+| 0.1 | 89.9%, 92.5%, 95.3% | 130, 175, 232 | 0 | 584, 1,964, 1,214 |
+| ce63b61 | 95.9%, 97.3%, 96.2% | 123, 127, 146 | 0 | 551, 520, 551 |
+
+**The price** is in the grants: the replica now refuses where 0.1 dropped, and this load ignores its slots. It is also beyond what one
+core can refuse, so 3-4% still get no answer.

@@ -252,3 +252,23 @@ No round was discarded or repeated. Figures are µs per operation.
 | `call_setup` | 76 | 28 | 12 | 71 | **21** |
 | The same, relayed | 205 | 46 | 20 | 176 | |
 | `relay` | 6.76 | | | 1.1 | Met by 2.3 |
+
+## Both generators wake alike
+
+`cedarline load` read its sockets on a 1 ms timer, so only Kamailio paid for waking its generator. It now waits on them.
+Release 0.1 (0306744) was built with the same `load_worker.cpp`, and alternated with ce63b61 on one 32-core machine, with loads
+of 5 s. The change's own cost was not isolated. The call generator had also stopped working: it waits until its users are idle,
+and liveness pings kept them above that threshold. Pings are now left out of that count, but their CPU time still counts.
+
+| µs per operation | Peer, beside 0.1 | 0.1 | Ratio (worst) | Peer, beside ce63b61 | ce63b61 | Ratio (worst) |
+|---|---|---|---|---|---|---|
+| `resume` | 38.7, 54.6, 56.1 | 19.0, 22.2, 23.8 | 2.46 (1.63) | 53.0, 58.7, 52.1 | 31.1, 24.1, 25.0 | 2.12 (1.68) |
+| Direct call | 240, 217, 235 | 450, 156, 159 | 1.48 (0.48) | 250, 261, 225 | 762, 188, 168 | 1.33 (0.29) |
+| Relayed call | | 780, 386, 391 | 0.60 (0.28) | | 545, 360, 472 | 0.53 (0.41) |
+| `relay` | 18.1, 19.3, 16.0 | 9.88, 8.95, 7.22 | 2.02 (1.62) | 19.4, 20.7, 21.4 | 7.69, 10.5, 8.09 | 2.56 (1.84) |
+| Cores waiting for the host, mean | | 1.3, 0.2, 0.1 | | | 1.4, 0.3, 0.05 | |
+
+A starved host multiplies a call's cost: the closed loop slows, the log's fixed cost stays, and retransmissions raise 6.3
+datagrams to 17.7. In the two quieter rounds, a resume costs 5-9% more than in 0.1 and a direct call 6-21% more, while Kamailio
+itself moved by -7% to +20%. So a regression of under 10% is possible and not shown. Nothing was tuned. Supernodes take 59% of
+a direct call's time and two thirds of a relayed one's, and alone exceed the relayed target: that needs fewer datagrams.
