@@ -42,3 +42,21 @@ sign-ins and 2,500 lists a second for 6 s, one run each:
 | Before | 59% | 46% |
 | Both rules, `contact_table_mib = 0` | 93% | 48%; 0.2% timed out |
 | Both rules and the table | 100% | 100% |
+
+## The final design, and its threads
+
+A replica keeps the names, versions and lists of accounts in memory, so a list page or a permit reads
+nothing from the store. Every account write updates the table. A thread loads it after the start, in about
+5 s and 300 MiB for each 1M accounts of 50 contacts, while the replica serves from the store. It logs
+`contact_table_loaded`, or `contact_table_full` at `contact_table_mib`. The other accounts are then read from
+the store. The default of 2,048 holds about 7M accounts; 40M need an estimated 12,000.
+
+One thread applies the log. Each of the `threads` in `replica.toml` runs a front end with its own
+sockets, among which the kernel divides clients by source address. Front ends share admission, rate
+limits and the next log entry, so `threads` changes no rate and adds no entries. Wrong passwords that
+are checked at the same instant on different threads can exceed a burst by `threads` - 1; each is charged.
+
+A front end reads the state under a shared lock, and so sees only whole entries. It answers from the
+revision of its entry or a later one. Store reads are synchronous and hold that lock, so a read that
+goes to disk delays the next entry. A busy front end reads its socket every 2 ms instead of waking
+for each datagram.

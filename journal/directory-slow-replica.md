@@ -39,3 +39,13 @@ an ordinary 9% resign after a single stall, in `LeaderStaysAfterASingleStall`.
 | Resigning on the commit latency | Leadership would rotate for ever when all disks are slow |
 | A thread that writes the store | etcd shares the disk, and would stall the replica anyway |
 | More full batches in flight | If the log's bandwidth is the limit, they only lengthen its queue |
+
+## The final rules
+
+A replica *lags* if it has not applied a revision 100 ms after learning that a majority has. Until 1 s after
+that last happened, it redirects its clients and repeats no batch. It does so only while a majority does not lag.
+
+A slow leader delays every replica, so it resigns after 2 s of lagging, or of stalling: its etcd answers no status
+request for over 25% of the time, and for three times as long as another member. The least stalled member
+succeeds it. The events are `lag_started`, `lag_ended` and `leader_transfer_started`; the metrics are `lagging`,
+`member_stall_share` and `apply_seconds_total`.
