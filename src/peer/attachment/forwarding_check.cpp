@@ -27,10 +27,13 @@ void ForwardingCheck::schedule_check(TimePoint now, Attachment& entry) {
 }
 
 TimePoint ForwardingCheck::poll_timeout() const {
-  if (probe_deadline_ != no_deadline || !context_.config.policy.forwarding_checks) {
-    return probe_deadline_;
-  }
   TimePoint deadline = no_deadline;
+  for (const Probe& probe : probes_) {
+    deadline = std::min(deadline, probe.deadline);
+  }
+  if (deadline != no_deadline || !context_.config.policy.forwarding_checks) {
+    return deadline;
+  }
   for (const Attachment& entry : attachments_) {
     deadline = std::min(deadline, entry.is_healthy() ? entry.check_time : no_deadline);
   }
@@ -38,34 +41,49 @@ TimePoint ForwardingCheck::poll_timeout() const {
 }
 
 void ForwardingCheck::handle_timeout(TimePoint now) {
-  if (now >= probe_deadline_) {
-    handle_probe_timeout(now);
+  std::erase_if(probes_, [this](const Probe& probe) {
+    return attachments_.find_entry(probe.first_hop) == nullptr;
+  });
+  probes_.shrink_to_fit();  // Most clients have no probe most of the time.
+  for (Probe& probe : probes_) {
+    if (now >= probe.deadline) {
+      handle_probe_timeout(now, probe);
+    }
   }
-  if (probe_deadline_ != no_deadline || !context_.config.policy.forwarding_checks) {
+  if (!context_.config.policy.forwarding_checks) {
     return;
   }
-  if (const Attachment* loopback_target = select_loopback_target(now)) {
-    send_probe(now, *loopback_target, {});
-    return;
+  checks_all_attachments_ = checks_all_attachments_ &&
+                            !std::ranges::all_of(attachments_, &Attachment::is_forwarding_verified);
+  if (now >= earliest_loopback_time_) {
+    send_loopback_probes(now);
   }
   const auto target = std::ranges::find_if(attachments_, [&](const Attachment& entry) {
     return entry.is_healthy() && entry.check_time <= now;
   });
-  if (target != attachments_.end()) {
+  if (target != attachments_.end() && std::ranges::none_of(probes_, &Probe::is_open)) {
     send_probe(now, *target, select_second_hop(*target));
   }
 }
 
+bool ForwardingCheck::can_send_probe(const Attachment& target) const {
+  return std::ranges::none_of(probes_, [&](const Probe& probe) {
+    return probe.is_open() && (!checks_all_attachments_ || probe.first_hop == target.address);
+  });
+}
+
 // The primary carries presence and lookups, so it is checked even if a standby is verified.
-const Attachment* ForwardingCheck::select_loopback_target(TimePoint now) const {
+void ForwardingCheck::send_loopback_probes(TimePoint now) {
   const bool is_callable = std::ranges::any_of(attachments_, [&](const Attachment& entry) {
     return entry.is_forwarding_verified && attachments_.is_locatable(now, entry);
   });
-  const auto target = std::ranges::find_if(attachments_, [&](const Attachment& entry) {
-    return entry.is_healthy() && !entry.is_forwarding_verified &&
-           (entry.is_primary || (!is_callable && attachments_.is_locatable(now, entry)));
-  });
-  return target == attachments_.end() || now < earliest_loopback_time_ ? nullptr : &*target;
+  for (const Attachment& entry : attachments_) {
+    if (entry.is_healthy() && !entry.is_forwarding_verified && can_send_probe(entry) &&
+        (checks_all_attachments_ || entry.is_primary ||
+         (!is_callable && attachments_.is_locatable(now, entry)))) {
+      send_probe(now, entry, {});
+    }
+  }
 }
 
 Address ForwardingCheck::select_second_hop(const Attachment& target) const {
@@ -81,36 +99,42 @@ Address ForwardingCheck::select_second_hop(const Attachment& target) const {
 
 void ForwardingCheck::send_probe(TimePoint now, const Attachment& target,
                                  const Address& second_hop) {
-  // A repeated probe keeps its nonce, so that a late return still verifies its hops.
-  if (target.failed_check_count == 0 || target.address != first_hop_ || second_hop != second_hop_) {
-    nonce_ = context_.random();
+  auto probe = std::ranges::find(probes_, target.address, &Probe::first_hop);
+  const bool is_new = probe == probes_.end();
+  if (is_new) {
+    probe = probes_.insert(probe, {.first_hop = target.address});
   }
-  first_hop_ = target.address;
-  second_hop_ = second_hop;
-  is_acknowledged_ = false;
-  const link::LinkId link = port_.connect(now, first_hop_);
+  // A repeated probe keeps its nonce, so that a late return still verifies its hops.
+  if (is_new || target.failed_check_count == 0 || second_hop != probe->second_hop) {
+    probe->nonce = context_.random();
+  }
+  probe->second_hop = second_hop;
+  probe->is_acknowledged = false;
+  const link::LinkId link = port_.connect(now, target.address);
   const Duration timeout = port_.get_rtt_estimator(link).get_retransmit_timeout();
   const Duration typical_timeout = context_.links.get_typical_rtt().get_retransmit_timeout();
-  probe_deadline_ = now + (second_hop == Address{}
+  probe->deadline = now + (second_hop == Address{}
                                ? std::max(loopback_timeout_min, loopback_timeout_count * timeout)
                                : probe_timeout_count * std::max(timeout, typical_timeout));
 
   attachment::ServerMessage message;
-  message.mutable_probe()->set_nonce(nonce_);
-  message.mutable_probe()->set_next_hop(second_hop_.to_integer());
+  message.mutable_probe()->set_nonce(probe->nonce);
+  message.mutable_probe()->set_next_hop(second_hop.to_integer());
   port_.send_request(now, link, link::Channel::attachment_server, wire::serialize_message(message),
                      attachment::notice_timeout,
-                     [this, nonce = nonce_](TimePoint, std::optional<ByteView> response) {
-                       is_acknowledged_ |= response && nonce == nonce_;
+                     [this, nonce = probe->nonce](TimePoint, std::optional<ByteView> response) {
+                       for (Probe& sent : probes_) {
+                         sent.is_acknowledged |= response && sent.nonce == nonce;
+                       }
                      });
 }
 
 void ForwardingCheck::handle_probe(TimePoint now, std::uint64_t nonce) {
-  if (probe_deadline_ == no_deadline || nonce != nonce_) {
+  const auto probe = std::ranges::find(probes_, nonce, &Probe::nonce);
+  if (probe == probes_.end()) {
     return;
   }
-  probe_deadline_ = no_deadline;
-  for (const Address& address : {first_hop_, second_hop_}) {
+  for (const Address& address : {probe->first_hop, probe->second_hop}) {
     if (Attachment* entry = attachments_.find_entry(address)) {
       entry->is_forwarding_verified = true;
       entry->failed_check_count = 0;
@@ -118,22 +142,22 @@ void ForwardingCheck::handle_probe(TimePoint now, std::uint64_t nonce) {
           now + context_.random.draw_duration(recheck_interval / 2, recheck_interval * 3 / 2);
     }
   }
+  probes_.erase(probe);
 }
 
-void ForwardingCheck::handle_probe_timeout(TimePoint now) {
-  probe_deadline_ = no_deadline;
-  Attachment* target = attachments_.find_entry(first_hop_);
-  if (target == nullptr) {
-    return;
-  }
+void ForwardingCheck::handle_probe_timeout(TimePoint now, Probe& probe) {
+  probe.deadline = no_deadline;
+  Attachment* target = attachments_.find_entry(probe.first_hop);
+  checks_all_attachments_ |= probe.is_acknowledged;
   // An unreachable supernode is a matter for the keepalives, and the fault may be the client's.
-  if (!is_acknowledged_) {
+  if (!probe.is_acknowledged) {
     earliest_loopback_time_ = now + loopback_pause;
     target->check_time = now + attachment::standby_keepalive_interval;
   } else if (++target->failed_check_count >= failed_checks_max) {
     target->is_dropping_traffic = true;
   }
-  Attachment* unconfirmed_hop = is_acknowledged_ ? attachments_.find_entry(second_hop_) : target;
+  Attachment* unconfirmed_hop =
+      probe.is_acknowledged ? attachments_.find_entry(probe.second_hop) : target;
   if (unconfirmed_hop != nullptr && unconfirmed_hop->request_number == 0) {
     unconfirmed_hop->keepalive_time = now;
   }

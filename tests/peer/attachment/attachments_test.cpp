@@ -367,6 +367,25 @@ TEST_F(AttachmentsTest, OrphanWhoseLastAttachmentForwardsNothingLeavesItAtOnce) 
   EXPECT_TRUE(network.run_until([&] { return !client.is_attached_to(dropper); }, 1500ms));
 }
 
+TEST_F(AttachmentsTest, ChecksAllAttachmentsInParallelAfterAFailedCheck) {
+  add_supernodes(8);
+  Machine& client = *add_clients(1).front();
+  ASSERT_TRUE(network.run_until([&] { return client.peer->session.has_value(); }, 1s));
+  const auto hint = std::span(client.peer->session->supernodes).first(attachments_max);
+  for (const Address& address : hint) {
+    get_machine(address).peer->context.drops_forwarded_traffic = true;
+  }
+  network.run_for(500ms);
+  ASSERT_THAT(client.get_attachments(),
+              testing::UnorderedElementsAreArray(hint.begin(), hint.end()));
+  // Four probe timeouts of 300 ms. Checks in series would take nine.
+  network.run_for(1300ms);
+  EXPECT_THAT(client.get_attachments(), SizeIs(3));
+  for (const Address& address : hint) {
+    EXPECT_FALSE(client.is_attached_to(get_machine(address)));
+  }
+}
+
 TEST_F(AttachmentsTest, StaysWithADropperWithoutForwardingChecks) {
   config.policy.forwarding_checks = false;
   add_supernodes(6);
