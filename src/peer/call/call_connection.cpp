@@ -6,8 +6,6 @@ namespace {
 /// How long the callee delays its echo of the first packet, so that it can announce the ring too.
 constexpr Duration first_echo_delay_max = 80ms;
 static_assert(first_echo_delay_max < hedge_interval_min);
-/// The answer and the caller's first frame take one round trip, and a loss may cost another.
-constexpr Duration prompt_rtt_max = 400ms;
 /// Ends a call, after more than a year of audio, before a nonce could repeat.
 constexpr std::uint32_t packets_per_path_max = std::uint32_t{1} << 31;
 

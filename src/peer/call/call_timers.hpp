@@ -12,6 +12,9 @@ inline constexpr TimePoint never = TimePoint::min();
 /// Covers the scheduling delay of a busy host, which a short round trip does not predict.
 inline constexpr Duration hedge_interval_min = 100ms;
 
+/// The answer and the caller's first frame take one round trip, and a loss may cost another.
+inline constexpr Duration prompt_rtt_max = 400ms;
+
 /// Returns the interval at which an urgent packet is repeated. It is shorter than a wide-area round
 /// trip, because the deadlines of the ring and the first audio do not grow with the round trip.
 inline Duration get_hedge_interval(const RttEstimator& rtt) {

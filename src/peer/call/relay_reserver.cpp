@@ -199,7 +199,7 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
     paths_.erase_path(spare->id);
   }
   std::size_t spare_count = 0;
-  for (const Address& address : list_supernodes()) {
+  for (const Address& address : list_supernodes(now)) {
     const auto has_address = [&](const Path& path) { return path.remote.address == address; };
     if (std::ranges::none_of(paths_, has_address) && ++spare_count <= spares_per_end_max) {
       Path& spare = add_own_path(now, address);
@@ -258,7 +258,7 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
                    attempt_time_ + compute_attempt_interval(purpose_, attempt_count_)))) {
     return false;
   }
-  const auto supernode = choose_supernode(demand);
+  const auto supernode = choose_supernode(schedule.now, demand);
   if (!supernode) {
     tried_supernodes_.clear();
     exhaustion_time_ = schedule.now;
@@ -283,7 +283,7 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
   return true;
 }
 
-std::optional<Address> RelayReserver::choose_supernode(const Demand& demand) {
+std::optional<Address> RelayReserver::choose_supernode(TimePoint now, const Demand& demand) {
   const auto is_candidate = [&](const Address& address) {
     return !absl::c_linear_search(tried_supernodes_, address) &&
            std::ranges::none_of(paths_, [&](const Path& path) {
@@ -292,15 +292,22 @@ std::optional<Address> RelayReserver::choose_supernode(const Demand& demand) {
                     !(demand.is_isolated && exhaustion_time_ != never);
            });
   };
-  const std::vector<Address> supernodes = list_supernodes();
+  const std::vector<Address> supernodes = list_supernodes(now);
   const auto match = absl::c_find_if(supernodes, is_candidate);
   return match == supernodes.end() ? std::nullopt : std::optional(*match);
 }
 
 // An attachment already has a link, which saves a round trip and public-key work.
-std::vector<Address> RelayReserver::list_supernodes() const {
+std::vector<Address> RelayReserver::list_supernodes(TimePoint now) const {
   const overlay::AddressList& attachments = context_.attachments.get_attachments();
   std::vector<Address> supernodes(attachments.begin(), attachments.end());
+  // A distant call needs the nearest relay. Others prefer the primary, whose forwarding is
+  // verified.
+  if (paths_.get_typical_rtt().get_rtt() > prompt_rtt_max) {
+    std::ranges::stable_sort(supernodes, {}, [&](const Address& address) {
+      return context_.port.get_rtt(context_.port.connect(now, address));
+    });
+  }
   if (alternative_ != Address{}) {
     supernodes.push_back(alternative_);
   }

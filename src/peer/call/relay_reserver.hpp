@@ -45,8 +45,8 @@ class RelayReserver {
   bool is_healthy(Schedule& schedule, const Demand& demand, const Path& path);
   bool is_working_remote_relay(const Demand& demand, const Address& address);
   /// Returns the supernodes that this end knows, the most suitable first.
-  std::vector<Address> list_supernodes() const;
-  std::optional<Address> choose_supernode(const Demand& demand);
+  std::vector<Address> list_supernodes(TimePoint now) const;
+  std::optional<Address> choose_supernode(TimePoint now, const Demand& demand);
   /// Returns false if no attempt is due.
   bool replace_relay(Schedule& schedule, const Demand& demand);
   void send_release(TimePoint now, const Path& path);

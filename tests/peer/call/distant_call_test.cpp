@@ -32,6 +32,23 @@ TEST_P(DistantCallTest, RelayedCallRingsConnectsAndKeepsItsRelays) {
             (overlay::AddressList{get_supernode_address(3), get_supernode_address(0)}));
 }
 
+TEST_F(CallTest, DistantCallerRelaysThroughItsNearestAttachment) {
+  const Address nearest = get_supernode_address(2);
+  network.one_way_delay = 280ms;
+  filter = [&](Packet& packet) {
+    if (packet.source == Address{1, 1} && packet.destination.address != nearest) {
+      packet.extra_delay = 200ms;
+    }
+    return true;
+  };
+  sign_in_both();
+  network.run_for(3s);
+  ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+  ASSERT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
+  stream_audio(5s);
+  EXPECT_EQ(std::ranges::count(caller.path.relays, nearest), 1);
+}
+
 TEST_P(DistantCallTest, HoleIsPunched) {
   can_punch = true;
   connect_distant_call();
