@@ -7,9 +7,11 @@ namespace {
 
 /// A supernode's own queues may delay an answer by this much, however near it is.
 constexpr Duration liveness_timeout_min = 170ms;
-/// A request fails only after this many timeouts, or half as many if a second source has found the
-/// supernode unresponsive.
+/// A request fails only after this many timeouts.
 constexpr int failure_timeout_count = 6;
+/// The same if a second source has found the supernode unresponsive. It must exceed the three that
+/// make an entry overdue, because handle_result() takes an earlier failure for a suspend.
+constexpr int suspected_failure_timeout_count = 4;
 constexpr Duration unanswered_retry_delay = 5s;
 constexpr Duration retry_after_min = 1s;
 /// Keeps the cache younger than the first minutes of a storm.
@@ -29,8 +31,10 @@ void Attachments::send_attach(TimePoint now, Attachment& entry) {
   const link::LinkId link = port_.connect(now, entry.address);
   const Duration liveness_timeout = get_liveness_timeout(now, entry);
   const Duration timeout =
-      std::max(attachment::request_timeout, failure_timeout_count * liveness_timeout) /
-      (entry.is_suspected ? 2 : 1);
+      entry.is_suspected
+          ? std::max(attachment::request_timeout / 2,
+                     suspected_failure_timeout_count * liveness_timeout)
+          : std::max(attachment::request_timeout, failure_timeout_count * liveness_timeout);
   entry.request_number = ++request_count_;
   entry.keepalive_time = no_deadline;
   entry.timeout_count = 0;

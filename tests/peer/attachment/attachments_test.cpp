@@ -239,6 +239,24 @@ TEST_F(AttachmentsTest, ReplacesAllThreeSupernodesAndUpdatesTheHintWithin2500Mil
   EXPECT_GE(fetch_count, 1);
 }
 
+TEST_F(AttachmentsTest, DistantClientsLeaveADeadSupernodeThatOthersHaveReported) {
+  Machine& victim = *add_supernodes(4).front();
+  add_clients(10);
+  const Machines distant_clients = add_clients(20);
+  network.filter = [&](Packet& packet) {
+    if (packet.source >= distant_clients.front()->host.address) {
+      packet.extra_delay = 800ms;
+    }
+    return true;
+  };
+  network.run_for(1min);
+  const auto is_attached = [&](const Machine* client) { return client->is_attached_to(victim); };
+  ASSERT_GT(std::ranges::count_if(distant_clients, is_attached), 0);
+  victim.peer.reset();
+  network.run_for(20s);
+  EXPECT_EQ(std::ranges::count_if(distant_clients, is_attached), 0);
+}
+
 TEST_F(AttachmentsTest, DistantClientKeepsItsAttachmentsAndRepeatsNothing) {
   add_supernodes(6);
   Machine& client = *add_clients(1).front();
