@@ -46,3 +46,17 @@ scenarios can switch.
 The faster threshold matters more when such a pool starts empty. In `demo` with 2,000 clients, failed calls
 fell from 133 of 229 to 7 of 213 with only flaky peers, and from 20 of 211 to 11 of 207 with
 `mean_session=3m`.
+
+## The attachment's switches
+
+| Switch | When off |
+|---|---|
+| `standby_count` | 0 gives one attachment. |
+| `ticket_reattach` | The loss of the primary ends the session, and the client signs in again. |
+| `jittered_backoff` | The search retries every second, and asks the directory every 3 s. |
+| `refuse_when_full` | A supernode admits everyone at once, ignores its queue delay, and quits when it is over capacity. |
+| `history_election` | Reliability is `uptime / (uptime + 1 min)`, and flaps are not penalized. |
+| `draining` | A supernode leaves at once. |
+| `forwarding_checks` | No probes. |
+| `liveness_pings` | No pings: a total loss is noticed at the next keepalive, within 4 s. |
+| `location_hints` | The client does not update the hint. |
