@@ -70,6 +70,10 @@ Random storms 1 to 300 (`--random-settings --storms-only --presence-sample 1`) k
 successive builds. The worst lag of a storm was 23.5 s at the median, and 52.2 s at most. With 20% of 2,000
 clients frozen for 90 s, it was 24.4 s.
 
+`patch-morning` at 1 million was not run, for lack of CPU time. The benchmark's scenario under `cedarline simulate`,
+with 300,000 clients of which a tenth watched, was stopped after 251 s. It had no violation in 42,487 samples, a p99 of
+15.0 s and a maximum of 32.7 s. Control traffic averaged 160 kbit/s and peaked at 568, and memory was 4.1 GiB.
+
 ## Weak points
 
 - The bound assumes that backlogs clear in 2 s. Uplinks that media fills can still break the promise.

@@ -2,9 +2,7 @@
 // groups, and every supernode is in the first, which hosts the others. With 15,600 clients, each
 // supernode then has the fellow members, records, changes, sessions and pollers of one among
 // 40,000. It lacks the other 511 rosters, and its sessions share links.
-//
-//   bench_presence simulate bench/presence/scenario.toml --out out --warm-up 400s --presence-sample
-//   1
+// docs/presence.md has the command.
 #include <cstdio>
 
 #include "cli/commands.hpp"
