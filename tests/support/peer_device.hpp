@@ -24,9 +24,13 @@ class PeerDevice final : public Node,
     peer_.start(cluster.network.now);
   }
 
+  void submit_command(const Command& command) {
+    peer_.handle_command(cluster_.network.now, CommandId{1}, command);
+  }
+
   Reply run_command(const Command& command) {
     reply_.reset();
-    peer_.handle_command(cluster_.network.now, CommandId{1}, command);
+    submit_command(command);
     cluster_.network.run_until([&] { return reply_.has_value(); }, reply_deadline);
     return reply_.value();
   }

@@ -127,7 +127,7 @@ void OutgoingCall::apply_remote_phase(TimePoint now) {
   if (get_stage() == Stage::setup && phase >= call::EndState::RINGING) {
     start_ringing(now);
     context.peer.observer.handle_reply(command_id_, {.call_id = get_id()});
-    context.peer.broadcast.handle_call_outcome(now, CallOutcome::rang, now - creation_time);
+    report_outcome(now, CallOutcome::rang);
   }
   if (get_stage() == Stage::ringing && phase == call::EndState::ANSWERED) {
     connect_call(now);
@@ -153,13 +153,23 @@ void OutgoingCall::merge_into(TimePoint now, CallId id) {
 
 void OutgoingCall::handle_setup_failure(TimePoint now, EndCause cause) {
   if (const auto outcome = classify_failure(now, cause)) {
-    context.peer.broadcast.handle_call_outcome(now, *outcome, now - creation_time);
+    report_outcome(now, *outcome);
   }
   if (merged_id_) {
     context.peer.observer.handle_reply(command_id_, {.call_id = *merged_id_});
   } else {
     context.peer.fail_command(command_id_, describe_failure(cause));
   }
+}
+
+void OutgoingCall::report_outcome(TimePoint now, CallOutcome outcome) const {
+  const Duration duration = now - creation_time;
+  // The session that was dialled stayed silent, and the callee may not have been running then.
+  const bool has_waited_for_sign_in =
+      duration > call_setup_duration_max &&
+      signals_.get_locator().has_hinted_older_session(remote_session.epoch);
+  context.peer.broadcast.handle_call_outcome(
+      now, has_waited_for_sign_in ? CallOutcome::callee_silent : outcome, duration);
 }
 
 std::optional<CallOutcome> OutgoingCall::classify_failure(TimePoint now, EndCause cause) const {

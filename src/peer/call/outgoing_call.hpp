@@ -31,6 +31,7 @@ class OutgoingCall final : public Call {
   Error describe_failure(EndCause cause) const;
   /// Returns nothing for an end that says nothing about the network.
   std::optional<CallOutcome> classify_failure(TimePoint now, EndCause cause) const;
+  void report_outcome(TimePoint now, CallOutcome outcome) const;
 
   CommandId command_id_;
   TimePoint reply_deadline_;

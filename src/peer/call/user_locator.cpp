@@ -86,6 +86,7 @@ void UserLocator::handle_hint_result(TimePoint now, const Result<overlay::Locati
     hint_retry_time_ = now + location.error().retry_after;
   } else if (location->epoch >= hint_.location.epoch) {
     hint_.location = *location;
+    first_hint_epoch_ = first_hint_epoch_.value_or(location->epoch);
   }
 }
 

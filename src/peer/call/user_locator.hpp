@@ -21,6 +21,10 @@ class UserLocator {
   const overlay::Location& get_indexed_location() const { return index_.location; }
   /// Returns the latest hint with the highest epoch; its epoch is 0 before the first.
   const overlay::Location& get_hint() const { return hint_.location; }
+  /// Returns whether the directory has shown a session before `epoch` to be the current one.
+  bool has_hinted_older_session(Epoch epoch) const {
+    return first_hint_epoch_.value_or(epoch) < epoch;
+  }
   bool is_user_unknown() const { return is_user_unknown_; }
   /// Returns whether the index's latest answer named supernodes, or nothing before its first.
   std::optional<bool> is_user_listed() const { return is_user_listed_; }
@@ -49,6 +53,7 @@ class UserLocator {
   bool is_index_stale_ = false;
   bool is_user_unknown_ = false;
   std::optional<bool> is_user_listed_;
+  std::optional<Epoch> first_hint_epoch_;
 };
 
 }  // namespace cedarline::peer

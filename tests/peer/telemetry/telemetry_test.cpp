@@ -116,6 +116,23 @@ TEST_F(TelemetryTest, CalleeWithoutAPermitIsAFailure) {
   EXPECT_EQ(wait_for_call_counts(), std::tuple(0, 1, 0));
 }
 
+TEST_F(TelemetryTest, LateRingIsAFailure) {
+  network.filter = [this, end_time = network.now + 3s](const Packet& packet) {
+    return packet.destination.address != bob->host.address || network.now >= end_time;
+  };
+  EXPECT_EQ(dial_and_hang_up("bob"), std::nullopt);
+  EXPECT_EQ(wait_for_call_counts(), std::tuple(0, 1, 0));
+}
+
+TEST_F(TelemetryTest, LateRingOfACalleeThatSignsInAfterTheDialIsNoFailure) {
+  bob->host.node = nullptr;
+  ann->submit_command({CommandKind::call, "bob"});
+  network.run_for(3s);
+  const PeerDevice& new_device = add_peer("bob", SupernodeMode::never, 5000);
+  EXPECT_EQ(wait_for_call_counts(), std::tuple(0, 0, 1));
+  EXPECT_TRUE(new_device.has_event(EventKind::ringing));
+}
+
 TEST_F(TelemetryTest, TimeWithoutALinkIsNotUnattachedTime) {
   network.filter = [this](const Packet& packet) { return packet.source != ann->host.address; };
   network.run_for(10min);
