@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "directory/core/telemetry_collector.hpp"
 #include "directory/protocol/telemetry.hpp"
 #include "support/directory_world.hpp"
@@ -183,6 +185,36 @@ TEST_F(TelemetryTest, SaturatedReplicaShedsReportsBeforeSignIns) {
   EXPECT_EQ(sum_reports().success_count, 0);
   network.filter = nullptr;
   EXPECT_TRUE(network.run_until([&] { return sum_reports().success_count == 1; }, 6min));
+}
+
+TEST_F(TelemetryTest, LargePoolReducesTheSample) {
+  constexpr int client_count = 60;
+  add_users(500);
+  for (int index = 0; index < client_count; ++index) {
+    const std::string name = "client" + std::to_string(index);
+    cluster.import_account({.name = name}, password);
+    add_peer(name, SupernodeMode::never, 6000);
+  }
+  std::set<std::uint32_t> reporting_ips;
+  network.filter = [&](const Packet& packet) {
+    if (packet.source.port == 6000 && cluster.is_replica(packet.destination.address)) {
+      reporting_ips.insert(packet.source.ip);
+    }
+    return true;
+  };
+  const auto count_reporting_clients = [&] {
+    reporting_ips.clear();
+    for (int round = 0; round < 8; ++round) {
+      for (SessionDevice& device : devices) {
+        device.get_session().report_role(network.now, {Role::supernode},
+                                         [](TimePoint, const auto&) {});
+        network.run_for(20ms);
+      }
+    }
+    return static_cast<double>(reporting_ips.size());
+  };
+  EXPECT_EQ(count_reporting_clients(), client_count);
+  EXPECT_NEAR(count_reporting_clients(), 0.5 * client_count, 12);
 }
 
 TEST_F(TelemetryTest, ReportsNeedNoLog) {
