@@ -157,7 +157,8 @@ void GroupSessions::handle_probe(TimePoint now, Session& session,
   const auto [lease, delay] = search.best;
   // A move must halve the delay, with the time to send the subscription again. Otherwise pollers
   // would circulate among members that are all overloaded.
-  const bool is_improvement = 2 * delay + membership_.get_own_delay_ms() * 1ms <=
+  const bool is_improvement =
+      lease != Lease{} && 2 * delay + membership_.get_own_delay_ms() * 1ms <=
                               std::max<Duration>(session.member_delay_ms * 1ms, service_delay_max);
   // A loading member is used only if there is no other.
   const bool is_adequate = session.member == Lease{}
