@@ -12,6 +12,8 @@ constexpr Duration idle_validation_interval_max = 60min;
 /// After a shorter silence, the supernodes still hold this client and repeat their notices.
 constexpr Duration silence_min = attachment::primary_client_timeout;
 static_assert(silence_min < directory::notice_lifetime);
+/// A client replaces its supernodes sooner, and the new ones have no notice for its call.
+constexpr Duration call_silence_min = 3s;
 /// The first delay spreads the devices of a site that reconnects.
 constexpr Backoff silence_backoff{2s, 60s};
 /// Bounds the directory requests that a lying peer can cause.
@@ -43,7 +45,8 @@ void SessionValidator::set_call_party(TimePoint now, std::optional<UserId> user)
 }
 
 void SessionValidator::handle_link_datagram(TimePoint now) {
-  if (now - std::exchange(last_link_datagram_time_, now) > silence_min &&
+  if (now - std::exchange(last_link_datagram_time_, now) >
+          (call_party_ ? call_silence_min : silence_min) &&
       validation_time_ != no_deadline) {
     failure_count_ = 0;
     validation_time_ = std::min(validation_time_, now + silence_backoff.draw_delay(random_, 0));

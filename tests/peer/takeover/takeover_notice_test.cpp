@@ -219,6 +219,24 @@ TEST_F(TakeoverNoticeTest, ValidationEndsCallWhenEveryNoticeIsLost) {
       wait_for_event(*party, EventKind::call_ended, directory::call_validation_interval_max));
 }
 
+TEST_F(TakeoverNoticeTest, PartyThatReturnsToOtherSupernodesValidatesItsCall) {
+  connect_call();
+  old_device->host.node = nullptr;
+  bool is_cut_off = true;
+  network.filter = [&, supernodes = party->get_status().supernodes](const Packet& packet) {
+    if (parse_notice(packet)) {
+      return std::ranges::count(supernodes, to_string(packet.destination.address)) > 0;
+    }
+    return packet.destination.address != party->host.address ||
+           (!is_cut_off && std::ranges::count(supernodes, to_string(packet.source)) == 0);
+  };
+  add_signed_in_device("ann");
+  network.run_for(takeover_deadline);
+  is_cut_off = false;
+  ASSERT_TRUE(wait_for_event(*party, EventKind::call_ended));
+  EXPECT_EQ(party->events.back().reason, CallEndReason::superseded);
+}
+
 TEST_F(TakeoverNoticeTest, UnansweredValidationEndsNothing) {
   connect_call();
   for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
