@@ -18,7 +18,8 @@ struct TransportOptions {
   bool reuses_port = false;
   /// Further UDP sockets on the address, which only receive: see SocketTransport::steer_datagrams.
   std::uint32_t extra_socket_count = 0;
-  /// This many of the first UDP sockets get several batches in each turn of the loop.
+  /// This many of the first UDP sockets get several batches in each turn of the loop. Each further
+  /// group of this many shares one batch.
   std::uint32_t priority_socket_count = 0;
   /// Collects the UDP sends of one loop iteration into sendmmsg calls. It costs 80 KB.
   bool batches_sends = false;

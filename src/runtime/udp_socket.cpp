@@ -172,9 +172,15 @@ UdpSocket::~UdpSocket() { flush_sends(); }
 
 void UdpSocket::receive_datagrams() {
   const bool has_priority = index_ < transport_.options_.priority_socket_count;
-  receive_batch(index_ > 0 && !has_priority ? count_new_drops() : 0);
+  if (index_ > 0 && !has_priority) {
+    // The sockets of a queue share one batch, so that their number does not lengthen a turn.
+    const unsigned shard_count = std::max(transport_.options_.priority_socket_count, 1U);
+    receive_batch((batch_size_max + shard_count - 1) / shard_count, count_new_drops());
+    return;
+  }
+  receive_batch(batch_size_max, 0);
   for (int count = 1; has_priority && was_batch_full_ && count < priority_batch_count; ++count) {
-    receive_batch(0);
+    receive_batch(batch_size_max, 0);
   }
 }
 
@@ -187,14 +193,13 @@ std::uint32_t UdpSocket::count_new_drops() {
   return drop_count - std::exchange(reported_drop_count_, drop_count);
 }
 
-void UdpSocket::receive_batch(std::uint32_t drop_count) {
+void UdpSocket::receive_batch(unsigned count_max, std::uint32_t drop_count) {
   thread_local const auto batch = std::make_unique<Batch>();
   // The kernel has overwritten the lengths in the headers that the previous call filled.
   for (unsigned index = 0; index < batch->size; ++index) {
     batch->headers[index].msg_hdr = batch->buffers[index].prepare_receive();
   }
-  batch->size =
-      std::max(recvmmsg(socket_.get(), batch->headers.data(), batch_size_max, 0, nullptr), 0);
+  batch->size = std::max(recvmmsg(socket_.get(), batch->headers.data(), count_max, 0, nullptr), 0);
   const TimePoint receive_time = read_boot_clock();
   schedule_receive(receive_time, batch->size);
   is_flush_pending_ = true;
@@ -216,7 +221,7 @@ void UdpSocket::receive_batch(std::uint32_t drop_count) {
                                       now - measure_queue_delay(header, now - last_empty_time_),
                                       std::exchange(drop_count, 0)});
   }
-  was_batch_full_ = batch->size == batch_size_max;
+  was_batch_full_ = batch->size == count_max;
   if (!was_batch_full_) {
     last_empty_time_ = receive_time;
   }

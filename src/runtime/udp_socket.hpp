@@ -35,7 +35,7 @@ class UdpSocket {
 
   void receive_datagrams();
   /// The first datagram reports `drop_count`.
-  void receive_batch(std::uint32_t drop_count);
+  void receive_batch(unsigned count_max, std::uint32_t drop_count);
   std::uint32_t count_new_drops();
   void schedule_receive(TimePoint now, unsigned received_count);
   void handle_failed_send(const Address& destination, ByteView datagram);
