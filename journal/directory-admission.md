@@ -228,3 +228,16 @@ Three replicas and etcd on one core, 212,992 bytes, up to 100,000 resumes a seco
 
 **The price** is in the grants: the replica now refuses where 0.1 dropped, and this load ignores its slots. It is also beyond what one
 core can refuse, so 3-4% still get no answer.
+
+### Small buffers on a slow core
+
+`tools/measure_overload.py --open-loop --default-buffers --peak 900`, three runs each on a saturated machine, not alternated.
+
+| Version | 10x: permits failed | 10x: permit p99, s | 1.5x: permit p99, s | 1.5x: unanswered | 1.5x: granted |
+|---|---|---|---|---|---|
+| 0.1 | 40%, 0, 0 | 5.4, 4.2, 1.2 | 0.3, 0.5, 0.6 | 0 | 72%, 84%, 25% |
+| A batch from each socket (ce63b61) | 0 | 2.2, 1.8, 1.5 | 1.4, 2.1, 2.5 | 0, 9%, 7% | 78%, 58%, 59% |
+| A queue's sockets share a batch (chosen) | 0 | 1.4, 0.4, 0.2 | 0.2, 0.2, 0.2 | 2%, 0, 1% | 19%, 21%, 23% |
+
+Permits decide it, at the price of more system calls and far fewer grants in that open loop. With real clients, duplicates fell from
+29% to 8%, and goodput stayed at 57% and 56%.

@@ -272,3 +272,7 @@ A starved host multiplies a call's cost: the closed loop slows, the log's fixed 
 datagrams to 17.7. In the two quieter rounds, a resume costs 5-9% more than in 0.1 and a direct call 6-21% more, while Kamailio
 itself moved by -7% to +20%. So a regression of under 10% is possible and not shown. Nothing was tuned. Supernodes take 59% of
 a direct call's time and two thirds of a relayed one's, and alone exceed the relayed target: that needs fewer datagrams.
+
+A second comparison, of 0.1 with d6bf721 on a quiet host, gave 109, 143 and 137 µs for a password sign-in against 141, 163 and 144,
+with a p99 of 133-138 ms against 49-80. The likely cause is shorter batches, as the replica counts as saturated less often. At 72,000
+resumes a second on one core, 0.1 answered 100%, 99.0% and 99.8%, and d6bf721 99.9%, 100% and 99.96%.
