@@ -228,3 +228,105 @@ operation was not recorded. It then passed 21 times on that commit and 21 times 
 assertion now prints the counts. On 0306744 it passed 44 more times, on 32 cores at a load of 40 to 70. A reading of the
 permit wait, the proposer's repeats, the reply size limit and the socket filter found no path that loses all eight
 transmissions. The filter is the least unlikely: the enrolment just before can close it, but it reopens in about 1 s.
+
+## Partitions, reboots and takeovers
+
+The audit above passed on release 0.1, which let older logins win and replaced sessions talk. It injected no network
+fault, reset no clock and allowed 5 s between logins. A model that had written none of the product extended it, and
+then made the fixes below; no second model has read those fixes.
+
+| Choice | Reason |
+|---|---|
+| A network namespace for each of about 70 hosts, around one router | `up` uses only 127.0.0.1, so the audit now uses `init`. A restart of all nodes replaces that of `up`, and Argon2id takes 16 MiB |
+| nftables `drop`, `numgen` and `dup` | The kernel has no netem. So nothing is delayed or reordered |
+| A time namespace for each boot | It resets the boot clock. Unsynced writes survive |
+| Scripted login races and takeovers beside the random workload | Random devices seldom sign in 1 s apart while cut off, or die at their grant |
+| In 70% of takeovers the new device reaches no supernode | A signal at the grant can arrive after the device has announced itself |
+| Faults of a replica minority, duplication and 3% loss suspend no deadline | After any other fault, the 5 s start when all replicas serve again |
+
+### Release 0.1 fails it
+
+`CEDARLINE=PROGRAM tools/run_audit.py --seconds 120 --out out`:
+
+| Rule | Violations | Checked |
+|---|---|---|
+| An older login never wins | 30 | 527 |
+| The newest login is not refused | 2 | 75 |
+| A replaced session's call ends within 5 s | 22 | 37 |
+| Its `set_presence` is refused after 5 s | 6 | 17 |
+| A contact no longer shows that presence | 7 | 12 |
+| A majority serves within 15 s while a replica has long been absent | 1 | 1 |
+
+### Runs
+
+Each has 360 s of faults. They ran side by side on 32 cores, at a load average of 60 to 145.
+
+| Batch | Runs | Product faults |
+|---|---|---|
+| 1 | 2 | An older login wins across a reboot of all replica hosts |
+| 2 | 5 | Stale presence, 4 times |
+| 3 | 10 | Stale presence once; a directory outage of 9.6 s |
+| 4 | 7 | None |
+| 5, at 689584d | 7 | One call outlasted its session. Three more runs were stopped for the fix |
+| 6, at 689584d with the change of 5979cbc | 10 | One call outlasted its session (seed 1, five replicas) |
+
+**No batch of ten has run after the last fix**, only that seed for 200 s, with no violation. A seed does not fix the
+timing, and each of the last two faults occurred once in thousands of cases, so the unit tests are the evidence for their
+fixes. Peers log no notices: the causes of the last three rows below are inferred from the record, and the tests
+reproduce those causes.
+
+Batch 6 had 391 faults of 24 kinds and 16,701 peer processes. Its longest wait for a write was 1.05 s during a fault of
+a minority, 2.85 s after any fault, and 3.48 s after a restart without absent replicas. Where no fault intervened, all
+466 call ends came within 0.8 s of the grant. None of 2.1M replies was late.
+
+| Fault and evidence | Fix | Test, seen to fail before |
+|---|---|---|
+| **Dropping a minority of followers' packets stopped the whole directory** for 4.9 to 9.9 s, about 11 s later, in 4 of 4 trials. The leader's etcd applies a removal only after its blocked write to that member ends. Killed processes close their sockets, so other tests missed it. It was within 15 s, and showed only as the longest delay | The supervisor accepts etcd's connections too, with a `TCP_USER_TIMEOUT` of 3 s. No gap over 0.7 s in the same trials. The CPU cost of the extra hop is not measured | `test_removal_of_a_cut_off_follower_fails_no_write` |
+| A replaced device returned from a partition, published `busy`, learned of the takeover and fell silent. Contacts saw `busy` for over 11 s | It detaches as at a sign-out | `DeviceWithdrawsThePresenceThatItPublishedBeforeItLearned` |
+| The same if its supernode learned first, and kept the record for a handover of 15 s | A record younger than that is withdrawn after 2 s. Presence p99 on four simulated seeds: 15.0-16.0 s before, 14.9-16.8 s after | `NoticeWithdrawsARecentPresence` |
+| A healthy party had no notice for 7 s. Three replica restarts had repeated an estimated 2,700 to 5,000 stored notices, and a supernode with 2,048 acknowledged a new one without a lookup | It always looks up once, and deferred lookups leave half the rate to new ones | `EarlierNoticesDoNotDisplaceTheLookupOfANewOne` |
+| A party that was cut off for 11.8 s still had its call 5 s after its return. It validated only after 14 s of silence, but replaces its supernodes after 2 s | In a call it validates after 3 s. `real-morning` at 600 clients is unchanged on three seeds | `PartyThatReturnsToOtherSupernodesValidatesItsCall` |
+
+**Open.** A login that is cut off from its command on displaces a newer one, if all replica hosts reboot between the
+newer one's grant and its return: 23 of 13,254 grants in batch 6. One in batch 3 was 17 s older. The directory cannot
+tell it from a login during the downtime. Asking the newer device to date its login again would decide the cases in
+which that device still runs; it was not built. The audit counts these as `unordered_after_clock_loss`, and still
+rejects any refusal of the newer login.
+
+### Mistakes of the audit
+
+| Symptom | Cause and correction |
+|---|---|
+| 52 late replies in batch 2 | The recorder's own stalls, of up to 1.6 s, at growing intervals: Python's cycle collector. Without it, none exceeded 0.13 s. The runs' scheduler autogroups got nice -5 in the same step, so the two gains are not separated |
+| A call succeeded without a ring at its target, who had even blocked the caller | Both users had dialled, and the other end rang. The rules now follow the ring |
+| A callee was killed 5 ms before its caller's reply, and had printed no ring | Excused within 250 ms of a kill. Seen once; the cause is not proven |
+| A device that reached only its call party ended the call but stayed signed in | It can publish nothing there. Its session is now timed from when it reaches a node |
+| A returning device's presence must never show | Nothing can refuse it before the news arrives. It must now be gone 5 s after the return |
+| A resume after an excused win was flagged | A resume is now judged by epochs |
+
+### Review of the code
+
+Read: the rules of formation, reconfiguration and admission, the start guard, the log reader and seed, resizing, backup
+and restore, the log clock, login dating, takeover notices, dated invites, key renewal and the signed configuration.
+Not read: the bolt reader, the scrubber, the digest, the receive queues and the spin models. No loss of data was found.
+One wrong answer was: a sign-in whose grant was lost during a key change could be refused because of its own commit
+(`SignInWhoseGrantWasLostIsNotRefusedByItsOwnCommit`).
+
+### Review of changed tests
+
+This covers changed and deleted assertions in `tests`, `scenarios` and the checker from 0306744 to ce63b61. No shipped
+scenario's `[expect]` and no existing metric's definition changed.
+
+| Change | Judgement |
+|---|---|
+| `LateCopyOfASubscriptionDoesNotReopenAReplacedStream` deleted with its protection | **Loosened without cause.** A late copy displaced the current stream. Both are restored (`LateCopyTest`), as is the deleted test of a late report |
+| That fix removed a random draw, and `ReplacedDeviceAndItsCallPartyLearnOfTheNewSession` failed | Its case failed on 6 of 24 seeds, exactly where both devices share all supernodes; its fake attachment layer sends no notice there. It now names the attachments |
+| The ring under loss on the relay: 250 ms became 2.5 s | Looser, for a measured trade: the ring waits for a media path ([call-round-trips.md](call-round-trips.md)) |
+| Idle traffic: 300 became 450 bit/s. Datagrams of a wide-area call: 14 became 25 | Looser; they are the price of liveness pings and the standby relay |
+| A damaged first block is reported by a scan or compaction, not at opening | Later, but before any wrong read |
+| Two tests of seeds from an isolated etcd | The mechanism is gone. Its replacements are stricter, but none seeds from a learner's disk |
+| A request with a corrupted version gets a version notice; rotation keeps the signing key; pings do not count as keepalives | As strict |
+| `call_failure_rate = 1.0` in two test scenarios | As strict: they had no bound |
+| The checker orders logins at 1 to 5 s, not 5 to 10 s, and judges more scenarios | Stricter |
+| Its new 5 s rule waits 30 s after a regained path, and excuses a primary that is cut off from the directory | Weaker than the requirement. It would excuse the last fault above |
+| Tests of the quota ramp, the fair scheduler, gossip loading, the capacity estimator and the sign-in filter | Deleted with their mechanisms. `OverloadTest` and `PresenceConvergenceTest` replace them; their bounds were not compared one by one |
