@@ -23,7 +23,7 @@ struct DirectoryCore {
         admission(authority, state),
         proposer(now, config, proposer_id, state, log),
         notifier(suite, authority, state, replica_index, proposer_id) {
-    notifier.handle_entry(now, {}, state.take_takeovers());
+    notifier.repeat_stored_takeovers(now, state.take_takeovers());
     admission.set_tier_capacity(config.sign_in_capacity);
   }
 

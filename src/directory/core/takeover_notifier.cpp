@@ -17,6 +17,8 @@ constexpr Duration sending_duration = batch_delay + 1500ms;
 constexpr std::size_t deliveries_max = 200'000;
 /// For each other replica. Only one that replays the log reaches it.
 constexpr std::size_t unsent_takeovers_max = 500'000;
+/// For each supernode. The repeats of five replicas take an eighth of the notices that it verifies.
+constexpr double repeated_takeovers_per_second = 3;
 /// Their signatures delay the front end's requests by about 1 ms.
 constexpr std::size_t transmissions_per_call_max = 64;
 
@@ -30,6 +32,18 @@ TakeoverNotifier::TakeoverNotifier(const crypto::Suite& suite, const Authority& 
       state_(state),
       replica_index_(replica_index),
       nonce_key_(SeededRandom(seed).draw_bytes<sizeof(crypto::ShortKey)>()) {}
+
+// Nearly all were delivered before the restart, and the newest are the likeliest exceptions.
+void TakeoverNotifier::repeat_stored_takeovers(TimePoint now, std::span<const Takeover> takeovers) {
+  const double rate =
+      repeated_takeovers_per_second * std::max(state_.get_pool().get_supernode_count(), 1U);
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t rank = 0; rank < takeovers.size(); ++rank) {
+    add_takeover(now + from_seconds(static_cast<double>(rank) / rate),
+                 takeovers[takeovers.size() - 1 - rank]);
+  }
+  publish_timeout();
+}
 
 bool TakeoverNotifier::handle_entry(TimePoint now, std::span<const BatchHeader> headers,
                                     std::span<const Takeover> takeovers) {

@@ -20,6 +20,9 @@ class TakeoverNotifier {
   TakeoverNotifier(const crypto::Suite& suite, const Authority& authority,
                    const ReplicatedState& state, std::uint32_t replica_index, std::uint64_t seed);
 
+  /// Takes what the store held at the start, oldest first. Call before any entry is applied.
+  void repeat_stored_takeovers(TimePoint now, std::span<const Takeover> takeovers);
+
   /// Takes the results of one log entry. Returns whether poll_timeout has become earlier.
   bool handle_entry(TimePoint now, std::span<const BatchHeader> headers,
                     std::span<const Takeover> takeovers);

@@ -1,4 +1,6 @@
 // A new device that is a SessionDevice tells the overlay nothing, as if it died at its grant.
+#include <map>
+
 #include <gtest/gtest.h>
 
 #include "directory/protocol/takeover_notice.hpp"
@@ -182,6 +184,31 @@ TEST_F(TakeoverNoticeTest, SurvivesRestartsOfAllReplicasBeforeAndAfterTheSignIn)
   network.run_for(2s);
   network.filter = nullptr;
   EXPECT_TRUE(wait_for_event(*party, EventKind::call_ended, takeover_deadline - 2s));
+}
+
+// A supernode verifies 500 notices a second, and a new notice must not wait behind old ones.
+TEST_F(TakeoverNoticeTest, RestartedReplicasRepeatTheNewestNoticesFirstAndPaceTheRest) {
+  cluster.import_account({.name = "frequent"}, password);
+  SessionDevice& device = add_device();
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_FALSE(device.run_command(make_sign_in("frequent")).error);
+  }
+  connect_call();
+  old_device->host.node = nullptr;
+  drop_notices();
+  add_signed_in_device("ann");
+  cluster.restart_replicas();
+  std::map<Address, int> notice_counts;
+  network.filter = [&](const Packet& packet) {
+    notice_counts[packet.destination.address] += parse_notice(packet) ? 1 : 0;
+    return true;
+  };
+  network.run_for(1s);
+  network.filter = nullptr;
+  EXPECT_EQ(party->events.back().reason, CallEndReason::superseded);
+  for (const auto& [address, count] : notice_counts) {
+    EXPECT_LT(count, 100) << to_string(address);
+  }
 }
 
 TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedAlthoughItsReplicaDiesAtTheGrant) {
