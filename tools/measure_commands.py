@@ -18,6 +18,7 @@ GROUPS = {
     "up": (program_commands.time_local_network, "supernodes", [4, 64]),
 }
 
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     subparsers = parser.add_subparsers(required=True)
@@ -31,6 +32,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         table = arguments.time_group(Path(directory), arguments.sizes, arguments.repeat)
     print(table.format_markdown(), end="")
+
 
 if __name__ == "__main__":
     main()

@@ -31,13 +31,16 @@ START_TIMEOUT = 1200.0
 SAMPLE_INTERVAL = 2.0
 MIB = 1 << 20
 
+
 def print_event(event: str, **fields: object) -> None:
     sys.stdout.write(json.dumps({"event": event, **fields}) + "\n")
     sys.stdout.flush()
 
+
 def parse_cores(text: str) -> set[int]:
     first, _, last = text.partition("-")
     return set(range(int(first), int(last or first) + 1))
+
 
 @contextlib.contextmanager
 def pin_children(cores: set[int] | None) -> Iterator[None]:
@@ -46,8 +49,10 @@ def pin_children(cores: set[int] | None) -> Iterator[None]:
     yield
     os.sched_setaffinity(0, previous_cores)
 
+
 def get_directory_size(directory: Path) -> int:
     return sum(path.stat().st_size for path in directory.rglob("*"))
+
 
 def link_or_copy_file(source: str, destination: str) -> None:
     """RocksDB never modifies a table file, so the replicas can share its disk space."""
@@ -55,6 +60,7 @@ def link_or_copy_file(source: str, destination: str) -> None:
         os.link(source, destination)
     else:
         shutil.copy(source, destination)
+
 
 def import_accounts(image: Path, account_count: int) -> None:
     with tempfile.TemporaryDirectory(dir=image.parent) as path, Cluster(Path(path)) as cluster:
@@ -68,11 +74,13 @@ def import_accounts(image: Path, account_count: int) -> None:
                     store_mib=get_directory_size(replica.data_directory) // MIB)
         replica.data_directory.rename(image)
 
+
 def list_processes(replica: Replica) -> list[psutil.Process]:
     if not (process := replica.process):
         return []
     supervisor = psutil.Process(process.pid)
     return [supervisor, *supervisor.children()]
+
 
 def sample_sizes(replica: Replica) -> dict[str, int]:
     """Return nothing if the replica is not running, or a file disappears meanwhile."""
@@ -82,6 +90,7 @@ def sample_sizes(replica: Replica) -> dict[str, int]:
                 "etcd_files_mib": get_directory_size(replica.data_directory / "log") // MIB,
                 "store_mib": get_directory_size(replica.data_directory / "store") // MIB}
     return {}
+
 
 class Measurement:
     def __init__(self, cluster: Cluster, options: argparse.Namespace) -> None:
@@ -163,6 +172,7 @@ class Measurement:
             message["cpu_s"] = {name: round(total - initial_cpu_times[name], 2)
                                 for name, total in self.read_cpu_times().items()}
 
+
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--work-directory", type=Path, required=True,
@@ -179,6 +189,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--rebuild-directory", type=Path,
                         help="where a wiped replica keeps its data, if the work disk is too small")
     return parser.parse_known_args()
+
 
 def run_measurement(options: argparse.Namespace, load_arguments: list[str]) -> int:
     options.work_directory.mkdir(parents=True, exist_ok=True)
@@ -203,6 +214,7 @@ def run_measurement(options: argparse.Namespace, load_arguments: list[str]) -> i
         print_event("serving", elapsed_s=measurement.get_elapsed_time())
         exit_status = measurement.run_load(load_arguments)
     return exit_status
+
 
 if __name__ == "__main__":
     sys.exit(run_measurement(*parse_arguments()))
