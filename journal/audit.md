@@ -293,6 +293,22 @@ tell it from a login during the downtime. Asking the newer device to date its lo
 which that device still runs; it was not built. The audit counts these as `unordered_after_clock_loss`, and still
 rejects any refusal of the newer login.
 
+### The last two batches
+
+At 1e48bcb, five of the ten runs failed. We had started them beside a `storm` of 20,000 clients, at a load average of up to 230.
+
+| Violation | Cause |
+|---|---|
+| In four runs, replies after 5.01 to 5.24 s | The machine: all fell within 50 s of its peak load, and the recorder itself stalled for 0.5 s |
+| In seed 2 with five replicas, a replaced call ended after 5.29 s | A fault. All replicas had restarted 2 s before the grant |
+
+A restarted replica repeated every stored takeover notice at once. In a unit test, 300 takeovers gave each supernode 640 to 820 notices in a
+second, and it verifies 500, so a new notice could be dropped for seconds. That this delayed the audit's call is inferred. The repeats
+now go newest first, at 3 a second for each supernode (`RestartedReplicasRepeatTheNewestNoticesFirstAndPaceTheRest`). A replica that replays
+the log still sends those entries' notices unpaced. No second reader has checked this fix.
+
+At d587508, alone on the machine, all ten runs were clean. The slowest end of a replaced call took 1.7 s, and the longest wait for a write 2.5 s.
+
 ### Mistakes of the audit
 
 | Symptom | Cause and correction |
