@@ -19,7 +19,8 @@ between 4092f56 and d587508 only in two fixes of takeover notices and in a socke
 The invalid runs were our mistake. The first shared its machine with ten audits, and the other two with each other and with
 `sharp-storm` at 1,000 kbit/s, which was invalid too (1 of 1,796 calls failed). The generator fell up to 3.4 s behind. In the
 last three, 125 replies came after their 5 s deadline; the six that we looked up were 0.03 to 0.8 s late. An earlier start of seed 103 was
-stopped in its warm-up.
+stopped in its warm-up. Alone on the machine, `sharp-storm` at 1,000 kbit/s passed on seed 102 at d587508 (0 of 1,680).
+With its own uplinks it passed on seed 101 at 4092f56 (0 of 1,776).
 
 - **The audio gap** has about 60 samples, so its p99 is the worst call. In seed 101 that call had lost audio in one direction for 20 s before
   its relay died. That fits an end whose own uplink is full, which sends one copy and so fails over slowly ([path-quality.md](path-quality.md)).
