@@ -38,14 +38,16 @@ function(cedarline_add_library name)
 endfunction()
 
 # Defines the GoogleTest program `name` from the current directory's .cpp files. The remaining
-# arguments are its dependencies.
+# arguments are its dependencies. A test named ExpectedFailure* shows a known issue, and must fail.
 function(cedarline_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name} ${sources})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 900)
+  set(options DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 900)
+  gtest_discover_tests(${name} TEST_FILTER -*.ExpectedFailure* ${options})
+  gtest_discover_tests(${name} TEST_FILTER *.ExpectedFailure* ${options} WILL_FAIL TRUE)
 endfunction()
 
 # Defines the program mutant-bin/NAME for NAME.patch, which changes one source file. It is `target`
