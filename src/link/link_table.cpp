@@ -78,7 +78,10 @@ void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
     return;
   }
   if (!transmission.is_request) {
-    send_message(now, *link, transmission.destination, transmission.payload);
+    // After a pause, the end of the handshake can precede the timer.
+    if (now < transmission.deadline) {
+      send_message(now, *link, transmission.destination, transmission.payload);
+    }
     finish_transmission(request_id);
     return;
   }

@@ -27,7 +27,8 @@ LinkId Port::connect(TimePoint now, const Address& address) {
   return table_.connections_.connect(now, address).id;
 }
 
-void Port::send_message(TimePoint now, LinkId link, Channel destination, ByteView payload) {
+void Port::send_message(TimePoint now, LinkId link, Channel destination, ByteView payload,
+                        TimePoint deadline) {
   CEDARLINE_CHECK(payload.size() <= payload_size_max);
   Link* state = table_.connections_.find_link(link);
   if (state == nullptr) {
@@ -43,7 +44,7 @@ void Port::send_message(TimePoint now, LinkId link, Channel destination, ByteVie
     table_.start_transmission(now, {.link = link,
                                     .source = channel_,
                                     .destination = destination,
-                                    .deadline = now + queued_message_timeout,
+                                    .deadline = std::min(deadline, now + queued_message_timeout),
                                     .payload = to_bytes(payload)});
   }
 }

@@ -113,8 +113,10 @@ class Port {
   /// handshake.
   LinkId connect(TimePoint now, const Address& address);
 
-  /// Sends once. During a handshake, a few messages are queued for a few seconds.
-  void send_message(TimePoint now, LinkId link, Channel destination, ByteView payload);
+  /// Sends once. During a handshake, a few messages are queued for a few seconds, and at most
+  /// until `deadline`.
+  void send_message(TimePoint now, LinkId link, Channel destination, ByteView payload,
+                    TimePoint deadline = no_deadline);
 
   /// Retransmits on the measured round-trip time until the response arrives or `timeout` passes.
   /// `callback` may be empty.

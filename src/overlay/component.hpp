@@ -29,7 +29,11 @@ enum class Change : std::uint8_t {
   network_changed,      ///< PeerConfig::network has been replaced by a newer configuration.
   ticket_renewed,       ///< The session has a new ticket, with the same claims.
   route_changed,        ///< The machine's routes, or the IP of a replica's host name, have changed.
+  session_replacing,    ///< This device replaces its own session. signed_out follows.
 };
+
+/// How long past a command's deadline its reply may wait for the disk.
+inline constexpr Duration storage_grace = (reply_deadline - command_timeout) / 2;
 
 /// Receives the notifications that components broadcast through Context::broadcast.
 class Listener {

@@ -9,6 +9,7 @@
 #include "base/ids.hpp"
 #include "base/node.hpp"
 #include "base/random.hpp"
+#include "base/result.hpp"
 #include "crypto/suite.hpp"
 #include "overlay/trace.hpp"
 
@@ -36,9 +37,12 @@ class EncodableRecord {
   virtual Bytes encode_record() const = 0;
 };
 
-/// The peer's state directory.
+/// The peer's state directory. An empty record equals an absent one. It needs no free space.
 class StateStore {
  public:
+  /// The error is storage_failure, or unavailable if the process was paused while it waited.
+  using CommitCallback = std::function<void(TimePoint now, const Result<>& result)>;
+
   virtual ~StateStore() = default;
   virtual std::optional<Bytes> load_record(StateKey key) = 0;
 
@@ -54,6 +58,27 @@ class StateStore {
   virtual bool store_shared_record(StateKey key,
                                    const std::shared_ptr<const EncodableRecord>& record) {
     return store_record(key, record->encode_record());
+  }
+
+  /// Replaces the record durably, without blocking. `callback` is called once, by `deadline`:
+  /// from within this call, or as a later input of the peer. It succeeds once this record, or a
+  /// later one of `key`, is durable. After an error the record may still be written, except that
+  /// of StateKey::presence: that is never written, unless the error is outcome_unknown.
+  virtual void commit_record(TimePoint now, StateKey key, ByteView record, TimePoint /*deadline*/,
+                             const CommitCallback& callback) {
+    callback(now, to_commit_result(store_record(key, record)));
+  }
+  virtual void commit_shared_record(TimePoint now, StateKey key,
+                                    const std::shared_ptr<const EncodableRecord>& record,
+                                    TimePoint /*deadline*/, const CommitCallback& callback) {
+    callback(now, to_commit_result(store_shared_record(key, record)));
+  }
+
+ protected:
+  static Result<> to_commit_result(bool is_stored) {
+    return is_stored ? Result<>()
+                     : make_error(ErrorCode::storage_failure,
+                                  "the record could not be written to the state directory");
   }
 };
 
@@ -84,6 +109,9 @@ class Observer {
   /// network configuration, or a directory request has been unanswered for a second.
   virtual void handle_network_config() {}
   virtual void handle_silent_directory() {}
+
+  /// Returns how many datagrams may have left this machine so far, or nothing if it is not known.
+  virtual std::optional<std::uint64_t> count_routed_sends() { return std::nullopt; }
 };
 
 struct Environment {

@@ -67,6 +67,14 @@ void CallManager::handle_command(TimePoint now, CommandId id, const Command& com
   update_calls(now);
 }
 
+void CallManager::cancel_dial(TimePoint now) {
+  if (Call* active = context_.active_call;
+      active != nullptr && !active->is_incoming() && active->get_stage() == Call::Stage::setup) {
+    active->end_call(now, call::EndState::HUNG_UP);
+    update_calls(now);
+  }
+}
+
 Result<> CallManager::place_call(TimePoint now, CommandId id, const Command& command) {
   const overlay::SessionInfo* session = context_.directory.get_session();
   if (is_shutting_down_) {
@@ -264,8 +272,9 @@ void CallManager::handle_change(TimePoint now, overlay::Change change) {
     context_.active_call->handle_route_change(now);
     context_.update_time = now;
   }
-  const bool ends_session = change == signed_in || change == session_ending ||
-                            change == signed_out || change == superseded;
+  const bool is_replaced =
+      change == signed_in || change == superseded || change == session_replacing;
+  const bool ends_session = is_replaced || change == session_ending || change == signed_out;
   if (!ends_session && change != shutdown_requested && change != attachments_changed) {
     return;
   }
@@ -274,8 +283,7 @@ void CallManager::handle_change(TimePoint now, overlay::Change change) {
     context_.update_time = now;
     // A call that still waits for its sign-in belongs to no session.
     if (change == shutdown_requested || (ends_session && call->has_session())) {
-      call->end_call(now, change == superseded || change == signed_in ? call::EndState::SUPERSEDED
-                                                                      : call::EndState::SIGNED_OUT);
+      call->end_call(now, is_replaced ? call::EndState::SUPERSEDED : call::EndState::SIGNED_OUT);
     }
   }
 }

@@ -24,6 +24,9 @@ class CallManager final : public overlay::Component, private link::Handler {
   /// Takes call, answer, reject and hang_up. `command.user` is normalized.
   void handle_command(TimePoint now, CommandId id, const Command& command);
 
+  /// Fails a `call` command that has no reply yet with `cancelled`.
+  void cancel_dial(TimePoint now);
+
   /// Takes the datagrams of wire::Family::media.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 

@@ -201,7 +201,7 @@ Error OutgoingCall::describe_failure(EndCause cause) const {
   const auto retry_after = to_milliseconds(failure_retry_after);
   switch (cause) {
     case call::EndState::HUNG_UP:
-      return {ErrorCode::cancelled, "hang_up cancelled the call before it rang"};
+      return {ErrorCode::cancelled, "a later command cancelled the call before it rang"};
     case call::EndState::BUSY:
       return {ErrorCode::busy, user + " is in another call", retry_after};
     case call::EndState::BLOCKED:
