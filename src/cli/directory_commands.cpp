@@ -7,6 +7,7 @@
 #include "cli/commands.hpp"
 #include "config/network_file.hpp"
 #include "directory/replica/account_file.hpp"
+#include "directory/replica/backup.hpp"
 #include "directory/replica/bulk_import.hpp"
 #include "directory/replica/cluster_files.hpp"
 #include "directory/replica/network_signing.hpp"
@@ -103,11 +104,16 @@ void add_backup_command(CLI::App& app) {
 
 void add_restore_command(CLI::App& app) {
   CLI::App& command =
-      *app.add_subcommand("restore", "Fill a replica's empty data_dir from a backup");
+      *app.add_subcommand("restore", "Fill a stopped replica's data_dir from a backup");
   const auto config = add_config_option(command);
   const auto input = add_path_option(command, "--from", "The backup's directory");
-  command.callback(
-      [=] { fmt::print("Restored revision {}.\n", directory::restore_backup(*config, *input)); });
+  const auto replaces_data = std::make_shared<bool>();
+  command.add_flag("--replace", *replaces_data,
+                   "Move the replica's present data into data_dir/replaced-N");
+  command.callback([=] {
+    fmt::print("Restored revision {}.\n",
+               directory::restore_backup(*config, *input, *replaces_data));
+  });
 }
 
 void add_recover_command(CLI::App& app) {

@@ -44,6 +44,28 @@ void DataDirectory::clean_up() const {
   fs::remove_all(root_ / scratch_directory_name);
 }
 
+bool DataDirectory::has_contents() const {
+  return fs::exists(get_log_path()) || fs::exists(get_store_path());
+}
+
+void DataDirectory::archive_contents() const {
+  if (!has_contents()) {
+    return;
+  }
+  fs::path archive_path;
+  for (int number = 1; archive_path.empty() || fs::exists(archive_path); ++number) {
+    archive_path = root_ / fmt::format("replaced-{}", number);
+  }
+  runtime::create_private_directory(archive_path);
+  for (const fs::path& path : {get_log_path(), get_store_path()}) {
+    if (fs::exists(path)) {
+      fs::rename(path, archive_path / path.filename());
+    }
+  }
+  sync_path(archive_path);
+  sync_path(root_);
+}
+
 fs::path DataDirectory::reset_scratch_path(const std::string& name) const {
   fs::path path = root_ / scratch_directory_name / name;
   fs::remove_all(path);

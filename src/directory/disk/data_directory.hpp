@@ -22,6 +22,12 @@ class DataDirectory {
   /// Creates the directory, undoes an interrupted install_directory and deletes scratch files.
   void clean_up() const;
 
+  /// Whether it has a log or a store.
+  bool has_contents() const;
+  /// Moves the log and the store, if any, into the new subdirectory replaced-N. The root itself may
+  /// be a mount point or a symbolic link.
+  void archive_contents() const;
+
   /// Returns an unoccupied path for work in progress, deleting what `name` held before.
   std::filesystem::path reset_scratch_path(const std::string& name) const;
 

@@ -10,6 +10,7 @@
 #include "directory/store/rocks_store.hpp"
 #include "directory/supervisor/loss_time.hpp"
 #include "runtime/files.hpp"
+#include "runtime/process.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -63,58 +64,21 @@ void describe_risk(const recovery::ClusterView& view, std::ostream& output) {
       safe_revision, view.get_majority_size(), view.get_majority_size());
 }
 
-/// A backup has the layout of a data_dir. Returns its revision.
-std::uint64_t download_backup(const ReplicaConfig& config, std::uint32_t source_index,
-                              const DataDirectory& backup) {
-  backup.clean_up();
-  const fs::path store_path = backup.reset_scratch_path("store");
-  const recovery::Generation generation =
-      connect_to_replica(config, source_index)
-          .download_checkpoint(store_path,
-                               {.bytes_per_second = config.get_transfer_bytes_per_second()});
-  const std::uint64_t revision = RocksStore(store_path).get_position().revision();
-  install_origin(backup, store_path, generation.number());
-  backup.clean_up();
-  return revision;
+/// The copies get the modes of a data_dir, although the backup may be write-protected.
+void copy_store(const fs::path& source, const fs::path& target) {
+  runtime::create_private_directory(target);
+  for (const fs::directory_entry& entry : fs::directory_iterator(source)) {
+    const fs::path path = target / entry.path().filename();
+    fs::copy_file(entry.path(), path);
+    fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write);
+  }
 }
 
 }  // namespace
 
-std::uint64_t create_backup(const fs::path& config_file, const fs::path& backup_directory) {
-  const ReplicaConfig config = load_replica_config(config_file);
-  const fs::path target = (fs::absolute(backup_directory) / "").parent_path();
-  const fs::path partial_path = target.string() + ".partial";
-  for (const fs::path& path : {target, partial_path}) {
-    if (fs::exists(path)) {
-      throw InputError(path.string() + " exists already");
-    }
-  }
-  std::vector<std::string> failures;
-  for (std::uint32_t offset = 0; offset < config.peer_addresses.size(); ++offset) {
-    const std::uint32_t index = (config.index + offset) % config.peer_addresses.size();
-    const auto status = query_status(config, index);
-    if (!status || !status->member().has_leader() || !status->store().is_caught_up()) {
-      continue;
-    }
-    std::uint64_t revision = 0;
-    try {
-      revision = download_backup(config, index, DataDirectory(partial_path));
-    } catch (const std::runtime_error& error) {
-      failures.push_back(fmt::format("from replica {}: {}", index, error.what()));
-      fs::remove_all(partial_path);
-      continue;
-    }
-    fs::rename(partial_path, target);
-    runtime::sync_directory(target.parent_path());
-    return revision;
-  }
-  if (!failures.empty()) {
-    throw std::runtime_error(fmt::format("the backup failed {}", fmt::join(failures, "; ")));
-  }
-  throw InputError("no replica is serving");
-}
-
-std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup_directory) {
+std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup_directory,
+                             bool replaces_data) {
+  runtime::raise_open_file_limit();
   const ReplicaConfig config = load_replica_config(config_file);
   const DataDirectory backup(backup_directory);
   const auto generation = read_generation(backup.get_log_path());
@@ -124,11 +88,13 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
   const runtime::DirectoryLock lock(config.runtime_directory);
   const DataDirectory data_directory(config.data_directory);
   data_directory.clean_up();
-  if (fs::exists(data_directory.get_log_path()) || fs::exists(data_directory.get_store_path())) {
-    throw InputError(config.data_directory.string() + " holds data: move it away first");
+  if (!replaces_data && data_directory.has_contents()) {
+    throw InputError(
+        config.data_directory.string() +
+        " holds data: pass --replace, which moves log/ and store/ into a subdirectory");
   }
   const fs::path store_path = data_directory.reset_scratch_path("store");
-  fs::copy(backup.get_store_path(), store_path);
+  copy_store(backup.get_store_path(), store_path);
   std::optional<RocksStore> store(store_path);
   store->verify_contents();
   const std::uint64_t revision = store->get_position().revision();
@@ -139,6 +105,7 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
   // The new id, the same on every replica, keeps the abandoned history from continuing this store.
   store->set_generation(hash_integers(store->get_position().generation_id(), revision));
   store.reset();
+  data_directory.archive_contents();
   install_origin(data_directory, store_path,
                  std::max<std::uint64_t>(generation->number(),
                                          read_loss_time() * recovery::forced_generation_step) +

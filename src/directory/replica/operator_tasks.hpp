@@ -7,14 +7,10 @@
 
 namespace cedarline::directory {
 
-/// Saves a verified checkpoint into the new directory `backup_directory`, and returns its revision.
-/// It tries each serving replica, the configured one first.
-std::uint64_t create_backup(const std::filesystem::path& config_file,
-                            const std::filesystem::path& backup_directory);
-
-/// Fills the empty data_dir of a stopped replica from a backup. Returns its revision.
+/// Fills the data_dir of a stopped replica from a backup, and returns its revision. Unless
+/// `replaces_data`, the data_dir must be empty.
 std::uint64_t restore_backup(const std::filesystem::path& config_file,
-                             const std::filesystem::path& backup_directory);
+                             const std::filesystem::path& backup_directory, bool replaces_data);
 
 /// Writes to `output` what a recovery without `excluded_replicas` may lose. If `is_confirmed`,
 /// makes the other replicas proceed, and waits until they have a leader.

@@ -1,10 +1,9 @@
 #include "directory/supervisor/control_server.hpp"
 
-#include <fmt/format.h>
 #include <grpcpp/server_builder.h>
 
 #include "base/result.hpp"
-#include "crypto/secure_random.hpp"
+#include "directory/supervisor/checkpoint_export.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/membership_changes.hpp"
 #include "directory/supervisor/seed_installation.hpp"
@@ -55,19 +54,9 @@ class ControlService final : public rpc::ControlV1::Service {
     return Status::OK;
   }
 
-  Status ExportCheckpoint(ServerContext*, const rpc::Empty*, rpc::Manifest* response) override {
-    return run_handler([&] {
-      const auto store = state_.store.load().lock();
-      require_condition(store != nullptr, "the replica has no store");
-      const std::uint64_t revision = store->get_position().revision();
-      const std::uint64_t export_id = crypto::SecureRandom()();
-      const auto path =
-          state_.data_directory.reset_scratch_path(fmt::format("export-{:x}", export_id));
-      store->write_checkpoint(path);
-      *response = state_.exports.add_export(runtime::read_boot_clock(), export_id, path);
-      response->set_revision(revision);
-      *response->mutable_generation() = state_.member_status.load().generation();
-    });
+  Status ExportCheckpoint(ServerContext*, const rpc::CheckpointRequest* request,
+                          rpc::Manifest* response) override {
+    return run_handler([&] { *response = export_checkpoint(state_, *request); });
   }
 
   Status ExportSeed(ServerContext*, const rpc::SeedRequest* request,

@@ -5,8 +5,8 @@
 namespace cedarline::directory {
 namespace {
 
-/// The source flushes its write buffers first.
-constexpr Duration export_timeout = 10s;
+/// The source first catches up with the log, and flushes its write buffers.
+constexpr Duration export_timeout = 16s;
 
 }  // namespace
 
@@ -22,7 +22,9 @@ void ControlClient::download_export(const rpc::Manifest& manifest,
 recovery::Generation ControlClient::download_checkpoint(
     const std::filesystem::path& output_directory, const DownloadOptions& options,
     const std::function<void(std::uint64_t size)>& prepare_space) {
-  const rpc::Manifest manifest = call_method(&Stub::ExportCheckpoint, rpc::Empty(), export_timeout);
+  rpc::CheckpointRequest request;
+  request.set_is_linearizable(options.is_linearizable);
+  const rpc::Manifest manifest = call_method(&Stub::ExportCheckpoint, request, export_timeout);
   if (prepare_space) {
     std::uint64_t total_size = 0;
     for (const rpc::Manifest::File& file : manifest.files()) {

@@ -15,6 +15,8 @@ struct DownloadOptions {
   /// For how long a failed chunk is requested again before the download fails.
   Duration resume_timeout = 3s;
   std::stop_token stop_token;
+  /// A checkpoint must hold every write that was acknowledged before the download started.
+  bool is_linearizable = false;
 };
 
 /// Throws rpc::RpcError.
