@@ -5,6 +5,7 @@
  *
  * recovery.pml shows that a formation acts on offers that stood at one instant, so here they are
  * read in one step. A replica may be taken for absent at any time. A set has bit I for replica I.
+ * resizing.pml covers changes of the replica count, which need five replicas.
  *
  * Each of these variants must fail:
  *   ANY_CONFIGURATION     a formation uses some participant's configuration, not the newest

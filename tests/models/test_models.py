@@ -12,6 +12,8 @@ WEAKENED_RULES = [
     ("reconfiguration", "((current", ["ANY_CONFIGURATION", "EARLY_PROMOTION", "UNCONFIRMED_REMOVAL",
                                       "ALL_PARTICIPANTS_VOTE", "INHERITED_REMOVAL",
                                       "SHRINKING_QUORUM"]),
+    ("resizing", "((faulty", ["MAJORITY_OF_ADDRESSES", "RAISE_ON_A_MAJORITY", "LATE_ADDRESS_USE",
+                              "UNSTORED_REDUCTION"]),
     ("permits", "acknowledged_epoch", ["NO_PERMIT_WAIT", "LOCAL_PERMITS", "NO_RESTART_WAIT",
                                        "STALE_READ", "EXPIRY_FROM_REPLY"]),
     ("invites", "settled_epoch", ["NO_INVITE_FILTER", "EXPIRING_FILTER", "NO_CALLEE_EPOCH"]),
