@@ -1,0 +1,12 @@
+#pragma once
+
+#include "directory/recovery/cluster_view.hpp"
+
+namespace cedarline::directory::recovery {
+
+/// Returns on how many of the answering replicas each acknowledged write was stored, at least. It
+/// is lost only if that many of their disks were rolled back or damaged unnoticed. With 0, nothing
+/// proves that they have it. The own status may be absent.
+std::uint32_t count_guaranteed_copies(const ClusterView& view);
+
+}  // namespace cedarline::directory::recovery
