@@ -60,6 +60,8 @@ enum class ErrorCode : std::uint8_t {
   cancelled,
   storage_failure,
   upgrade_required,  ///< The directory no longer supports this wire version.
+  /// The directory cannot prove the login newer than the stored one. A new `sign_in` is.
+  login_order_unknown,
 };
 
 struct Error {

@@ -42,7 +42,7 @@ inline constexpr auto enum_names<ErrorCode> = std::to_array<std::string_view>(
     {"invalid_argument", "limit_exceeded", "not_signed_in", "account_exists", "unknown_user",
      "wrong_password", "superseded", "overloaded", "rate_limited", "unavailable", "outcome_unknown",
      "unreachable", "busy", "blocked", "unknown_call", "cancelled", "storage_failure",
-     "upgrade_required"});
+     "upgrade_required", "login_order_unknown"});
 
 template <>
 inline constexpr auto enum_names<CommandKind> = std::to_array<std::string_view>(

@@ -70,8 +70,13 @@ crypto::Key Authority::derive_session_secret(const KeyGeneration& generation,
   return derive_secret<crypto::Key>(suite_, generation.secret, "session secret", session);
 }
 
-crypto::ShortKey Authority::derive_presence_key(UserId user, std::uint32_t version) const {
-  return derive_secret<crypto::ShortKey>(suite_, root_secret_, "presence key", user, version);
+crypto::ShortKey Authority::derive_presence_key(UserId user, std::uint32_t epoch_floor,
+                                                std::uint32_t version) const {
+  const auto derive_key = [&](const auto&... context) {
+    return derive_secret<crypto::ShortKey>(suite_, root_secret_, "presence key", context...);
+  };
+  // Clients have stored the keys that earlier releases derived without a floor.
+  return epoch_floor == 0 ? derive_key(user, version) : derive_key(user, version, epoch_floor);
 }
 
 ChallengeTag Authority::derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,

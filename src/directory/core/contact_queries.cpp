@@ -6,14 +6,21 @@
 
 namespace cedarline::directory {
 
+proto::Response ContactQueries::create_response() const {
+  proto::Response response;
+  response.set_epoch_floor(epoch_floor_);
+  return response;
+}
+
+// With the floor added, a loss looks like a list change and a key rotation of every account.
 proto::Access ContactQueries::evaluate_access(UserId other_user, const AccountSummary& summary,
                                               bool is_contact) const {
   proto::Access access;
-  access.set_list_version(summary.list_version);
+  access.set_list_version(epoch_floor_ + summary.list_version);
   if (other_user == user_ || (is_contact && summary.grants_access)) {
     const crypto::ShortKey key =
-        authority_.derive_presence_key(other_user, summary.presence_key_version);
-    access.set_presence_key_version(summary.presence_key_version);
+        authority_.derive_presence_key(other_user, epoch_floor_, summary.presence_key_version);
+    access.set_presence_key_version(epoch_floor_ + summary.presence_key_version);
     access.set_presence_key(key.data(), key.size());
   }
   return access;
@@ -23,7 +30,7 @@ proto::Response ContactQueries::get_page(const proto::PageRequest& request) cons
   const bool is_block_list = request.is_block_list();
   ListPage page =
       accounts_.get_page(user_, {is_block_list, request.offset(), get_page_size(is_block_list)});
-  proto::Response response;
+  proto::Response response = create_response();
   *response.mutable_own_access() = evaluate_access(user_, page.owner, false);
   response.set_contact_count(page.contact_count);
   response.set_blocked_count(page.blocked_count);
@@ -42,18 +49,22 @@ proto::Response ContactQueries::get_page(const proto::PageRequest& request) cons
   return response;
 }
 
-proto::Response ContactQueries::get_access(UserId contact) const {
-  proto::Response response;
+proto::Response ContactQueries::get_access(UserId contact, std::uint32_t key_version) const {
+  proto::Response response = create_response();
   proto::Access& access = *response.add_contacts();
   if (const auto other_account = accounts_.find_account(contact)) {
-    access = evaluate_access(contact, other_account->summarize_for(user_),
-                             accounts_.get_account(user_).has_contact(contact));
+    AccountSummary summary = other_account->summarize_for(user_);
+    if (key_version > epoch_floor_) {
+      summary.presence_key_version =
+          std::min(summary.presence_key_version, key_version - epoch_floor_);
+    }
+    access = evaluate_access(contact, summary, accounts_.get_account(user_).has_contact(contact));
   }
   return response;
 }
 
 proto::Response ContactQueries::get_change_results(const proto::ListChanges& changes) const {
-  proto::Response response;
+  proto::Response response = create_response();
   const Account account = accounts_.get_account(user_);
   *response.mutable_own_access() = evaluate_access(user_, account.summarize_for(user_), false);
   for (int index = 0; index < changes.changes_size(); ++index) {

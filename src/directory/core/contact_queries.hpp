@@ -9,22 +9,26 @@ namespace cedarline::directory {
 /// Answers one user's questions about their lists, and decides who gets a presence key.
 class ContactQueries {
  public:
-  ContactQueries(const AccountStore& accounts, const Authority& authority, UserId user)
-      : accounts_(accounts), authority_(authority), user_(user) {}
+  ContactQueries(const AccountStore& accounts, const Authority& authority,
+                 std::uint32_t epoch_floor, UserId user)
+      : accounts_(accounts), authority_(authority), epoch_floor_(epoch_floor), user_(user) {}
 
   proto::Response get_page(const proto::PageRequest& request) const;
-  proto::Response get_access(UserId contact) const;
+  /// Gives the current key unless `key_version` names an earlier one under the same floor.
+  proto::Response get_access(UserId contact, std::uint32_t key_version) const;
 
   /// The lists have not changed since `changes` were applied, so they show each change's outcome.
   proto::Response get_change_results(const proto::ListChanges& changes) const;
 
  private:
+  proto::Response create_response() const;
   /// `is_contact` is whether the user lists `other_user`.
   proto::Access evaluate_access(UserId other_user, const AccountSummary& summary,
                                 bool is_contact) const;
 
   const AccountStore& accounts_;
   const Authority& authority_;
+  std::uint32_t epoch_floor_;
   UserId user_;
 };
 

@@ -50,6 +50,7 @@ class ReplicatedState {
   const LoginTimes& get_login_times() const { return login_times_; }
   Revision get_revision() const { return revision_; }
 
+  std::uint32_t get_epoch_floor() const { return epoch_floor_; }
   const LogClock& get_clock() const { return clock_; }
   Duration get_log_time(TimePoint now) const { return clock_.get_time(now); }
 
@@ -86,7 +87,7 @@ class ReplicatedState {
   SupernodePool pool_;
   LoginTimes login_times_;
   TakeoverTable takeovers_;
-  std::uint32_t epoch_floor_;
+  const std::uint32_t epoch_floor_;
 
   std::uint32_t replica_index_;
   LogClock clock_;

@@ -174,7 +174,9 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
                                                          const SessionRow& row) {
   const Request& request = pending.request;
   const AccountStore& accounts = context_.state.get_accounts();
-  const auto load_lists = [&] { return ContactQueries(accounts, context_.authority, row.user); };
+  const auto load_lists = [&] {
+    return ContactQueries(accounts, context_.authority, context_.state.get_epoch_floor(), row.user);
+  };
   const auto add_log_time = [&](proto::Response dated) {
     dated.set_log_time_ns(context_.state.get_log_time(now).count());
     return dated;
@@ -184,7 +186,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
     case Request::kGetPermit:
       return add_log_time(evaluate_permit(row, request.get_permit()));
     case Request::kGetLocation:
-      return find_location(UserId{request.get_location()}).map(add_log_time);
+      return find_location(row.user, UserId{request.get_location()}).map(add_log_time);
     case Request::kChangePassword:
       return evaluate_password_change(now, pending, row);
     case Request::kValidateSession:
@@ -198,7 +200,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
     case Request::kGetPage:
       return load_lists().get_page(request.get_page());
     case Request::kGetAccess:
-      return load_lists().get_access(UserId{request.get_access()});
+      return load_lists().get_access(UserId{request.get_access()}, request.access_key_version());
     case Request::kGetProfile: {
       const Account account = accounts.get_account(row.user);
       response.set_display_name(account.display_name);
@@ -249,8 +251,7 @@ proto::Response SessionService::evaluate_permit(const SessionRow& callee,
   response.set_epoch(caller != nullptr ? caller->epoch : 0);
   if (caller == nullptr || caller->session_id == 0 || caller->epoch != request.caller_epoch()) {
     response.set_verdict(proto::CALLER_SUPERSEDED);
-  } else if (callee.has_blocked_users != 0 &&
-             context_.state.get_accounts().has_blocked(callee.user, caller->user)) {
+  } else if (has_blocked(callee, caller->user)) {
     response.set_verdict(proto::CALLER_BLOCKED);
   } else {
     response.set_verdict(proto::GRANTED);
@@ -259,10 +260,18 @@ proto::Response SessionService::evaluate_permit(const SessionRow& callee,
   return response;
 }
 
-SessionService::Outcome SessionService::find_location(UserId user) const {
+bool SessionService::has_blocked(const SessionRow& callee, UserId caller) const {
+  return callee.has_blocked_users != 0 &&
+         context_.state.get_accounts().has_blocked(callee.user, caller);
+}
+
+SessionService::Outcome SessionService::find_location(UserId caller, UserId user) const {
   ++context_.statistics.location_hint_count;
   proto::Response response;
   if (const SessionRow* row = context_.state.get_sessions().find_row(user)) {
+    if (has_blocked(*row, caller)) {
+      response.set_verdict(proto::CALLER_BLOCKED);
+    }
     response.set_epoch(row->epoch);
     add_addresses(*response.mutable_pool()->mutable_supernodes(), decode_hint(row->hint));
   } else if (!context_.state.get_accounts().find_account(user)) {

@@ -36,7 +36,8 @@ class SessionService {
                                    const SessionRow& row);
   proto::Response evaluate_permit(const SessionRow& callee,
                                   const proto::PermitRequest& request) const;
-  Outcome find_location(UserId user) const;
+  bool has_blocked(const SessionRow& callee, UserId caller) const;
+  Outcome find_location(UserId caller, UserId user) const;
   /// The sample starts with `supernodes`.
   proto::Response sample_pool(AddressSample supernodes) const;
 

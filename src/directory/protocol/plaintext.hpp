@@ -59,6 +59,7 @@ struct SignInGrant {
   Credential session;
   /// Only after a password sign-in.
   std::optional<Credential> device;
+  /// As in proto::Access. It is 0, which matches no cache, in the first session after a loss.
   std::uint32_t list_version = 0;
   std::uint32_t supernode_count = 0;
   AddressSample supernodes;

@@ -30,7 +30,7 @@ constexpr Duration date_error_target = 900ms;
 
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
-         is_ownership_error(code);
+         code == ErrorCode::login_order_unknown || is_ownership_error(code);
 }
 
 }  // namespace
