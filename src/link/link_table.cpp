@@ -55,14 +55,15 @@ void LinkTable::send_message(TimePoint now, Link& link, Channel destination, Byt
 }
 
 void LinkTable::start_transmission(TimePoint now, Transmission transmission) {
-  CEDARLINE_CHECK(transmission.payload.size() <= payload_size_max);
   transmissions_[++request_count_] = std::make_unique<Transmission>(std::move(transmission));
   send_transmission(now, request_count_);
 }
 
 void LinkTable::send_transmission(TimePoint now, std::uint32_t request_id) {
   Transmission& transmission = *transmissions_.at(request_id);
-  Link* link = connections_.find_link(transmission.link);
+  Link* link = transmission.payload.size() <= payload_size_max
+                   ? connections_.find_link(transmission.link)
+                   : nullptr;
   timers_.erase({transmission.timer, request_id});
   transmission.timer =
       link == nullptr ? transmission.deadline

@@ -29,9 +29,8 @@ LinkId Port::connect(TimePoint now, const Address& address) {
 
 void Port::send_message(TimePoint now, LinkId link, Channel destination, ByteView payload,
                         TimePoint deadline) {
-  CEDARLINE_CHECK(payload.size() <= payload_size_max);
   Link* state = table_.connections_.find_link(link);
-  if (state == nullptr) {
+  if (state == nullptr || payload.size() > payload_size_max) {
     return;
   }
   if (table_.connections_.prepare_to_send(now, *state)) {
@@ -61,9 +60,9 @@ void Port::send_request(TimePoint now, LinkId link, Channel destination, ByteVie
 }
 
 void Port::send_response(TimePoint now, const RequestHandle& request, ByteView payload) {
-  CEDARLINE_CHECK(payload.size() <= payload_size_max);
   Link* link = table_.connections_.find_link(request.link);
-  if (link == nullptr || !table_.connections_.prepare_to_send(now, *link)) {
+  if (link == nullptr || payload.size() > payload_size_max ||
+      !table_.connections_.prepare_to_send(now, *link)) {
     return;
   }
   const RequestHandle* current = table_.current_request_;

@@ -58,6 +58,8 @@ constexpr TrafficClass get_traffic_class(Channel channel) {
   return is_attachment ? TrafficClass::attachment : TrafficClass::call_setup;
 }
 
+/// Other peers' input decides some sizes, so a larger payload is dropped, and its request times
+/// out.
 inline constexpr std::size_t payload_size_max = 1150;
 
 struct SessionId {

@@ -90,6 +90,16 @@ struct LinkTest : testing::Test, World {
   std::vector<Packet> packets;
 };
 
+TEST_F(LinkTest, OversizedPayloadIsDropped) {
+  const std::string oversized(payload_size_max + 1, 'x');
+  const LinkId link = client.port.connect(network.now, server_address);
+  client.port.send_message(network.now, link, server_channel, as_byte_view(oversized));
+  client.port.send_response(network.now, {link, 1}, as_byte_view(oversized));
+  EXPECT_FALSE(exchange_request(oversized));
+  EXPECT_TRUE(server->payloads.empty());
+  EXPECT_TRUE(exchange_request(oversized.substr(1)));
+}
+
 TEST_F(LinkTest, FirstRequestTakesTwoRoundTripsAndNamesTheSession) {
   const TimePoint start_time = network.now;
   ASSERT_TRUE(exchange_request("first"));

@@ -109,12 +109,14 @@ bool is_applicable(const Update& update, const Version& held, Granularity granul
   return update.kind >= select_kind(update.record.version, held, granularity);
 }
 
-Record apply_update(const Update& update, const Record* held) {
+std::optional<Record> apply_update(const Update& update, const Record* held) {
   if (update.kind == UpdateKind::complete) {
     return update.record;
   }
-  CEDARLINE_CHECK(held != nullptr && update.kind == UpdateKind::body &&
-                  held->version.epoch == update.record.version.epoch);
+  if (held == nullptr || update.kind != UpdateKind::body ||
+      held->version.epoch != update.record.version.epoch) {
+    return std::nullopt;
+  }
   Record record = update.record;
   record.ticket = held->ticket;
   return record;

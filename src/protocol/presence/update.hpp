@@ -33,8 +33,8 @@ std::optional<std::vector<Update>> parse_updates(ByteView batch);
 /// Returns whether a receiver that holds `held` has the parts that `update` omits.
 bool is_applicable(const Update& update, const Version& held, Granularity granularity);
 
-/// Fills in the omitted parts from `held`, which may be null. Requires a body, and is_applicable.
-Record apply_update(const Update& update, const Record* held);
+/// Fills in the omitted parts from `held`, which may be null. Returns nothing if `held` lacks them.
+std::optional<Record> apply_update(const Update& update, const Record* held);
 
 /// Verifies the signatures that `update` carries. `held_signing_key` is read for UpdateKind::body.
 bool verify_update(const overlay::Context& context, const Update& update,

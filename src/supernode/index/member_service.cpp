@@ -124,6 +124,7 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
     return std::nullopt;
   }
   pb::Response response;
+  VersionListWriter newer_versions(*response.mutable_versions());
   for (const Update& update : *updates) {
     const Version& version = update.record.version;
     const RecordEntry* entry = store_.find_verified_entry(update.user);
@@ -148,7 +149,7 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
       continue;
     }
     if (held_version > version) {
-      VersionListWriter(*response.mutable_versions()).try_append_version(update.user, held_version);
+      newer_versions.try_append_version(update.user, held_version);
     }
     if (held_version.epoch > version.epoch) {
       send_newer_ticket(now, sender, held->ticket);

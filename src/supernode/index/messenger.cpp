@@ -30,12 +30,11 @@ void Messenger::send_on_link(TimePoint now, link::LinkId link, link::Channel cha
     loopback_requests_.emplace_back(request, std::move(callback));
     return;
   }
-  wire::Writer payload;
-  wire::write_message(payload, request);
+  const Bytes payload = wire::serialize_message(request);
   budget_.charge_datagram(now, payload.size());
   link::Port& port = supernode_receiver_.port;
   if (!callback) {
-    port.send_message(now, link, channel, payload.get_view());
+    port.send_message(now, link, channel, payload);
     return;
   }
   const Duration retransmit_timeout = port.get_rtt_estimator(link).get_retransmit_timeout();
@@ -43,7 +42,7 @@ void Messenger::send_on_link(TimePoint now, link::LinkId link, link::Channel cha
   const Duration timeout =
       request.has_lookup() ? 3 * retransmit_timeout : compute_request_timeout(retransmit_timeout);
   port.send_request(
-      now, link, channel, payload.get_view(), timeout,
+      now, link, channel, payload, timeout,
       [this, callback = std::move(callback)](TimePoint time, std::optional<ByteView> bytes) {
         const auto response = parse_response(bytes);
         callback(time, response ? &*response : nullptr);
@@ -53,13 +52,12 @@ void Messenger::send_on_link(TimePoint now, link::LinkId link, link::Channel cha
 
 void Messenger::send_response(TimePoint now, const link::RequestHandle& handle,
                               const pb::Response& response) {
-  wire::Writer payload;
-  wire::write_message(payload, response);
+  const Bytes payload = wire::serialize_message(response);
   budget_.charge_response(now, payload.size());
   // A dropped response costs a retransmission, and several cost a whole new subscription.
   Receiver& receiver =
       payload.size() <= batch_size_max / 4 ? priority_receiver_ : supernode_receiver_;
-  receiver.port.send_response(now, handle, payload.get_view());
+  receiver.port.send_response(now, handle, payload);
 }
 
 Duration Messenger::get_retransmit_timeout(TimePoint now, const Address& address) {

@@ -37,12 +37,13 @@ bool ReplicaStore::store_record(TimePoint now, Update update, bool may_defer_ver
     held = find_verified_entry(user);
   }
   const Record* held_record = held != nullptr ? held->record.get() : nullptr;
-  if (version <= get_version(held_record) ||
+  const std::optional<Record> record = apply_update(update, held_record);
+  if (!record || version <= get_version(held_record) ||
       !is_applicable(update, get_version(held_record), Granularity::leases) ||
       (held == nullptr && records_.size() >= records_max)) {
     return false;
   }
-  update.record = apply_update(update, held_record);
+  update.record = *record;
   bool is_verified = false;
   // Unverified records must not fill the table.
   if (held != nullptr || !may_defer_verification || records_.size() >= records_max / 2 ||

@@ -70,8 +70,11 @@ bool WatchTable::handle_update(const Update& update) {
     return false;
   }
   if (update.kind >= UpdateKind::body) {
-    records_.store_entry({share_record(
-        record_pool_, apply_update(update, held != nullptr ? held->record.get() : nullptr))});
+    const auto record = apply_update(update, held != nullptr ? held->record.get() : nullptr);
+    if (!record) {
+      return false;
+    }
+    records_.store_entry({share_record(record_pool_, *record)});
   } else if (held != nullptr) {
     held->is_hidden = update.kind == UpdateKind::status ? !version.is_live() : held->is_hidden;
     held->unused_count = held->is_hidden || update.kind == UpdateKind::missing ? 1 : 0;

@@ -72,7 +72,7 @@ TEST_F(PresenceRecordTest, UpdateOmitsWhatTheReceiverHolds) {
     }
     Record held = record;
     held.version = base;
-    const Record result = apply_update(update, &held);
+    const Record result = apply_update(update, &held).value();
     EXPECT_EQ(result.version, record.version);
     EXPECT_TRUE(verify_record(result));
   }
