@@ -4,7 +4,8 @@
  *
  * Raft is abstracted: two voters of one cluster elect the one with the higher position, which
  * appends a write and may replicate it. `position` stands for (term, index). Offers are read one at
- * a time, so a replica may plan from stale ones. reconfiguration.pml adds absent replicas.
+ * a time, so a replica may plan from stale ones. reconfiguration.pml adds absent replicas, and
+ * histories.pml `recover`.
  *
  * Each of these variants must fail:
  *   UNGUARDED       a member restarts from its disk, as stock etcd does

@@ -9,6 +9,8 @@ MODEL_DIRECTORY = Path(__file__).resolve().parents[2] / "models"
 # The model, a part of the assertion that must fail, and the variants.
 WEAKENED_RULES = [
     ("recovery", "((acknowledged", ["UNGUARDED", "MAJORITY_OFFERS", "UNFENCED", "EARLY_DISCARD"]),
+    ("histories", "((acknowledged", ["UNCHECKED_JOIN", "UNCHECKED_FORMATION", "NO_NETWORK_ID",
+                                     "NUMBER_AS_HISTORY", "SOUND_ORIGINS"]),
     ("reconfiguration", "((current", ["ANY_CONFIGURATION", "EARLY_PROMOTION", "UNCONFIRMED_REMOVAL",
                                       "ALL_PARTICIPANTS_VOTE", "INHERITED_REMOVAL",
                                       "SHRINKING_QUORUM"]),
