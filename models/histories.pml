@@ -76,7 +76,7 @@ hidden byte is_allowed;
 #define IS_CHOSEN(i, target) (history[generation[i]] < history[target])
 #endif
 
-/* Clears is_allowed unless disk i may be replaced by `target`, whose log ends at `last_revision`. */
+/* Clears is_allowed unless `target`, whose log ends at `last_revision`, may replace disk i. */
 inline check_replacement(i, target, last_revision) {
   walk = target;
   bound = last_revision;
@@ -146,7 +146,7 @@ inline find_group(i) {
 
 #define IS_STOPPED(set) ((running & (set)) == 0)
 #define CAN_FORM(set) (IS_STOPPED(set) && last_generation < GENERATIONS_MAX)
-/* The disks that `recover` excluded count as faulty, so no other disk fails until they have joined. */
+/* The disks that `recover` excluded count as faulty until they have joined. */
 #define CAN_FAIL(i) (IS_STOPPED(1 << (i)) && fault_count < FAULTS_MAX)
 #define KEPT_WRITES (writes[0] | writes[1] | writes[2])
 

@@ -102,17 +102,26 @@ void add_backup_command(CLI::App& app) {
   });
 }
 
+void add_epoch_floor_option(CLI::App& command, std::optional<std::uint32_t>& epoch_floor) {
+  command
+      .add_option("--epoch-floor", epoch_floor,
+                  "Above every epoch granted so far; by default, the seconds since 2025")
+      ->check(CLI::Range(1, INT32_MAX));
+}
+
 void add_restore_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("restore", "Fill a stopped replica's data_dir from a backup");
   const auto config = add_config_option(command);
   const auto input = add_path_option(command, "--from", "The backup's directory");
-  const auto replaces_data = std::make_shared<bool>();
-  command.add_flag("--replace", *replaces_data,
+  const auto options = std::make_shared<directory::RestoreOptions>();
+  command.add_flag("--replace", options->replaces_data,
                    "Move the replica's present data into data_dir/replaced-N");
+  command.add_flag("--allow-other-network", options->allows_other_network,
+                   "Accept the backup of a network whose keys are lost");
+  add_epoch_floor_option(command, options->epoch_floor);
   command.callback([=] {
-    fmt::print("Restored revision {}.\n",
-               directory::restore_backup(*config, *input, *replaces_data));
+    fmt::print("Restored revision {}.\n", directory::restore_backup(*config, *input, *options));
   });
 }
 
@@ -120,12 +129,13 @@ void add_recover_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("recover", "Make a directory without a quorum proceed with what it has");
   const auto config = add_config_option(command);
-  const auto excluded = std::make_shared<std::vector<std::uint32_t>>();
-  command.add_option("--without", *excluded, "The index of each replica that will not return");
-  const auto is_confirmed = std::make_shared<bool>();
-  command.add_flag("--accept-data-loss", *is_confirmed, "Without it, only say what may be lost");
-  command.callback(
-      [=] { directory::force_recovery(*config, *excluded, *is_confirmed, std::cout); });
+  const auto options = std::make_shared<directory::RecoveryOptions>();
+  command.add_option("--without", options->excluded_replicas,
+                     "The index of each replica that will not return");
+  command.add_flag("--accept-data-loss", options->is_confirmed,
+                   "Without it, only say what may be lost");
+  add_epoch_floor_option(command, options->epoch_floor);
+  command.callback([=] { directory::force_recovery(*config, *options, std::cout); });
 }
 
 std::shared_ptr<directory::SigningOptions> configure_signing_command(CLI::App& command) {

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 #include <fmt/format.h>
 
 #include "base/result.hpp"
@@ -28,11 +30,8 @@ void sync_path(const fs::path& path) {
 }
 
 void restore_predecessor(const fs::path& target) {
-  const fs::path predecessor = get_predecessor_path(target);
-  if (!fs::exists(target) && fs::exists(predecessor)) {
-    fs::rename(predecessor, target);
-  }
-  fs::remove_all(predecessor);
+  find_installed_directory(target);
+  fs::remove_all(get_predecessor_path(target));
 }
 
 }  // namespace
@@ -48,8 +47,8 @@ bool DataDirectory::has_contents() const {
   return fs::exists(get_log_path()) || fs::exists(get_store_path());
 }
 
-void DataDirectory::archive_contents() const {
-  if (!has_contents()) {
+void DataDirectory::archive_paths(const std::vector<fs::path>& paths) const {
+  if (std::ranges::none_of(paths, [](const fs::path& path) { return fs::exists(path); })) {
     return;
   }
   fs::path archive_path;
@@ -57,7 +56,7 @@ void DataDirectory::archive_contents() const {
     archive_path = root_ / fmt::format("replaced-{}", number);
   }
   runtime::create_private_directory(archive_path);
-  for (const fs::path& path : {get_log_path(), get_store_path()}) {
+  for (const fs::path& path : paths) {
     if (fs::exists(path)) {
       fs::rename(path, archive_path / path.filename());
     }
@@ -73,7 +72,25 @@ fs::path DataDirectory::reset_scratch_path(const std::string& name) const {
   return path;
 }
 
-std::uintmax_t DataDirectory::get_free_space() const { return fs::space(root_).available; }
+std::uintmax_t DataDirectory::get_free_space() const {
+  std::error_code error;
+  const fs::space_info space = fs::space(root_, error);
+  return error ? 0 : space.available;
+}
+
+void DataDirectory::create_root() const {
+  // A failure shows as a disk without free space.
+  std::error_code ignored;
+  fs::create_directories(root_, ignored);
+}
+
+bool find_installed_directory(const fs::path& target) {
+  if (const fs::path predecessor = get_predecessor_path(target);
+      !fs::exists(target) && fs::exists(predecessor)) {
+    fs::rename(predecessor, target);
+  }
+  return fs::exists(target);
+}
 
 void install_directory(const fs::path& source, const fs::path& target) {
   for (const auto& entry : fs::recursive_directory_iterator(source)) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "directory/recovery/status.pb.h"
 
@@ -26,21 +27,30 @@ class DataDirectory {
   bool has_contents() const;
   /// Moves the log and the store, if any, into the new subdirectory replaced-N. The root itself may
   /// be a mount point or a symbolic link.
-  void archive_contents() const;
+  void archive_contents() const { archive_paths({get_log_path(), get_store_path()}); }
+  void archive_store() const { archive_paths({get_store_path()}); }
 
   /// Returns an unoccupied path for work in progress, deleting what `name` held before.
   std::filesystem::path reset_scratch_path(const std::string& name) const;
 
+  /// Returns 0 if the directory is missing, or its file system fails.
   std::uintmax_t get_free_space() const;
+  /// Creates the directory again if it was deleted. Does not throw.
+  void create_root() const;
   bool is_full() const { return get_free_space() < free_space_min; }
 
  private:
+  void archive_paths(const std::vector<std::filesystem::path>& paths) const;
+
   std::filesystem::path root_;
 };
 
 /// Makes `source` durable and moves it to `target`. After a crash and DataDirectory::clean_up,
 /// `target` is either its complete predecessor or the complete `source`.
 void install_directory(const std::filesystem::path& source, const std::filesystem::path& target);
+
+/// Whether `target` exists, after undoing an interrupted install_directory.
+bool find_installed_directory(const std::filesystem::path& target);
 
 /// Writes `message` durably, with a format version and a checksum.
 void write_record_file(const std::filesystem::path& path,

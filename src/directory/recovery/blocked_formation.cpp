@@ -1,5 +1,7 @@
 #include "directory/recovery/blocked_formation.hpp"
 
+#include <algorithm>
+
 #include "directory/recovery/formation.hpp"
 
 namespace cedarline::directory::recovery {
@@ -19,7 +21,11 @@ std::optional<BlockedFormation> find_blocked_formation(const ClusterView& view) 
   const bool has_all_offers =
       ReplicaSet(find_newest_configuration(view).participants())[view.own_index] &&
       find_missing_replicas(view, offering).none();
-  if (blocked.missing.any() || (has_all_offers && !plan_formation(view))) {
+  // Overrides that differ expire.
+  const bool has_override = std::ranges::any_of(view.statuses, [](const auto& status) {
+    return status && status->member().offer().has_operator_override();
+  });
+  if (blocked.missing.any() || (has_all_offers && !has_override && !plan_formation(view))) {
     return blocked;
   }
   return std::nullopt;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "directory/recovery/history.hpp"
+
 namespace cedarline::directory::recovery {
 
 std::vector<std::uint32_t> list_indexes(ReplicaSet replicas) {
@@ -36,18 +38,19 @@ ReplicaSet ClusterView::get_reachable_replicas() const {
 
 std::vector<std::uint32_t> list_active_voters(const ClusterView& view) {
   std::vector<std::uint32_t> voters;
-  std::uint64_t newest_number = 0;
+  std::pair<std::uint32_t, std::uint64_t> newest_rank;
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     if (!view.statuses[index]) {
       continue;
     }
     const MemberStatus& member = view.statuses[index]->member();
-    if (member.role() != ROLE_VOTER || !member.has_leader() ||
-        member.generation().number() < newest_number) {
+    const std::pair rank(get_history_number(member.generation()), member.generation().number());
+    if (member.role() != ROLE_VOTER || !member.has_leader() || rank < newest_rank ||
+        find_superseding_replica(view, member.generation())) {
       continue;
     }
-    if (member.generation().number() > newest_number) {
-      newest_number = member.generation().number();
+    if (rank > newest_rank) {
+      newest_rank = rank;
       voters.clear();
     }
     voters.insert(member.is_leader() ? voters.begin() : voters.end(), index);
@@ -71,23 +74,15 @@ bool can_follow_log(const StoreStatus& store, const MemberStatus& member) {
          is_prefix_of(store.position(), member.generation());
 }
 
-std::vector<std::uint32_t> list_checkpoint_sources(const ClusterView& view) {
-  const std::vector<std::uint32_t> voters = list_active_voters(view);
-  if (voters.empty()) {
-    return {};
-  }
-  const MemberStatus& member = view.statuses[voters.front()]->member();
-  if (can_follow_log(view.get_own_status().store(), member)) {
-    return {};
-  }
-  std::vector<std::uint32_t> sources;
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    const auto& status = view.statuses[index];
-    if (status && status->store().is_verified() && can_follow_log(status->store(), member)) {
-      sources.push_back(index);
-    }
-  }
-  return sources;
+bool has_store_for_log(const ClusterView& view, const MemberStatus& member) {
+  return std::ranges::any_of(view.statuses, [&](const auto& status) {
+    return status && can_follow_log(status->store(), member);
+  });
+}
+
+bool is_member(std::uint32_t index, const ReplicaStatus& voter) {
+  return index < std::max(voter.target_replica_count(),
+                          voter.member().generation().configuration().replica_count());
 }
 
 bool is_excluded(const Override& operator_override, std::uint32_t replica_index) {

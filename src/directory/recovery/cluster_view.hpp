@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bitset>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -8,6 +9,9 @@
 #include "directory/recovery/status.pb.h"
 
 namespace cedarline::directory::recovery {
+
+/// Above the revision of an empty store, so that the first generation starts from the import.
+inline constexpr std::uint64_t imported_revision = 1;
 
 /// By replica index.
 using ReplicaSet = std::bitset<8>;
@@ -26,6 +30,9 @@ struct ClusterView {
   std::vector<std::optional<ReplicaStatus>> statuses;
   /// The round trip to the most distant replica, without queueing delay.
   Duration rtt_max{};
+  std::uint64_t network_id = 0;
+  /// What the replicas that peer_addresses lacks have last sent with their status requests.
+  std::map<std::uint32_t, ReplicaStatus> unlisted_statuses;
 
   const ReplicaStatus& get_own_status() const { return *statuses[own_index]; }
   std::uint32_t get_replica_count() const { return static_cast<std::uint32_t>(statuses.size()); }
@@ -35,7 +42,8 @@ struct ClusterView {
   ReplicaSet get_reachable_replicas() const;
 };
 
-/// Returns the voters that have a leader in the newest such generation, the leader first.
+/// Returns the voters that have a leader in the newest such generation, the leader first. A
+/// generation that some replica supersedes does not count.
 std::vector<std::uint32_t> list_active_voters(const ClusterView& view);
 
 /// Whether the entries that led to `position` are a prefix of `generation`'s log.
@@ -44,8 +52,11 @@ bool is_prefix_of(const StorePosition& position, const Generation& generation);
 /// Whether `member`'s log continues `store`, without a gap.
 bool can_follow_log(const StoreStatus& store, const MemberStatus& member);
 
-/// If the own store cannot follow the running log, returns the replicas whose verified store can.
-std::vector<std::uint32_t> list_checkpoint_sources(const ClusterView& view);
+/// Whether `member`'s log continues the store of any replica that answers.
+bool has_store_for_log(const ClusterView& view, const MemberStatus& member);
+
+/// Whether replica `index` belongs to the directory of `voter`, or is being added to it.
+bool is_member(std::uint32_t index, const ReplicaStatus& voter);
 
 bool is_excluded(const Override& operator_override, std::uint32_t replica_index);
 ReplicaSet find_included_replicas(const ClusterView& view, const Override& operator_override);

@@ -1,5 +1,9 @@
 #include "directory/recovery/configuration.hpp"
 
+#include <tuple>
+
+#include "directory/recovery/history.hpp"
+
 namespace cedarline::directory::recovery {
 
 Configuration make_full_configuration(std::uint64_t generation_number,
@@ -12,8 +16,15 @@ Configuration make_full_configuration(std::uint64_t generation_number,
   return configuration;
 }
 
-Configuration find_newest_configuration(const ClusterView& view) {
-  std::optional<Configuration> newest;
+const Generation* find_newest_generation(const ClusterView& view) {
+  const auto rank_generation = [](const Generation& generation) {
+    const Configuration& configuration = generation.configuration();
+    return std::tuple(
+        !generation.is_origin(), get_history_number(generation),
+        generation.has_configuration() ? configuration.generation_number() : generation.number(),
+        configuration.revision());
+  };
+  const Generation* newest = nullptr;
   for (const auto& status : view.statuses) {
     if (!status) {
       continue;
@@ -24,15 +35,20 @@ Configuration find_newest_configuration(const ClusterView& view) {
     }
     const Generation& generation =
         member.has_offer() ? member.offer().generation() : member.generation();
-    const Configuration configuration =
-        generation.has_configuration()
-            ? generation.configuration()
-            : make_full_configuration(generation.number(), view.get_replica_count());
-    if (!newest || is_older(*newest, configuration)) {
-      newest = configuration;
+    if (newest == nullptr || rank_generation(*newest) < rank_generation(generation)) {
+      newest = &generation;
     }
   }
-  return newest.value_or(make_full_configuration(0, view.get_replica_count()));
+  return newest;
+}
+
+Configuration find_newest_configuration(const ClusterView& view) {
+  const Generation* const newest = find_newest_generation(view);
+  if (newest != nullptr && newest->has_configuration()) {
+    return newest->configuration();
+  }
+  return make_full_configuration(newest != nullptr ? newest->number() : 0,
+                                 view.get_replica_count());
 }
 
 bool is_older(const Configuration& configuration, const Configuration& other) {

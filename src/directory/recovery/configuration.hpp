@@ -8,6 +8,10 @@ namespace cedarline::directory::recovery {
 /// The configuration of replicas 0 to `replica_count` - 1.
 Configuration make_full_configuration(std::uint64_t generation_number, std::uint32_t replica_count);
 
+/// Returns the generation with the newest configuration on the disks in `view`, or null. An origin
+/// has stored no configuration, so it counts only if there is no other generation.
+const Generation* find_newest_generation(const ClusterView& view);
+
 /// Returns the newest configuration on the disks in `view`.
 Configuration find_newest_configuration(const ClusterView& view);
 

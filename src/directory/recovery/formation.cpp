@@ -1,8 +1,7 @@
 #include "directory/recovery/formation.hpp"
 
 #include <algorithm>
-#include <set>
-#include <tuple>
+#include <span>
 
 #include <fmt/format.h>
 
@@ -16,52 +15,6 @@ namespace {
 /// `etcdctl snapshot restore` writes its entries in this term; the first leader has a later one.
 constexpr std::uint64_t seed_term = 1;
 
-using Offers = std::vector<const Offer*>;
-
-auto rank_offer(const Offer* offer) {
-  // Between equal logs a disk with room to build the seed wins. Without logs the store decides.
-  return std::tuple(offer->has_log(), offer->log().generation_number(), offer->log().term(),
-                    offer->log().index(), offer->has_log() && !offer->is_disk_full(),
-                    offer->has_store(), offer->store().generation_number(),
-                    offer->store().revision());
-}
-
-/// Whether a majority has never had a log, and no store has followed one.
-bool is_at_origin(const Offers& offers, std::uint32_t majority_size) {
-  std::uint32_t origin_count = 0;
-  std::set<std::uint64_t> store_generation_ids;
-  for (const Offer* offer : offers) {
-    if (offer->has_generation() && !offer->generation().is_origin() &&
-        !offer->generation().has_seed_position()) {
-      return false;  // It joined as a learner, so there was a leader.
-    }
-    origin_count += offer->generation().is_origin() ? 1 : 0;
-    if (offer->has_store()) {
-      store_generation_ids.insert(offer->store().generation_id());
-    }
-  }
-  return origin_count >= majority_size && store_generation_ids.size() == 1;
-}
-
-/// Returns why the offers may lack an acknowledged write, if they show it.
-std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t majority_size) {
-  const auto faulty_count = std::ranges::count_if(offers, [](const Offer* offer) {
-    return !offer->has_generation() || offer->is_log_damaged();
-  });
-  if (faulty_count >= majority_size) {
-    return fmt::format("{} of {} disks are empty or damaged", faulty_count, offers.size());
-  }
-  const bool has_log = std::ranges::any_of(
-      offers, [](const Offer* offer) { return offer->has_log() || offer->is_log_outdated(); });
-  const bool had_log = std::ranges::any_of(offers, [](const Offer* offer) {
-    return offer->has_generation() && !offer->generation().is_origin();
-  });
-  if (had_log && !has_log && !is_at_origin(offers, majority_size)) {
-    return "no replica has a log";
-  }
-  return std::nullopt;
-}
-
 std::uint64_t hash_plan(const Offers& offers, const Configuration& configuration) {
   wire::Writer writer;
   writer.write_bytes(as_byte_view(configuration.SerializeAsString()));
@@ -70,12 +23,6 @@ std::uint64_t hash_plan(const Offers& offers, const Configuration& configuration
   }
   const crypto::Digest digest = crypto::get_sodium_suite().compute_hash(writer.get_view());
   return wire::Reader(digest).read<std::uint64_t>();
-}
-
-bool have_same_override(const Offer& left, const Offer& right) {
-  return left.has_operator_override() == right.has_operator_override() &&
-         std::ranges::equal(left.operator_override().excluded_replicas(),
-                            right.operator_override().excluded_replicas());
 }
 
 std::vector<std::uint32_t> list_voters(const FormationPlan& plan) {
@@ -90,7 +37,131 @@ std::vector<std::uint32_t> list_voters(const FormationPlan& plan) {
   return voters;
 }
 
+/// A majority that was restored shows what the operator wants, whichever replicas participate.
+std::optional<std::string> find_missed_restore(const ClusterView& view, ReplicaSet offering,
+                                               std::uint32_t majority_size) {
+  const std::vector<std::uint32_t> indexes = list_indexes(offering);
+  const auto get_offer = [&](std::uint32_t index) -> const Offer& {
+    return view.statuses[index]->member().offer();
+  };
+  for (const std::uint32_t index : indexes) {
+    const auto is_restored = [&](std::uint32_t other_index) {
+      return is_restored_after(get_offer(other_index), get_offer(index));
+    };
+    if (std::ranges::count_if(indexes, is_restored) >= majority_size) {
+      return fmt::format(
+          "replica {} missed the restore: waiting for `cedarline restore` on it, or for `cedarline "
+          "recover`",
+          index);
+    }
+  }
+  return std::nullopt;
+}
+
+// Both numbers exceed those of any generation that may have had a leader. A formation that is
+// repeated under one override stays in one history.
+void assign_numbers(FormationPlan& plan, const Offers& offers) {
+  const Offer& source = plan.source_offer;
+  plan.history_number = std::max(source.operator_override().history_number(),
+                                 source.has_log() ? 0 : get_history_number(source.store()));
+  for (const Offer* offer : offers) {
+    if (!is_restored_after(*offer, source)) {
+      plan.generation_number = std::max(plan.generation_number, offer->generation().number());
+      plan.history_number = std::max(plan.history_number, get_history_number(offer->generation()));
+    }
+  }
+  plan.generation_number += source.has_operator_override() ? forced_generation_step : 1;
+}
+
+std::vector<StorePosition> list_store_ancestors(const Offers& offers, const StorePosition& store) {
+  for (const Offer* offer : offers) {
+    const auto& ancestors = offer->generation().ancestors();
+    const auto end =
+        std::ranges::find(ancestors, store.generation_id(), &StorePosition::generation_id);
+    if (!ancestors.empty() &&
+        (end != ancestors.end() || offer->generation().id() == store.generation_id())) {
+      return {ancestors.begin(), end};
+    }
+  }
+  return {};
+}
+
+bool lacks_store_copies(const FormationPlan& plan) {
+  const StorePosition& source = plan.source_offer.store();
+  const auto copy_count = std::ranges::count_if(plan.stores, [&](const StorePosition& store) {
+    return store.generation_id() == source.generation_id() && store.revision() == source.revision();
+  });
+  return !plan.source_offer.has_log() &&
+         std::cmp_less(copy_count, std::min<std::size_t>(get_majority_size(plan.configuration),
+                                                         plan.participants.size()));
+}
+
+/// Returns why the planned generation could not serve, or may not replace some participant's data.
+std::optional<std::string> find_plan_defect(const FormationPlan& plan, const ClusterView& view) {
+  const Offer& source = plan.source_offer;
+  const auto generation =
+      derive_generation(plan, get_last_revision(source) - source.generation().revision_base());
+  if (!generation) {
+    return std::nullopt;  // The source withdraws its log.
+  }
+  // Only an operator may abandon entries, so the history of the source's own log decides.
+  Generation continued = *generation;
+  if (!source.has_operator_override() && source.has_log()) {
+    continued.set_network_id(source.generation().network_id());
+    continued.set_history_number(get_history_number(source.generation()));
+  }
+  for (const std::uint32_t index : plan.participants) {
+    ReplicaStatus disk = *view.statuses[index];
+    if (disk.member().committed_position().generation_id() == source.generation().id()) {
+      // compare_logs finds out which of the two is damaged.
+      disk.mutable_member()->clear_committed_position();
+    }
+    if (!disk.member().offer().is_withheld() && find_replacement_objection(disk, continued)) {
+      return fmt::format("replica {} has entries that replica {} lacks", index, plan.source_index);
+    }
+  }
+  if (const auto index = find_superseding_replica(view, *generation)) {
+    return fmt::format("replica {} has newer data than replica {}", *index, plan.source_index);
+  }
+  MemberStatus member;
+  *member.mutable_generation() = *generation;
+  member.set_trimmed_revision(source.trimmed_revision());
+  if (source.has_log() && !has_store_for_log(view, member)) {
+    return fmt::format("no store can follow the log of replica {}", plan.source_index);
+  }
+  return std::nullopt;
+}
+
+bool is_named_by_store(const FormationPlan& plan, std::uint64_t generation_id) {
+  return std::ranges::count(plan.stores, generation_id, &StorePosition::generation_id) > 0;
+}
+
+void set_ancestors(Generation& generation, const FormationPlan& plan,
+                   std::span<const StorePosition> ancestors) {
+  std::ptrdiff_t excess_count = std::ssize(ancestors) - ancestors_max;
+  for (const StorePosition& ancestor : ancestors) {
+    if (excess_count > 0 && !is_named_by_store(plan, ancestor.generation_id())) {
+      --excess_count;
+      continue;
+    }
+    StorePosition& added = *generation.add_ancestors();
+    added.set_generation_id(ancestor.generation_id());
+    added.set_revision(ancestor.revision());
+  }
+}
+
 }  // namespace
+
+bool FormationPlan::needs_loss_marker() const {
+  return history_number > (source_offer.has_log() ? get_history_number(source_offer.generation())
+                                                  : get_history_number(source_offer.store()));
+}
+
+bool have_same_override(const Offer& left, const Offer& right) {
+  return left.has_operator_override() == right.has_operator_override() &&
+         left.operator_override().SerializeAsString() ==
+             right.operator_override().SerializeAsString();
+}
 
 ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available) {
   const ReplicaSet missing =
@@ -110,11 +181,19 @@ std::string describe_missing_replicas(ReplicaSet missing) {
 tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view) {
   const Offer& own_offer = view.get_own_status().member().offer();
   const bool is_forced = own_offer.has_operator_override();
-  FormationPlan plan{.configuration = find_newest_configuration(view)};
+  if (const auto index = find_unlisted_member(view)) {
+    return tl::unexpected(describe_unlisted_member(*index));
+  }
+  FormationPlan plan{.network_id = view.network_id,
+                     .configuration = find_newest_configuration(view)};
   ReplicaSet offering;
   for (const std::uint32_t index : list_indexes(view.get_reachable_replicas())) {
     const MemberStatus& member = view.statuses[index]->member();
     offering[index] = member.has_offer() && have_same_override(own_offer, member.offer());
+  }
+  const std::uint32_t majority_size = get_majority_size(plan.configuration);
+  if (const auto cause = find_missed_restore(view, offering, majority_size); cause && !is_forced) {
+    return tl::unexpected(*cause);
   }
   const ReplicaSet participants = is_forced
                                       ? find_included_replicas(view, own_offer.operator_override())
@@ -133,30 +212,38 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
   Offers offers;
   for (const std::uint32_t index : plan.participants) {
     offers.push_back(&view.statuses[index]->member().offer());
-    plan.generation_number = std::max(plan.generation_number, offers.back()->generation().number());
   }
-  if (const auto loss = find_visible_loss(offers, get_majority_size(plan.configuration));
-      loss && !is_forced) {
-    return tl::unexpected(*loss + ": waiting for `cedarline recover` or `cedarline restore`");
+  const auto wait_for_operator = [](const std::string& cause) {
+    return tl::unexpected(cause + ": waiting for `cedarline recover` or `cedarline restore`");
+  };
+  if (const auto loss = find_visible_loss(offers, majority_size); loss && !is_forced) {
+    return wait_for_operator(*loss);
   }
-  const auto source = std::ranges::max_element(offers, {}, rank_offer);
-  if (source == offers.end() || (!(*source)->has_log() && !(*source)->has_store())) {
+  std::optional<Source> source = select_source(offers, is_forced);
+  if (!source) {
     return tl::unexpected<std::string>("no replica has data: waiting for `cedarline restore`");
   }
 
-  plan.generation_number += is_forced ? forced_generation_step : 1;
+  plan.source_index = plan.participants[source->offer_index];
+  plan.source_offer = std::move(source->offer);
+  assign_numbers(plan, offers);
   if (is_forced) {
     plan.configuration = make_full_configuration(plan.generation_number, view.get_replica_count());
   }
   plan.id = hash_plan(offers, plan.configuration);
-  plan.source_index = plan.participants[source - offers.begin()];
-  plan.source_offer = **source;
   for (const Offer* offer : offers) {
     if (offer->has_store()) {
       plan.stores.push_back(offer->store());
     }
   }
+  if (!plan.source_offer.has_log()) {
+    plan.store_ancestors = list_store_ancestors(offers, plan.source_offer.store());
+  }
   plan.voters = list_voters(plan);
+  plan.lacks_store_copies = lacks_store_copies(plan);
+  if (const auto defect = find_plan_defect(plan, view)) {
+    return wait_for_operator(*defect);
+  }
   return plan;
 }
 
@@ -179,31 +266,42 @@ std::optional<Generation> derive_generation(const FormationPlan& plan,
   Generation generation;
   generation.set_number(plan.generation_number);
   generation.set_id(plan.id);
+  generation.set_history_number(plan.history_number);
+  generation.set_network_id(plan.network_id);
   *generation.mutable_configuration() = plan.configuration;
   if (!source.has_log()) {
     generation.set_revision_base(source.store().revision());
-    *generation.add_ancestors() = source.store();
-    generation.mutable_seed_position();  // An empty log ranks below every other.
+    std::vector<StorePosition> ancestors = plan.store_ancestors;
+    ancestors.push_back(source.store());
+    set_ancestors(generation, plan, ancestors);
+    // An empty log ranks below every other of its history.
+    generation.mutable_seed_position()->set_history_number(get_history_number(source.store()));
     return generation;
   }
 
   const Generation& parent = source.generation();
   const std::uint64_t last_revision = parent.revision_base() + etcd_revision;
   if (std::ranges::any_of(plan.stores, [&](const StorePosition& store) {
-        return store.revision() > last_revision && (store.generation_id() == parent.id() ||
-                                                    store.generation_number() > parent.number());
+        return store.revision() > last_revision &&
+               (store.generation_id() == parent.id() ||
+                (get_history_number(store) == get_history_number(parent) &&
+                 store.generation_number() > parent.number()));
       })) {
     return std::nullopt;
   }
   generation.set_revision_base(parent.revision_base());
   *generation.mutable_seed_position() = source.log();
-  const int inherited_count = std::min(parent.ancestors_size(), ancestors_max - 1);
-  generation.mutable_ancestors()->Add(parent.ancestors().end() - inherited_count,
-                                      parent.ancestors().end());
-  StorePosition& ancestor = *generation.add_ancestors();
-  ancestor.set_generation_id(parent.id());
-  ancestor.set_revision(last_revision);
+  std::vector<StorePosition> ancestors(parent.ancestors().begin(), parent.ancestors().end());
+  // No store follows a generation without a leader, and a fault can cause one every second.
+  if (has_had_leader(parent, source.log()) || is_named_by_store(plan, parent.id())) {
+    ancestors.push_back(make_position(parent, last_revision));
+  }
+  set_ancestors(generation, plan, ancestors);
   return generation;
+}
+
+bool has_had_leader(const Generation& generation, const LogPosition& log) {
+  return log.term() > seed_term && log.generation_number() == generation.number();
 }
 
 std::optional<LogPosition> rank_log(const Generation& generation, std::uint64_t term,
@@ -215,6 +313,7 @@ std::optional<LogPosition> rank_log(const Generation& generation, std::uint64_t 
                                           : std::nullopt;
   }
   LogPosition position;
+  position.set_history_number(get_history_number(generation));
   position.set_generation_number(generation.number());
   position.set_term(term);
   position.set_index(index);

@@ -6,28 +6,39 @@
 #include <tl/expected.hpp>
 
 #include "directory/recovery/configuration.hpp"
+#include "directory/recovery/source_selection.hpp"
 
 namespace cedarline::directory::recovery {
 
-/// Added to the generation number by an override or a restore, so that the new generation outranks
-/// any that the disks which were left out may hold.
-inline constexpr std::uint64_t forced_generation_step = 1000;
-/// A store that has missed more generations than this is replaced by a checkpoint.
-inline constexpr int ancestors_max = 16;
+/// A disk that has missed more generations with a leader than this has to be emptied by an
+/// operator.
+inline constexpr int ancestors_max = 128;
 
 struct FormationPlan {
   /// A hash of the participants' offers. It becomes the generation's id.
   std::uint64_t id = 0;
   std::uint64_t generation_number = 0;
+  std::uint32_t history_number = 0;
+  std::uint64_t network_id = 0;
   Configuration configuration;
   std::vector<std::uint32_t> participants;
   /// May include the index of placeholder_address. Other participants join as learners.
   std::vector<std::uint32_t> voters;
-  /// The replica whose log, or store if no replica has a log, the generation continues.
+  /// The replica whose log, or store if `source_offer` has no log, the generation continues.
   std::uint32_t source_index = 0;
   Offer source_offer;
   std::vector<StorePosition> stores;
+  /// The prefixes that precede the source's store, if it has no log.
+  std::vector<StorePosition> store_ancestors;
+  /// The generation starts from a store that no majority has, and no log could rebuild it. The plan
+  /// is not accepted until enough participants have downloaded that store.
+  bool lacks_store_copies = false;
+
+  /// Whether the generation starts a history, so that its seed needs a loss marker.
+  bool needs_loss_marker() const;
 };
+
+bool have_same_override(const Offer& left, const Offer& right);
 
 /// Returns the replicas that a formation without an override needs besides `available`.
 ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available);
@@ -43,6 +54,9 @@ bool is_plan_unanimous(const FormationPlan& plan, const ClusterView& view);
 /// Describes the planned generation, given the last etcd revision of the source's log. Returns
 /// nothing if a store has applied entries that this log has lost.
 std::optional<Generation> derive_generation(const FormationPlan& plan, std::uint64_t etcd_revision);
+
+/// Whether a generation has had a leader, as far as its `log` shows.
+bool has_had_leader(const Generation& generation, const LogPosition& log);
 
 /// Returns the position to offer for a write-ahead log that ends at (`term`, `index`).
 std::optional<LogPosition> rank_log(const Generation& generation, std::uint64_t term,

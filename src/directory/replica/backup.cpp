@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 
 #include "base/result.hpp"
+#include "directory/recovery/history.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_queries.hpp"
 #include "directory/store/rocks_store.hpp"
+#include "directory/supervisor/loss_time.hpp"
 #include "runtime/files.hpp"
 #include "runtime/process.hpp"
 
@@ -26,7 +28,11 @@ std::uint64_t download_backup(const ReplicaConfig& config, std::uint32_t source_
                                {.bytes_per_second = config.get_transfer_bytes_per_second(),
                                 .is_linearizable = true});
   const std::uint64_t revision = RocksStore(store_path).get_position().revision();
-  install_origin(backup, store_path, generation.number());
+  install_origin(
+      backup, store_path,
+      {.network_id = load_network_id(config.key_directory),
+       .generation_number = generation.number(),
+       .history_number = std::max(read_loss_time(), recovery::get_history_number(generation))});
   backup.clean_up();
   return revision;
 }

@@ -7,6 +7,7 @@
 
 #include "base/result.hpp"
 #include "crypto/secure_random.hpp"
+#include "directory/recovery/cluster_view.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_config.hpp"
 #include "directory/store/store_builder.hpp"
@@ -20,8 +21,6 @@ namespace fs = std::filesystem;
 
 /// For the values in the runs of all threads.
 constexpr std::size_t sort_buffer_size = std::size_t{2} << 30;
-/// Above the revision of an empty store, so that the first generation starts from the import.
-constexpr std::uint64_t imported_revision = 1;
 
 void check_unused(const ReplicaConfig& config) {
   const DataDirectory data_directory(config.data_directory);
@@ -98,8 +97,14 @@ void import_accounts(std::span<const fs::path> config_files, std::uint64_t accou
   std::list<runtime::DirectoryLock> locks;
   std::vector<DataDirectory> data_directories;
   std::vector<fs::path> store_paths;
+  const std::uint64_t network_id =
+      load_network_id(load_replica_config(config_files.front()).key_directory);
   for (const fs::path& config_file : config_files) {
     const ReplicaConfig config = load_replica_config(config_file);
+    if (load_network_id(config.key_directory) != network_id) {
+      throw InputError(fmt::format("{} and {} belong to different networks",
+                                   config_files.front().string(), config_file.string()));
+    }
     locks.emplace_back(config.runtime_directory);
     check_unused(config);
     store_paths.push_back(
@@ -112,14 +117,15 @@ void import_accounts(std::span<const fs::path> config_files, std::uint64_t accou
   RunGenerator(builder, account_count, generate_account).generate_runs(thread_count);
   recovery::StorePosition position;
   position.set_generation_id(crypto::SecureRandom()());
-  position.set_revision(imported_revision);
+  position.set_revision(recovery::imported_revision);
+  position.set_network_id(network_id);
   builder.finish_store(position);
 
   for (std::size_t index = 1; index < store_paths.size(); ++index) {
     fs::copy(store_paths[0], store_paths[index]);
   }
   for (std::size_t index = 0; index < store_paths.size(); ++index) {
-    install_origin(data_directories[index], store_paths[index], 0);
+    install_origin(data_directories[index], store_paths[index], {.network_id = network_id});
   }
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "directory/core/epoch_floor.hpp"
+#include "directory/recovery/history.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/front_end_loop.hpp"
 #include "directory/supervisor/batch_router.hpp"
@@ -147,7 +148,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   void begin_generation(const recovery::Generation& generation) override {
     if (!has_ended_) {
       const auto lock = core_.state.lock_for_writing();
-      store_.set_generation(generation.id(), generation.number());
+      store_.set_generation(recovery::make_position(generation, 0));
     }
   }
 

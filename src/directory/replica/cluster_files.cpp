@@ -92,11 +92,12 @@ ReplicaConfig make_config(ReplicaConfig config, const std::vector<NamedAddress>&
   return config;
 }
 
-void create_data_directory(const DataDirectory& data_directory) {
+void create_data_directory(const ReplicaConfig& config) {
+  const DataDirectory data_directory(config.data_directory);
   data_directory.clean_up();
   const fs::path store_path = data_directory.reset_scratch_path("store");
   StoreBuilder(store_path, 1).finish_store({});
-  install_origin(data_directory, store_path, 0);
+  install_origin(data_directory, store_path, {.network_id = load_network_id(config.key_directory)});
 }
 
 }  // namespace
@@ -128,7 +129,7 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
         settings, options.replica_addresses, configs.size(), config_file.parent_path()));
     write_key_file(config.key_directory, key_file);
     config::write_network_file(config.network_file, network);
-    create_data_directory(DataDirectory(config.data_directory));
+    create_data_directory(config);
     key_directories.push_back(config.key_directory);
   }
   create_certificates(key_directories);

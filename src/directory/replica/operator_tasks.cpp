@@ -1,10 +1,13 @@
 #include "directory/replica/operator_tasks.hpp"
 
+#include <thread>
+
 #include <fmt/format.h>
 
-#include "base/random.hpp"
 #include "base/result.hpp"
-#include "directory/recovery/formation.hpp"
+#include "directory/core/epoch_floor.hpp"
+#include "directory/recovery/history.hpp"
+#include "directory/recovery/loss_bound.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_queries.hpp"
 #include "directory/store/rocks_store.hpp"
@@ -17,6 +20,51 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// In seconds. The clocks of two hosts may differ by this much.
+constexpr std::uint32_t clock_wait_max = 5;
+
+/// Returns a floor above `previous_floor`. The wall clock is known to have reached `known_time`.
+std::uint32_t choose_epoch_floor(std::optional<std::uint32_t> requested_floor,
+                                 std::uint32_t previous_floor, std::uint32_t known_time) {
+  if (requested_floor) {
+    if (*requested_floor <= previous_floor) {
+      throw InputError(fmt::format("--epoch-floor {}: expected more than the previous floor, {}",
+                                   *requested_floor, previous_floor));
+    }
+    return *requested_floor;
+  }
+  const std::uint32_t time_min = std::max(previous_floor + 1, known_time);
+  const std::uint32_t time = read_loss_time();
+  if (time + clock_wait_max < time_min) {
+    throw InputError(fmt::format(
+        "this host's clock is {} s behind the time that the data shows, so epochs could repeat: "
+        "correct the clock, or pass --epoch-floor with a number above {} and above every epoch "
+        "granted so far",
+        time_min - time, time_min));
+  }
+  if (time < time_min) {
+    std::this_thread::sleep_for(std::chrono::seconds(time_min - time));
+  }
+  return std::max(time, time_min);
+}
+
+std::uint32_t find_highest_history_number(const recovery::ClusterView& view) {
+  std::uint32_t highest = 0;
+  for (const auto& status : view.statuses) {
+    if (status && !status->member().offer().is_withheld()) {
+      highest = std::max({highest, recovery::get_history_number(status->member().generation()),
+                          recovery::get_history_number(status->store().position())});
+    }
+  }
+  return highest;
+}
+
+bool is_serving(const recovery::ClusterView& view) {
+  return std::ranges::any_of(recovery::list_active_voters(view), [&](std::uint32_t index) {
+    return view.statuses[index]->store().is_caught_up();
+  });
+}
+
 void check_override(const recovery::ClusterView& view, const recovery::Override& request) {
   for (const std::uint32_t index : request.excluded_replicas()) {
     if (index >= view.get_replica_count()) {
@@ -24,8 +72,11 @@ void check_override(const recovery::ClusterView& view, const recovery::Override&
                                    index, view.get_replica_count()));
     }
   }
-  if (!recovery::list_active_voters(view).empty()) {
-    throw InputError("the directory has a quorum, so it needs no recovery");
+  if (const auto voters = recovery::list_active_voters(view); !voters.empty()) {
+    throw InputError(recovery::has_store_for_log(view, view.statuses[voters.front()]->member())
+                         ? "the directory has a quorum, so it needs no recovery"
+                         : "the directory has a quorum, but no store can follow its log: repeat "
+                           "the command in a minute, when the replicas have given up that quorum");
   }
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     const bool is_excluded = recovery::is_excluded(request, index);
@@ -38,7 +89,7 @@ void check_override(const recovery::ClusterView& view, const recovery::Override&
     }
   }
   if (std::ranges::none_of(view.statuses, [](const auto& status) {
-        return status && status->store().has_position();
+        return status && status->store().has_position() && !status->member().offer().is_withheld();
       })) {
     throw InputError("no running replica has a store: restore a backup");
   }
@@ -48,7 +99,9 @@ void describe_risk(const recovery::ClusterView& view, std::ostream& output) {
   std::uint64_t safe_revision = 0;
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     const auto& status = view.statuses[index];
-    if (status && status->store().has_position()) {
+    if (status && status->member().offer().is_withheld()) {
+      output << fmt::format("replica {}: {}\n", index, status->member().activity());
+    } else if (status && status->store().has_position()) {
       const std::uint64_t revision = status->store().position().revision();
       safe_revision = std::max(safe_revision, revision);
       output << fmt::format("replica {}: has applied revision {}\n", index, revision);
@@ -56,12 +109,22 @@ void describe_risk(const recovery::ClusterView& view, std::ostream& output) {
       output << fmt::format("replica {}: {}\n", index, status ? "has no store" : "excluded");
     }
   }
-  output << fmt::format(
-      "Changes acknowledged after revision {} may be lost. Each is on at least {} disks, so none "
-      "is lost if fewer than {} replicas are excluded, empty, damaged or rolled back.\n"
-      "Excluded replicas must be stopped, not merely unreachable. Delete their data_dir before "
-      "they start again.\n",
-      safe_revision, view.get_majority_size(), view.get_majority_size());
+  output << fmt::format("Changes acknowledged after revision {} may be lost. ", safe_revision);
+  if (const std::uint32_t copy_count = recovery::count_guaranteed_copies(view); copy_count > 0) {
+    output << fmt::format(
+        "Each is on at least {0} of the running replicas, so none is lost unless {0} of them had a "
+        "disk damaged or rolled back.\n",
+        copy_count);
+  } else {
+    output << "The running replicas may have none of them.\n";
+  }
+  if (safe_revision < recovery::imported_revision) {
+    output
+        << "They have no imported accounts either: an import into another replica will be lost.\n";
+  }
+  output
+      << "Excluded replicas must be stopped, not merely unreachable. Delete their data_dir before "
+         "they start again.\n";
 }
 
 /// The copies get the modes of a data_dir, although the backup may be write-protected.
@@ -77,7 +140,7 @@ void copy_store(const fs::path& source, const fs::path& target) {
 }  // namespace
 
 std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup_directory,
-                             bool replaces_data) {
+                             const RestoreOptions& options) {
   runtime::raise_open_file_limit();
   const ReplicaConfig config = load_replica_config(config_file);
   const DataDirectory backup(backup_directory);
@@ -85,10 +148,16 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
   if (!generation) {
     throw InputError(backup_directory.string() + " is not a complete backup");
   }
+  const std::uint64_t network_id = load_network_id(config.key_directory);
+  if (recovery::is_foreign(generation->network_id(), network_id) && !options.allows_other_network) {
+    throw InputError(backup_directory.string() +
+                     " is a backup of another network; if this network replaces that one, whose "
+                     "keys are lost, pass --allow-other-network");
+  }
   const runtime::DirectoryLock lock(config.runtime_directory);
   const DataDirectory data_directory(config.data_directory);
   data_directory.clean_up();
-  if (!replaces_data && data_directory.has_contents()) {
+  if (!options.replaces_data && data_directory.has_contents()) {
     throw InputError(
         config.data_directory.string() +
         " holds data: pass --replace, which moves log/ and store/ into a subdirectory");
@@ -102,38 +171,46 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
     throw InputError(fmt::format("{} is damaged: it holds revision {}, expected {}",
                                  backup_directory.string(), revision, generation->revision_base()));
   }
-  // The new id, the same on every replica, keeps the abandoned history from continuing this store.
-  store->set_generation(hash_integers(store->get_position().generation_id(), revision));
+  recovery::StorePosition position = recovery::make_restored_position(store->get_position());
+  position.set_network_id(network_id);
+  const std::uint32_t epoch_floor = choose_epoch_floor(
+      options.epoch_floor, std::max(load_epoch_floor(*store), position.history_number()),
+      recovery::get_history_number(*generation));
+  store->set_generation(position);
   store.reset();
   data_directory.archive_contents();
+  // An earlier version orders histories by their generation numbers alone.
+  const std::uint64_t generation_number =
+      std::max(generation->number(), epoch_floor * recovery::forced_generation_step) +
+      recovery::forced_generation_step;
   install_origin(data_directory, store_path,
-                 std::max<std::uint64_t>(generation->number(),
-                                         read_loss_time() * recovery::forced_generation_step) +
-                     recovery::forced_generation_step);
+                 {.network_id = network_id,
+                  .generation_number = generation_number,
+                  .history_number = epoch_floor});
   return revision;
 }
 
-void force_recovery(const fs::path& config_file, std::vector<std::uint32_t> excluded_replicas,
-                    bool is_confirmed, std::ostream& output) {
+void force_recovery(const fs::path& config_file, RecoveryOptions options, std::ostream& output) {
   const ReplicaConfig config = load_replica_config(config_file);
-  std::ranges::sort(excluded_replicas);
+  std::ranges::sort(options.excluded_replicas);
   recovery::Override request;
-  request.mutable_excluded_replicas()->Add(excluded_replicas.begin(), excluded_replicas.end());
+  request.mutable_excluded_replicas()->Add(options.excluded_replicas.begin(),
+                                           options.excluded_replicas.end());
   const recovery::ClusterView view = query_view(config);
   check_override(view, request);
   describe_risk(view, output);
   output.flush();
-  if (!is_confirmed) {
+  if (!options.is_confirmed) {
     throw InputError("nothing was changed: pass --accept-data-loss to proceed");
   }
+  request.set_history_number(
+      choose_epoch_floor(options.epoch_floor, find_highest_history_number(view), 0));
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     if (view.statuses[index]) {
       connect_to_replica(config, index).call_method(&ControlClient::Stub::SetOverride, request);
     }
   }
-  wait_for_view(
-      config, [](const auto& current) { return !recovery::list_active_voters(current).empty(); },
-      "the replicas have no leader yet: see their logs");
+  wait_for_view(config, is_serving, "no replica serves yet: see their states and logs");
   output << "The directory has a leader again.\n";
 }
 

@@ -2,20 +2,34 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <ostream>
 #include <vector>
 
 namespace cedarline::directory {
 
-/// Fills the data_dir of a stopped replica from a backup, and returns its revision. Unless
-/// `replaces_data`, the data_dir must be empty.
-std::uint64_t restore_backup(const std::filesystem::path& config_file,
-                             const std::filesystem::path& backup_directory, bool replaces_data);
+struct RestoreOptions {
+  /// Otherwise the data_dir must be empty.
+  bool replaces_data = false;
+  bool allows_other_network = false;
+  /// Takes the place of the wall clock's read_loss_time.
+  std::optional<std::uint32_t> epoch_floor;
+};
 
-/// Writes to `output` what a recovery without `excluded_replicas` may lose. If `is_confirmed`,
-/// makes the other replicas proceed, and waits until they have a leader.
-void force_recovery(const std::filesystem::path& config_file,
-                    std::vector<std::uint32_t> excluded_replicas, bool is_confirmed,
+/// Fills the data_dir of a stopped replica from a backup, and returns its revision.
+std::uint64_t restore_backup(const std::filesystem::path& config_file,
+                             const std::filesystem::path& backup_directory,
+                             const RestoreOptions& options);
+
+struct RecoveryOptions {
+  std::vector<std::uint32_t> excluded_replicas;
+  bool is_confirmed = false;
+  std::optional<std::uint32_t> epoch_floor;
+};
+
+/// Writes to `output` what a recovery without the excluded replicas may lose. If it is confirmed,
+/// makes the other replicas proceed, and waits until one serves.
+void force_recovery(const std::filesystem::path& config_file, RecoveryOptions options,
                     std::ostream& output);
 
 }  // namespace cedarline::directory

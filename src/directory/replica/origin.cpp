@@ -1,13 +1,24 @@
 #include "directory/replica/origin.hpp"
 
+#include "directory/replica/key_file.hpp"
 #include "directory/store/rocks_store.hpp"
+#include "wire/codec.hpp"
 
 namespace cedarline::directory {
 
+std::uint64_t load_network_id(const std::filesystem::path& key_directory) {
+  const crypto::Key key = crypto::get_sodium_suite().derive_key(
+      load_key_file(key_directory).root_secret, "network id", {});
+  // 0 stands for no id.
+  return wire::Reader(key).read<std::uint64_t>() | 1;
+}
+
 void install_origin(const DataDirectory& data_directory, const std::filesystem::path& store_path,
-                    std::uint64_t generation_number) {
+                    const OriginOptions& options) {
   recovery::Generation generation;
-  generation.set_number(generation_number);
+  generation.set_number(options.generation_number);
+  generation.set_history_number(options.history_number);
+  generation.set_network_id(options.network_id);
   generation.set_is_origin(true);
   generation.set_revision_base(RocksStore(store_path).get_position().revision());
   install_directory(store_path, data_directory.get_store_path());

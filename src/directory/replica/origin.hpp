@@ -4,9 +4,19 @@
 
 namespace cedarline::directory {
 
-/// Installs the store at `store_path`, and allows a log to be started from it. The first generation
-/// will have a number above `generation_number`.
+/// Returns the id that the logs, stores and backups of this network carry. It is no secret.
+std::uint64_t load_network_id(const std::filesystem::path& key_directory);
+
+struct OriginOptions {
+  std::uint64_t network_id = 0;
+  /// The first generation will have a higher one.
+  std::uint64_t generation_number = 0;
+  /// If it is above the store's, the log will start with a loss marker.
+  std::uint32_t history_number = 0;
+};
+
+/// Installs the store at `store_path`, and allows a log to be started from it.
 void install_origin(const DataDirectory& data_directory, const std::filesystem::path& store_path,
-                    std::uint64_t generation_number);
+                    const OriginOptions& options);
 
 }  // namespace cedarline::directory

@@ -5,8 +5,10 @@
 #include <csignal>
 
 #include "base/result.hpp"
+#include "directory/disk/media_error.hpp"
 #include "directory/replica/key_file.hpp"
 #include "directory/replica/monitoring_server.hpp"
+#include "directory/replica/origin.hpp"
 #include "directory/replica/peer_resolver.hpp"
 #include "directory/replica/system_store_io.hpp"
 #include "directory/supervisor/control_server.hpp"
@@ -27,6 +29,7 @@ constexpr Duration maintenance_interval = 100ms;
 
 SupervisorOptions make_supervisor_options(const ReplicaConfig& config) {
   return {.replica_index = config.index,
+          .network_id = load_network_id(config.key_directory),
           .data_directory = config.data_directory,
           .key_directory = config.key_directory,
           .runtime_directory = config.runtime_directory,
@@ -65,7 +68,7 @@ class Replica {
     service_.keys.store(load_keys(config));
     service_.config.store(config);
     peer_resolver_.set_addresses(config.peer_addresses);
-    state_.data_directory.clean_up();
+    clean_up_disk();
     control_server_.emplace(state_, std::bind_front(&Replica::handle_resize, this));
     log_event("replica_started", {{"replica", config.index}});
     maintenance_timer_.set_deadline(runtime::read_boot_clock());
@@ -86,6 +89,16 @@ class Replica {
   }
 
  private:
+  /// A replica whose disk refuses writes still offers its log, because a formation waits for it.
+  void clean_up_disk() const try {
+    state_.data_directory.clean_up();
+  } catch (const std::system_error& error) {
+    if (!is_media_error(error.what())) {
+      throw;
+    }
+    log_failure("clean_up_failed", error.what());
+  }
+
   void handle_resize(const rpc::ResizeRequest& request) {
     const std::scoped_lock lock(config_mutex_);
     const auto& added = request.added_peer_addresses();

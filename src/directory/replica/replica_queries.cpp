@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "directory/replica/origin.hpp"
 #include "runtime/clock.hpp"
 
 namespace cedarline::directory {
@@ -26,7 +27,7 @@ std::optional<recovery::ReplicaStatus> query_status(const ReplicaConfig& config,
                                                     std::uint32_t index) {
   try {
     return connect_to_replica(config, index)
-        .call_method(&ControlClient::Stub::GetStatus, rpc::Empty(), status_timeout);
+        .call_method(&ControlClient::Stub::GetStatus, rpc::StatusRequest(), status_timeout);
   } catch (const rpc::RpcError&) {
     return std::nullopt;
   } catch (const InputError&) {
@@ -40,7 +41,8 @@ recovery::ClusterView query_view(const ReplicaConfig& config) {
   for (std::uint32_t index = 0; index < queries.size(); ++index) {
     queries[index] = std::async(std::launch::async, query_status, std::cref(config), index);
   }
-  recovery::ClusterView view{.own_index = config.index};
+  recovery::ClusterView view{.own_index = config.index,
+                             .network_id = load_network_id(config.key_directory)};
   for (auto& query : queries) {
     view.statuses.push_back(query.get());
   }

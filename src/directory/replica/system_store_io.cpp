@@ -9,7 +9,11 @@ namespace cedarline::directory {
 
 namespace fs = std::filesystem;
 
-bool SystemStoreIo::has_store() { return fs::exists(state_.data_directory.get_store_path()); }
+bool SystemStoreIo::has_store() try {
+  return find_installed_directory(state_.data_directory.get_store_path());
+} catch (const fs::filesystem_error& error) {
+  throw StoreMediaError(error.what());
+}
 
 void SystemStoreIo::serve_from_store(const OpenCallback& report_open,
                                      const std::stop_token& stop_token) {
@@ -22,7 +26,8 @@ void SystemStoreIo::serve_from_store(const OpenCallback& report_open,
   serve_clients(state_, service_, *store, stop_token);
 }
 
-void SystemStoreIo::download_store(std::uint32_t source_index, const std::stop_token& stop_token) {
+void SystemStoreIo::download_store(std::uint32_t source_index, bool archives_store,
+                                   const std::stop_token& stop_token) {
   const RedirectLoop redirect_loop(service_.config.load(), state_);
   const DataDirectory& data_directory = state_.data_directory;
   const fs::path download_path = data_directory.reset_scratch_path("store");
@@ -42,6 +47,9 @@ void SystemStoreIo::download_store(std::uint32_t source_index, const std::stop_t
           {.bytes_per_second = service_.config.load().get_transfer_bytes_per_second(),
            .stop_token = stop_token},
           prepare_space);
+  if (archives_store) {
+    data_directory.archive_store();
+  }
   install_directory(download_path, data_directory.get_store_path());
 }
 

@@ -14,7 +14,8 @@ class SystemStoreIo final : public StoreIo {
   bool has_store() override;
   void serve_from_store(const OpenCallback& report_open,
                         const std::stop_token& stop_token) override;
-  void download_store(std::uint32_t source_index, const std::stop_token& stop_token) override;
+  void download_store(std::uint32_t source_index, bool archives_store,
+                      const std::stop_token& stop_token) override;
 
  private:
   ReplicaState& state_;

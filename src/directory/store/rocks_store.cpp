@@ -154,10 +154,8 @@ void RocksStore::commit_revision(Revision revision) {
   commit_position(position);
 }
 
-void RocksStore::set_generation(std::uint64_t generation_id, std::uint64_t generation_number) {
-  recovery::StorePosition position = get_position();
-  position.set_generation_id(generation_id);
-  position.set_generation_number(generation_number);
+void RocksStore::set_generation(recovery::StorePosition position) {
+  position.set_revision(get_position().revision());
   commit_position(position);
 }
 

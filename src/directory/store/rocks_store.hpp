@@ -41,8 +41,9 @@ class RocksStore final : public KeyValueStore {
   void commit_revision(Revision revision) override;
   Revision get_revision() const override;
 
-  /// Commits, and records that the state is a prefix of this generation's log.
-  void set_generation(std::uint64_t generation_id, std::uint64_t generation_number = 0);
+  /// Commits, and records that the state is a prefix of the log of the generation that `position`
+  /// names. The revision stays.
+  void set_generation(recovery::StorePosition position);
 
   /// Of the keys and values that all replicas share. Call it while no write is uncommitted.
   std::uint64_t get_digest() const { return digest_.table_sum + digest_.queue_sum; }

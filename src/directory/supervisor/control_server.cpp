@@ -3,6 +3,7 @@
 #include <grpcpp/server_builder.h>
 
 #include "base/result.hpp"
+#include "directory/recovery/history.hpp"
 #include "directory/supervisor/checkpoint_export.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/membership_changes.hpp"
@@ -33,9 +34,9 @@ class ControlService final : public rpc::ControlV1::Service {
   ControlService(ReplicaState& state, ControlServer::ResizeHandler handle_resize)
       : state_(state), handle_resize_(std::move(handle_resize)) {}
 
-  Status GetStatus(ServerContext*, const rpc::Empty*, recovery::ReplicaStatus* response) override {
-    *response = state_.get_own_status();
-    return Status::OK;
+  Status GetStatus(ServerContext*, const rpc::StatusRequest* request,
+                   recovery::ReplicaStatus* response) override {
+    return run_handler([&] { *response = state_.answer_status_request(*request); });
   }
 
   Status AdmitLearner(ServerContext* context, const rpc::AdmitRequest* request,
@@ -79,8 +80,13 @@ class ControlService final : public rpc::ControlV1::Service {
     return run_handler([&] {
       require_condition(!recovery::is_excluded(*request, state_.options.replica_index),
                         "the override excludes this replica");
-      require_condition(recovery::list_active_voters(state_.get_view()).empty(),
-                        "the directory has a quorum");
+      require_condition(request->history_number() != 0,
+                        "the override has no history_number: upgrade `cedarline recover`");
+      const recovery::ClusterView view = state_.get_view();
+      require_condition(recovery::list_active_voters(view).empty(), "the directory has a quorum");
+      if (const auto index = recovery::find_unlisted_member(view)) {
+        require_condition(false, recovery::describe_unlisted_member(*index).c_str());
+      }
       log_event("override_set", {{"excluded_replicas", request->excluded_replicas()}});
       state_.operator_override.store(*request);
     });

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "directory/etcd/damaged_log_error.hpp"
+#include "directory/recovery/checkpoint_sources.hpp"
 #include "directory/supervisor/event_log.hpp"
 
 namespace cedarline::directory {
@@ -14,7 +15,7 @@ constexpr std::uint64_t watch_backlog_max = 500;
 }  // namespace
 
 void LogFollower::follow_log(const std::stop_token& stop_token) {
-  while (recovery::list_checkpoint_sources(state_.get_view()).empty()) {
+  while (!recovery::needs_checkpoint(state_.get_view())) {
     if (const auto member = state_.voting_member.load(); member && !member->is_damaged) {
       try {
         follow_member(*member, stop_token);

@@ -48,9 +48,10 @@ class MemberIo {
   /// Atomically replaces the log with that of a learner before its start.
   virtual void install_empty_log(const recovery::Generation& generation) = 0;
 
-  /// Makes the seed from the own log, and returns that log's last etcd revision. Throws
-  /// etcd::DamagedLogError.
-  virtual std::uint64_t build_seed(const recovery::Offer& offer) = 0;
+  /// Makes the seed from the own log, and returns that log's last etcd revision. A loss marker with
+  /// `epoch_floor` follows that revision. Throws etcd::DamagedLogError.
+  virtual std::uint64_t build_seed(const recovery::Offer& offer,
+                                   std::optional<std::uint32_t> epoch_floor) = 0;
   /// The export outlasts discard_seed.
   virtual rpc::Manifest export_seed(std::uint64_t generation_id) = 0;
   virtual void download_seed(std::uint32_t source_index, const rpc::Manifest& manifest,

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "directory/recovery/configuration.hpp"
+#include "directory/recovery/data_watchdog.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/recovery/leader_transfer.hpp"
 #include "directory/recovery/member_watchdog.hpp"
@@ -124,6 +125,7 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->client = process.get_client();
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
+  recovery::DataWatchdog data_watchdog;
   TaskState tasks{.is_newly_promoted = start.learner_id.has_value()};
   TimePoint status_expiry_time{};
   bool is_unresponsive = false;
@@ -147,6 +149,9 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     });
 
     state_.set_polling_urgent(recovery::list_active_voters(view).empty());
+    if (const auto reason = data_watchdog.find_stop_reason(now, view)) {
+      return *reason;
+    }
     if (const auto reason = watchdog.find_stop_reason(
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {
       return std::string(*reason);

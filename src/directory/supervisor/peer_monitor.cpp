@@ -12,8 +12,11 @@ constexpr int failures_per_connection_max = 3;
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(std::uint32_t replica_index, rpc::TlsFiles tls_files)
-    : replica_index_(replica_index), tls_files_(std::move(tls_files)) {
+PeerMonitor::PeerMonitor(std::uint32_t replica_index, rpc::TlsFiles tls_files,
+                         RequestFactory make_request)
+    : replica_index_(replica_index),
+      tls_files_(std::move(tls_files)),
+      make_request_(std::move(make_request)) {
   thread_ = std::jthread([this](const std::stop_token& stop_token) { poll_status(stop_token); });
 }
 
@@ -55,7 +58,7 @@ void PeerMonitor::poll_status(const std::stop_token& stop_token) {
       const bool is_connected = sample_.load().has_value();
       const TimePoint request_time = runtime::read_boot_clock();
       sample_.store(Sample{
-          get_client()->call_method(&ControlClient::Stub::GetStatus, rpc::Empty(), poll_timeout),
+          get_client()->call_method(&ControlClient::Stub::GetStatus, make_request_(), poll_timeout),
           request_time});
       if (const TimePoint now = runtime::read_boot_clock(); is_connected) {
         rtt_.modify([&](WindowedMinimum& rtt) { rtt.add_sample(now, now - request_time); });

@@ -19,7 +19,10 @@ class PeerMonitor {
   static constexpr Duration sample_lifetime = 3s;
   static_assert(2 * poll_timeout + poll_interval < sample_lifetime);
 
-  PeerMonitor(std::uint32_t replica_index, rpc::TlsFiles tls_files);
+  /// Called on the polling thread, once there is an address.
+  using RequestFactory = std::function<rpc::StatusRequest()>;
+
+  PeerMonitor(std::uint32_t replica_index, rpc::TlsFiles tls_files, RequestFactory make_request);
 
   Address get_address() const { return address_.load(); }
   /// A replica with the default Address is not polled.
@@ -45,6 +48,7 @@ class PeerMonitor {
 
   std::uint32_t replica_index_;
   rpc::TlsFiles tls_files_;
+  RequestFactory make_request_;
   Guarded<Address> address_;
   Guarded<std::shared_ptr<ControlClient>> client_;
   Guarded<std::optional<Sample>> sample_;

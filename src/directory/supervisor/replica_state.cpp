@@ -10,9 +10,11 @@ ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
       data_directory(options.data_directory),
       host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory),
            options.thread_count) {
+  network_id = options.network_id;
+  const auto make_request = [this] { return make_status_request(options.replica_index); };
   for (std::uint32_t index = 0; index < peer_address_count_max; ++index) {
     if (index != options.replica_index) {
-      peers_[index] = std::make_unique<PeerMonitor>(index, host.get_tls_files());
+      peers_[index] = std::make_unique<PeerMonitor>(index, host.get_tls_files(), make_request);
     }
   }
   set_peer_addresses(options.peer_addresses);

@@ -14,6 +14,7 @@ inline constexpr std::uint32_t peer_address_count_max = 5;
 
 struct SupervisorOptions {
   std::uint32_t replica_index = 0;
+  std::uint64_t network_id = 0;
   std::filesystem::path data_directory;
   std::filesystem::path key_directory;
   std::filesystem::path runtime_directory;

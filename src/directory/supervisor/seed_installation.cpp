@@ -7,7 +7,10 @@ namespace {
 
 recovery::Generation export_seed(SupervisorState& state, MemberIo& io,
                                  const recovery::FormationPlan& plan) {
-  const auto generation = recovery::derive_generation(plan, io.build_seed(plan.source_offer));
+  const auto epoch_floor =
+      plan.needs_loss_marker() ? std::optional(plan.history_number) : std::nullopt;
+  const auto generation =
+      recovery::derive_generation(plan, io.build_seed(plan.source_offer, epoch_floor));
   if (!generation) {
     throw OutdatedLogError("a store is ahead of this replica's log");
   }
@@ -39,6 +42,15 @@ recovery::Generation download_seed(SupervisorState& state, MemberIo& io,
 
 }  // namespace
 
+void adopt_generation(const SupervisorState& state, recovery::Generation& generation) {
+  if (const auto objection =
+          recovery::find_replacement_objection(state.get_own_status(), generation)) {
+    throw std::runtime_error(*objection);
+  }
+  // A replica of an earlier version sends no id.
+  generation.set_network_id(state.network_id);
+}
+
 MemberStart install_generation(SupervisorState& state, MemberIo& io,
                                const recovery::FormationPlan& plan,
                                const recovery::LogSummary& source_log,
@@ -51,6 +63,7 @@ MemberStart install_generation(SupervisorState& state, MemberIo& io,
   for (const std::uint32_t index : plan.voters) {
     start.members.push_back({index, 0});
   }
+  adopt_generation(state, start.generation);
   io.install_seed(start, source_log);
   return start;
 }

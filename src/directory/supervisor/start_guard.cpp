@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "directory/disk/media_error.hpp"
 #include "directory/recovery/log_comparison.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/seed_installation.hpp"
@@ -22,10 +21,27 @@ constexpr Duration learner_eviction_delay = 2s;
 constexpr Duration admission_timeout_min = 3s;
 constexpr Duration admission_timeout_max = 12s;
 constexpr const char* disk_full_activity = "the disk is full";
+/// A formation that ran out of space is repeated without this disk's vote for so long.
+constexpr Duration space_retry_interval = 30s;
+/// `recover` reaches one replica after another, and may be interrupted in between.
+constexpr Duration override_timeout = 10s;
+/// Several status requests of a running replica, with their handshakes.
+constexpr Duration contact_delay = 1s;
+/// At most two disks are faulty, so one of three participants knows the present replicas.
+constexpr std::size_t informed_participant_count = 3;
 
-bool is_disk_fault(const std::exception& error) {
-  return dynamic_cast<const etcd::DamagedLogError*>(&error) != nullptr ||
-         is_media_error(error.what());
+bool is_override_contradicted(const recovery::ClusterView& view) {
+  const recovery::Offer& own_offer = view.get_own_status().member().offer();
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    const auto& status = view.statuses[index];
+    if (recovery::is_excluded(own_offer.operator_override(), index)
+            ? status.has_value()
+            : !status || (status->member().has_offer() &&
+                          !recovery::have_same_override(own_offer, status->member().offer()))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -34,18 +50,24 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
   state_.set_polling_urgent(true);
   eviction_time_ = no_deadline;
   reinspection_time_ = no_deadline;
-  recovery::Offer offer = inspect_disk();
+  contact_deadline_ = contact_deadline_.value_or(state_.read_clock() + contact_delay);
+  inspect_disk();
   do {
     if (!state_.store_status.load().is_inspected()) {
       continue;
     }
-    if (needs_inspection(offer)) {
-      offer = inspect_disk();
+    if (needs_inspection()) {
+      inspect_disk();
     }
-    refresh_offer(offer);
+    expire_override();
+    const bool is_withheld = update_withholding();
+    refresh_offer();
     const recovery::ClusterView view = state_.get_view();
     const std::vector<std::uint32_t> voters = recovery::list_active_voters(view);
     state_.set_polling_urgent(voters.empty());
+    if (is_withheld && !voters.empty()) {
+      continue;
+    }
     auto start = voters.empty()
                      ? try_formation(stop_token)
                      : try_admission(view, voters[admission_failure_count_ % voters.size()]);
@@ -53,44 +75,32 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
       admission_failure_count_ = 0;
       damage_report_count_ = 0;
       is_log_outdated_ = false;
+      state_.member_status.modify([](auto& status) { status.clear_committed_position(); });
       return start;
     }
   } while (state_.sleep_unless_stopped(stop_token, state_poll_interval));
   return std::nullopt;
 }
 
-recovery::Offer StartGuard::inspect_disk() const {
-  recovery::Offer offer;
+void StartGuard::inspect_disk() {
+  const bool is_damaged = damage_report_count_ >= damage_reports_max;
   state_.log_summary.store({});
-  try {
-    const auto generation = io_.read_log_generation();
-    if (!generation) {
-      return offer;
-    }
-    *offer.mutable_generation() = *generation;
+  inspection_ = inspect_log(state_, io_, !is_log_outdated_ && !is_damaged);
+  if (recovery::Offer& offer = inspection_.offer; offer.has_generation()) {
     offer.set_is_log_outdated(is_log_outdated_);
-    offer.set_is_log_damaged(damage_report_count_ >= damage_reports_max);
-    if (offer.is_log_outdated() || offer.is_log_damaged()) {
-      return offer;
-    }
-    if (auto summary = io_.read_log_summary()) {
-      const recovery::LogSummary::TermEnd& last = *summary->term_ends().rbegin();
-      if (const auto position = recovery::rank_log(*generation, last.term(), last.index())) {
-        *offer.mutable_log() = *position;
-        state_.log_summary.store(std::move(*summary));
-      }
-    }
-  } catch (const std::runtime_error& error) {
-    if (!is_disk_fault(error)) {
-      throw;
-    }
-    state_.report_log_damage(error.what());
-    offer.set_is_log_damaged(true);
+    offer.set_is_log_damaged(offer.is_log_damaged() || is_damaged);
   }
-  return offer;
+  offer_.Clear();
+  state_.member_status.modify([&](recovery::MemberStatus& status) {
+    status.clear_committed_position();
+    if (inspection_.committed_position) {
+      *status.mutable_committed_position() = *inspection_.committed_position;
+    }
+  });
 }
 
-bool StartGuard::needs_inspection(const recovery::Offer& offer) {
+bool StartGuard::needs_inspection() {
+  const recovery::Offer& offer = offer_;
   if (offer.is_log_damaged()) {
     if (state_.read_clock() < reinspection_time_) {
       return false;
@@ -113,23 +123,60 @@ void StartGuard::withdraw_log(std::string_view cause) {
   damage_report_count_ = damage_reports_max;
 }
 
+void StartGuard::expire_override() {
+  if (!offer_.has_operator_override() || !is_override_contradicted(state_.get_view())) {
+    override_deadline_ = no_deadline;
+    return;
+  }
+  const TimePoint now = state_.read_clock();
+  override_deadline_ = std::min(override_deadline_, now + override_timeout);
+  if (now >= override_deadline_) {
+    log_event("override_expired");
+    state_.operator_override.store(std::nullopt);
+  }
+}
+
+// The reason outlasts the generation that gave it, unless an operator may have chosen this disk.
+bool StartGuard::update_withholding() {
+  if (withholding_reason_ && !state_.operator_override.load()) {
+    return true;
+  }
+  const auto reason =
+      recovery::find_withholding_reason(state_.get_view(), inspection_.offer.generation());
+  if (reason && !withholding_reason_) {
+    log_failure("data_withheld", *reason);
+  }
+  withholding_reason_ = reason;
+  return reason.has_value();
+}
+
 // A nonce identifies one offer, so any change makes a new offer, for which no plan is accepted.
-void StartGuard::refresh_offer(recovery::Offer& offer) {
-  const std::string previous_offer = offer.SerializeAsString();
-  offer.set_is_disk_full(io_.is_disk_full());
-  offer.clear_store();
-  if (const recovery::StoreStatus store = state_.store_status.load(); store.has_position()) {
-    *offer.mutable_store() = store.position();
+void StartGuard::refresh_offer() {
+  recovery::Offer offer;
+  if (withholding_reason_) {
+    offer.set_is_withheld(true);
+    offer.set_is_disk_full(true);
+    set_activity({});
+  } else {
+    offer = inspection_.offer;
+    offer.set_is_disk_full(io_.is_disk_full() || state_.read_clock() < space_retry_time_);
+    if (const recovery::StoreStatus store = state_.store_status.load(); store.has_position()) {
+      *offer.mutable_store() = store.position();
+    }
   }
   if (const auto operator_override = state_.operator_override.load()) {
     *offer.mutable_operator_override() = *operator_override;
   }
-  if (offer.nonce() != 0 && offer.SerializeAsString() == previous_offer) {
+  offer.set_nonce(offer_.nonce());
+  if (offer.nonce() != 0 && offer.SerializeAsString() == offer_.SerializeAsString()) {
     return;
   }
   offer.set_nonce(io_.draw_nonce());
+  offer_ = offer;
   accepted_plan_.reset();
-  state_.log_summary.modify([&](auto& summary) { summary.set_nonce(offer.nonce()); });
+  recovery::LogSummary summary = offer.has_log() ? inspection_.summary : recovery::LogSummary();
+  summary.set_nonce(offer.nonce());
+  state_.log_summary.store(std::move(summary));
   state_.member_status.modify([&](recovery::MemberStatus& status) {
     *status.mutable_offer() = offer;
     *status.mutable_generation() = offer.generation();
@@ -137,23 +184,47 @@ void StartGuard::refresh_offer(recovery::Offer& offer) {
   });
 }
 
+// The first formation may end without this replica, whose origin is then still sound. The mark
+// changes no plan, so the offer keeps its nonce.
+void StartGuard::mark_origin(const recovery::FormationPlan& plan) {
+  if (!offer_.generation().is_origin() || offer_.generation().has_accepted_plan() ||
+      plan.source_offer.log().term() != 0) {
+    return;
+  }
+  inspection_.offer.mutable_generation()->set_has_accepted_plan(true);
+  offer_.mutable_generation()->set_has_accepted_plan(true);
+  state_.member_status.modify([&](auto& status) { *status.mutable_offer() = offer_; });
+  try {
+    io_.write_log_generation(offer_.generation());
+  } catch (const std::system_error& error) {
+    // After a restart, the disk counts as faulty.
+    log_failure("member_failed", error.what());
+  }
+}
+
 // No replica acts before all have accepted, so each has checked the seed's entries by then.
 void StartGuard::accept_plan_if_safe(recovery::FormationPlan plan,
                                      const recovery::Offer& own_offer) {
-  const std::uint64_t source_nonce = plan.source_offer.nonce();
+  const recovery::Offer& source = plan.source_offer;
+  const std::uint64_t source_nonce = source.nonce();
   const recovery::LogSummary own_log = state_.log_summary.load();
   recovery::LogSummary source_log;
-  try {
-    source_log =
-        source_nonce == own_offer.nonce() ? own_log : io_.request_log_summary(plan.source_index);
-  } catch (const rpc::RpcError& error) {
-    log_failure("log_comparison_failed", error.what());
+  if (source.has_log()) {
+    try {
+      source_log =
+          source_nonce == own_offer.nonce() ? own_log : io_.request_log_summary(plan.source_index);
+    } catch (const rpc::RpcError& error) {
+      log_failure("log_comparison_failed", error.what());
+    }
+    if (source_log.nonce() != source_nonce) {
+      return;
+    }
   }
-  if (source_log.nonce() != source_nonce) {
-    return;
-  }
-  switch (recovery::compare_logs(own_offer.generation(), own_log, plan.source_offer.generation(),
-                                 source_log)) {
+  // Only an override passes over a higher log, which no store can follow.
+  const bool is_passed_over = !source.has_log() || recovery::has_higher_log(own_offer, source);
+  switch (is_passed_over ? recovery::LogVerdict::contained
+                         : recovery::compare_logs(own_offer.generation(), own_log,
+                                                  source.generation(), source_log)) {
     case recovery::LogVerdict::contained:
       state_.member_status.modify([&](auto& status) { status.set_plan_id(plan.id); });
       accepted_plan_ = std::move(plan);
@@ -167,27 +238,39 @@ void StartGuard::accept_plan_if_safe(recovery::FormationPlan plan,
   }
 }
 
-std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop_token) {
-  const recovery::ClusterView view = state_.get_view();
-  if (auto plan = recovery::plan_formation(view)) {
-    reinspection_time_ = no_deadline;
-    if (!accepted_plan_ || accepted_plan_->id != plan->id) {
-      accept_plan_if_safe(std::move(*plan), view.get_own_status().member().offer());
-    }
-  } else {
+void StartGuard::update_accepted_plan(const recovery::ClusterView& view) {
+  auto plan = recovery::plan_formation(view);
+  if (!plan) {
     reinspection_time_ = std::min(reinspection_time_, state_.read_clock() + reinspection_interval);
     set_activity(plan.error());
+    return;
   }
+  reinspection_time_ = no_deadline;
+  if (plan->lacks_store_copies) {
+    set_activity(
+        fmt::format("waiting until a majority has the store of replica {}", plan->source_index));
+  } else if (plan->participants.size() < informed_participant_count &&
+             state_.read_clock() < contact_deadline_) {
+    set_activity("waiting for calls from other replicas");
+  } else if (!accepted_plan_ || accepted_plan_->id != plan->id) {
+    mark_origin(*plan);
+    accept_plan_if_safe(std::move(*plan), view.get_own_status().member().offer());
+  }
+}
+
+std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop_token) {
+  const recovery::ClusterView view = state_.get_view();
+  update_accepted_plan(view);
   if (!accepted_plan_ || !recovery::is_plan_unanimous(*accepted_plan_, state_.get_view())) {
-    return std::nullopt;
-  }
-  if (io_.is_disk_full()) {
-    set_activity(disk_full_activity);
     return std::nullopt;
   }
   const recovery::FormationPlan& plan = *accepted_plan_;
   const std::uint32_t own_index = view.own_index;
-  const bool is_voter = std::ranges::count(plan.voters, own_index) > 0;
+  if (offer_.is_disk_full()) {
+    set_activity(disk_full_activity);
+  }
+  // A full disk may hold the only copy of a write, so it still provides the seed if that fits.
+  const bool is_voter = !offer_.is_disk_full() && std::ranges::count(plan.voters, own_index) > 0;
   // Any other participant keeps its log and its offer, and later joins as a learner.
   if (is_voter) {
     state_.member_status.modify([](recovery::MemberStatus& status) {
@@ -213,6 +296,9 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
     is_log_outdated_ = true;
     throw;
   } catch (const std::runtime_error& error) {
+    if (is_out_of_space(error)) {
+      space_retry_time_ = state_.read_clock() + space_retry_interval;
+    }
     // The others can do without any participant but the source.
     if (plan.source_index == own_index && is_disk_fault(error) &&
         ++damage_report_count_ == damage_reports_max) {
@@ -225,8 +311,7 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
 std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView& view,
                                                      std::uint32_t voter_index) {
   const recovery::ReplicaStatus& voter = *view.statuses[voter_index];
-  if (view.own_index >= std::max(voter.target_replica_count(),
-                                 voter.member().generation().configuration().replica_count())) {
+  if (!recovery::is_member(view.own_index, voter)) {
     set_activity("not a member: the directory has fewer replicas");
     return std::nullopt;
   }
@@ -260,6 +345,7 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
     return std::nullopt;
   }
 
+  adopt_generation(state_, *response.mutable_generation());
   // The member id keeps others from evicting the learner, however long the disk takes.
   recovery::MemberStatus status;
   status.set_member_id(response.learner().id());
@@ -281,7 +367,11 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
 }
 
 void StartGuard::set_activity(const std::string& activity) {
-  state_.member_status.modify([&](auto& status) { status.set_activity(activity); });
+  state_.member_status.modify([&](auto& status) {
+    status.set_activity(withholding_reason_
+                            ? *withholding_reason_ + ": stop the replica, and move that data away"
+                            : activity);
+  });
 }
 
 }  // namespace cedarline::directory

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "directory/recovery/formation.hpp"
-#include "directory/supervisor/member_io.hpp"
+#include "directory/supervisor/log_inspection.hpp"
 
 namespace cedarline::directory {
 
@@ -15,9 +15,14 @@ class StartGuard {
   std::optional<MemberStart> wait_for_start(const std::stop_token& stop_token);
 
  private:
-  recovery::Offer inspect_disk() const;
-  bool needs_inspection(const recovery::Offer& offer);
-  void refresh_offer(recovery::Offer& offer);
+  void inspect_disk();
+  bool needs_inspection();
+  void expire_override();
+  /// Returns whether the disk's data is withheld.
+  bool update_withholding();
+  void refresh_offer();
+  void mark_origin(const recovery::FormationPlan& plan);
+  void update_accepted_plan(const recovery::ClusterView& view);
   void accept_plan_if_safe(recovery::FormationPlan plan, const recovery::Offer& own_offer);
   void withdraw_log(std::string_view cause);
   std::optional<MemberStart> try_formation(const std::stop_token& stop_token);
@@ -27,6 +32,16 @@ class StartGuard {
 
   SupervisorState& state_;
   MemberIo& io_;
+  LogInspection inspection_;
+  /// The published one.
+  recovery::Offer offer_;
+  std::optional<std::string> withholding_reason_;
+  /// Until then, a replica that peer_addresses lacks may not have called yet.
+  std::optional<TimePoint> contact_deadline_;
+  /// Set while the other replicas contradict the override.
+  TimePoint override_deadline_ = no_deadline;
+  /// Until then, the disk counts as full, because a formation ran out of space.
+  TimePoint space_retry_time_ = TimePoint::min();
   std::optional<recovery::FormationPlan> accepted_plan_;
   /// Of the accepted plan.
   recovery::LogSummary source_log_;

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "directory/recovery/checkpoint_sources.hpp"
+#include "directory/recovery/history.hpp"
 #include "directory/store/rocks_store.hpp"
 #include "directory/supervisor/event_log.hpp"
 
@@ -12,21 +14,33 @@ namespace {
 /// error may have been transient, and may have affected every replica.
 constexpr Duration reopen_delay = 5s;
 
+class ForeignStoreError : public std::runtime_error {
+ public:
+  ForeignStoreError() : std::runtime_error("the store belongs to another network") {}
+};
+
 }  // namespace
 
 void StoreSupervisor::run_store(const std::stop_token& stop_token) {
   const absl::Cleanup withdraw_store = [&] { report_no_store(); };
-  if (state_.read_clock() >= earliest_open_time_ && io_.has_store()) {
+  if (state_.read_clock() >= earliest_open_time_) {
     try {
-      io_.serve_from_store(std::bind_front(&StoreSupervisor::report_open_store, this), stop_token);
-      // The service also ends at a loss marker, with a store that only has to be opened again.
-      if (recovery::list_checkpoint_sources(state_.get_view()).empty()) {
-        return;
+      if (io_.has_store()) {
+        io_.serve_from_store(std::bind_front(&StoreSupervisor::report_open_store, this),
+                             stop_token);
+        // The service also ends at a loss marker, with a store that only has to be opened again.
+        if (!recovery::needs_checkpoint(state_.get_view())) {
+          return;
+        }
+      } else {
+        closed_position_.reset();
       }
     } catch (const StoreMediaError& error) {
       report_damage(error, state_.read_clock() + reopen_delay);
     } catch (const CorruptStoreError& error) {
       report_damage(error, no_deadline);
+    } catch (const ForeignStoreError&) {
+      earliest_open_time_ = no_deadline;
     }
   }
   report_no_store();
@@ -43,6 +57,10 @@ void StoreSupervisor::report_damage(const std::exception& error, TimePoint earli
 }
 
 void StoreSupervisor::report_open_store(const recovery::StorePosition& position) {
+  if (recovery::is_foreign(position.network_id(), state_.network_id)) {
+    closed_position_ = position;
+    throw ForeignStoreError();
+  }
   recovery::StoreStatus status;
   status.set_is_inspected(true);
   status.set_is_verified(std::exchange(is_new_checkpoint_, false));
@@ -53,7 +71,7 @@ void StoreSupervisor::report_open_store(const recovery::StorePosition& position)
 
 void StoreSupervisor::replace_store(const std::stop_token& stop_token) {
   const recovery::ClusterView view = state_.get_view();
-  const std::vector<std::uint32_t> sources = recovery::list_checkpoint_sources(view);
+  const auto [sources, is_store_abandoned] = recovery::find_checkpoint_sources(view);
   if (sources.empty()) {
     return;
   }
@@ -61,15 +79,23 @@ void StoreSupervisor::replace_store(const std::stop_token& stop_token) {
   const std::uint32_t source_index = sources[(view.own_index + download_count_++) % sources.size()];
   state_.store_status.modify([](auto& status) { status.set_is_downloading(true); });
   log_event("transfer_started", {{"source_replica", source_index}});
-  io_.download_store(source_index, stop_token);
+  io_.download_store(source_index, is_store_abandoned, stop_token);
+  closed_position_.reset();
+  state_.store_status.modify([](auto& status) { status.clear_closed_position(); });
   is_new_checkpoint_ = true;
   earliest_open_time_ = TimePoint::min();
   log_event("transfer_finished");
 }
 
 void StoreSupervisor::report_no_store() {
+  if (const recovery::StoreStatus previous = state_.store_status.load(); previous.has_position()) {
+    closed_position_ = previous.position();
+  }
   recovery::StoreStatus status;
   status.set_is_inspected(true);
+  if (closed_position_) {
+    *status.mutable_closed_position() = *closed_position_;
+  }
   // The log must outlast the gap between installing a checkpoint and opening it.
   status.set_is_downloading(is_new_checkpoint_);
   state_.store_status.store(status);

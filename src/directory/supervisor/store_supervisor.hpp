@@ -11,12 +11,15 @@ class StoreIo {
   using OpenCallback = std::function<void(const recovery::StorePosition&)>;
 
   virtual ~StoreIo() = default;
+  /// Throws StoreMediaError.
   virtual bool has_store() = 0;
   /// Opens the store, and serves clients until its LogFollower returns. Throws CorruptStoreError.
   virtual void serve_from_store(const OpenCallback& report_open,
                                 const std::stop_token& stop_token) = 0;
-  /// Atomically replaces the store with a verified checkpoint of replica `source_index`.
-  virtual void download_store(std::uint32_t source_index, const std::stop_token& stop_token) = 0;
+  /// Atomically replaces the store with a verified checkpoint of replica `source_index`. With
+  /// `archives_store`, the previous one is moved aside if the disk has room for both.
+  virtual void download_store(std::uint32_t source_index, bool archives_store,
+                              const std::stop_token& stop_token) = 0;
 };
 
 /// Keeps a store that can follow the log, and serves clients from it, on the calling thread.
@@ -37,8 +40,10 @@ class StoreSupervisor {
   StoreIo& io_;
   /// The store was downloaded, and thus verified, and has not been opened since.
   bool is_new_checkpoint_ = false;
-  /// no_deadline for a corrupt store.
+  /// no_deadline for a corrupt or foreign store.
   TimePoint earliest_open_time_ = TimePoint::min();
+  /// Of the store on the disk, when it was last open.
+  std::optional<recovery::StorePosition> closed_position_;
   std::uint32_t download_count_ = 0;
 };
 

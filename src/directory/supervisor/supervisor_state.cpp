@@ -1,6 +1,8 @@
 #include "directory/supervisor/supervisor_state.hpp"
 
 #include "base/result.hpp"
+#include "directory/recovery/history.hpp"
+#include "directory/rpc/channel.hpp"
 #include "directory/supervisor/event_log.hpp"
 
 namespace cedarline::directory {
@@ -22,7 +24,34 @@ recovery::ReplicaStatus SupervisorState::get_own_status() const {
 recovery::ClusterView SupervisorState::get_view() const {
   recovery::ClusterView view = get_peer_view();
   view.statuses[view.own_index] = get_own_status();
+  view.network_id = network_id;
+  view.unlisted_statuses = unlisted_statuses_.load();
+  std::erase_if(view.unlisted_statuses,
+                [&](const auto& entry) { return entry.first < view.get_replica_count(); });
   return view;
+}
+
+rpc::StatusRequest SupervisorState::make_status_request(std::uint32_t own_index) const {
+  rpc::StatusRequest request;
+  request.set_replica_index(own_index);
+  *request.mutable_status() = get_own_status();
+  request.mutable_status()->mutable_member()->clear_offer();
+  return request;
+}
+
+recovery::ReplicaStatus SupervisorState::answer_status_request(const rpc::StatusRequest& request) {
+  const std::uint32_t index = request.replica_index();
+  const bool is_unlisted = request.status().member().has_generation() &&
+                           index < recovery::ReplicaSet().size() &&
+                           index >= get_peer_view().get_replica_count();
+  if (is_unlisted) {
+    unlisted_statuses_.modify([&](auto& statuses) { statuses[index] = request.status(); });
+    const recovery::ClusterView view = get_view();
+    if (recovery::list_active_voters(view).empty() && recovery::find_unlisted_member(view)) {
+      throw rpc::RpcError({grpc::FAILED_PRECONDITION, recovery::describe_unlisted_member(index)});
+    }
+  }
+  return get_own_status();
 }
 
 void SupervisorState::report_log_damage(std::string_view cause) {

@@ -35,6 +35,10 @@ class SupervisorState {
 
   recovery::ReplicaStatus get_own_status() const;
   recovery::ClusterView get_view() const;
+  rpc::StatusRequest make_status_request(std::uint32_t own_index) const;
+  /// Throws rpc::RpcError while peer_addresses lacks the caller and that keeps this replica from
+  /// any formation, so that the caller takes it for absent.
+  recovery::ReplicaStatus answer_status_request(const rpc::StatusRequest& request);
 
   /// Runs `task` again whenever it ends, until a stop is requested. Only InputError propagates.
   void repeat_task(const char* failure_event,
@@ -44,6 +48,8 @@ class SupervisorState {
   void report_log_damage(std::string_view cause);
 
   IntegrityCounters integrity_counters;
+  /// Set before any thread starts.
+  std::uint64_t network_id = 0;
 
   // Written by MemberSupervisor.
   Guarded<recovery::MemberStatus> member_status;
@@ -63,6 +69,9 @@ class SupervisorState {
  private:
   /// Returns the view without the own status.
   virtual recovery::ClusterView get_peer_view() const = 0;
+
+  /// They outlast their senders' reachability, because what they prove remains true.
+  Guarded<std::map<std::uint32_t, recovery::ReplicaStatus>> unlisted_statuses_;
 };
 
 }  // namespace cedarline::directory

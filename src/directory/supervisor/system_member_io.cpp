@@ -7,7 +7,6 @@
 #include "directory/etcd/seed.hpp"
 #include "directory/recovery/log_comparison.hpp"
 #include "directory/supervisor/log_scrubber.hpp"
-#include "directory/supervisor/loss_time.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
@@ -61,11 +60,17 @@ class SystemMemberIo final : public MemberIo {
                                                      start.members, state_.get_view().rtt_max));
   }
 
-  bool is_disk_full() override { return state_.data_directory.is_full(); }
+  bool is_disk_full() override {
+    state_.data_directory.create_root();
+    return state_.data_directory.is_full();
+  }
 
   std::optional<recovery::Generation> read_log_generation() override {
+    if (!find_installed_directory(log_path_)) {
+      return std::nullopt;
+    }
     auto generation = read_generation(log_path_);
-    etcd::check_log(generation || !fs::exists(log_path_), "the generation file is damaged");
+    etcd::check_log(generation.has_value(), "the generation file is damaged");
     return generation;
   }
 
@@ -89,16 +94,12 @@ class SystemMemberIo final : public MemberIo {
     install_log(path, generation);
   }
 
-  std::uint64_t build_seed(const recovery::Offer& offer) override {
+  std::uint64_t build_seed(const recovery::Offer& offer,
+                           std::optional<std::uint32_t> epoch_floor) override {
     create_work_directory();
-    etcd::SeedOptions options;
+    etcd::SeedOptions options{.loss_time = epoch_floor};
     if (offer.has_log()) {
       options.data_directory = log_path_;
-    }
-    // The origin that `init` writes has the number 0.
-    const bool is_restored = offer.generation().is_origin() && offer.generation().number() > 0;
-    if (offer.has_operator_override() || is_restored) {
-      options.loss_time = read_loss_time();
     }
     return etcd::build_seed(work_directory_ / seed_file_name, options);
   }

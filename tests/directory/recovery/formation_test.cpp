@@ -152,14 +152,28 @@ TEST_F(FormationTest, StoreOfALaterGenerationOutdatesTheLog) {
   EXPECT_FALSE(derive_generation(*plan_formation(view), store_revision));
 }
 
-TEST_F(FormationTest, KeepsTheNewestAncestors) {
+TEST_F(FormationTest, KeepsTheNewestAncestorsAndThoseThatAStoreNames) {
+  constexpr int formation_count = ancestors_max + 24;
   FormationPlan plan = *plan_formation(view);
-  for (plan.id = 1; plan.id <= 40; ++plan.id) {
-    *plan.source_offer.mutable_generation() = *derive_generation(plan, store_revision);
+  for (plan.id = 1001; plan.id <= 1000 + formation_count; ++plan.id, ++plan.generation_number) {
+    Generation& generation = *plan.source_offer.mutable_generation();
+    generation = *derive_generation(plan, store_revision);
+    *plan.source_offer.mutable_log() = *rank_log(generation, 2, 50);
   }
   const auto& ancestors = plan.source_offer.generation().ancestors();
   ASSERT_EQ(ancestors.size(), ancestors_max);
-  EXPECT_EQ(ancestors[0].generation_id(), 40 - ancestors_max);
+  EXPECT_EQ(ancestors[0].generation_id(), generation_id);
+  EXPECT_EQ(ancestors[1].generation_id(), 1001 + formation_count - ancestors_max);
+}
+
+TEST_F(FormationTest, GenerationsWithoutALeaderAreNoAncestors) {
+  FormationPlan plan = *plan_formation(view);
+  plan.stores.clear();
+  for (plan.id = 1001; plan.id <= 1000 + 2 * ancestors_max; ++plan.id, ++plan.generation_number) {
+    *plan.source_offer.mutable_generation() = *derive_generation(plan, store_revision);
+  }
+  EXPECT_TRUE(is_prefix_of(get_offer(0).store(), plan.source_offer.generation()));
+  EXPECT_EQ(plan.source_offer.generation().ancestors_size(), 1);
 }
 
 }  // namespace

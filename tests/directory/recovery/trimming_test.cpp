@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "directory/recovery/checkpoint_sources.hpp"
 #include "directory/recovery/test_views.hpp"
 
 namespace cedarline::directory::recovery {
@@ -42,11 +43,14 @@ TEST_F(TrimmingTest, RetainsMoreForADownloadThanForAnAbsentReplica) {
 }
 
 TEST_F(TrimmingTest, StoreBehindTheLogNeedsAVerifiedCheckpoint) {
+  for (auto& status : view.statuses) {
+    status->set_target_replica_count(view.get_replica_count());
+  }
   get_member(view, 0).set_trimmed_revision(store_revision);
-  EXPECT_THAT(list_checkpoint_sources(view), testing::IsEmpty());
+  EXPECT_THAT(find_checkpoint_sources(view).indexes, testing::IsEmpty());
   get_store(view, 0).mutable_position()->set_revision(store_revision - 1);
   get_store(view, 1).set_is_verified(false);
-  EXPECT_THAT(list_checkpoint_sources(view), testing::ElementsAre(2));
+  EXPECT_THAT(find_checkpoint_sources(view).indexes, testing::ElementsAre(2));
 }
 
 }  // namespace

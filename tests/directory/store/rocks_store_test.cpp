@@ -21,7 +21,9 @@ TEST_F(RocksStoreTest, OnlyCommittedWritesAreCheckpointedAndReopened) {
     store.erase_value(make_bytes("a"));
     EXPECT_FALSE(store.get_value(make_bytes("a")));
     store.commit_revision(Revision{7});
-    store.set_generation(3);
+    recovery::StorePosition position;
+    position.set_generation_id(3);
+    store.set_generation(position);
     store.put_value(make_bytes("ab"), make_bytes("new"));
     EXPECT_EQ(store.get_value(make_bytes("ab")), make_bytes("new"));
     store.write_checkpoint(directory.get_path() / "checkpoint");

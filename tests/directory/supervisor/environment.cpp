@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "directory/recovery/history.hpp"
+
 namespace cedarline::directory::simulation {
 
 bool Environment::is_reachable(std::uint32_t from_index, std::uint32_t to_index) const {
@@ -46,18 +48,34 @@ void Environment::call_replica(std::uint32_t client_index, std::uint32_t server_
 }
 
 void Environment::apply_to_store(StoreState& store, const etcd::Entry& entry) {
-  const auto [last_revision, last_hash] = *applied_hashes.rbegin();
-  const std::uint64_t hash = hash_integers(store.hash, std::stoull(entry.data));
-  if (entry.revision > last_revision && store.hash == last_hash) {
-    applied_hashes[entry.revision] = hash;
-  }
-  if (const auto known = applied_hashes.find(entry.revision);
-      !violation && (known == applied_hashes.end() || known->second != hash)) {
+  const std::uint64_t value = std::stoull(entry.data);
+  const std::uint64_t hash = hash_integers(store.hash, entry.revision, value);
+  applied_hashes[hash] = {store.hash, entry.revision};
+  std::uint64_t& last_hash =
+      last_hashes.try_emplace(recovery::get_history_number(store.position), hash).first->second;
+  if (has_prefix(hash, last_hash)) {
+    last_hash = hash;
+  } else if (!violation && !has_prefix(last_hash, hash)) {
     violation = fmt::format("revision {} contradicts the history applied up to revision {}",
-                            entry.revision, last_revision);
+                            entry.revision, applied_hashes[last_hash].revision);
+  }
+  if (value % 2 == 0) {
+    store.epoch_floor = value / 2;
+    ++store.loss_marker_count;
   }
   store.hash = hash;
   store.position.set_revision(entry.revision);
+}
+
+bool Environment::has_prefix(std::uint64_t hash, std::uint64_t prefix_hash) const {
+  const auto prefix = applied_hashes.find(prefix_hash);
+  const std::uint64_t revision = prefix != applied_hashes.end() ? prefix->second.revision : 0;
+  for (auto state = applied_hashes.find(hash);
+       state != applied_hashes.end() && state->second.revision > revision;
+       state = applied_hashes.find(hash)) {
+    hash = state->second.previous_hash;
+  }
+  return hash == prefix_hash;
 }
 
 }  // namespace cedarline::directory::simulation

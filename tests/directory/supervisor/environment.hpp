@@ -28,11 +28,21 @@ struct MemberFiles {
   bool has_lost_record = false;
 };
 
+inline constexpr std::uint64_t network_id = 7;
+
 struct StoreState {
   recovery::StorePosition position;
   /// Of all applied entries, in order.
   std::uint64_t hash = 0;
+  /// Of the last loss marker, and the number of markers applied.
+  std::uint32_t epoch_floor = 0;
+  std::uint32_t loss_marker_count = 0;
 };
+
+/// Any other entry is odd.
+inline std::uint64_t encode_loss_marker(std::uint32_t epoch_floor) {
+  return 2 * std::uint64_t{epoch_floor};
+}
 
 struct StoreFiles {
   StoreState written;
@@ -51,6 +61,11 @@ struct Machine {
   /// The number of peer addresses in replica.toml.
   std::uint32_t address_count = 0;
   bool is_disk_full = false;
+  /// The time that a download of a store takes, besides the disk's latency.
+  Duration download_duration{};
+  std::uint32_t download_count = 0;
+  /// The stores that were moved aside.
+  std::vector<StoreFiles> archived_stores;
   Duration disk_latency_max = 50ms;
   /// Null while the replica's process is not running.
   SupervisorState* supervisor = nullptr;
@@ -76,9 +91,11 @@ struct Environment {
   void call_replica(std::uint32_t client_index, std::uint32_t server_index, Handler handler,
                     Duration timeout);
 
-  /// Applies an entry to `store`. Sets `violation` unless all stores apply prefixes of one history,
-  /// which implies that no acknowledged entry is lost.
+  /// Applies an entry to `store`. Sets `violation` unless all stores of one history number apply
+  /// prefixes of one sequence, which implies that only an operator loses an acknowledged entry.
   void apply_to_store(StoreState& store, const etcd::Entry& entry);
+  /// Whether the entries that led to the store hash `hash` include those that led to `prefix_hash`.
+  bool has_prefix(std::uint64_t hash, std::uint64_t prefix_hash) const;
 
   SeededRandom random;
   Scheduler scheduler;
@@ -86,8 +103,16 @@ struct Environment {
   /// The lower index is first.
   std::set<std::pair<std::uint32_t, std::uint32_t>> disconnected_pairs;
   Duration network_latency_max = 2ms;
-  /// The hash of a store at each revision that any store has applied.
-  std::map<std::uint64_t, std::uint64_t> applied_hashes{{0, 0}};
+  struct AppliedState {
+    std::uint64_t previous_hash = 0;
+    std::uint64_t revision = 0;
+
+    bool operator==(const AppliedState&) const = default;
+  };
+  /// By each hash that any store has had after an entry.
+  std::map<std::uint64_t, AppliedState> applied_hashes;
+  /// The hash after the last entry that any store has applied, by history number.
+  std::map<std::uint32_t, std::uint64_t> last_hashes;
   std::optional<std::string> violation;
 };
 

@@ -17,7 +17,12 @@ recovery::LogSummary summarize_log(const MemberFiles& files) {
       summary.add_term_ends()->set_term(entry.term);
     }
     summary.mutable_term_ends()->rbegin()->set_index(++index);
-    summary.mutable_term_ends()->rbegin()->set_revision(database.get_revision());
+    // As in a real summary, a term does not end in loss markers.
+    std::uint64_t revision = database.get_revision();
+    while (database.values[revision] != 0 && database.values[revision] % 2 == 0) {
+      --revision;
+    }
+    summary.mutable_term_ends()->rbegin()->set_revision(revision);
   }
   summary.set_last_revision(database.get_revision());
   for (auto revision = std::max(database.trimmed_revision, etcd::empty_revision) + 1;
@@ -90,7 +95,8 @@ class FakeMemberIo final : public MemberIo {
     install_log(generation, std::nullopt);
   }
 
-  std::uint64_t build_seed(const recovery::Offer& offer) override {
+  std::uint64_t build_seed(const recovery::Offer& offer,
+                           std::optional<std::uint32_t> epoch_floor) override {
     environment_.wait_for_disk(index_);
     const MemberFiles files = offer.has_log() ? machine_.disk.member.value() : MemberFiles();
     if (files.is_corrupt) {
@@ -100,7 +106,11 @@ class FakeMemberIo final : public MemberIo {
     for (const RaftEntry& entry : files.entries) {
       seed_->apply_entry(entry);
     }
-    return seed_->get_revision();
+    const std::uint64_t last_revision = seed_->get_revision();
+    if (epoch_floor) {
+      seed_->values.push_back(encode_loss_marker(*epoch_floor));
+    }
+    return last_revision;
   }
 
   rpc::Manifest export_seed(std::uint64_t generation_id) override {

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 
+#include "directory/recovery/history.hpp"
 #include "directory/store/rocks_store.hpp"
 #include "directory/supervisor/fake_io.hpp"
 #include "directory/supervisor/log_follower.hpp"
@@ -36,7 +37,8 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
     }
   }
 
-  void download_store(std::uint32_t source_index, const std::stop_token&) override {
+  void download_store(std::uint32_t source_index, bool archives_store,
+                      const std::stop_token&) override {
     const StoreFiles checkpoint = query_replica(
         environment_, index_, source_index,
         [&source = environment_.machines[source_index]](auto& state, const auto&) {
@@ -44,9 +46,16 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
           return source.disk.store.value();
         },
         export_timeout);
+    ++machine_.download_count;
     environment_.wait_for_disk(index_);
+    if (machine_.download_duration > Duration()) {
+      environment_.scheduler.sleep_for(machine_.download_duration);
+    }
     if (checkpoint.is_corrupt) {
       throw CorruptStoreError("the checkpoint has a wrong checksum");
+    }
+    if (archives_store) {
+      machine_.archived_stores.push_back(get_store());
     }
     machine_.disk.store = {checkpoint.written, checkpoint.written};
   }
@@ -92,8 +101,8 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
   }
 
   void begin_generation(const recovery::Generation& generation) override {
-    get_store().written.position.set_generation_id(generation.id());
-    get_store().written.position.set_generation_number(generation.number());
+    recovery::StorePosition& position = get_store().written.position;
+    position = recovery::make_position(generation, position.revision());
   }
 
   void apply_entries(std::vector<etcd::Entry> entries) override {

@@ -35,6 +35,14 @@ class TraceFormatter final : public spdlog::formatter {
 
 }  // namespace
 
+Disk make_origin(const StoreState& store) {
+  Disk disk{.generation = recovery::Generation(), .store = StoreFiles{store, store}};
+  disk.generation->set_is_origin(true);
+  disk.generation->set_revision_base(store.position.revision());
+  disk.generation->set_network_id(network_id);
+  return disk;
+}
+
 class SimulatedTier::Process final : public SupervisorState {
  public:
   Process(Environment& environment, std::uint32_t index)
@@ -43,6 +51,7 @@ class SimulatedTier::Process final : public SupervisorState {
         samples_(environment.machines.size()),
         member_io_(create_fake_member_io(environment, index)),
         store_io_(create_fake_store_io(environment, index)) {
+    network_id = simulation::network_id;
     target_replica_count = environment.machines[index].address_count;
     environment.scheduler.start_task(index, [this] {
       MemberSupervisor supervisor(*this, *member_io_, log_retention_size);
@@ -88,9 +97,11 @@ class SimulatedTier::Process final : public SupervisorState {
   }
 
   void poll_status(std::uint32_t peer_index) {
-    const auto get_status = [](auto& state, const auto&) { return state.get_own_status(); };
     do {
       try {
+        const auto get_status = [request = make_status_request(index_)](auto& state, const auto&) {
+          return state.answer_status_request(request);
+        };
         const TimePoint request_time = read_clock();
         samples_[peer_index] = {
             query_replica(environment_, index_, peer_index, get_status, PeerMonitor::poll_timeout),
@@ -117,8 +128,7 @@ SimulatedTier::SimulatedTier(std::uint32_t replica_count, std::uint64_t seed,
     Machine& machine = machines[index];
     machine.address_count = index < replica_count ? replica_count : machines.size();
     if (index < replica_count) {
-      machine.disk.generation.emplace().set_is_origin(true);
-      machine.disk.store.emplace();
+      machine.disk = make_origin({});
     }
   }
   const bool is_traced = std::getenv("CEDARLINE_RECOVERY_TRACE") != nullptr;

@@ -1,0 +1,53 @@
+#include "directory/recovery/checkpoint_sources.hpp"
+
+#include "directory/recovery/formation.hpp"
+
+namespace cedarline::directory::recovery {
+namespace {
+
+/// Returns a member with the log that the own store has to follow, if it cannot.
+std::optional<MemberStatus> find_unfollowed_log(const ClusterView& view) {
+  const ReplicaStatus& own = view.get_own_status();
+  if (const std::vector<std::uint32_t> voters = list_active_voters(view); !voters.empty()) {
+    const ReplicaStatus& voter = *view.statuses[voters.front()];
+    if (can_follow_log(own.store(), voter.member()) || !is_member(view.own_index, voter)) {
+      return std::nullopt;
+    }
+    return voter.member();
+  }
+  if (!own.member().has_offer()) {
+    return std::nullopt;
+  }
+  const auto plan = plan_formation(view);
+  if (!plan || !plan->lacks_store_copies) {
+    return std::nullopt;
+  }
+  MemberStatus member;
+  *member.mutable_generation() = *derive_generation(*plan, 0);
+  return can_follow_log(own.store(), member) ? std::nullopt : std::optional(member);
+}
+
+}  // namespace
+
+CheckpointSources find_checkpoint_sources(const ClusterView& view) {
+  const ReplicaStatus& own = view.get_own_status();
+  // Before the first offer, nobody knows what the own log holds.
+  const bool is_log_inspected = own.member().has_offer() || own.member().role() != ROLE_STOPPED;
+  const std::optional<MemberStatus> member = find_unfollowed_log(view);
+  if (!member || !is_log_inspected || own.member().offer().is_withheld() ||
+      find_replacement_objection(own, member->generation())) {
+    return {};
+  }
+  CheckpointSources sources{
+      .is_store_abandoned = own.store().has_closed_position() &&
+                            !contains_entries(member->generation(), own.store().closed_position())};
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    const auto& status = view.statuses[index];
+    if (status && status->store().is_verified() && can_follow_log(status->store(), *member)) {
+      sources.indexes.push_back(index);
+    }
+  }
+  return sources;
+}
+
+}  // namespace cedarline::directory::recovery

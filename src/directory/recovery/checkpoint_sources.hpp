@@ -1,0 +1,22 @@
+#pragma once
+
+#include "directory/recovery/cluster_view.hpp"
+
+namespace cedarline::directory::recovery {
+
+struct CheckpointSources {
+  /// Their stores are verified. Empty while the own store has to be kept.
+  std::vector<std::uint32_t> indexes;
+  /// The own store holds entries that an operator's `recover` or `restore` has abandoned.
+  bool is_store_abandoned = false;
+};
+
+/// Returns where to download a store, if the own one cannot follow the running log, or is not the
+/// one from which the next generation starts.
+CheckpointSources find_checkpoint_sources(const ClusterView& view);
+
+inline bool needs_checkpoint(const ClusterView& view) {
+  return !find_checkpoint_sources(view).indexes.empty();
+}
+
+}  // namespace cedarline::directory::recovery

@@ -1,0 +1,206 @@
+#include "directory/recovery/history.hpp"
+
+#include <algorithm>
+
+#include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
+
+#include "base/random.hpp"
+#include "directory/recovery/configuration.hpp"
+
+namespace cedarline::directory::recovery {
+namespace {
+
+/// The shortest list of ancestors from which any version has dropped one.
+constexpr int truncated_ancestor_count_min = 16;
+constexpr const char* foreign_description = "data_dir belongs to another network";
+
+using Positions = absl::InlinedVector<const StorePosition*, 2>;
+
+/// Of the store and of the stopped log.
+Positions list_applied_positions(const ReplicaStatus& status) {
+  Positions positions;
+  if (const StoreStatus& store = status.store(); store.has_position()) {
+    positions.push_back(&store.position());
+  } else if (store.has_closed_position()) {
+    positions.push_back(&store.closed_position());
+  }
+  if (status.member().has_committed_position()) {
+    positions.push_back(&status.member().committed_position());
+  }
+  return positions;
+}
+
+std::uint64_t derive_restored_id(std::uint64_t generation_id, std::uint64_t revision) {
+  return hash_integers(generation_id, revision);
+}
+
+bool is_in_generation(const StorePosition& position, std::uint64_t generation_id) {
+  return position.generation_id() == generation_id ||
+         position.generation_id() == derive_restored_id(generation_id, position.revision());
+}
+
+/// Whether `position` may lie in an ancestor that `generation` no longer lists.
+bool precedes_ancestors(const StorePosition& position, const Generation& generation) {
+  return generation.ancestors_size() >= truncated_ancestor_count_min &&
+         position.revision() <= generation.ancestors(0).revision() &&
+         std::ranges::none_of(generation.ancestors(), [&](const StorePosition& ancestor) {
+           return is_in_generation(position, ancestor.generation_id());
+         });
+}
+
+/// A file without a network id may be foreign, so it proves nothing about a running directory.
+bool has_run_later_history(const ReplicaStatus& status, std::uint64_t network_id,
+                           std::uint32_t history_number) {
+  const Generation& generation = status.member().generation();
+  if (status.member().has_leader() && generation.network_id() == network_id &&
+      get_history_number(generation) > history_number) {
+    return true;
+  }
+  return std::ranges::any_of(list_applied_positions(status), [&](const StorePosition* position) {
+    return position->network_id() == network_id && position->generation_number() != 0 &&
+           get_history_number(*position) > history_number;
+  });
+}
+
+// A minority can form a generation only with the smaller count of an earlier time.
+bool has_entries_of_larger_directory(const ReplicaStatus& status, std::uint64_t network_id,
+                                     const Generation& generation) {
+  const Generation& other = status.member().generation();
+  return other.network_id() == network_id && generation.has_configuration() &&
+         other.configuration().replica_count() > generation.configuration().replica_count() &&
+         get_history_number(other) == get_history_number(generation) &&
+         std::ranges::any_of(list_applied_positions(status), [&](const StorePosition* position) {
+           return get_history_number(*position) == get_history_number(generation) &&
+                  !contains_entries(generation, *position) &&
+                  !precedes_ancestors(*position, generation);
+         });
+}
+
+template <typename Predicate>
+std::optional<std::uint32_t> find_replica(const ClusterView& view, const Predicate& predicate) {
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    if (view.statuses[index] && predicate(*view.statuses[index])) {
+      return index;
+    }
+  }
+  for (const auto& [index, status] : view.unlisted_statuses) {
+    if (predicate(status)) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+StorePosition make_position(const Generation& generation, std::uint64_t revision) {
+  StorePosition position;
+  position.set_generation_id(generation.id());
+  position.set_revision(revision);
+  position.set_generation_number(generation.number());
+  position.set_history_number(get_history_number(generation));
+  position.set_network_id(generation.network_id());
+  return position;
+}
+
+StorePosition make_restored_position(StorePosition position) {
+  position.set_generation_id(derive_restored_id(position.generation_id(), position.revision()));
+  position.set_history_number(get_history_number(position));
+  position.clear_generation_number();
+  return position;
+}
+
+bool contains_entries(const Generation& generation, const StorePosition& position) {
+  // Each import has its own id, but one that has applied no entry may give way to another.
+  if (position.revision() <= std::min(imported_revision, generation.revision_base())) {
+    return true;
+  }
+  return is_in_generation(position, generation.id()) ||
+         std::ranges::any_of(generation.ancestors(), [&](const StorePosition& ancestor) {
+           return is_in_generation(position, ancestor.generation_id()) &&
+                  position.revision() <= ancestor.revision();
+         });
+}
+
+std::optional<std::string> find_replacement_objection(const ReplicaStatus& disk,
+                                                      const Generation& replacement) {
+  for (const StorePosition* position : list_applied_positions(disk)) {
+    if (is_foreign(position->network_id(), replacement.network_id())) {
+      return foreign_description;
+    }
+    const bool is_abandoned =
+        get_history_number(*position) < get_history_number(replacement) &&
+        (position->network_id() == 0 || position->network_id() == replacement.network_id());
+    if (!is_abandoned && !contains_entries(replacement, *position)) {
+      return fmt::format("data_dir holds entries up to revision {}, which generation {} {}",
+                         position->revision(), replacement.number(),
+                         precedes_ancestors(*position, replacement) ? "may lack" : "lacks");
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::uint32_t> find_superseding_replica(const ClusterView& view,
+                                                      const Generation& generation) {
+  return find_replica(view, [&](const ReplicaStatus& status) {
+    return has_run_later_history(status, view.network_id, get_history_number(generation)) ||
+           has_entries_of_larger_directory(status, view.network_id, generation);
+  });
+}
+
+std::optional<std::uint32_t> find_unlisted_member(const ClusterView& view) {
+  if (view.unlisted_statuses.empty()) {
+    return std::nullopt;
+  }
+  const Generation* const known = find_newest_generation(view);
+  const Generation& newest = known != nullptr ? *known : Generation::default_instance();
+  for (const auto& [index, status] : view.unlisted_statuses) {
+    const Generation& generation = status.member().generation();
+    const bool is_current = get_history_number(generation) == get_history_number(newest)
+                                ? !is_older(generation.configuration(), newest.configuration())
+                                : get_history_number(generation) > get_history_number(newest);
+    if ((is_current && generation.configuration().replica_count() > view.get_replica_count()) ||
+        has_entries_of_larger_directory(status, view.network_id, newest)) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+std::string describe_unlisted_member(std::uint32_t index) {
+  return fmt::format(
+      "replica.toml is outdated: peer_addresses lacks replica {}; copy the list from that replica",
+      index);
+}
+
+std::optional<std::string> find_withholding_reason(const ClusterView& view,
+                                                   const Generation& own_generation) {
+  const ReplicaStatus& own = view.get_own_status();
+  const Positions positions = list_applied_positions(own);
+  if (std::ranges::any_of(positions, [&](const StorePosition* position) {
+        return is_foreign(position->network_id(), view.network_id);
+      })) {
+    return foreign_description;
+  }
+  if (const std::vector<std::uint32_t> voters = list_active_voters(view); !voters.empty()) {
+    return find_replacement_objection(own, view.statuses[voters.front()]->member().generation());
+  }
+  // Any other conflict blocks the formation, because nothing shows which side is faulty.
+  std::optional<std::string> reason;
+  find_replica(view, [&](const ReplicaStatus& status) {
+    const Generation& generation = status.member().generation();
+    const auto is_outdated = [&](const StorePosition* position) {
+      return position->generation_number() < generation.number() &&
+             precedes_ancestors(*position, generation);
+    };
+    if (has_entries_of_larger_directory(status, view.network_id, own_generation) ||
+        std::ranges::any_of(positions, is_outdated)) {
+      reason = find_replacement_objection(own, generation);
+    }
+    return reason.has_value();
+  });
+  return reason;
+}
+
+}  // namespace cedarline::directory::recovery

@@ -1,0 +1,65 @@
+// Which data a replica may give up, and for what. See docs/recovery.md.
+//
+// A history is the sequence of generations between two runs of `recover` or `restore`. Generation
+// numbers order only the generations of one history, and only while no machine has forked it.
+#pragma once
+
+#include <string>
+
+#include "directory/recovery/cluster_view.hpp"
+
+namespace cedarline::directory::recovery {
+
+/// Added to the generation number by an override or a restore.
+inline constexpr std::uint64_t forced_generation_step = 1000;
+
+/// Files of earlier versions have no history number, but their generation numbers show each step.
+inline std::uint32_t derive_history_number(std::uint32_t stored_number,
+                                           std::uint64_t generation_number) {
+  return stored_number != 0 ? stored_number : generation_number / forced_generation_step + 1;
+}
+inline std::uint32_t get_history_number(const Generation& generation) {
+  return derive_history_number(generation.history_number(), generation.number());
+}
+inline std::uint32_t get_history_number(const StorePosition& position) {
+  return derive_history_number(position.history_number(), position.generation_number());
+}
+inline std::uint32_t get_history_number(const LogPosition& position) {
+  return derive_history_number(position.history_number(), position.generation_number());
+}
+
+/// Files of earlier versions have the id 0, and belong to any network.
+inline bool is_foreign(std::uint64_t stored_network_id, std::uint64_t network_id) {
+  return stored_network_id != 0 && network_id != 0 && stored_network_id != network_id;
+}
+
+StorePosition make_position(const Generation& generation, std::uint64_t revision);
+
+/// Returns the position of a store that `restore` made from a backup at `position`. Its generation
+/// id is new, so that the abandoned history cannot continue that store.
+StorePosition make_restored_position(StorePosition position);
+
+/// Whether `generation` provably continues the entries that led to `position`.
+bool contains_entries(const Generation& generation, const StorePosition& position);
+
+/// The only decision on deleting or replacing a log or a store. Returns why the data of `disk` has
+/// to be kept, unless `replacement` is of the same network, and either contains each entry that the
+/// disk has applied or belongs to a later `recover` or `restore`.
+std::optional<std::string> find_replacement_objection(const ReplicaStatus& disk,
+                                                      const Generation& replacement);
+
+/// Returns a replica which proves that `generation` must not serve: it has run a later history, or
+/// has entries of a larger directory from which a rolled-back machine forked `generation`.
+std::optional<std::uint32_t> find_superseding_replica(const ClusterView& view,
+                                                      const Generation& generation);
+
+/// Returns a replica of the directory that peer_addresses lacks, as after a machine's rollback.
+std::optional<std::uint32_t> find_unlisted_member(const ClusterView& view);
+std::string describe_unlisted_member(std::uint32_t index);
+
+/// Returns why the own disk, whose log belongs to `own_generation`, can neither join the directory
+/// nor be replaced. Such a replica offers an empty disk, and never votes.
+std::optional<std::string> find_withholding_reason(const ClusterView& view,
+                                                   const Generation& own_generation);
+
+}  // namespace cedarline::directory::recovery

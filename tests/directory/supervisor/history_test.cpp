@@ -1,0 +1,377 @@
+// Disks and machines from another network, time or history, and the operator's commands.
+#include <gmock/gmock.h>
+
+#include "directory/recovery/blocked_formation.hpp"
+#include "directory/recovery/reconfiguration.hpp"
+#include "directory/supervisor/operator_commands.hpp"
+#include "directory/supervisor/supervisor_state.hpp"
+
+namespace cedarline::directory::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration service_timeout = 20s;
+constexpr Duration removal_duration = recovery::absence_timeout + 4s;
+
+template <std::uint32_t ReplicaCount, std::uint32_t MachineCount = ReplicaCount>
+class HistoryTest : public testing::Test {
+ protected:
+  void TearDown() override { EXPECT_EQ(tier.violation, std::nullopt); }
+
+  void start_replicas(const Indexes& indexes) {
+    std::ranges::for_each(indexes, [&](auto index) { tier.start_replica(index); });
+  }
+
+  void kill_replicas(const Indexes& indexes) {
+    std::ranges::for_each(indexes, [&](auto index) { tier.kill_replica(index); });
+  }
+
+  /// Starts the replicas, and returns the state of the first once each has acknowledged entries.
+  StoreState run_service(const Indexes& indexes) {
+    start_replicas(indexes);
+    const TimePoint start_time = tier.scheduler.get_time();
+    const auto has_acknowledged = [&](std::uint32_t index) {
+      return tier.machines[index].acknowledged_proposal_time > start_time;
+    };
+    EXPECT_TRUE(tier.scheduler.run_until(
+        [&] { return std::ranges::all_of(indexes, has_acknowledged); }, service_timeout))
+        << tier.describe_replicas();
+    tier.run_for(3s);
+    return get_disk(indexes[0]).store.value_or(StoreFiles()).written;
+  }
+
+  void expect_service_with(const Indexes& indexes, const StoreState& expected_prefix) {
+    EXPECT_TRUE(tier.has_prefix(run_service(indexes).hash, expected_prefix.hash));
+  }
+
+  /// Checks that none of the replicas acknowledges an entry, and the state of the first.
+  void expect_wait(const Indexes& indexes, const std::string& expected_activity) {
+    const TimePoint start_time = tier.scheduler.get_time();
+    start_replicas(indexes);
+    tier.run_for(service_timeout);
+    for (const std::uint32_t index : indexes) {
+      EXPECT_LE(tier.machines[index].acknowledged_proposal_time, start_time) << index;
+    }
+    EXPECT_THAT(tier.get_member_status(indexes[0]).activity(), HasSubstr(expected_activity));
+  }
+
+  void remove_absent_replica(std::uint32_t index) {
+    tier.kill_replica(index);
+    tier.run_for(removal_duration);
+  }
+
+  void resize_tier(std::uint32_t replica_count) {
+    tier.clear_faults();
+    EXPECT_TRUE(commands.resize_tier(replica_count, service_timeout)) << tier.describe_replicas();
+  }
+
+  void roll_back_machine(std::uint32_t index, const Disk& disk, std::uint32_t address_count) {
+    tier.kill_replica(index);
+    get_disk(index) = disk;
+    tier.machines[index].address_count = address_count;
+  }
+
+  bool is_blocked(std::uint32_t index) {
+    return recovery::find_blocked_formation(tier.machines[index].supervisor->get_view())
+        .has_value();
+  }
+
+  Disk& get_disk(std::uint32_t index) { return tier.machines[index].disk; }
+
+  SimulatedTier tier{ReplicaCount, 1, MachineCount};
+  OperatorCommands commands{tier};
+};
+
+using HistoryOfThreeTest = HistoryTest<3>;
+using GrowthFromOneTest = HistoryTest<1, 3>;
+using GrowthFromThreeTest = HistoryTest<3, 5>;
+
+/// The parameter is the generation number of the foreign disk. The own directory has 1.
+class ForeignDiskTest : public testing::WithParamInterface<int> {
+ protected:
+  Disk foreign_disk = OperatorCommands::create_foreign_disk(GetParam());
+};
+class ForeignDataTest : public ForeignDiskTest, public HistoryOfThreeTest {};
+
+TEST_P(ForeignDataTest, IsKeptAndTheOthersFormWithoutIt) {
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  get_disk(2) = foreign_disk;
+  tier.start_replica(2);
+  expect_service_with({0, 1}, written);
+  expect_wait({2}, "another network");
+  EXPECT_EQ(get_disk(2).store->written.hash, foreign_disk.store->written.hash);
+  EXPECT_EQ(get_disk(2).generation->id(), foreign_disk.generation->id());
+  for (const std::uint32_t index : {0, 1}) {
+    EXPECT_EQ(tier.machines[index].supervisor->integrity_counters.log_damage_count, 0);
+  }
+}
+
+TEST_P(ForeignDataTest, WithoutANetworkIdReplacesNothing) {
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  get_disk(2) = foreign_disk;
+  get_disk(2).generation->clear_network_id();
+  get_disk(2).generation->clear_history_number();
+  get_disk(2).generation->set_number(GetParam() * GetParam() * 500);
+  get_disk(2).store->written.position.clear_network_id();
+  expect_wait({0, 1, 2}, "has entries that replica");
+  tier.kill_replica(2);
+  get_disk(2) = {};
+  expect_service_with({0, 1, 2}, written);
+}
+
+INSTANTIATE_TEST_SUITE_P(Generation, ForeignDataTest, testing::Values(1, 3),
+                         testing::PrintToStringParamName());
+
+TEST_F(GrowthFromOneTest, RolledBackMachineDoesNotFormBesideTheQuorum) {
+  run_service({0});
+  const Disk copy = get_disk(0);
+  resize_tier(3);
+  const StoreState written = run_service({0, 1, 2});
+  roll_back_machine(0, copy, 1);
+  expect_wait({0}, "peer_addresses lacks replica 1");
+  expect_service_with({1, 2}, written);
+  roll_back_machine(0, get_disk(0), 3);
+  expect_service_with({0, 1, 2}, written);
+}
+
+TEST_F(GrowthFromOneTest, ForkOfAnIsolatedMachineStopsOnContactAndReplacesNothing) {
+  run_service({0});
+  const Disk copy = get_disk(0);
+  resize_tier(3);
+  const StoreState written = run_service({0, 1, 2});
+  roll_back_machine(0, copy, 1);
+  tier.isolate_replica(0);
+  const StoreState forked = run_service({0});
+  tier.clear_faults();
+  tier.run_for(2s);
+  expect_wait({0}, "data_dir holds entries");
+  expect_service_with({1, 2}, written);
+
+  // With the present addresses, the fork takes part in a formation as an empty disk.
+  roll_back_machine(0, get_disk(0), 3);
+  kill_replicas({1, 2});
+  tier.start_replica(0);
+  expect_service_with({1, 2}, written);
+  EXPECT_TRUE(tier.has_prefix(get_disk(0).store->written.hash, forked.hash));
+  // The fork contradicts the directory's history, which is the known issue below.
+  tier.violation.reset();
+}
+
+// A machine that nobody reaches cannot tell the present from the time of its snapshot.
+TEST_F(GrowthFromOneTest, ExpectedFailureIsolatedRolledBackMachineDoesNotServe) {
+  run_service({0});
+  const Disk copy = get_disk(0);
+  resize_tier(3);
+  run_service({0, 1, 2});
+  roll_back_machine(0, copy, 1);
+  tier.isolate_replica(0);
+  expect_wait({0}, "");
+}
+
+TEST_F(GrowthFromThreeTest, TwoRolledBackMachinesDoNotReplaceThreeDisks) {
+  run_service({0, 1, 2});
+  remove_absent_replica(2);
+  const std::array copies{get_disk(0), get_disk(1)};
+  resize_tier(5);
+  const StoreState written = run_service({0, 1, 2, 3, 4});
+  tier.kill_replica(2);
+  roll_back_machine(0, copies[0], 3);
+  roll_back_machine(1, copies[1], 3);
+  expect_wait({0, 1}, "peer_addresses lacks replica 3");
+  expect_wait({2}, "");
+  roll_back_machine(0, get_disk(0), 5);
+  roll_back_machine(1, get_disk(1), 5);
+  expect_service_with({0, 1, 2, 3, 4}, written);
+}
+
+TEST_F(GrowthFromThreeTest, RemovedReplicasDownloadNothing) {
+  resize_tier(5);
+  resize_tier(3);
+  const std::uint32_t download_count = tier.machines[3].download_count;
+  tier.run_for(30s);
+  EXPECT_EQ(tier.machines[3].download_count, download_count);
+}
+
+class ExclusionTest : public HistoryOfThreeTest {
+ protected:
+  /// Returns what replica 2 has written after `recover` excluded the participants 0 and 1.
+  StoreState recover_removed_replica() {
+    run_service({0, 1, 2});
+    remove_absent_replica(2);
+    kill_replicas({0, 1});
+    expect_wait({2}, "waiting for replica 0");
+    commands.force_recovery();
+    return run_service({2});
+  }
+};
+
+TEST_F(ExclusionTest, RecoveredHistoryPrevailsOverTheDirectoryOfTheExcludedReplicas) {
+  const StoreState recovered = recover_removed_replica();
+  tier.kill_replica(2);
+  const StoreState abandoned = run_service({0, 1});
+  expect_service_with({2, 0, 1}, recovered);
+  ASSERT_EQ(tier.machines[0].archived_stores.size(), 1);
+  EXPECT_TRUE(tier.has_prefix(tier.machines[0].archived_stores[0].written.hash, abandoned.hash));
+}
+
+// Nothing tells replicas that were down, and reach no other, that they were excluded.
+TEST_F(ExclusionTest, ExpectedFailureIsolatedExcludedReplicasDoNotServe) {
+  recover_removed_replica();
+  tier.isolate_replica(2);
+  expect_wait({0, 1}, "");
+}
+
+TEST_F(HistoryOfThreeTest, RepeatedFormationUnderOneOverrideAddsOneLossMarker) {
+  run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  expect_wait({0}, "waiting for replica 1");
+  commands.force_recovery();
+  for (int count = 0; count < 3; ++count) {
+    const std::shared_ptr<FakeMember> previous = tier.machines[0].member;
+    ASSERT_TRUE(tier.scheduler.run_until([&] { return tier.machines[0].member != previous; }, 10s));
+    tier.machines[0].member->kill_process();
+  }
+  EXPECT_EQ(run_service({0}).loss_marker_count, 1);
+}
+
+TEST_F(HistoryOfThreeTest, OverrideOfAnInterruptedRecoveryExpires) {
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  expect_wait({0, 1}, "waiting for replica 2");
+  commands.force_recovery(1);
+  expect_service_with({0, 1, 2}, written);
+  EXPECT_EQ(get_disk(0).store->written.loss_marker_count, 0);
+}
+
+TEST_F(HistoryOfThreeTest, RecoveryPassesOverALogThatNoStoreCanFollow) {
+  run_service({0, 1, 2});
+  tier.kill_replica(2);
+  const StoreState stale = get_disk(2).store->written;
+  tier.run_for(40s);
+  kill_replicas({0, 1});
+  get_disk(0).store.reset();
+  expect_wait({0, 2}, "waiting for replica 1");
+  commands.force_recovery();
+  expect_service_with({0, 2}, stale);
+}
+
+TEST_F(HistoryOfThreeTest, LogThatNoStoreCanFollowWaitsForTheOperator) {
+  run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  for (Machine& machine : tier.machines) {
+    machine.disk.store.reset();
+  }
+  expect_wait({0, 1, 2}, "no store can follow the log");
+  EXPECT_TRUE(is_blocked(0));
+}
+
+TEST_F(HistoryOfThreeTest, ImportIsOnAMajorityBeforeAnyEntryIsAcknowledged) {
+  commands.import_accounts({0});
+  for (Machine& machine : tier.machines) {
+    machine.download_duration = 10s;
+  }
+  start_replicas({1, 2});
+  const StoreState written = run_service({0});
+  tier.kill_replica(0);
+  get_disk(0) = {};
+  tier.machines[0].download_duration = {};
+  expect_service_with({0, 1, 2}, written);
+}
+
+TEST_F(HistoryOfThreeTest, UnreadableImportIsNotReplacedByAnEmptyStore) {
+  commands.import_accounts({0});
+  get_disk(0).store.reset();
+  expect_wait({0, 1, 2}, "imported or restored");
+}
+
+TEST_F(HistoryOfThreeTest, SeparateImportsOfEachReplicaServe) {
+  for (const std::uint32_t index : {0, 1, 2}) {
+    commands.import_accounts({index});
+  }
+  run_service({0, 1, 2});
+}
+
+TEST_F(HistoryOfThreeTest, CopiesOfInitCountAsEmptyDisks) {
+  const Disk origin = get_disk(0);
+  run_service({0, 1, 2});
+  tier.kill_replica(2);
+  run_service({0, 1});
+  kill_replicas({0, 1});
+  get_disk(0) = get_disk(1) = origin;
+  expect_wait({0, 1, 2}, "2 of 3 disks are empty or damaged");
+}
+
+TEST_F(HistoryOfThreeTest, OriginThatMissedTheFirstFormationIsSound) {
+  start_replicas({0, 1, 2});
+  ASSERT_TRUE(
+      tier.scheduler.run_until([&] { return tier.get_member_status(2).plan_id() != 0; }, 5s));
+  tier.machines[2].disk_latency_max = 20s;
+  const StoreState written = run_service({0, 1});
+  kill_replicas({0, 1, 2});
+  ASSERT_TRUE(get_disk(2).generation->is_origin());
+  get_disk(0) = {};
+  tier.clear_faults();
+  expect_service_with({0, 1, 2}, written);
+}
+
+TEST_F(HistoryOfThreeTest, LogThatMissedARestoreWaitsAndRecoveryKeepsTheNewerBackup) {
+  run_service({0, 1, 2});
+  tier.kill_replica(2);
+  const StoreState backup = run_service({0, 1});
+  commands.restore_backup(0, backup);
+  commands.restore_backup(1, backup);
+  expect_wait({0, 1, 2}, "replica 2 missed the restore");
+  EXPECT_TRUE(is_blocked(0));
+  commands.force_recovery();
+  expect_service_with({2, 0, 1}, backup);
+  EXPECT_EQ(get_disk(2).store->written.loss_marker_count, 1);
+}
+
+TEST_F(HistoryOfThreeTest, RestoreThatLeftOnlyAStoreOnOneReplicaAddsTheLossMarker) {
+  const StoreState backup = run_service({0, 1, 2});
+  for (const std::uint32_t index : {0, 1, 2}) {
+    commands.restore_backup(index, backup);
+  }
+  get_disk(0).generation.reset();
+  EXPECT_EQ(run_service({0, 1, 2}).loss_marker_count, 1);
+}
+
+TEST_F(HistoryOfThreeTest, OneRestoredDiskCountsAsEmpty) {
+  const StoreState backup = run_service({0, 1, 2});
+  remove_absent_replica(2);
+  const StoreState written = run_service({0, 1});
+  commands.restore_backup(1, backup);
+  expect_service_with({1, 0}, written);
+  EXPECT_EQ(tier.get_member_status(0).generation().number(), 2);
+}
+
+TEST_F(HistoryOfThreeTest, ManyFormationsWithoutALeaderLeaveEveryStoreUsable) {
+  run_service({0, 1, 2});
+  remove_absent_replica(2);
+  const StoreState written = run_service({0, 1});
+  for (int count = 0; count < 150; ++count) {
+    tier.restart_replica(1);
+    ASSERT_TRUE(tier.scheduler.run_until(
+        [&] { return tier.get_member_status(0).role() == recovery::ROLE_FORMING; }, 10s));
+    tier.kill_replica(1);
+    tier.run_for(1s);
+  }
+  expect_service_with({2, 0, 1}, written);
+}
+
+TEST_F(HistoryOfThreeTest, FullDiskWithTheLongestLogProvidesTheSeed) {
+  run_service({0, 1, 2});
+  tier.kill_replica(2);
+  const StoreState written = run_service({0, 1});
+  kill_replicas({0, 1});
+  get_disk(1) = {};
+  tier.machines[0].is_disk_full = true;
+  tier.start_replica(0);
+  expect_service_with({1, 2}, written);
+}
+
+}  // namespace
+}  // namespace cedarline::directory::simulation
