@@ -114,7 +114,7 @@ TEST_P(ForeignDataTest, WithoutANetworkIdReplacesNothing) {
   get_disk(2) = foreign_disk;
   get_disk(2).generation->clear_network_id();
   get_disk(2).generation->clear_history_number();
-  get_disk(2).generation->set_number(GetParam() * GetParam() * 500);
+  get_disk(2).generation->set_number(GetParam() == 1 ? 1 : 4001);
   get_disk(2).store->written.position.clear_network_id();
   expect_wait({0, 1, 2}, "has entries that replica");
   tier.kill_replica(2);

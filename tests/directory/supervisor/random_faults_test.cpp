@@ -1,8 +1,8 @@
-// CEDARLINE_RECOVERY_FIRST_SEED and CEDARLINE_RECOVERY_SEED_COUNT select other or more runs.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "directory/supervisor/fault_injector.hpp"
+#include "directory/supervisor/seed_range.hpp"
 
 namespace cedarline::directory::simulation {
 namespace {
@@ -18,11 +18,6 @@ constexpr int faults_per_round_max = 12;
 /// Covers a checkpoint request to a dead source (10 s) and a lost start-up proposal (5.6 s). It is
 /// far below member_stall_timeout, on which no simulated recovery may depend.
 constexpr Duration recovery_timeout = 20s;
-
-std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
-  const char* const text = std::getenv(name);
-  return text != nullptr ? std::stoull(text) : default_value;
-}
 
 /// Returns the property that was violated, if any.
 std::optional<std::string> run_faults(SimulatedTier& tier, bool has_absences,
@@ -47,11 +42,8 @@ std::optional<std::string> run_faults(SimulatedTier& tier, bool has_absences,
 }
 
 void run_seeds(std::uint32_t replica_count, bool has_absences) {
-  const std::uint64_t first_seed = read_setting("CEDARLINE_RECOVERY_FIRST_SEED", 0);
-  const std::uint64_t seed_count = read_setting(
-      "CEDARLINE_RECOVERY_SEED_COUNT", has_absences ? default_seed_count / 4 : default_seed_count);
   std::vector<Duration> recovery_times;
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+  for (const std::uint64_t seed : list_seeds(default_seed_count / (has_absences ? 4 : 1))) {
     SimulatedTier tier(replica_count, seed);
     if (const auto violation = run_faults(tier, has_absences, recovery_times)) {
       ADD_FAILURE() << "seed " << seed << ": " << *violation << tier.describe_replicas();
