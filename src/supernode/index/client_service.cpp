@@ -1,5 +1,7 @@
 #include "supernode/index/client_service.hpp"
 
+#include "protocol/presence/lag_bound.hpp"
+
 namespace cedarline::presence {
 namespace {
 
@@ -14,7 +16,8 @@ constexpr Rate lookup_rate{.units_per_second = 20, .burst_units = 40};
 constexpr Rate ticket_rate{.units_per_second = 200, .burst_units = 200};
 
 /// A sign-out may come from a replaced session, and must not overtake its successor's first record.
-constexpr Duration sign_out_report_delay = 2s;
+/// That follows the grant, a handshake, an attachment and a subscription.
+constexpr Duration sign_out_report_delay = 5 * bound::round_trip;
 
 SubscriberKey make_key(UserId user) { return SubscriberKey{to_underlying(user)}; }
 
