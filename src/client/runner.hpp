@@ -48,6 +48,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   void handle_event(const Event& event) override;
   void handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) override;
   void handle_trace(const overlay::Trace& trace) override;
+  Duration read_wall_clock_offset() override { return runtime::read_wall_clock_offset(); }
   void handle_network_config() override { network_watcher_.handle_network_config(); }
   void handle_silent_directory() override { network_watcher_.handle_silent_directory(); }
 

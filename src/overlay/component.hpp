@@ -51,6 +51,9 @@ class Listener {
   /// `user` is the other end of this peer's ringing or connected call, if it has one.
   virtual void handle_call_party_changed(TimePoint /*now*/, std::optional<UserId> /*user*/) {}
 
+  /// The directory has not supplied the key for the presence record of `contact` in time.
+  virtual void handle_presence_key_missing(TimePoint /*now*/, UserId /*contact*/) {}
+
   /// A call that this peer dialled `duration` ago has rung, or has ended without ringing.
   virtual void handle_call_outcome(TimePoint /*now*/, CallOutcome /*outcome*/,
                                    Duration /*duration*/) {}

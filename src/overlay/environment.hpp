@@ -112,6 +112,9 @@ class Observer {
 
   /// Returns how many datagrams may have left this machine so far, or nothing if it is not known.
   virtual std::optional<std::uint64_t> count_routed_sends() { return std::nullopt; }
+
+  /// Returns the wall clock minus the peer's clock. It may only shorten a ring permit.
+  virtual Duration read_wall_clock_offset() { return {}; }
 };
 
 struct Environment {

@@ -61,6 +61,9 @@ struct ContactAccess {
   UserId user{};
   std::uint32_t list_version = 0;           ///< The contact's, when access was evaluated.
   std::optional<PresenceKey> presence_key;  ///< Set between mutual contacts.
+  /// Rises when the directory loses changes. Versions are comparable, and keys valid, only under
+  /// one.
+  std::uint32_t epoch_floor = 0;
 };
 
 struct ContactEntry {
@@ -73,6 +76,7 @@ struct ContactList {
   PresenceKey own_presence_key;
   std::vector<ContactEntry> contacts;
   std::vector<std::string> blocked_users;
+  std::uint32_t epoch_floor = 0;
 };
 
 struct ListChangeResult {
@@ -104,12 +108,14 @@ class DirectoryService {
   /// Drops the session and resumes. Only for a policy without ticket_reattach.
   virtual void restart_session(TimePoint now) = 0;
 
-  /// Fails with `blocked`, or with `superseded` if either epoch is not current. If this session is
-  /// the replaced one, Change::superseded is broadcast too.
+  /// Fails with `blocked`, with `cancelled` if the caller has signed out, or with `superseded` if
+  /// either epoch is not current. If this session is the replaced one, Change::superseded is
+  /// broadcast too.
   virtual void request_permit(TimePoint now, const link::SessionId& caller,
                               Callback<RingPermit> callback) = 0;
 
-  /// Rate-limited per caller. Fails with unknown_user if there is no such account.
+  /// Rate-limited per caller. Fails with unknown_user if there is no such account, and with
+  /// `blocked` if `user` has blocked the caller.
   virtual void fetch_location_hint(TimePoint now, UserId user, Callback<Location> callback) = 0;
 
   /// The last resort of re-attachment, traced as AttemptKind::reattach. The location hint becomes
@@ -126,7 +132,8 @@ class DirectoryService {
   virtual void fetch_contact_list_in_background(TimePoint now, Callback<ContactList> callback) {
     fetch_contact_list(now, std::move(callback));
   }
-  virtual void fetch_contact_access(TimePoint now, UserId contact,
+  /// The key has `key_version` if the contact has had that one, and is otherwise the current one.
+  virtual void fetch_contact_access(TimePoint now, UserId contact, std::uint32_t key_version,
                                     Callback<ContactAccess> callback) = 0;
 
   /// `kind` is add_contact, remove_contact, block_user or unblock_user.
@@ -146,6 +153,21 @@ class AttachmentService {
 
   /// Reports that `supernode` did not answer. If it is an attachment, it is probed at once.
   virtual void report_unresponsive(TimePoint now, const Address& supernode) = 0;
+};
+
+/// The signed-in user's lists, as this device holds them.
+class ContactService {
+ public:
+  virtual ~ContactService() = default;
+
+  /// Returns false only if the device holds the current block list, and `user` is not in it.
+  virtual bool may_be_blocked(UserId user) const = 0;
+
+  /// Returns this user's key if `watcher` is the latest known session of a contact that is not
+  /// blocked.
+  virtual std::optional<PresenceKey> get_key_for(const link::SessionId& watcher) const = 0;
+  /// `key` is not authenticated. It counts only if it decrypts the contact's signed record.
+  virtual void handle_contact_key(TimePoint now, UserId contact, const PresenceKey& key) = 0;
 };
 
 class LocationService {

@@ -60,7 +60,7 @@ struct Peer::Components final : overlay::Listener, TelemetryReporter::Source {
                 [this](std::size_t count) { return attachments.sample_supernodes(count); }),
         attachments(context, session),
         presence(context, session, attachments),
-        calls(context, session, attachments, presence),
+        calls(context, session, attachments, presence, presence),
         takeovers(context, session, presence,
                   [this](UserId user) { return supernode->find_client(user); }),
         telemetry(context, session, *this) {
@@ -94,6 +94,10 @@ struct Peer::Components final : overlay::Listener, TelemetryReporter::Source {
   void handle_call_party_changed(TimePoint now, std::optional<UserId> user) override {
     visit_components(
         [&](overlay::Component& component) { component.handle_call_party_changed(now, user); });
+  }
+
+  void handle_presence_key_missing(TimePoint now, UserId contact) override {
+    calls.handle_presence_key_missing(now, contact);
   }
 
   void handle_call_outcome(TimePoint now, CallOutcome outcome, Duration duration) override {

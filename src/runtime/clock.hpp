@@ -21,4 +21,10 @@ inline TimePoint read_boot_clock() {
   return TimePoint(to_duration(value));
 }
 
+/// Returns the wall clock minus the boot clock. It rises when a virtual machine that was paused
+/// with its clocks is given the time.
+inline Duration read_wall_clock_offset() {
+  return std::chrono::system_clock::now().time_since_epoch() - read_boot_clock().time_since_epoch();
+}
+
 }  // namespace cedarline::runtime

@@ -62,7 +62,7 @@ class DirectoryFuzzer : private DirectoryWorld {
     session.request_permit(network.now, device_.get_session_id(), ignore_result);
     session.fetch_location_hint(network.now, UserId{1}, ignore_result);
     session.report_role(network.now, {}, ignore_result);
-    session.fetch_contact_access(network.now, UserId{1}, ignore_result);
+    session.fetch_contact_access(network.now, UserId{1}, 0, ignore_result);
     session.change_list(network.now, CommandKind::add_contact, "bob", ignore_result);
     session.fetch_contact_list(network.now, ignore_result);
     device_.start_command(make_sign_in("bob"));

@@ -185,8 +185,8 @@ struct AttachmentPeer final : Node,
                       overlay::Callback<overlay::RingPermit>) override {}
   void fetch_location_hint(TimePoint, UserId, overlay::Callback<overlay::Location>) override {}
   void fetch_contact_list(TimePoint, overlay::Callback<overlay::ContactList>) override {}
-  void fetch_contact_access(TimePoint, UserId, overlay::Callback<overlay::ContactAccess>) override {
-  }
+  void fetch_contact_access(TimePoint, UserId, std::uint32_t,
+                            overlay::Callback<overlay::ContactAccess>) override {}
   void change_list(TimePoint, CommandKind, const std::string&,
                    overlay::Callback<overlay::ListChangeResult>) override {}
 

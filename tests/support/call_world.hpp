@@ -23,8 +23,9 @@ struct CallWorld final : Node {
 
   template <typename Value>
   void complete_later(const overlay::Callback<Value>& callback,
-                      const std::type_identity_t<Result<Value>>& result) {
-    tasks.emplace(network.now + 2 * network.one_way_delay,
+                      const std::type_identity_t<Result<Value>>& result,
+                      std::optional<Duration> rtt = {}) {
+    tasks.emplace(network.now + rtt.value_or(2 * network.one_way_delay),
                   [this, callback, result] { callback(network.now, result); });
   }
 
@@ -43,6 +44,7 @@ struct CallWorld final : Node {
   std::map<UserId, overlay::Location> directory_locations;
   std::map<UserId, overlay::Location> index_locations;
   std::set<UserId> blocked_callers;
+  std::set<UserId> signed_out_users;
   std::vector<Address> supernode_addresses;
   bool is_directory_up = true;
   int hint_request_count = 0;
@@ -171,7 +173,8 @@ struct CallSupernode final : CallNode, overlay::SupernodeHost {
 struct CallClient final : CallNode,
                           overlay::DirectoryService,
                           overlay::AttachmentService,
-                          overlay::LocationService {
+                          overlay::LocationService,
+                          overlay::ContactService {
   CallClient(CallWorld& world, const Address& address, const std::string& name)
       : CallNode(world, address), name(name), user(crypto::derive_user_id(name)) {}
 
@@ -232,27 +235,36 @@ struct CallClient final : CallNode,
     } else if (world.directory_locations[user].epoch != session->ticket.claims.epoch ||
                world.directory_locations[caller.user].epoch != caller.epoch) {
       result = make_error(ErrorCode::superseded, {});
+    } else if (world.signed_out_users.contains(caller.user)) {
+      result = make_error(ErrorCode::cancelled, {});
     } else if (world.blocked_callers.contains(caller.user)) {
       result = make_error(ErrorCode::blocked, {});
     }
-    world.complete_later(callback, result);
+    world.complete_later(callback, result, service_rtt);
   }
 
   void fetch_location_hint(TimePoint, UserId target,
                            overlay::Callback<overlay::Location> callback) override {
     ++world.hint_request_count;
     Result<overlay::Location> result = make_error(ErrorCode::unknown_user, {});
-    if (world.directory_locations.contains(target)) {
+    if (world.blocked_callers.contains(user)) {
+      result = make_error(ErrorCode::blocked, {});
+    } else if (world.directory_locations.contains(target)) {
       result = world.directory_locations[target];
       result->log_time = world.network.now.time_since_epoch();
     }
-    world.complete_later(callback, result);
+    world.complete_later(callback, result, service_rtt);
   }
 
   void find_user(TimePoint, UserId target, overlay::Callback<overlay::Location> callback) override {
-    world.complete_later(callback, world.index_locations[target]);
+    world.complete_later(callback, world.index_locations[target], service_rtt);
   }
   void set_call_party(TimePoint, std::optional<UserId> party) override { call_party = party; }
+
+  bool may_be_blocked(UserId caller) const override {
+    return !has_block_list || world.blocked_callers.contains(caller);
+  }
+  Duration read_wall_clock_offset() override { return wall_clock_offset; }
 
   overlay::AddressList get_cached_attachments(UserId) const override { return cached_attachments; }
 
@@ -262,13 +274,17 @@ struct CallClient final : CallNode,
 
   // Calls use none of these.
   void restart_session(TimePoint) override {}
+  std::optional<overlay::PresenceKey> get_key_for(const link::SessionId&) const override {
+    return {};
+  }
+  void handle_contact_key(TimePoint, UserId, const overlay::PresenceKey&) override {}
   void fetch_supernodes(TimePoint, const overlay::AddressList&,
                         overlay::Callback<overlay::PoolSample>) override {}
   void report_role(TimePoint, const overlay::RoleReport&,
                    overlay::Callback<overlay::PoolSample>) override {}
   void fetch_contact_list(TimePoint, overlay::Callback<overlay::ContactList>) override {}
-  void fetch_contact_access(TimePoint, UserId, overlay::Callback<overlay::ContactAccess>) override {
-  }
+  void fetch_contact_access(TimePoint, UserId, std::uint32_t,
+                            overlay::Callback<overlay::ContactAccess>) override {}
   void change_list(TimePoint, CommandKind, const std::string&,
                    overlay::Callback<overlay::ListChangeResult>) override {}
 
@@ -276,12 +292,16 @@ struct CallClient final : CallNode,
   UserId user;
   std::optional<overlay::SessionInfo> session;
   bool has_started_sign_in = false;
+  bool has_block_list = true;
+  /// To the directory and the index, if it differs from the network's.
+  std::optional<Duration> service_rtt;
+  Duration wall_clock_offset{};
   overlay::AddressList attachments;
   overlay::AddressList cached_attachments;
   std::optional<UserId> call_party;
   std::uint64_t command_count = 0;
   link::Port port{links, link::Channel::attachment_client, *this};
-  peer::CallManager manager{context, *this, *this, *this};
+  peer::CallManager manager{context, *this, *this, *this, *this};
 };
 
 }  // namespace cedarline::test

@@ -15,6 +15,10 @@ struct PresenceAccount {
   std::uint32_t key_version = 0;
   std::set<std::string> contacts;
   std::set<std::string> blocked_users;
+  /// Both versions are reported with it added.
+  std::uint32_t epoch_floor = 0;
+
+  std::uint32_t get_reported_list_version() const { return epoch_floor + list_version; }
 };
 
 using PresenceAccounts = std::map<std::string, PresenceAccount>;
@@ -30,7 +34,9 @@ class PresenceDirectory final : public overlay::DirectoryService {
                           overlay::Callback<overlay::ContactList> callback) override {
     ++list_read_count;
     const PresenceAccount& account = accounts_[session->user_name];
-    overlay::ContactList list{account.list_version, get_key(session->user_name)};
+    overlay::ContactList list{.list_version = account.get_reported_list_version(),
+                              .own_presence_key = get_key(session->user_name),
+                              .epoch_floor = account.epoch_floor};
     for (const std::string& name : account.contacts) {
       list.contacts.push_back({name, get_access(name)});
     }
@@ -38,13 +44,17 @@ class PresenceDirectory final : public overlay::DirectoryService {
     schedule_result(now, std::move(callback), std::move(list));
   }
 
-  void fetch_contact_access(TimePoint now, UserId contact,
+  void fetch_contact_access(TimePoint now, UserId contact, std::uint32_t key_version,
                             overlay::Callback<overlay::ContactAccess> callback) override {
     ++access_read_count;
     const auto& contacts = accounts_[session->user_name].contacts;
     const auto name = std::ranges::find(contacts, contact, crypto::derive_user_id);
-    schedule_result(now, std::move(callback),
-                    name != contacts.end() ? get_access(*name) : overlay::ContactAccess{contact});
+    schedule_result(
+        now + access_delay, std::move(callback),
+        name != contacts.end()
+            ? get_access(*name, key_version)
+            : overlay::ContactAccess{.user = contact,
+                                     .epoch_floor = accounts_[session->user_name].epoch_floor});
   }
 
   void change_list(TimePoint now, CommandKind kind, const std::string& user_name,
@@ -53,13 +63,15 @@ class PresenceDirectory final : public overlay::DirectoryService {
     PresenceAccount& account = accounts_[session->user_name];
     auto& names =
         kind == add_contact || kind == remove_contact ? account.contacts : account.blocked_users;
-    if (kind == add_contact || kind == block_user ? names.insert(user_name).second
-                                                  : names.erase(user_name) > 0) {
+    if (error_code.value_or(ErrorCode::outcome_unknown) == ErrorCode::outcome_unknown &&
+        (kind == add_contact || kind == block_user ? names.insert(user_name).second
+                                                   : names.erase(user_name) > 0)) {
       ++account.list_version;
       account.key_version += kind == remove_contact || kind == block_user ? 1 : 0;
     }
-    schedule_result(now, std::move(callback),
-                    {account.list_version, get_key(session->user_name), get_access(user_name)});
+    schedule_result(
+        now, std::move(callback),
+        {account.get_reported_list_version(), get_key(session->user_name), get_access(user_name)});
   }
 
   void handle_timeout(TimePoint now) {
@@ -84,24 +96,30 @@ class PresenceDirectory final : public overlay::DirectoryService {
 
   static constexpr Duration latency = 50ms;
   std::optional<overlay::SessionInfo> session;
-  /// While set, requests fail with it. A change is applied all the same.
+  /// While set, requests fail with it. With outcome_unknown, a change is applied all the same.
   std::optional<ErrorCode> error_code;
+  /// Added to the latency of the replies to fetch_contact_access.
+  Duration access_delay{};
   int list_read_count = 0;
   int access_read_count = 0;
 
  private:
-  overlay::PresenceKey get_key(const std::string& name) {
-    const std::uint32_t version = accounts_[name].key_version;
-    return {version, SeededRandom(hash_integers(crypto::derive_user_id(name), version))
+  overlay::PresenceKey get_key(const std::string& name, std::uint32_t requested_version = 0) {
+    const std::uint32_t floor = accounts_[name].epoch_floor;
+    const std::uint32_t current_version = floor + accounts_[name].key_version;
+    const std::uint32_t version =
+        requested_version > floor ? std::min(requested_version, current_version) : current_version;
+    return {version, SeededRandom(hash_integers(crypto::derive_user_id(name), version, floor))
                          .draw_bytes<sizeof(crypto::ShortKey)>()};
   }
 
-  overlay::ContactAccess get_access(const std::string& name) {
+  overlay::ContactAccess get_access(const std::string& name, std::uint32_t key_version = 0) {
     const PresenceAccount& other = accounts_[name];
     const bool is_mutual = other.contacts.contains(session->user_name) &&
                            !other.blocked_users.contains(session->user_name);
-    return {crypto::derive_user_id(name), other.list_version,
-            is_mutual ? std::optional(get_key(name)) : std::nullopt};
+    return {crypto::derive_user_id(name), other.get_reported_list_version(),
+            is_mutual ? std::optional(get_key(name, key_version)) : std::nullopt,
+            other.epoch_floor};
   }
 
   template <typename Value>

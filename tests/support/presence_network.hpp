@@ -68,6 +68,9 @@ struct PresenceNode : Node,
     return state.contains(key) ? std::optional(state[key]) : std::nullopt;
   }
   bool store_record(overlay::StateKey key, ByteView record) override {
+    if (is_disk_full && !record.empty()) {
+      return false;
+    }
     state[key] = to_bytes(record);
     ++store_counts[key];
     return true;
@@ -96,6 +99,7 @@ struct PresenceNode : Node,
   overlay::Context context;
   std::map<overlay::StateKey, Bytes> state;
   std::map<overlay::StateKey, int> store_counts;
+  bool is_disk_full = false;
   std::vector<Reply> replies;
   std::map<std::string, Presence> shown_presence;
   std::map<std::string, int> event_counts;
@@ -163,8 +167,9 @@ struct PresenceDevice final : PresenceNode, overlay::AttachmentService, link::Ha
   using PresenceNode::PresenceNode;
 
   void start_session() {
-    directory.session = {
-        .user_name = name, .ticket = ticket, .list_version = world.accounts[name].list_version};
+    directory.session = {.user_name = name,
+                         .ticket = ticket,
+                         .list_version = world.accounts[name].get_reported_list_version()};
     client.handle_change(world.network.now, overlay::Change::signed_in);
   }
 

@@ -26,9 +26,11 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant)
                                 : is_searching || is_redundant || now < redundancy_expiry_;
   // A copy for every spare relay would overload the few that survive a mass failure.
   std::array<std::size_t, 2> copy_counts{};
+  const std::size_t copies_per_owner_max =
+      (state_.has_single_relay_owner() ? 2 : 1) * relays_per_end_max;
   const auto takes_copy = [&](const Path& path) {
     return !path.is_relay() ||
-           (is_searching ? ++copy_counts.at(path.is_own ? 1 : 0) <= relays_per_end_max
+           (is_searching ? ++copy_counts.at(path.is_own ? 1 : 0) <= copies_per_owner_max
                          : !path.is_draining && !path.is_degraded && ++copy_counts.front() == 1);
   };
   for (Path& path : paths_) {

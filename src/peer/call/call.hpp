@@ -44,6 +44,7 @@ class Call {
   CallId get_id() const { return id_; }
   virtual bool has_id(CallId id) const { return id == id_; }
   UserId get_remote_user() const { return remote_session.user; }
+  const link::SessionId& get_remote_session() const { return remote_session; }
   bool has_session() const { return local_epoch.has_value(); }
   Stage get_stage() const { return stage_; }
   virtual bool is_incoming() const = 0;

@@ -21,11 +21,13 @@ CallConnection::CallConnection(CallContext& context, TimePoint now, UserId remot
       selector_(paths_, now),
       reserver_(context, paths_, std::bind_front(&CallConnection::set_observed_address, this)),
       puncher_(paths_),
-      maintains_relay_(!paths_.is_caller()),
       is_first_relay_trusted_(handshake.first_relay.is_provisional) {
   const FirstRelay& first_relay = handshake.first_relay;
+  state_.local.owns_all_relays = !paths_.is_caller() && !context.peer.config.allows_direct_media;
+  router_.get_signals().set_address_hidden(!paths_.is_caller());
   if (paths_.is_caller()) {
     start_time_ = now;
+    state_.accept_remote_relays(now, paths_);
     paths_.apply_remote_offers(now, {{PathId::first_relay, first_relay.address}});
   } else if (first_relay.is_provisional) {
     reserver_.add_provisional_relay(now, first_relay.address);
@@ -67,6 +69,13 @@ void CallConnection::handle_invite_notice(TimePoint now, const Endpoint& source,
 void CallConnection::set_remote_supernodes(const overlay::AddressList& supernodes) {
   if (!state_.has_remote_state()) {
     router_.get_signals().set_reported_supernodes(supernodes);
+  }
+}
+
+void CallConnection::reveal_address(TimePoint now) {
+  if (!state_.local.owns_all_relays) {
+    state_.accept_remote_relays(now, paths_);
+    router_.get_signals().set_address_hidden(false);
   }
 }
 
@@ -298,13 +307,24 @@ void CallConnection::update_paths(Schedule& schedule) {
     }
     paths_.update_remote_spares(schedule.now, selector_.is_isolated());
   }
-  maintains_relay_ = maintains_relay_ || needs_caller_relay(schedule);
-  if (maintains_relay_) {
-    reserver_.update_reservations(schedule, {.start_time = start_time_,
-                                             .is_isolated = selector_.is_isolated(),
-                                             .purpose = get_reservation_purpose(schedule),
-                                             .receive_path = state_.local.requested_path,
-                                             .send_path = state_.get_remote().requested_path});
+  // The first relay is the callee's. The second is the caller's, unless the callee owns all.
+  const bool owns_second_relay =
+      paths_.is_caller() ? !state_.get_remote().owns_all_relays : state_.local.owns_all_relays;
+  has_second_relay_demand_ =
+      owns_second_relay &&
+      (has_second_relay_demand_ || (is_confirmed() && needs_second_relay(schedule)));
+  const std::size_t relay_count = (paths_.is_caller() ? 0 : 1) + (has_second_relay_demand_ ? 1 : 0);
+  if (relay_count == 0) {
+    reserver_.release_relays(schedule.now);
+  } else {
+    reserver_.update_reservations(
+        schedule, {.relay_count = relay_count,
+                   .serves_tcp_caller = state_.local.owns_all_relays && remote_uses_tcp_,
+                   .start_time = start_time_,
+                   .is_isolated = selector_.is_isolated(),
+                   .purpose = get_reservation_purpose(schedule),
+                   .receive_path = state_.local.requested_path,
+                   .send_path = state_.get_remote().requested_path});
   }
 }
 
@@ -321,7 +341,7 @@ bool CallConnection::is_punch_pending(Schedule& schedule) const {
 
 // A call needs two paths by its answer. Over a short round trip, the direct one and the first relay
 // suffice for as long as the relay is known to have worked within a probe interval.
-bool CallConnection::needs_caller_relay(Schedule& schedule) {
+bool CallConnection::needs_second_relay(Schedule& schedule) {
   const Path* first_relay = paths_.find_path(PathId::first_relay);
   if (paths_.get_typical_rtt().get_rtt() > prompt_rtt_max || is_redundant() ||
       is_isolated(schedule) || first_relay == nullptr || first_relay->is_draining ||

@@ -41,6 +41,10 @@ class CallConnection {
   /// Sets the other end's call routers, unless it has reported them in a state.
   void set_remote_supernodes(const overlay::AddressList& supernodes);
 
+  /// Lets the callee send to the addresses that the caller names, unless it is relay-only. Any
+  /// account can run a supernode, so the caller learns the address of whoever sends to one.
+  void reveal_address(TimePoint now);
+
   /// Each returns false if the token is not this connection's.
   bool handle_datagram(TimePoint now, const Endpoint& source, const call::MediaDatagram& datagram);
   bool handle_routed_packet(TimePoint now, ByteView payload, const ReturnRoute* route);
@@ -79,7 +83,7 @@ class CallConnection {
 
   void update_paths(Schedule& schedule);
   bool is_punch_pending(Schedule& schedule) const;
-  bool needs_caller_relay(Schedule& schedule);
+  bool needs_second_relay(Schedule& schedule);
   call::Reservation::Purpose get_reservation_purpose(Schedule& schedule) const;
   bool may_send(Schedule& schedule) const;
   void publish_state(TimePoint now);
@@ -109,8 +113,8 @@ class CallConnection {
   TimePoint close_time_ = no_deadline;
   Address observed_address_;
   bool is_closed_ = false;
-  /// Whether this end keeps a relay reserved. The caller starts at needs_caller_relay.
-  bool maintains_relay_;
+  /// Stays set once needs_second_relay has held.
+  bool has_second_relay_demand_ = false;
   /// The first relay carried the invite reply, and has not denied the reservation.
   bool is_first_relay_trusted_;
   bool remote_uses_tcp_ = false;

@@ -55,6 +55,7 @@ struct CallContext {
   overlay::DirectoryService& directory;
   overlay::AttachmentService& attachments;
   overlay::LocationService& locations;
+  overlay::ContactService& contacts;
   link::Port& port;
   /// The one call that is being dialled, is ringing or is connected; or null.
   Call* active_call = nullptr;
@@ -73,6 +74,9 @@ struct CallContext {
   void update_attachment_rtt(TimePoint now);
   bool uses_tcp() const { return peer.links.get_preferred_protocol() != Protocol::udp; }
 
+  crypto::ExchangeKeyPair generate_ephemeral_keys() const {
+    return peer.suite.derive_exchange_keys(peer.random.draw_bytes<sizeof(crypto::Key)>());
+  }
   /// Adds this session's ticket, serial and round trip to `reply`, and signs it.
   Bytes sign_invite_reply(const crypto::PublicKey& invite_key, call::InviteReply reply);
   /// A `relay_secret` makes a provisional reservation at the route's supernode.

@@ -25,7 +25,8 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
                    .state = {.phase = message->phase(),
                              .end_cause = message->end_cause(),
                              .requested_path = std::nullopt,
-                             .direct_address = wire::to_address(message->direct_address())},
+                             .direct_address = wire::to_address(message->direct_address()),
+                             .owns_all_relays = message->owns_all_relays()},
                    .acknowledged_version = message->acknowledged_version(),
                    .is_streaming = message->is_streaming(),
                    .uses_tcp = message->uses_tcp(),
@@ -73,6 +74,7 @@ wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
     relay.set_is_spare(offer.is_spare);
   }
   message.set_direct_address(frame.state.direct_address.to_integer());
+  message.set_owns_all_relays(frame.state.owns_all_relays);
   message.set_acknowledged_version(frame.acknowledged_version);
   for (const Address& attachment : frame.attachments) {
     message.add_attachments(attachment.to_integer());

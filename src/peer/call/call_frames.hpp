@@ -19,6 +19,8 @@ struct VersionedState {
   std::optional<PathId> requested_path = PathId::first_relay;
   RelayOffers relays;
   Address direct_address;
+  /// Excludes a direct_address.
+  bool owns_all_relays = false;
   bool operator==(const VersionedState&) const = default;
 };
 

@@ -21,14 +21,14 @@ constexpr std::size_t calls_max = 2 * setups_max;
 
 CallManager::CallManager(overlay::Context& context, overlay::DirectoryService& directory,
                          overlay::AttachmentService& attachments,
-                         overlay::LocationService& locations)
+                         overlay::LocationService& locations, overlay::ContactService& contacts)
     : port_(context.links, link::Channel::call_client, *this),
-      context_{context, directory, attachments, locations, port_} {}
+      context_{context, directory, attachments, locations, contacts, port_} {}
 
 CallManager::~CallManager() = default;
 
 void CallManager::run_due_timers(TimePoint now) {
-  if (context_.update_time <= now) {
+  if (std::min(context_.update_time, get_ring_expiry()) <= now) {
     update_calls(now);
   }
 }
@@ -39,6 +39,7 @@ void CallManager::update_calls(TimePoint now) {
   for (const auto& call : calls_) {
     call->update_call(schedule);
   }
+  key_exchange_.update_requests(schedule);
   context_.update_time = std::min(context_.update_time, schedule.get_next_deadline());
   std::size_t call_count = calls_.size();
   std::erase_if(calls_, [&](const auto& call) {
@@ -108,7 +109,10 @@ void CallManager::control_call(TimePoint now, CommandId id, const Command& comma
     context_.peer.fail_command(id, {ErrorCode::unknown_call, subject + " is not in progress"});
     return;
   }
-  if (command.kind != CommandKind::hang_up && !active->is_answerable()) {
+  // Crossed dials connect by themselves, so `answer` still succeeds, but `reject` is too late.
+  if (command.kind != CommandKind::hang_up &&
+      (!active->is_answerable() ||
+       (command.kind == CommandKind::reject && active->get_stage() != Call::Stage::ringing))) {
     context_.peer.fail_command(
         id, {ErrorCode::invalid_argument, subject + " is not ringing on this device"});
     return;
@@ -136,9 +140,10 @@ void CallManager::handle_datagram(TimePoint now, const Endpoint& source, ByteVie
   const auto parsed = call::parse_media_datagram(datagram);
   if (!parsed) {
     ++context_.peer.drops.malformed;
-  } else if (std::ranges::any_of(calls_, [&](const auto& call) {
-               return call->handle_datagram(now, source, *parsed);
-             })) {
+  } else if (std::ranges::any_of(
+                 calls_,
+                 [&](const auto& call) { return call->handle_datagram(now, source, *parsed); }) ||
+             key_exchange_.handle_datagram(now, source, *parsed)) {
     update_calls(now);
   } else {
     ++context_.peer.drops.unauthenticated;
@@ -165,6 +170,10 @@ void CallManager::handle_message(TimePoint now, const link::Message& message) {
     call::InviteCopy copy = call::parse_invite_copy(payload);
     copy.age += std::chrono::milliseconds(signal->hold_duration_ms());
     handle_invite(now, copy, route);
+  } else if (payload.front() == to_underlying(call::SignalType::key_request)) {
+    if (admit_invite(now, route.supernode.address)) {
+      key_exchange_.handle_request(now, payload, route);
+    }
   } else if (std::ranges::none_of(calls_, [&](const auto& call) {
                return call->handle_routed_packet(now, payload, route);
              })) {
@@ -219,7 +228,9 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
   const bool is_new = invite_filter_.get_mutable().add_invite(*invite);
   IncomingCall* incoming =
       find_incoming_call([&](const IncomingCall& call) { return call.has_same_dial(*invite); });
-  if (incoming == nullptr && context_.active_call != dial) {
+  const link::SessionId caller{invite->ticket.claims.user, invite->ticket.claims.epoch};
+  if (incoming == nullptr && is_busy_for(context_, caller) &&
+      !context_.contacts.may_be_blocked(caller.user)) {
     context_.send_reply(now, route,
                         context_.sign_invite_reply(invite->ephemeral_key, {.is_busy = true}));
   } else if (incoming == nullptr && admit_incoming_call(now, route.supernode.address)) {
@@ -282,7 +293,9 @@ void CallManager::handle_change(TimePoint now, overlay::Change change) {
   for (const auto& call : calls_) {
     context_.update_time = now;
     // A call that still waits for its sign-in belongs to no session.
-    if (change == shutdown_requested || (ends_session && call->has_session())) {
+    if (change == shutdown_requested) {
+      call->end_call(now, call::EndState::HUNG_UP);
+    } else if (ends_session && call->has_session()) {
       call->end_call(now, is_replaced ? call::EndState::SUPERSEDED : call::EndState::SIGNED_OUT);
     }
   }

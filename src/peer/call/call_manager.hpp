@@ -9,6 +9,7 @@
 #include "base/rate_limiter.hpp"
 #include "peer/call/call_context.hpp"
 #include "peer/call/invite_filter.hpp"
+#include "peer/call/presence_key_exchange.hpp"
 
 namespace cedarline::peer {
 
@@ -18,7 +19,8 @@ class IncomingCall;
 class CallManager final : public overlay::Component, private link::Handler {
  public:
   CallManager(overlay::Context& context, overlay::DirectoryService& directory,
-              overlay::AttachmentService& attachments, overlay::LocationService& locations);
+              overlay::AttachmentService& attachments, overlay::LocationService& locations,
+              overlay::ContactService& contacts);
   ~CallManager() override;
 
   /// Takes call, answer, reject and hang_up. `command.user` is normalized.
@@ -38,6 +40,9 @@ class CallManager final : public overlay::Component, private link::Handler {
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_session_seen(TimePoint now, const link::SessionId& session) override;
+  void handle_presence_key_missing(TimePoint now, UserId contact) override {
+    key_exchange_.request_key(now, contact);
+  }
   void handle_timeout(TimePoint now) override { update_calls(now); }
   TimePoint poll_timeout() const override { return context_.update_time; }
   bool is_ready_to_exit() const override;
@@ -58,6 +63,7 @@ class CallManager final : public overlay::Component, private link::Handler {
 
   link::Port port_;
   CallContext context_;
+  PresenceKeyExchange key_exchange_{context_};
   /// Besides the active call: incoming calls in setup, and ended calls that are closing.
   std::vector<std::unique_ptr<Call>> calls_;
   std::optional<UserId> call_party_;

@@ -31,13 +31,21 @@ bool CallState::handle_frame(TimePoint now, const StateFrame& frame, PathSet& pa
     const CallPhase phase = std::max(remote_.phase, frame.state.phase);
     remote_ = frame.state;
     remote_.phase = phase;
-    paths.apply_remote_offers(now, remote_.relays);
+    if (accepts_remote_relays_) {
+      paths.apply_remote_offers(now, remote_.relays);
+    }
   }
   if (frame.acknowledged_version > acknowledged_version_) {
     acknowledged_version_ = std::min(frame.acknowledged_version, version_);
     unacknowledged_time_ = publish_time_;
   }
   return frame.version == remote_version_;
+}
+
+void CallState::accept_remote_relays(TimePoint now, PathSet& paths) {
+  if (!std::exchange(accepts_remote_relays_, true)) {
+    paths.apply_remote_offers(now, remote_.relays);
+  }
 }
 
 // A path usually fails in both directions, so an end that searches does not wait to be asked.

@@ -23,10 +23,13 @@ class CallState {
   StateFrame create_frame() const;
   /// Returns false if `frame` is of an outdated version.
   bool handle_frame(TimePoint now, const StateFrame& frame, PathSet& paths);
+  /// Takes the other end's relays, now and from each later state.
+  void accept_remote_relays(TimePoint now, PathSet& paths);
   /// For when audio arrives before the state that announces the answer.
   void set_remote_answered() { remote_.phase = call::EndState::ANSWERED; }
 
   const VersionedState& get_remote() const { return remote_; }
+  bool has_single_relay_owner() const { return local.owns_all_relays || remote_.owns_all_relays; }
   bool has_remote_state() const { return remote_version_ != 0; }
   bool is_acknowledged() const { return acknowledged_version_ == version_; }
   bool is_closing() const { return local.end_cause != call::EndState::NONE; }
@@ -57,6 +60,7 @@ class CallState {
   TimePoint unacknowledged_time_;
   VersionedState remote_;
   std::uint32_t remote_version_ = 0;
+  bool accepts_remote_relays_ = false;
 };
 
 }  // namespace cedarline::peer

@@ -5,6 +5,9 @@
 namespace cedarline::peer {
 namespace {
 
+/// Covers the error of the estimated delays, and the wait for the next packet to the caller.
+constexpr Duration ring_notice_margin = 60ms;
+
 /// The supernode that delivered first is alive, forwards, and has the shortest path.
 FirstRelay choose_first_relay(const ReturnRoute& route, const overlay::AddressList& attachments) {
   const Address& router = route.supernode.address;
@@ -26,8 +29,7 @@ IncomingCall::IncomingCall(CallContext& context, TimePoint now, const call::Invi
       caller_rtt_(invite.rtt) {
   const overlay::Context& peer = context.peer;
   local_epoch = context.directory.get_session()->ticket.claims.epoch;
-  const crypto::ExchangeKeyPair ephemeral_keys =
-      peer.suite.derive_exchange_keys(peer.random.draw_bytes<sizeof(crypto::Key)>());
+  const crypto::ExchangeKeyPair ephemeral_keys = context.generate_ephemeral_keys();
   const FirstRelay relay = choose_first_relay(route, context.attachments.get_attachments());
   reply_ = context.sign_invite_reply(
       caller_key_, {.ephemeral_key = ephemeral_keys.public_key, .relay = relay.address});
@@ -65,6 +67,8 @@ void IncomingCall::set_invite(const call::Invite& invite, ByteView signed_invite
 void IncomingCall::handle_invite(TimePoint now, Duration age, const ReturnRoute& route) {
   const Duration transit_time = (caller_rtt_ + context.port.get_rtt(route.link)) / 2;
   dial_time_ = std::min(dial_time_, now - transit_time - age);
+  transit_time_ = std::min(transit_time_, transit_time);
+  reply_time_ = std::min(reply_time_, now);
   if (connection != nullptr) {
     connection->send_invite_reply(now, route, reply_);
   }
@@ -79,7 +83,9 @@ void IncomingCall::update_stage(Schedule& schedule) {
   if (get_stage() >= Stage::connected) {
     return;
   }
-  if (const auto refusal = permits_.get_refusal()) {
+  if (const auto refusal = permits_.get_refusal(); refusal == call::EndState::SIGNED_OUT) {
+    handle_remote_end(now, *refusal);
+  } else if (refusal) {
     end_call(now, *refusal);
   } else if (get_stage() == Stage::setup) {
     update_setup(schedule);
@@ -99,9 +105,18 @@ void IncomingCall::update_stage(Schedule& schedule) {
 void IncomingCall::update_setup(Schedule& schedule) {
   const TimePoint now = schedule.now;
   OutgoingCall* dial = find_dial(context, remote_session.user);
-  if (context.active_call != dial) {
-    end_call(now, call::EndState::BUSY);
-  } else if (dial == nullptr && is_ring_due(schedule)) {
+  has_crossed_dial_ = has_crossed_dial_ || dial != nullptr;
+  if (has_crossed_dial_ ? context.active_call != dial : is_busy_for(context, remote_session)) {
+    // A blocked caller must not learn that the user is in a call.
+    if (permits_.has_permit() || !context.contacts.may_be_blocked(remote_session.user)) {
+      end_call(now, call::EndState::BUSY);
+    }
+    return;
+  }
+  if (permits_.has_permit()) {
+    connection->reveal_address(now);
+  }
+  if (context.active_call == nullptr && is_ring_due(schedule)) {
     announce_ring(now);
   } else if (dial != nullptr && connection->is_confirmed() && is_ring_due(schedule) &&
              remote_session.user < context.directory.get_session()->ticket.claims.user) {
@@ -121,10 +136,18 @@ bool IncomingCall::is_fresh() const {
   return connection->is_confirmed() || (is_new_ && is_recent);
 }
 
+// A caller that does not hear of the ring by its deadline fails. The relay forwards to it only one
+// round trip after it has the reply.
+bool IncomingCall::can_notify_caller(TimePoint now) const {
+  const TimePoint send_time =
+      connection->is_confirmed() ? now : std::max(now, reply_time_ + caller_rtt_);
+  return send_time + transit_time_ + ring_notice_margin <= dial_time_ + command_timeout;
+}
+
 // The user may answer at once and must then be heard, so the ring waits for a media path for as
 // long as its own deadline allows.
 bool IncomingCall::is_ring_due(Schedule& schedule) const {
-  return permits_.can_start_ring(schedule.now) && is_fresh() &&
+  return permits_.can_start_ring(schedule.now) && is_fresh() && can_notify_caller(schedule.now) &&
          (connection->is_ready_for_audio(schedule) || schedule.is_due(dial_time_ + ring_delay_max));
 }
 
@@ -142,6 +165,11 @@ void IncomingCall::announce_ring(TimePoint now) {
                                 .user = remote_name,
                                 .epoch = *local_epoch,
                                 .call_id = get_id()});
+}
+
+bool is_busy_for(const CallContext& context, const link::SessionId& caller) {
+  const Call* active = context.active_call;
+  return active != find_dial(context, caller.user) && active->get_remote_session() != caller;
 }
 
 }  // namespace cedarline::peer

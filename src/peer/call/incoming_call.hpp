@@ -25,7 +25,7 @@ class IncomingCall final : public Call {
   bool has_id(CallId id) const override { return Call::has_id(id) || id == merged_dial_id_; }
   bool is_incoming() const override { return true; }
   TimePoint get_ring_expiry() const override {
-    return get_stage() == Stage::ringing ? permits_.get_permit().expiry : no_deadline;
+    return get_stage() == Stage::ringing ? permits_.get_expiry() : no_deadline;
   }
 
   /// Returns the supernode that first delivered the invite.
@@ -38,6 +38,7 @@ class IncomingCall final : public Call {
   void update_setup(Schedule& schedule);
   bool is_of_current_session() const;
   bool is_fresh() const;
+  bool can_notify_caller(TimePoint now) const;
   bool is_ring_due(Schedule& schedule) const;
   void announce_ring(TimePoint now);
 
@@ -46,14 +47,23 @@ class IncomingCall final : public Call {
   Bytes signed_invite_;
   crypto::PublicKey caller_key_;
   bool is_new_;
+  /// This user has dialled the caller during the setup.
+  bool has_crossed_dial_ = false;
   /// The log time in an invite that was dated for this session.
   std::optional<Duration> invite_log_time_;
-  /// An estimate, which a supernode can shift and on which no promise depends.
+  /// Estimates, which a supernode can shift. It could as well drop the invite.
   TimePoint dial_time_ = no_deadline;
+  /// The shortest one-way delay between the ends, and when the first reply was sent.
+  Duration transit_time_ = Duration::max();
+  TimePoint reply_time_ = no_deadline;
   Duration caller_rtt_;
   Bytes reply_;
   /// The id of this user's own dial to the caller, which this call has replaced.
   std::optional<CallId> merged_dial_id_;
 };
+
+/// Returns whether this peer has a call that excludes one from `caller`. Its own dial to that user
+/// does not. Nor does a call with that session, which has ended it, or it could not have dialled.
+bool is_busy_for(const CallContext& context, const link::SessionId& caller);
 
 }  // namespace cedarline::peer

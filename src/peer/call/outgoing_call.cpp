@@ -17,16 +17,17 @@ OutgoingCall::OutgoingCall(CallContext& context, TimePoint now, CommandId comman
       command_id_(command_id),
       reply_deadline_(context.peer.get_command_deadline(now)),
       signals_(context, remote_session.user),
-      ephemeral_keys_(context.peer.suite.derive_exchange_keys(
-          context.peer.random.draw_bytes<sizeof(crypto::Key)>())) {}
+      ephemeral_keys_(context.generate_ephemeral_keys()) {}
 
 void OutgoingCall::update_stage(Schedule& schedule) {
   if (get_stage() != Stage::setup) {
     return;
   }
   const overlay::SessionInfo* session = context.directory.get_session();
-  if (schedule.is_due(reply_deadline_) ||
-      (signals_.get_locator().is_user_unknown() && connection == nullptr)) {
+  if (signals_.get_locator().is_blocked()) {
+    end_call(schedule.now, call::EndState::BLOCKED);
+  } else if (schedule.is_due(reply_deadline_) ||
+             (signals_.get_locator().is_user_unknown() && connection == nullptr)) {
     end_call(schedule.now, call::EndState::CONNECTION_LOST);
   } else if (session != nullptr) {
     send_invites(schedule, *session);
@@ -66,8 +67,10 @@ void OutgoingCall::send_invites(Schedule& schedule, const overlay::SessionInfo& 
     linger_deadline = now + command_timeout;
   }
   signals_.locate_user(schedule, start_time);
+  // The callee derives this end's deadline from the age.
+  const Duration age = now - (reply_deadline_ - command_timeout);
   signals_.send_signal(schedule, connection != nullptr ? heartbeat_interval : Duration{},
-                       [&] { return call::encode_invite_copy({invite_, now - creation_time}); });
+                       [&] { return call::encode_invite_copy({invite_, age}); });
 }
 
 bool OutgoingCall::handle_datagram(TimePoint now, const Endpoint& source,

@@ -14,8 +14,13 @@ Duration PermitRenewer::get_interval() const {
   return std::max((permit_lifetime - rtt.get_rtt()) / renewals_per_permit, hedge_interval_min);
 }
 
+TimePoint PermitRenewer::get_expiry() const {
+  const Duration step = context_.peer.observer.read_wall_clock_offset() - wall_clock_offset_;
+  return has_permit() ? permit_.expiry - std::max(step, Duration{}) : never;
+}
+
 bool PermitRenewer::can_start_ring(TimePoint now) const {
-  return now + permit_lifetime / renewals_per_permit < permit_.expiry;
+  return now + permit_lifetime / renewals_per_permit < get_expiry();
 }
 
 void PermitRenewer::renew_permit(Schedule& schedule) {
@@ -26,17 +31,22 @@ void PermitRenewer::renew_permit(Schedule& schedule) {
   schedule.add_deadline(request_time_ + get_interval());
   context_.directory.request_permit(
       schedule.now, caller_,
-      callbacks_.wrap_callback(std::bind_front(&PermitRenewer::handle_permit, this)));
+      callbacks_.wrap_callback(std::bind_front(&PermitRenewer::handle_permit, this,
+                                               context_.peer.observer.read_wall_clock_offset())));
 }
 
-void PermitRenewer::handle_permit(TimePoint now, const Result<overlay::RingPermit>& permit) {
+void PermitRenewer::handle_permit(Duration wall_clock_offset, TimePoint now,
+                                  const Result<overlay::RingPermit>& permit) {
   if (permit && permit->expiry > permit_.expiry) {
     rtt_.add_sample(now + permit_lifetime - permit->expiry);
     permit_ = *permit;
+    wall_clock_offset_ = wall_clock_offset;
   } else if (!permit && permit.error().code == ErrorCode::blocked) {
     refusal_ = call::EndState::BLOCKED;
   } else if (!permit && permit.error().code == ErrorCode::superseded) {
     refusal_ = call::EndState::SUPERSEDED;
+  } else if (!permit && permit.error().code == ErrorCode::cancelled) {
+    refusal_ = call::EndState::SIGNED_OUT;
   }
 }
 

@@ -17,13 +17,18 @@ class PermitRenewer {
   bool has_requested() const { return request_time_ != never; }
   /// Returns the permit that expires last; its expiry is `never` before the first.
   const overlay::RingPermit& get_permit() const { return permit_; }
+  bool has_permit() const { return permit_.expiry != never; }
+  /// Returns the permit's expiry, brought forward by the time that only the wall clock has counted
+  /// since its request, as in a pause of a virtual machine.
+  TimePoint get_expiry() const;
   /// Returns whether the permit lasts for the longest interval between renewals.
   bool can_start_ring(TimePoint now) const;
   std::optional<EndCause> get_refusal() const { return refusal_; }
 
  private:
   Duration get_interval() const;
-  void handle_permit(TimePoint now, const Result<overlay::RingPermit>& permit);
+  void handle_permit(Duration wall_clock_offset, TimePoint now,
+                     const Result<overlay::RingPermit>& permit);
 
   CallContext& context_;
   CallbackScope callbacks_;
@@ -32,6 +37,8 @@ class PermitRenewer {
   RttEstimator rtt_;
   TimePoint request_time_ = never;
   overlay::RingPermit permit_{never};
+  /// When permit_ was requested.
+  Duration wall_clock_offset_{};
   std::optional<EndCause> refusal_;
 };
 

@@ -15,6 +15,12 @@ constexpr Duration exhaustion_pause = 1s;
 constexpr int parallel_request_count = 3;
 constexpr std::size_t sample_size = 32;
 constexpr std::size_t tried_supernodes_max = 24;
+constexpr std::uint16_t https_port = 443;
+
+/// Includes one replacement.
+std::size_t get_relay_count_max(const RelayReserver::Demand& demand) {
+  return relays_per_end_max + demand.relay_count - 1;
+}
 
 /// Pacing keeps a pool that is short of uplink from being flooded with requests.
 Duration compute_attempt_interval(call::Reservation::Purpose purpose, int attempt_count) {
@@ -135,6 +141,13 @@ void RelayReserver::release_relays(TimePoint now) {
   for (const Path* path : list_own_paths(false)) {
     release_relay(now, *path);
   }
+  erase_spares();
+}
+
+void RelayReserver::erase_spares() {
+  for (const Path* spare : list_own_paths(true)) {
+    paths_.erase_path(spare->id);
+  }
 }
 
 bool RelayReserver::is_working_remote_relay(const Demand& demand, const Address& address) {
@@ -191,17 +204,16 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
       !schedule.is_due(std::max(demand.start_time, attempt_time_) +
                        get_loss_timeout(paths_.get_typical_rtt())) ||
       !schedule.is_due(spare_choice_time_ + spare_lifetime) ||
-      list_own_paths(false).size() > relays_per_end_max) {
+      list_own_paths(false).size() > get_relay_count_max(demand)) {
     return;
   }
   spare_choice_time_ = now;
-  for (const Path* spare : list_own_paths(true)) {
-    paths_.erase_path(spare->id);
-  }
+  erase_spares();
   std::size_t spare_count = 0;
-  for (const Address& address : list_supernodes(now)) {
+  for (const Address& address : list_supernodes(now, demand)) {
     const auto has_address = [&](const Path& path) { return path.remote.address == address; };
-    if (std::ranges::none_of(paths_, has_address) && ++spare_count <= spares_per_end_max) {
+    if (std::ranges::none_of(paths_, has_address) &&
+        ++spare_count + get_relay_count_max(demand) <= offers_per_end_max) {
       Path& spare = add_own_path(now, address);
       spare.is_spare = spare.is_dormant = true;
       // This releases nothing, and opens a link: after a mass failure, handshakes are slow.
@@ -218,32 +230,36 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
   }
   update_spares(schedule, demand);
   const PathList own_paths = list_own_paths(false);
-  const Path* working_path = nullptr;
-  bool has_granted_path = false;
+  PathList working_paths;
+  std::size_t granted_count = 0;
   int request_count = 0;
-  for (const Path* path : own_paths) {
+  for (Path* path : own_paths) {
     if (!is_healthy(schedule, demand, *path)) {
       continue;
     }
-    has_granted_path |= path->has_relay_answered;
+    granted_count += path->has_relay_answered ? 1 : 0;
     request_count += path->has_relay_answered ? 0 : 1;
-    if (path->is_confirmed() && (working_path == nullptr || path->id == demand.receive_path)) {
-      working_path = path;
+    if (path->is_confirmed()) {
+      working_paths.insert(
+          path->id == demand.receive_path ? working_paths.begin() : working_paths.end(), path);
     }
   }
   // After one failed attempt, a call without a path cannot afford to try supernodes in turn.
   const bool is_parallel = purpose_ != call::Reservation::STANDBY && attempt_count_ > request_count;
-  while (!has_granted_path && request_count < (is_parallel ? parallel_request_count : 1) &&
+  while (granted_count < demand.relay_count &&
+         request_count < (is_parallel ? parallel_request_count : 1) &&
          replace_relay(schedule, demand)) {
     ++request_count;
   }
-  if (working_path == nullptr) {
+  if (working_paths.size() < demand.relay_count) {
     return;
   }
+  working_paths.resize(demand.relay_count);
   attempt_count_ = 0;
   has_had_relay_ = true;
   for (const Path* path : own_paths) {
-    if (path != working_path && demand.receive_path.value_or(path->id) != path->id &&
+    if (!absl::c_linear_search(working_paths, path) &&
+        demand.receive_path.value_or(path->id) != path->id &&
         demand.send_path.value_or(path->id) != path->id &&
         schedule.is_due(path->audio_time + get_loss_timeout(paths_.get_typical_rtt()))) {
       release_relay(schedule.now, *path);
@@ -252,7 +268,8 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
 }
 
 bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
-  if ((!context_.peer.config.policy.dual_relays && (paths_.is_caller() || has_had_relay_)) ||
+  if ((!context_.peer.config.policy.dual_relays &&
+       (paths_.is_caller() || has_had_relay_ || demand.relay_count > 1)) ||
       !schedule.is_due(
           std::max(exhaustion_time_ + exhaustion_pause,
                    attempt_time_ + compute_attempt_interval(purpose_, attempt_count_)))) {
@@ -271,7 +288,7 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
   }
   // The relay that worked last stays, because the silence may be the other end's and may pass.
   if (std::cmp_greater_equal(std::ranges::count_if(own_paths, &Path::has_relay_answered),
-                             relays_per_end_max) ||
+                             get_relay_count_max(demand)) ||
       own_paths.size() + list_own_paths(true).size() == offers_per_end_max) {
     release_relay(schedule.now, *std::ranges::min(own_paths, {}, [&](const Path* path) {
                     return std::tuple(path->id == demand.receive_path, path->id == demand.send_path,
@@ -292,13 +309,13 @@ std::optional<Address> RelayReserver::choose_supernode(TimePoint now, const Dema
                     !(demand.is_isolated && exhaustion_time_ != never);
            });
   };
-  const std::vector<Address> supernodes = list_supernodes(now);
+  const std::vector<Address> supernodes = list_supernodes(now, demand);
   const auto match = absl::c_find_if(supernodes, is_candidate);
   return match == supernodes.end() ? std::nullopt : std::optional(*match);
 }
 
 // An attachment already has a link, which saves a round trip and public-key work.
-std::vector<Address> RelayReserver::list_supernodes(TimePoint now) const {
+std::vector<Address> RelayReserver::list_supernodes(TimePoint now, const Demand& demand) const {
   const overlay::AddressList& attachments = context_.attachments.get_attachments();
   std::vector<Address> supernodes(attachments.begin(), attachments.end());
   // A distant call needs the nearest relay. Others prefer the primary, whose forwarding is
@@ -313,6 +330,10 @@ std::vector<Address> RelayReserver::list_supernodes(TimePoint now) const {
   }
   std::ranges::copy(context_.attachments.sample_supernodes(sample_size),
                     std::back_inserter(supernodes));
+  if (demand.serves_tcp_caller) {
+    std::ranges::stable_partition(
+        supernodes, [](const Address& address) { return address.port == https_port; });
+  }
   return supernodes;
 }
 

@@ -13,6 +13,10 @@ namespace cedarline::peer {
 class RelayReserver {
  public:
   struct Demand {
+    /// 2 at a callee that owns all relays; otherwise 1.
+    std::size_t relay_count = 1;
+    /// The caller has no relay of its own, and may reach only the port of HTTPS.
+    bool serves_tcp_caller = false;
     /// When the other end first had the keys; no_deadline before.
     TimePoint start_time;
     bool is_isolated = false;
@@ -40,12 +44,13 @@ class RelayReserver {
   Path& add_own_path(TimePoint now, const Address& supernode);
   void record_attempt(TimePoint now, const Address& supernode);
   PathList list_own_paths(bool is_spare);
+  void erase_spares();
   void update_spares(Schedule& schedule, const Demand& demand);
   Duration get_join_timeout() const;
   bool is_healthy(Schedule& schedule, const Demand& demand, const Path& path);
   bool is_working_remote_relay(const Demand& demand, const Address& address);
   /// Returns the supernodes that this end knows, the most suitable first.
-  std::vector<Address> list_supernodes(TimePoint now) const;
+  std::vector<Address> list_supernodes(TimePoint now, const Demand& demand) const;
   std::optional<Address> choose_supernode(TimePoint now, const Demand& demand);
   /// Returns false if no attempt is due.
   bool replace_relay(Schedule& schedule, const Demand& demand);
@@ -58,7 +63,7 @@ class RelayReserver {
   CallbackScope callbacks_;
   AddressCallback address_callback_;
   std::uint32_t reservation_count_ = 0;
-  /// Since a relay last worked, or the call lost its last path.
+  /// Since enough relays last worked, or the call lost its last path.
   int attempt_count_ = 0;
   bool has_had_relay_ = false;
   call::Reservation::Purpose purpose_ = call::Reservation::FIRST_PATH;

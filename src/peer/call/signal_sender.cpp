@@ -13,6 +13,9 @@ constexpr Duration held_signal_interval = call::signal_hold_duration * 3 / 5;
 /// The first signal reaches the standbys this much later, so a nearby primary is the only one used.
 constexpr Duration standby_delay = 20ms;
 constexpr std::uint16_t system_port_max = 1023;
+/// Signals to addresses that the other end has named, and that have never answered. It bounds what
+/// that end can aim at a third party.
+constexpr Rate unanswered_rate{.units_per_second = 8, .burst_units = 100};
 
 overlay::AddressList guess_supernodes(const CallContext& context, UserId user) {
   if (user == context.last_callee) {
@@ -94,6 +97,10 @@ void SignalSender::send_signal(Schedule& schedule, Duration interval_min,
     route.is_due = false;
     route.timer.record_send(now);
     schedule.add_deadline(get_send_deadline(route, interval_min));
+    if (!route.last_notice && absl::c_linear_search(reported_, route.endpoint.address) &&
+        !unanswered_limiter_.try_consume(now, unanswered_rate)) {
+      continue;
+    }
     const Bytes payload = encode_payload();
     const wire::Writer datagram =
         call::encode_datagram(call::RelayDatagram{.type = call::RelayType::signal,
@@ -101,10 +108,15 @@ void SignalSender::send_signal(Schedule& schedule, Duration interval_min,
                                                   .cookie = route.cookie.value_or(call::Cookie{}),
                                                   .user = user_,
                                                   .payload = payload});
-    context_.send_to_supernode(now, link::ServerKind::supernode, route.endpoint,
-                               datagram.get_view(),
-                               route.cookie ? Duration{} : now - route.timer.get_first_send_time());
-    if (should_forward(now, route)) {
+    const overlay::AddressList& attachments = context_.attachments.get_attachments();
+    const bool sends_directly =
+        !is_address_hidden_ || absl::c_linear_search(attachments, route.endpoint.address);
+    if (sends_directly) {
+      context_.send_to_supernode(
+          now, link::ServerKind::supernode, route.endpoint, datagram.get_view(),
+          route.cookie ? Duration{} : now - route.timer.get_first_send_time());
+    }
+    if (sends_directly ? should_forward(now, route) : !attachments.empty()) {
       forward_signal(now, route.endpoint.address, datagram.get_view());
     }
   }

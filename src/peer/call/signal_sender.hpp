@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/rate_limiter.hpp"
 #include "peer/call/user_locator.hpp"
 #include "protocol/call/datagrams.hpp"
 
@@ -17,6 +18,9 @@ class SignalSender {
   void locate_user(Schedule& schedule, TimePoint start_time);
   /// Sets the attachments that the user itself has reported.
   void set_reported_supernodes(const overlay::AddressList& supernodes) { reported_ = supernodes; }
+
+  /// While set, only this peer's attachments get a datagram from it; they forward to the others.
+  void set_address_hidden(bool is_hidden) { is_address_hidden_ = is_hidden; }
 
   /// Sends the result of `encode_payload` to each supernode for which a copy is due, and which has
   /// been sent none for `interval_min`.
@@ -57,6 +61,8 @@ class SignalSender {
   overlay::AddressList cached_;
   overlay::AddressList reported_;
   std::vector<Route> routes_;
+  RateLimiter unanswered_limiter_;
+  bool is_address_hidden_ = false;
 };
 
 }  // namespace cedarline::peer

@@ -83,6 +83,7 @@ void UserLocator::handle_hint_result(TimePoint now, const Result<overlay::Locati
   --hint_.open_count;
   if (!location) {
     is_user_unknown_ = location.error().code == ErrorCode::unknown_user;
+    is_blocked_ = location.error().code == ErrorCode::blocked;
     hint_retry_time_ = now + location.error().retry_after;
   } else if (location->epoch >= hint_.location.epoch) {
     hint_.location = *location;

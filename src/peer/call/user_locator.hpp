@@ -26,6 +26,8 @@ class UserLocator {
     return first_hint_epoch_.value_or(epoch) < epoch;
   }
   bool is_user_unknown() const { return is_user_unknown_; }
+  /// Returns whether the directory has said that the user blocks this peer's.
+  bool is_blocked() const { return is_blocked_; }
   /// Returns whether the index's latest answer named supernodes, or nothing before its first.
   std::optional<bool> is_user_listed() const { return is_user_listed_; }
 
@@ -52,6 +54,7 @@ class UserLocator {
   TimePoint hint_retry_time_ = never;
   bool is_index_stale_ = false;
   bool is_user_unknown_ = false;
+  bool is_blocked_ = false;
   std::optional<bool> is_user_listed_;
   std::optional<Epoch> first_hint_epoch_;
 };

@@ -18,19 +18,39 @@ constexpr Duration key_read_delay_max = 2s;
 /// Every watcher, of which a user may have 100,000.
 constexpr Duration untagged_read_delay_max = 4s;
 
-}  // namespace
+/// A contact is asked for its key once the read is this overdue, and then at the interval.
+constexpr Duration ask_delay = 1500ms;
+constexpr Duration ask_interval = 5s;
+/// How long a presence stays shown after a record that cannot be decrypted. It bridges a change of
+/// the key, and the first list read of a new device.
+constexpr Duration undecrypted_duration_max = presence_lag_max / 2;
 
-TimePoint ContactBook::get_access_read_time(UserId user) const {
-  const auto entry = access_read_times_->find(user);
-  return entry != access_read_times_->end() ? entry->second : no_deadline;
+/// In one history of the directory a list version never falls, and has one key.
+bool is_history_lost(const RecordContent& previous, const RecordContent& next) {
+  return previous.key_version != no_key_version && next.key_version != no_key_version &&
+         (next.list_version < previous.list_version ||
+          (next.list_version == previous.list_version && next.key_version != previous.key_version));
 }
 
-void ContactBook::set_access_read_time(UserId user, TimePoint time) {
-  if (time != no_deadline) {
-    access_read_times_.get_mutable()[user] = time;
-  } else if (access_read_times_.is_allocated()) {
-    access_read_times_.get_mutable().erase(user);
-    access_read_times_.reset_if_empty();
+}  // namespace
+
+ContactBook::AccessWait ContactBook::get_wait(UserId user) const {
+  const auto entry = waits_->find(user);
+  return entry != waits_->end() ? entry->second : AccessWait{};
+}
+
+void ContactBook::set_wait(UserId user, const AccessWait& wait) {
+  if (std::min({wait.read_time, wait.ask_time, wait.hide_time}) != no_deadline) {
+    waits_.get_mutable()[user] = wait;
+  } else if (waits_.is_allocated()) {
+    waits_.get_mutable().erase(user);
+    waits_.reset_if_empty();
+  }
+}
+
+void ContactBook::cancel_access_read(UserId user) {
+  if (const AccessWait wait = get_wait(user); wait.read_id != 0) {
+    set_wait(user, {.ask_time = wait.ask_time, .hide_time = wait.hide_time});
   }
 }
 
@@ -40,7 +60,8 @@ void ContactBook::reset_contacts(TimePoint now, UserId owner) {
                   Presence::offline);
   }
   observations_ = std::vector<Observation>();
-  access_read_times_.reset();
+  waits_.reset();
+  is_owner_invisible_ = false;
   contacts_ = {};
   owner_ = owner;
   timeout_ = no_deadline;
@@ -59,19 +80,6 @@ std::shared_ptr<const ContactTable> ContactBook::load_table(UserId owner) const 
              : nullptr;
 }
 
-std::optional<std::vector<overlay::ContactEntry>> ContactBook::list_cached_contacts(
-    UserId owner) const {
-  const auto table = load_table(owner);
-  if (!table) {
-    return std::nullopt;
-  }
-  std::vector<overlay::ContactEntry> contacts;
-  for (const UserId user : table->list_users()) {
-    contacts.push_back(*table->find_contact(user));
-  }
-  return contacts;
-}
-
 const ContactTable& ContactBook::get_contacts() const {
   static const ContactTable empty_table(nullptr, {}, {});
   return has_list() ? *contacts_ : empty_table;
@@ -83,34 +91,46 @@ void ContactBook::update_contact(const ContactTable::Header& header, UserId user
       get_contacts().copy_with_contact(context_.record_pool, header, user, contact));
 }
 
-void ContactBook::store_cache() const {
-  if (has_list()) {
-    // A failure costs one read of the list at the next start.
-    context_.state_store.store_shared_record(overlay::StateKey::contacts, contacts_);
+bool ContactBook::set_owner_invisible(bool is_invisible) {
+  is_owner_invisible_ = is_invisible;
+  ContactTable::Header header = get_header();
+  if (!has_list() || (header.is_owner_invisible != 0) == is_invisible) {
+    return false;
   }
+  header.is_owner_invisible = is_invisible ? 1 : 0;
+  contacts_ = std::make_shared<const ContactTable>(
+      contacts_->copy_with_blocked_users(header, contacts_->get_blocked_users()));
+  return true;
 }
 
 void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
-  if (list.list_version < get_list_version()) {
-    return;
-  }
+  const bool is_same_history = list.epoch_floor == get_header().epoch_floor;
   for (overlay::ContactEntry& contact : list.contacts) {
+    // A key may have been read while the later pages were in transit.
     const auto old_contact = get_contacts().find_contact(contact.access.user);
-    if (old_contact && old_contact->access.list_version > contact.access.list_version) {
+    if (is_same_history && old_contact && old_contact->access.presence_key &&
+        old_contact->access.list_version > contact.access.list_version) {
       contact.access = old_contact->access;
     }
   }
-  const auto old_contacts = std::exchange(
-      contacts_, std::make_shared<const ContactTable>(
-                     context_.record_pool, advance_header(list.list_version, list.own_presence_key),
-                     std::move(list.contacts)));
+  ContactTable::Header header = advance_header(list.list_version, list.own_presence_key);
+  header.epoch_floor = list.epoch_floor;
+  header.change_tags = is_same_history ? header.change_tags : ChangeTags{};
+  std::vector<UserId> blocked_users(list.blocked_users.size());
+  std::ranges::transform(list.blocked_users, blocked_users.begin(), crypto::derive_user_id);
+  const auto old_contacts =
+      std::exchange(contacts_, std::make_shared<const ContactTable>(context_.record_pool, header,
+                                                                    std::move(list.contacts),
+                                                                    std::move(blocked_users)));
   for (Observation& observation : observations_) {
     if (auto contact = get_contacts().find_contact(observation.get_user())) {
+      cancel_access_read(observation.get_user());
+      observation.is_access_read = false;
       evaluate_contact(now, std::move(*contact), observation);
     } else {
       show_presence(now, old_contacts->find_contact(observation.get_user())->user_name, observation,
                     Presence::offline);
-      set_access_read_time(observation.get_user(), no_deadline);
+      set_wait(observation.get_user(), {});
     }
   }
   std::erase_if(observations_, [this](const Observation& observation) {
@@ -120,30 +140,70 @@ void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
 
 void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::string& user_name,
                                const overlay::ListChangeResult& result) {
+  using enum CommandKind;
   const UserId user = crypto::derive_user_id(user_name);
-  ContactTable::Header header = advance_header(result.list_version, result.own_presence_key);
-  header.change_tags[0] = compute_change_tag(owner_, result.list_version, user);
-  std::optional<overlay::ContactEntry> contact = get_contacts().find_contact(user);
-  if (kind == CommandKind::add_contact && !contact) {
-    contact = {user_name, result.access};
-  } else if (kind == CommandKind::remove_contact) {
-    contact.reset();
-    if (Observation* observation = find_observation(user)) {
+  const bool is_block_change = kind == block_user || kind == unblock_user;
+  const bool is_addition = kind == add_contact || kind == block_user;
+  const bool has_effect = is_block_change
+                              ? has_block_list() && is_blocked(user) != is_addition
+                              : get_contacts().find_contact(user).has_value() != is_addition;
+  ContactTable::Header header =
+      advance_header(get_header().list_version + (has_effect ? 1 : 0), result.own_presence_key);
+  if (has_effect) {
+    header.change_tags[0] = compute_change_tag(owner_, header.list_version, user);
+  }
+  if (result.access.epoch_floor != header.epoch_floor) {
+    // The lists are of a lost history, so no later version may match theirs.
+    header.list_version = 0;
+    contacts_ =
+        std::make_shared<const ContactTable>(contacts_->copy_with_blocked_users(header, {}));
+  }
+  Observation* observation = find_observation(user);
+  if (is_block_change) {
+    apply_block_change(header, user, is_addition);
+  } else if (is_addition) {
+    const overlay::ContactEntry contact{user_name, result.access};
+    update_contact(header, user, contact);
+    if (observation != nullptr) {
+      cancel_access_read(user);
+      observation->is_access_read = false;
+      evaluate_contact(now, contact, *observation);
+    }
+  } else {
+    update_contact(header, user, std::nullopt);
+    if (observation != nullptr) {
       show_presence(now, user_name, *observation, Presence::offline);
-      set_access_read_time(user, no_deadline);
+      set_wait(user, {});
       observations_.erase(observations_.begin() + (observation - observations_.data()));
     }
   }
-  update_contact(header, user, contact);
+}
+
+void ContactBook::apply_block_change(const ContactTable::Header& header, UserId user,
+                                     bool is_blocked) {
+  ContactTable::BlockList blocked_users = contacts_->get_blocked_users();
+  if (blocked_users) {
+    std::erase(*blocked_users, user);
+    if (is_blocked) {
+      blocked_users->insert(std::ranges::lower_bound(*blocked_users, user), user);
+    }
+  }
+  contacts_ = std::make_shared<const ContactTable>(
+      contacts_->copy_with_blocked_users(header, std::move(blocked_users)));
 }
 
 ContactTable::Header ContactBook::advance_header(std::uint32_t list_version,
                                                  const overlay::PresenceKey& own_key) const {
-  ChangeTags tags = get_change_tags();
-  const auto shift = std::min<std::ptrdiff_t>(list_version - get_list_version(), sizeof(tags));
+  ContactTable::Header header = get_header();
+  ChangeTags& tags = header.change_tags;
+  const auto shift = std::min<std::ptrdiff_t>(list_version - header.list_version, sizeof(tags));
   std::shift_right(tags.begin(), tags.end(), shift);
   std::fill_n(tags.begin(), shift, 0);
-  return {owner_, list_version, tags, own_key};
+  header.owner = owner_;
+  header.list_version = list_version;
+  header.own_key = own_key;
+  header.is_owner_invisible = is_owner_invisible_ ? 1 : 0;
+  return header;
 }
 
 std::optional<Version> ContactBook::get_held_version(UserId user) const {
@@ -174,6 +234,9 @@ bool ContactBook::handle_update(TimePoint now, const Update& update) {
   if (!contact || is_obsolete) {
     return true;
   }
+  const RecordContent previous = observation != nullptr
+                                     ? observation->record->content
+                                     : RecordContent{.key_version = no_key_version};
   if (observation != nullptr &&
       (!version.is_live() || version.round_down(content) == held.round_down(content))) {
     observation->is_detached = !version.is_live();
@@ -182,6 +245,10 @@ bool ContactBook::handle_update(TimePoint now, const Update& update) {
   } else if (observation = accept_record(update, observation); observation == nullptr) {
     ++context_.drops.unauthenticated;
     return true;
+  }
+  if (is_history_lost(previous, observation->record->content)) {
+    contact->access.list_version = 0;
+    update_contact(get_header(), update.user, contact);
   }
   evaluate_contact(now, std::move(*contact), *observation);
   return true;
@@ -202,80 +269,128 @@ ContactBook::Observation* ContactBook::accept_record(Update update, Observation*
       context_.record_pool,
       VerifiedRecord{update.user, signed_version, record.body, key, record.body.leases});
   observation.is_detached = record.version.is_detached();
+  observation.is_access_read = false;
   return &observation;
 }
 
-std::vector<UserId> ContactBook::handle_timeout(TimePoint now) {
+ContactBook::DueContacts ContactBook::handle_timeout(TimePoint now) {
   timeout_ = no_deadline;
-  std::vector<UserId> due_users;
+  DueContacts due;
   // A copy, because evaluate_contact erases timers.
-  for (const auto& [user, time] :
-       std::vector(access_read_times_->begin(), access_read_times_->end())) {
+  for (auto [user, wait] : std::vector(waits_->begin(), waits_->end())) {
+    if (wait.ask_time <= now) {
+      due.to_ask.push_back(user);
+      wait.ask_time = now + context_.random.draw_duration(ask_interval, 2 * ask_interval);
+      set_wait(user, wait);
+    }
     evaluate_contact(now, *get_contacts().find_contact(user), *find_observation(user));
-    if (get_access_read_time(user) <= now) {
-      due_users.push_back(user);
+    if (get_wait(user).read_time <= now) {
+      due.to_read.push_back(user);
     }
   }
-  std::ranges::sort(due_users, {},
-                    [this](UserId user) { return std::pair(get_access_read_time(user), user); });
-  return due_users;
+  std::ranges::sort(due.to_read, {},
+                    [this](UserId user) { return std::pair(get_wait(user).read_time, user); });
+  return due;
 }
 
-std::uint32_t ContactBook::postpone_access_read(UserId user, TimePoint read_time) {
-  set_access_read_time(user, read_time);
+void ContactBook::postpone_access_read(UserId user, TimePoint read_time) {
+  waits_.get_mutable().at(user).read_time = read_time;
   timeout_ = std::min(timeout_, read_time);
-  return find_observation(user)->record->content.list_version;
 }
 
-void ContactBook::apply_access(TimePoint now, const overlay::ContactAccess& access) {
-  std::optional<overlay::ContactEntry> contact = get_contacts().find_contact(access.user);
-  if (!contact || access.list_version < contact->access.list_version) {
+ContactBook::AccessRead ContactBook::start_access_read(UserId user, TimePoint retry_time) {
+  postpone_access_read(user, retry_time);
+  waits_.get_mutable().at(user).read_id = ++access_read_count_;
+  return {access_read_count_, *find_observation(user)->record};
+}
+
+void ContactBook::apply_access(TimePoint now, const AccessRead& read,
+                               const overlay::ContactAccess& access) {
+  const UserId user = read.record.user;
+  if (get_wait(user).read_id != read.id) {
     return;
   }
-  contact->access = access;
-  update_contact(get_contacts().get_header(), access.user, contact);
-  if (Observation* observation = find_observation(access.user)) {
-    evaluate_contact(now, std::move(*contact), *observation);
+  overlay::ContactEntry contact{get_contacts().find_contact(user)->user_name, access};
+  update_contact(get_header(), user, contact);
+  Observation& observation = *find_observation(user);
+  observation.is_access_read = observation.record->version == read.record.version;
+  AccessWait wait{.hide_time = get_wait(user).hide_time};
+  // While the contact's key changes faster than a read, the held record is always newer than it.
+  if (const auto presence = decrypt_record(read.record, access.presence_key);
+      presence && !decrypt_record(*observation.record, access.presence_key)) {
+    show_presence(now, contact.user_name, observation, *presence);
+    wait = {};
   }
+  set_wait(user, wait);
+  evaluate_contact(now, std::move(contact), observation);
+}
+
+void ContactBook::apply_contact_key(TimePoint now, UserId user, const overlay::PresenceKey& key) {
+  Observation* observation = find_observation(user);
+  if (observation == nullptr || !decrypt_record(*observation->record, key)) {
+    return;
+  }
+  overlay::ContactEntry contact{get_contacts().find_contact(user)->user_name,
+                                {user, observation->record->content.list_version, key}};
+  update_contact(get_header(), user, contact);
+  evaluate_contact(now, std::move(contact), *observation);
+}
+
+std::optional<Presence> ContactBook::decrypt_record(
+    const VerifiedRecord& record, const std::optional<overlay::PresenceKey>& key) const {
+  return key ? decrypt_presence(context_.suite, *key, record.version, record.content)
+             : std::nullopt;
 }
 
 void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
                                    Observation& observation) {
-  const Version version = observation.get_version();
+  const UserId user = observation.get_user();
   const RecordContent& content = observation.record->content;
   const std::optional<overlay::PresenceKey>& key = contact.access.presence_key;
-  TimePoint read_time = get_access_read_time(observation.get_user());
-  const bool is_offline = version.is_detached();
   const std::optional<Duration> read_delay_max = get_access_read_delay(contact.access, content);
   // The change tags cover only the last few versions of a list.
   if (!read_delay_max && !key && content.list_version > contact.access.list_version) {
     contact.access.list_version = content.list_version;
-    update_contact(get_contacts().get_header(), observation.get_user(), contact);
+    update_contact(get_header(), user, contact);
   }
-  if (!read_delay_max || is_offline) {
-    read_time = no_deadline;
-  } else if (read_time == no_deadline) {
-    read_time = now + context_.random.draw_duration(1ms, *read_delay_max);
+  if (const auto presence =
+          observation.is_detached ? Presence::offline : decrypt_record(*observation.record, key)) {
+    set_wait(user, {});
+    show_presence(now, contact.user_name, observation, *presence);
+    return;
   }
-  set_access_read_time(observation.get_user(), read_time);
-  timeout_ = read_time > now ? std::min(timeout_, read_time) : timeout_;
-  // While the key versions differ, the new key or the new record is on its way.
-  if (is_offline || !key) {
+  AccessWait wait = get_wait(user);
+  if (!read_delay_max || observation.is_access_read) {
+    wait = {.hide_time = wait.hide_time};
+  } else if (wait.read_time == no_deadline) {
+    wait.read_time = now + context_.random.draw_duration(1ms, *read_delay_max);
+  }
+  // An untagged change concerns all watchers, which are too many to ask.
+  if (wait.read_time != no_deadline && wait.ask_time == no_deadline &&
+      read_delay_max != untagged_read_delay_max) {
+    wait.ask_time = std::min(wait.read_time, now + *read_delay_max) + ask_delay;
+  }
+  if (!key || wait.hide_time <= now) {
     show_presence(now, contact.user_name, observation, Presence::offline);
-  } else if (key->version == content.key_version) {
-    show_presence(now, contact.user_name, observation,
-                  decrypt_presence(context_.suite, *key, version, content));
+  }
+  wait.hide_time = observation.shown_presence == Presence::offline
+                       ? no_deadline
+                       : std::min(wait.hide_time, now + undecrypted_duration_max);
+  set_wait(user, wait);
+  for (const TimePoint time : {wait.read_time, wait.ask_time, wait.hide_time}) {
+    timeout_ = time > now ? std::min(timeout_, time) : timeout_;
   }
 }
 
 std::optional<Duration> ContactBook::get_access_read_delay(const overlay::ContactAccess& access,
                                                            const RecordContent& body) const {
-  if (body.list_version <= access.list_version) {
-    return std::nullopt;
-  }
+  const bool has_presence = body.key_version != no_key_version;
   if (access.presence_key) {
-    return body.key_version > access.presence_key->version ? std::optional(key_read_delay_max)
-                                                           : std::nullopt;
+    return has_presence ? std::optional(key_read_delay_max) : std::nullopt;
+  }
+  // A version falls when the directory loses changes.
+  if (body.list_version < access.list_version) {
+    return has_presence ? std::optional(untagged_read_delay_max) : std::nullopt;
   }
   const std::uint32_t change_count = body.list_version - access.list_version;
   bool has_untagged_change = change_count > body.change_tags.size();

@@ -10,7 +10,9 @@ namespace {
 
 using Prefix = std::uint16_t;
 
-constexpr std::uint8_t format_version = 3;
+constexpr std::uint8_t format_version = 4;
+constexpr std::uint8_t format_version_without_block_list = 3;
+constexpr std::uint32_t unknown_blocked_count = UINT32_MAX;
 
 Prefix compute_prefix(UserId user) { return static_cast<Prefix>(to_underlying(user) >> 48); }
 
@@ -44,8 +46,11 @@ std::optional<overlay::ContactEntry> decode_row(ByteView row) {
 }  // namespace
 
 ContactTable::ContactTable(RecordPool* pool, const Header& header,
-                           std::vector<overlay::ContactEntry> contacts)
-    : header_(header) {
+                           std::vector<overlay::ContactEntry> contacts, BlockList blocked_users)
+    : header_(header), blocked_users_(std::move(blocked_users)) {
+  if (blocked_users_) {
+    std::ranges::sort(*blocked_users_);
+  }
   std::ranges::sort(contacts, {}, [](const auto& contact) { return contact.access.user; });
   header_.contact_count = static_cast<std::uint32_t>(contacts.size());
   entries_.reserve(contacts.size());
@@ -57,10 +62,24 @@ ContactTable::ContactTable(RecordPool* pool, const Header& header,
 
 std::optional<ContactTable> ContactTable::parse_record(RecordPool* pool, ByteView record) {
   wire::Reader reader(record);
-  const bool is_known_format = reader.read<std::uint8_t>() == format_version;
-  const auto header = reader.read<Header>();
-  if (!is_known_format || header.contact_count > contacts_max) {
+  const auto version = reader.read<std::uint8_t>();
+  Header header{reader.read<UserId>(), reader.read<std::uint32_t>(), reader.read<ChangeTags>(),
+                reader.read<overlay::PresenceKey>(), reader.read<std::uint32_t>()};
+  std::uint32_t blocked_count = unknown_blocked_count;
+  if (version == format_version) {
+    header.epoch_floor = reader.read<std::uint32_t>();
+    header.is_owner_invisible = reader.read<std::uint32_t>();
+    blocked_count = reader.read<std::uint32_t>();
+  }
+  if ((version != format_version && version != format_version_without_block_list) ||
+      header.contact_count > contacts_max ||
+      (blocked_count > blocked_users_max && blocked_count != unknown_blocked_count)) {
     return std::nullopt;
+  }
+  BlockList blocked_users;
+  if (blocked_count != unknown_blocked_count) {
+    std::ranges::generate(blocked_users.emplace(blocked_count),
+                          [&] { return reader.read<UserId>(); });
   }
   std::vector<overlay::ContactEntry> contacts;
   contacts.reserve(header.contact_count);
@@ -72,16 +91,26 @@ std::optional<ContactTable> ContactTable::parse_record(RecordPool* pool, ByteVie
     }
     contacts.push_back(std::move(*contact));
   }
-  return reader.is_complete() ? std::optional(ContactTable(pool, header, std::move(contacts)))
+  return reader.is_complete() ? std::optional(ContactTable(pool, header, std::move(contacts),
+                                                           std::move(blocked_users)))
                               : std::nullopt;
 }
 
 Bytes ContactTable::encode_record() const {
-  Bytes record = to_bytes(wire::Writer().write(format_version, header_).get_view());
+  Bytes record;
+  const auto append_fields = [&](const wire::Writer& writer) {
+    record.insert(record.end(), writer.get_view().begin(), writer.get_view().end());
+  };
+  append_fields(wire::Writer().write(
+      format_version, header_,
+      blocked_users_ ? static_cast<std::uint32_t>(blocked_users_->size()) : unknown_blocked_count));
+  for (const UserId user : blocked_users_.value_or(std::vector<UserId>())) {
+    wire::Writer writer;
+    append_fields(writer.write(user));
+  }
   for (const auto& [prefix, row] : entries_) {
     wire::Writer writer;
-    writer.write(prefix, static_cast<std::uint8_t>(row->size())).write_bytes(*row);
-    record.insert(record.end(), writer.get_view().begin(), writer.get_view().end());
+    append_fields(writer.write(prefix, static_cast<std::uint8_t>(row->size())).write_bytes(*row));
   }
   return record;
 }
@@ -112,6 +141,7 @@ ContactTable ContactTable::copy_with_contact(
     const std::optional<overlay::ContactEntry>& contact) const {
   const Prefix prefix = compute_prefix(user);
   ContactTable table(pool, header, {});
+  table.blocked_users_ = blocked_users_;
   std::vector<Entry>& entries = table.entries_;
   entries.reserve(entries_.size() + 1);
   std::ranges::copy_if(entries_, std::back_inserter(entries), [&](const Entry& entry) {
@@ -124,6 +154,14 @@ ContactTable ContactTable::copy_with_contact(
   const bool is_set_changed = contact.has_value() != find_contact(user).has_value();
   table.user_digest_ = user_digest_ ^ (is_set_changed ? compute_digest(user) : 0);
   table.header_.contact_count = static_cast<std::uint32_t>(entries.size());
+  return table;
+}
+
+ContactTable ContactTable::copy_with_blocked_users(const Header& header,
+                                                   BlockList blocked_users) const {
+  ContactTable table = *this;
+  table.header_ = header;
+  table.blocked_users_ = std::move(blocked_users);
   return table;
 }
 

@@ -4,9 +4,11 @@
 
 namespace cedarline::presence {
 
-/// A contact list. A row has the list version and the key version plus 1 (0 without a key) as
-/// varints, the key, and the name. The stored format is a version byte, the header, and for each
-/// contact in ascending order the first 16 bits of its user id, the size of its row, and the row.
+/// A user's contact and block lists. A row has the list version and the key version plus 1 (0
+/// without a key) as varints, the key, and the name. The stored format is a version byte, the
+/// header, the count and the ids of the blocked users, and for each contact in ascending order the
+/// first 16 bits of its user id, the size of its row, and the row. Format 3 has no block list, and
+/// its header ends at `contact_count`.
 class ContactTable final : public overlay::EncodableRecord {
  public:
   struct Header {
@@ -15,16 +17,23 @@ class ContactTable final : public overlay::EncodableRecord {
     ChangeTags change_tags{};
     overlay::PresenceKey own_key;
     std::uint32_t contact_count = 0;  ///< Set by the table.
+    std::uint32_t epoch_floor = 0;
+    /// 1 if so. It outlasts the loss of the record that holds the chosen presence.
+    std::uint32_t is_owner_invisible = 0;
   };
+  /// In ascending order; nothing if it is not known.
+  using BlockList = std::optional<std::vector<UserId>>;
 
   /// In every function, rows are interned in `pool` unless that is null.
-  ContactTable(RecordPool* pool, const Header& header, std::vector<overlay::ContactEntry> contacts);
+  ContactTable(RecordPool* pool, const Header& header, std::vector<overlay::ContactEntry> contacts,
+               BlockList blocked_users = {});
   /// Returns nothing if `record` is damaged or of another format version.
   static std::optional<ContactTable> parse_record(RecordPool* pool, ByteView record);
   Bytes encode_record() const override;
 
   const Header& get_header() const { return header_; }
   std::optional<overlay::ContactEntry> find_contact(UserId user) const;
+  const BlockList& get_blocked_users() const { return blocked_users_; }
   Digest get_user_digest() const { return user_digest_; }
   /// In ascending order.
   std::vector<UserId> list_users() const;
@@ -33,6 +42,7 @@ class ContactTable final : public overlay::EncodableRecord {
   /// is empty) erased.
   ContactTable copy_with_contact(RecordPool* pool, const Header& header, UserId user,
                                  const std::optional<overlay::ContactEntry>& contact) const;
+  ContactTable copy_with_blocked_users(const Header& header, BlockList blocked_users) const;
 
  private:
   struct Entry {
@@ -44,6 +54,7 @@ class ContactTable final : public overlay::EncodableRecord {
   Digest user_digest_ = 0;
   /// Sorted by prefix.
   std::vector<Entry> entries_;
+  BlockList blocked_users_;
 };
 
 }  // namespace cedarline::presence

@@ -1,23 +1,37 @@
 #include "peer/presence/list_synchronizer.hpp"
 
+#include <fmt/core.h>
+
 #include "crypto/user_name.hpp"
 
 namespace cedarline::presence {
 namespace {
 
-/// Coalesces the writes of the cache during a run of changes.
-constexpr Duration store_delay = 1s;
 constexpr Duration read_backoff_base = 1s;
 constexpr std::uint8_t read_backoff_exponent_max = 4;
-constexpr Duration unknown_outcome_duration = 20s;
 /// Above this many contacts, one read of the list replaces the reads of their access.
 constexpr std::size_t access_reads_max = 16;
 /// Bounds the directory load that a contact can cause by publishing false list versions.
 constexpr Rate access_read_rate{.units_per_second = 1, .burst_units = access_reads_max};
 /// Without it, a stream of changes would read the whole list after every batch.
 constexpr Duration read_delay_during_changes = 2s;
+/// Of all open list_contacts commands together. Offline they expire at once, and their replies must
+/// be built between command_timeout and reply_deadline.
+constexpr std::size_t listed_contacts_max = 16 * contacts_max;
+
+void sort_by_name(std::vector<overlay::ContactEntry>& contacts) {
+  std::ranges::sort(contacts, {}, &overlay::ContactEntry::user_name);
+}
 
 }  // namespace
+
+struct ListSynchronizer::CachedList {
+  UserId owner{};
+  std::shared_ptr<const ContactTable> table;
+  std::size_t open_count = 0;
+  /// Those of `table` by name, once a reply has needed them.
+  std::vector<overlay::ContactEntry> contacts;
+};
 
 void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& session) {
   const UserId user = session.ticket.claims.user;
@@ -25,108 +39,147 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
   if (book_.get_owner() != UserId{} && book_.get_owner() != user) {
     end_session(now);
   }
-  flush_cache();
+  cache_.flush_changes(now);
   book_.reset_contacts(now, user);
   book_.load_cache();
-  if (book_.get_list_version() > session.list_version) {
-    book_.reset_contacts(now, user);  // The directory has been restored from a backup.
+  own_access_.reset();
+  if (const ContactTable::Header& header = book_.get_header();
+      book_.has_list() && header.list_version == session.list_version) {
+    own_access_ = {header.epoch_floor, header.list_version, header.own_key};
   }
-  if (!book_.has_list() || book_.get_list_version() != session.list_version) {
+  if (!is_book_current()) {
     schedule_list_read(now);
   }
 }
 
 void ListSynchronizer::end_session(TimePoint now) {
-  flush_cache();
+  cache_.flush_changes(now);
   book_.reset_contacts(now, {});
+  own_access_.reset();
   ++generation_;
   read_failure_count_ = 0;
   is_reading_list_ = false;
-  list_read_time_ = no_deadline;
+  list_read_time_ = check_time_ = no_deadline;
+}
+
+bool ListSynchronizer::is_book_current() const {
+  return own_access_ && book_.has_block_list() &&
+         book_.get_header().epoch_floor == own_access_->epoch_floor &&
+         book_.get_header().list_version == own_access_->list_version;
+}
+
+std::shared_ptr<ListSynchronizer::CachedList> ListSynchronizer::share_cached_list(UserId owner) {
+  std::shared_ptr<CachedList> cached = cached_list_.lock();
+  if (!cached || cached->owner != owner) {
+    cached_list_ = cached =
+        std::make_shared<CachedList>(CachedList{owner, book_.load_table(owner)});
+  }
+  return cached;
 }
 
 void ListSynchronizer::list_contacts(TimePoint now, CommandId id, const std::string& owner_name) {
-  directory_.fetch_contact_list(
-      now, [this, id, owner = crypto::derive_user_id(owner_name), generation = generation_](
-               TimePoint time, Result<overlay::ContactList> list) {
-        if (list) {
-          if (generation == generation_) {
-            handle_list(time, *list);
-          }
-          send_list_reply(id, std::move(list->contacts),
-                          {.blocked_users = std::move(list->blocked_users)});
-          return;
-        }
-        const bool is_offline = list.error().code == ErrorCode::unavailable ||
-                                (directory_.get_session() == nullptr && directory_.is_signing_in());
-        if (auto contacts = is_offline && generation == generation_ && !has_unread_changes()
-                                ? book_.list_cached_contacts(owner)
-                                : std::nullopt) {
-          send_list_reply(id, std::move(*contacts), {.is_cached = true});
-        } else {
-          context_.fail_command(id, std::move(list.error()));
-        }
-      });
+  const auto cached = share_cached_list(crypto::derive_user_id(owner_name));
+  const std::size_t contact_count = cached->table ? cached->table->get_header().contact_count : 0;
+  if (cached->open_count * contact_count >= listed_contacts_max) {
+    context_.fail_command(
+        id, {ErrorCode::limit_exceeded,
+             fmt::format("{} list_contacts commands are open, which is the limit for {} contacts",
+                         cached->open_count, contact_count)});
+    return;
+  }
+  ++cached->open_count;
+  directory_.fetch_contact_list(now, [this, id, cached, generation = generation_](
+                                         TimePoint time, Result<overlay::ContactList> list) {
+    --cached->open_count;
+    if (list) {
+      if (generation == generation_) {
+        handle_list(time, *list);
+      }
+      sort_by_name(list->contacts);
+      std::ranges::sort(list->blocked_users);
+      send_list_reply(id, list->contacts, {.blocked_users = std::move(list->blocked_users)});
+      return;
+    }
+    const bool is_offline = list.error().code == ErrorCode::unavailable ||
+                            (directory_.get_session() == nullptr && directory_.is_signing_in());
+    if (!is_offline || generation != generation_ || !try_reply_from_cache(id, *cached)) {
+      context_.fail_command(id, std::move(list.error()));
+    }
+  });
 }
 
-void ListSynchronizer::send_list_reply(CommandId id, std::vector<overlay::ContactEntry> contacts,
-                                       Reply reply) {
-  for (overlay::ContactEntry& entry : contacts) {
-    reply.contacts.push_back(
-        {std::move(entry.user_name), book_.get_shown_presence(entry.access.user)});
+bool ListSynchronizer::try_reply_from_cache(CommandId id, CachedList& cached) {
+  // Only a session changes the lists, and the book holds them while there is one.
+  if (book_.get_owner() == cached.owner && book_.get_table() != cached.table) {
+    cached.table = book_.get_table();
+    cached.contacts.clear();
   }
-  std::ranges::sort(reply.contacts, {}, &Contact::user);
-  std::ranges::sort(reply.blocked_users);
+  if (!cached.table) {
+    return false;
+  }
+  if (cached.contacts.empty()) {
+    for (const UserId user : cached.table->list_users()) {
+      cached.contacts.push_back(*cached.table->find_contact(user));
+    }
+    sort_by_name(cached.contacts);
+  }
+  send_list_reply(id, cached.contacts, {.is_cached = true});
+  return true;
+}
+
+void ListSynchronizer::send_list_reply(CommandId id,
+                                       const std::vector<overlay::ContactEntry>& contacts,
+                                       Reply reply) {
+  for (const overlay::ContactEntry& entry : contacts) {
+    reply.contacts.push_back({entry.user_name, book_.get_shown_presence(entry.access.user)});
+  }
   context_.observer.handle_reply(id, reply);
 }
 
 void ListSynchronizer::change_list(TimePoint now, CommandId id, CommandKind kind,
                                    const std::string& user_name) {
-  // After a crash, list_contacts must not return a cache that lacks an acknowledged change.
-  if (open_change_count_++ == 0 && book_.has_list() && std::exchange(is_cache_stored_, false)) {
-    context_.state_store.store_record(overlay::StateKey::contacts, {});
-  }
-  directory_.change_list(now, kind, user_name,
-                         [this, id, kind, user_name, generation = generation_](
-                             TimePoint time, const Result<overlay::ListChangeResult>& result) {
-                           --open_change_count_;
-                           if (generation == generation_) {
-                             handle_change_result(time, kind, user_name, result);
-                             schedule_store(time);
-                           }
-                           context_.observer.handle_reply(
-                               id, result ? Reply{} : Reply{.error = result.error()});
-                         });
+  ++open_change_count_;
+  directory_.change_list(
+      now, kind, user_name,
+      [this, id, kind, user_name, deadline = context_.get_command_deadline(now),
+       generation = generation_](TimePoint time, const Result<overlay::ListChangeResult>& result) {
+        --open_change_count_;
+        if (result) {
+          if (generation == generation_) {
+            handle_change_result(time, kind, user_name, *result);
+          }
+          cache_.reply_once_stored(time, id, deadline);
+          return;
+        }
+        // The read runs once the outcome is settled.
+        if (generation == generation_ && result.error().code == ErrorCode::outcome_unknown) {
+          schedule_list_read(time + context_.random.draw_duration({}, read_backoff_base));
+        }
+        context_.fail_command(id, result.error());
+      });
 }
 
 void ListSynchronizer::handle_change_result(TimePoint now, CommandKind kind,
                                             const std::string& user_name,
-                                            const Result<overlay::ListChangeResult>& result) {
-  if (!result) {
-    if (result.error().code == ErrorCode::outcome_unknown) {
-      uncertainty_end_time_ = now + unknown_outcome_duration;
-      schedule_list_read(now + context_.random.draw_duration({}, read_backoff_base));
-    }
-    return;
+                                            const overlay::ListChangeResult& result) {
+  set_own_access(now, {result.access.epoch_floor, result.list_version, result.own_presence_key});
+  if (book_.has_list()) {
+    book_.apply_change(now, kind, user_name, result);
+    connection_.mark_subscription_changed(now, crypto::derive_user_id(user_name));
   }
-  if (book_.has_list() && result->list_version <= book_.get_list_version()) {
-    return;
+  check_time_ = now;
+}
+
+void ListSynchronizer::set_own_access(TimePoint now, const OwnAccess& access) {
+  if (!own_access_ || own_access_->list_version != access.list_version ||
+      own_access_->key.key != access.key.key) {
+    connection_.mark_record_changed(now);
   }
-  // Of overlapping commands, one without effect may return the version that another has made.
-  if (!book_.has_list() || result->list_version != book_.get_list_version() + 1 ||
-      has_unread_changes()) {
-    schedule_list_read(open_change_count_ > 0 ? now + read_delay_during_changes : now);
-    return;
-  }
-  book_.apply_change(now, kind, user_name, *result);
-  connection_.mark_subscription_changed(now, crypto::derive_user_id(user_name));
-  connection_.mark_record_changed(now);
+  own_access_ = access;
 }
 
 void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
-  if (!book_.has_list() || list.list_version > book_.get_list_version()) {
-    connection_.mark_record_changed(now);
-  }
+  set_own_access(now, {list.epoch_floor, list.list_version, list.own_presence_key});
   const std::vector<UserId> old_users = book_.list_users();
   book_.replace_list(now, std::move(list));
   std::vector<UserId> changed_users;
@@ -135,12 +188,19 @@ void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
   for (const UserId user : changed_users) {
     connection_.mark_subscription_changed(now, user);
   }
-  schedule_store(now);
+  cache_.schedule_store(now);
 }
 
 void ListSynchronizer::handle_timeout(TimePoint now) {
   if (now >= book_.poll_timeout()) {
-    read_access(now, book_.handle_timeout(now));
+    const ContactBook::DueContacts due = book_.handle_timeout(now);
+    read_access(now, due.to_read);
+    for (const UserId user : due.to_ask) {
+      context_.broadcast.handle_presence_key_missing(now, user);
+    }
+  }
+  if (std::exchange(check_time_, no_deadline) != no_deadline && !is_book_current()) {
+    schedule_list_read(open_change_count_ > 0 ? now + read_delay_during_changes : now);
   }
   if (now >= list_read_time_) {
     list_read_time_ = is_reading_list_ ? now + read_backoff_base : no_deadline;
@@ -148,16 +208,12 @@ void ListSynchronizer::handle_timeout(TimePoint now) {
       read_list(now);
     }
   }
-  if (now >= store_time_) {
-    flush_cache();
-  }
 }
 
 void ListSynchronizer::read_list(TimePoint now) {
   is_reading_list_ = true;
   directory_.fetch_contact_list_in_background(
-      now,
-      [this, now, generation = generation_](TimePoint time, Result<overlay::ContactList> list) {
+      now, [this, generation = generation_](TimePoint time, Result<overlay::ContactList> list) {
         if (generation != generation_) {
           return;
         }
@@ -171,9 +227,6 @@ void ListSynchronizer::read_list(TimePoint now) {
         }
         read_failure_count_ = 0;
         handle_list(time, std::move(*list));
-        if (now < uncertainty_end_time_) {
-          schedule_list_read(uncertainty_end_time_);
-        }
       });
 }
 
@@ -192,31 +245,22 @@ void ListSynchronizer::read_access(TimePoint now, const std::vector<UserId>& use
       book_.postpone_access_read(user, reads_list ? retry_time : now + read_backoff_base);
       continue;
     }
-    const std::uint32_t claimed_version = book_.postpone_access_read(user, retry_time);
-    directory_.fetch_contact_access(now, user,
-                                    [this, claimed_version, generation = generation_](
-                                        TimePoint time, Result<overlay::ContactAccess> access) {
-                                      if (access && generation == generation_) {
-                                        // The read is linearizable, so a higher version in the
-                                        // record was false.
-                                        access->list_version =
-                                            std::max(access->list_version, claimed_version);
-                                        book_.apply_access(time, *access);
-                                        schedule_store(time);
-                                      }
-                                    });
+    const ContactBook::AccessRead read = book_.start_access_read(user, retry_time);
+    directory_.fetch_contact_access(
+        now, user, read.record.content.key_version,
+        [this, read, generation = generation_](TimePoint time,
+                                               const Result<overlay::ContactAccess>& access) {
+          if (!access || generation != generation_) {
+            return;
+          }
+          // After a loss every key has changed, this user's included.
+          if (access->epoch_floor != book_.get_header().epoch_floor) {
+            schedule_list_read(time);
+          }
+          book_.apply_access(time, read, *access);
+          cache_.schedule_store(time);
+        });
   }
-}
-
-void ListSynchronizer::flush_cache() {
-  if (std::exchange(store_time_, no_deadline) != no_deadline && !has_unread_changes()) {
-    book_.store_cache();
-    is_cache_stored_ = true;
-  }
-}
-
-void ListSynchronizer::schedule_store(TimePoint now) {
-  store_time_ = std::min(store_time_, now + store_delay);
 }
 
 }  // namespace cedarline::presence

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/rate_limiter.hpp"
-#include "peer/presence/contact_book.hpp"
+#include "peer/presence/contact_cache.hpp"
 #include "peer/presence/index_connection.hpp"
 
 namespace cedarline::presence {
@@ -10,9 +10,19 @@ namespace cedarline::presence {
 /// state. It reads the directory only when a command, a sign-in or a record shows a difference.
 class ListSynchronizer {
  public:
+  struct OwnAccess {
+    std::uint32_t epoch_floor = 0;
+    std::uint32_t list_version = 0;
+    overlay::PresenceKey key;
+  };
+
   ListSynchronizer(overlay::Context& context, overlay::DirectoryService& directory,
-                   ContactBook& book, IndexConnection& connection)
-      : context_(context), directory_(directory), book_(book), connection_(connection) {}
+                   ContactBook& book, ContactCache& cache, IndexConnection& connection)
+      : context_(context),
+        directory_(directory),
+        book_(book),
+        cache_(cache),
+        connection_(connection) {}
 
   void start_session(TimePoint now, const overlay::SessionInfo& session);
   void end_session(TimePoint now);
@@ -21,41 +31,53 @@ class ListSynchronizer {
   void list_contacts(TimePoint now, CommandId id, const std::string& owner_name);
   void change_list(TimePoint now, CommandId id, CommandKind kind, const std::string& user_name);
 
+  /// Returns the latest that the directory has reported, or nothing before the first.
+  const std::optional<OwnAccess>& get_own_access() const { return own_access_; }
+  /// Returns whether the book holds the lists of get_own_access.
+  bool is_book_current() const;
+  /// Returns whether the directory may hold a change that the book lacks.
+  bool has_unread_changes() const {
+    return !is_book_current() || is_reading_list_ || list_read_time_ != no_deadline;
+  }
+
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const {
-    return std::min({list_read_time_, store_time_, book_.poll_timeout()});
+    return std::min({list_read_time_, check_time_, book_.poll_timeout()});
   }
 
  private:
-  /// Returns whether the directory may hold a change that the contact book lacks.
-  bool has_unread_changes() const {
-    return open_change_count_ > 0 || is_reading_list_ || list_read_time_ != no_deadline;
-  }
-  void send_list_reply(CommandId id, std::vector<overlay::ContactEntry> contacts, Reply reply);
+  struct CachedList;
+
+  std::shared_ptr<CachedList> share_cached_list(UserId owner);
+  /// Returns false if there is no cached list.
+  bool try_reply_from_cache(CommandId id, CachedList& cached);
+  void send_list_reply(CommandId id, const std::vector<overlay::ContactEntry>& contacts,
+                       Reply reply);
   void read_list(TimePoint now);
   void read_access(TimePoint now, const std::vector<UserId>& users);
   void handle_list(TimePoint now, overlay::ContactList list);
   void handle_change_result(TimePoint now, CommandKind kind, const std::string& user_name,
-                            const Result<overlay::ListChangeResult>& result);
+                            const overlay::ListChangeResult& result);
+  void set_own_access(TimePoint now, const OwnAccess& access);
   void schedule_list_read(TimePoint time) { list_read_time_ = std::min(list_read_time_, time); }
-  void schedule_store(TimePoint now);
-  void flush_cache();
 
   overlay::Context& context_;
   overlay::DirectoryService& directory_;
   ContactBook& book_;
+  ContactCache& cache_;
   IndexConnection& connection_;
+  std::optional<OwnAccess> own_access_;
   /// Advances when a session ends, which voids the results that are still due to it.
   std::uint32_t generation_ = 0;
   std::uint32_t open_change_count_ = 0;
   std::uint8_t read_failure_count_ = 0;
   bool is_reading_list_ = false;
-  bool is_cache_stored_ = true;
-  /// Until then, a change with an unknown outcome may still be applied.
-  TimePoint uncertainty_end_time_ = TimePoint::min();
   TimePoint list_read_time_ = no_deadline;
-  TimePoint store_time_ = no_deadline;
+  /// When the book is compared with own_access_: after all results of a batch.
+  TimePoint check_time_ = no_deadline;
   RateLimiter access_limiter_;
+  /// Shared by the open list_contacts commands.
+  std::weak_ptr<CachedList> cached_list_;
 };
 
 }  // namespace cedarline::presence

@@ -1,21 +1,14 @@
 #include "peer/presence/presence_client.hpp"
 
 #include "link/link_table.hpp"
-#include "peer/presence/state.pb.h"
 
 namespace cedarline::peer {
 namespace {
 
 namespace pb = presence::pb;
 
-constexpr std::uint32_t presence_format_version = 1;
 /// The ring permit has just confirmed both sessions, and a call that fails at once costs nothing.
 constexpr Duration call_party_delay = 1s;
-
-constexpr bool is_settable(std::uint32_t presence) {
-  return presence >= to_underlying(Presence::online) &&
-         presence <= to_underlying(Presence::invisible);
-}
 
 }  // namespace
 
@@ -25,8 +18,10 @@ PresenceClient::PresenceClient(overlay::Context& context, overlay::DirectoryServ
       directory_(directory),
       port_(context.links, link::Channel::presence_client, *this),
       book_(context),
+      cache_(context, book_),
       connection_(context, directory, attachments, port_, *this),
-      synchronizer_(context, directory, book_, connection_) {}
+      synchronizer_(context, directory, book_, cache_, connection_),
+      chosen_presence_(context, [this](TimePoint now) { handle_presence_changed(now); }) {}
 
 void PresenceClient::handle_command(TimePoint now, CommandId id, const Command& command) {
   if (command.kind == CommandKind::set_presence) {
@@ -39,11 +34,11 @@ void PresenceClient::handle_command(TimePoint now, CommandId id, const Command& 
 }
 
 Presence PresenceClient::get_presence() const {
-  return directory_.get_session() != nullptr ? presence_ : Presence::offline;
+  return directory_.get_session() != nullptr ? chosen_presence_.get_presence() : Presence::offline;
 }
 
 void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence) {
-  if (!is_settable(to_underlying(presence))) {
+  if (!presence::ChosenPresence::is_settable(presence)) {
     context_.fail_command(
         id, {ErrorCode::invalid_argument, "presence must be online, away, busy or invisible"});
     return;
@@ -52,47 +47,33 @@ void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence
     context_.fail_command(id, {ErrorCode::not_signed_in, "set_presence requires a session"});
     return;
   }
-  if (!unstored_presence_) {
-    unstored_presence_ = std::make_unique<UnstoredPresence>(UnstoredPresence{.store_time = now});
-  }
-  unstored_presence_->presence = presence;
-  unstored_presence_->commands.push_back(id);
+  chosen_presence_.set_presence(now, id, presence);
 }
 
-void PresenceClient::store_presence(TimePoint now) {
-  const std::unique_ptr<UnstoredPresence> unstored = std::move(unstored_presence_);
-  if (!unstored) {
-    return;
-  }
-  pb::StoredPresence stored;
-  stored.set_format_version(presence_format_version);
-  stored.set_owner(to_underlying(own_user_));
-  stored.set_presence(to_underlying(unstored->presence));
-  Reply reply;
-  // Without the record, a restart would show an invisible user as online.
-  if (!context_.state_store.store_record(overlay::StateKey::presence,
-                                         wire::serialize_message(stored))) {
-    reply.error = {ErrorCode::storage_failure, "cannot write the presence to the state directory"};
-  } else if (std::exchange(presence_, unstored->presence) != unstored->presence) {
-    connection_.mark_record_changed(now);
-  }
-  for (const CommandId id : unstored->commands) {
-    context_.observer.handle_reply(id, reply);
+void PresenceClient::handle_presence_changed(TimePoint now) {
+  connection_.mark_record_changed(now);
+  if (book_.set_owner_invisible(chosen_presence_.get_presence() == Presence::invisible)) {
+    cache_.schedule_store(now);
   }
 }
 
-Presence PresenceClient::load_presence() const {
-  const auto record = context_.state_store.load_record(overlay::StateKey::presence);
-  if (!record || record->empty()) {
-    return Presence::online;
-  }
-  const auto stored = wire::parse_message<pb::StoredPresence>(*record);
-  if (!stored || stored->format_version() != presence_format_version ||
-      !is_settable(stored->presence())) {
-    return Presence::invisible;  // The user may have chosen it.
-  }
-  return UserId{stored->owner()} == own_user_ ? static_cast<Presence>(stored->presence())
-                                              : Presence::online;
+bool PresenceClient::may_be_blocked(UserId user) const {
+  return synchronizer_.has_unread_changes() || book_.is_blocked(user);
+}
+
+// A contact's replaced session has no record, or an outdated one, once its successor has published.
+std::optional<overlay::PresenceKey> PresenceClient::get_key_for(
+    const link::SessionId& watcher) const {
+  const bool has_access =
+      synchronizer_.is_book_current() && !book_.is_blocked(watcher.user) &&
+      book_.get_held_version(watcher.user).value_or(presence::Version{}).epoch == watcher.epoch;
+  return has_access ? std::optional(synchronizer_.get_own_access()->key) : std::nullopt;
+}
+
+void PresenceClient::handle_contact_key(TimePoint now, UserId contact,
+                                        const overlay::PresenceKey& key) {
+  book_.apply_contact_key(now, contact, key);
+  cache_.schedule_store(now);
 }
 
 void PresenceClient::find_user(TimePoint now, UserId user,
@@ -117,19 +98,21 @@ void PresenceClient::set_call_party(TimePoint now, std::optional<UserId> user) {
 
 void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
   using enum overlay::Change;
-  store_presence(now);
+  chosen_presence_.flush_commands(now);
   if (const overlay::SessionInfo* session = directory_.get_session();
       change == signed_in && session != nullptr) {
-    own_user_ = session->ticket.claims.user;
-    presence_ = load_presence();
     synchronizer_.start_session(now, *session);
+    chosen_presence_.start_session(session->ticket.claims.user,
+                                   book_.get_header().is_owner_invisible != 0);
     connection_.start_session(now);
+    handle_presence_changed(now);
   } else if (change == attachments_changed) {
     connection_.handle_attachments_changed(now);
   } else if (change == ticket_renewed) {
     connection_.mark_record_changed(now, presence::Granularity::ticket);
   } else if (change == session_ending) {
     connection_.end_session();
+    cache_.flush_changes(now);
   } else if (change == signed_out || change == superseded) {
     connection_.end_session();
     synchronizer_.end_session(now);
@@ -137,7 +120,7 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
 }
 
 void PresenceClient::handle_timeout(TimePoint now) {
-  store_presence(now);
+  chosen_presence_.flush_commands(now);
   // A callback may start another lookup, so this iterates over a copy.
   for (const auto& lookup : std::vector(lookups_)) {
     if (lookup->poll_timeout() <= now) {
@@ -152,6 +135,9 @@ void PresenceClient::handle_timeout(TimePoint now) {
     }
   }
   synchronizer_.handle_timeout(now);
+  if (cache_.poll_timeout() <= now) {
+    cache_.flush_changes(now);
+  }
   if (connection_.poll_timeout() <= now) {
     connection_.handle_timeout(now);
   }
@@ -160,7 +146,7 @@ void PresenceClient::handle_timeout(TimePoint now) {
 TimePoint PresenceClient::poll_timeout() const {
   TimePoint timeout =
       std::min({synchronizer_.poll_timeout(), connection_.poll_timeout(), call_party_time_,
-                unstored_presence_ ? unstored_presence_->store_time : no_deadline});
+                cache_.poll_timeout(), chosen_presence_.poll_timeout()});
   for (const auto& lookup : lookups_) {
     timeout = std::min(timeout, lookup->poll_timeout());
   }
@@ -225,20 +211,20 @@ std::vector<link::SessionId> PresenceClient::handle_updates(
   return seen_sessions;
 }
 
-bool PresenceClient::has_presence_key() const {
-  const overlay::SessionInfo* session = directory_.get_session();
-  return session != nullptr && book_.has_list() &&
-         book_.get_list_version() >= session->list_version;
-}
+bool PresenceClient::has_presence_key() const { return synchronizer_.get_own_access().has_value(); }
 
 void PresenceClient::fill_record_body(const presence::Version& version,
                                       presence::RecordBody& body) const {
-  body.list_version = book_.get_list_version();
-  body.change_tags = book_.get_change_tags();
+  const auto& access = synchronizer_.get_own_access();
+  body.list_version = access ? access->list_version : book_.get_header().list_version;
+  if (body.list_version == book_.get_header().list_version) {
+    body.change_tags = book_.get_header().change_tags;
+  }
   // Until the list has been read the record only locates the user: the key is missing, or a removed
   // contact may hold it.
-  if (has_presence_key()) {
-    presence::encrypt_presence(context_.suite, book_.get_own_key(), version, presence_, body);
+  if (access) {
+    presence::encrypt_presence(context_.suite, access->key, version,
+                               chosen_presence_.get_presence(), body);
   } else {
     body.key_version = presence::no_key_version;
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "peer/presence/chosen_presence.hpp"
 #include "peer/presence/list_synchronizer.hpp"
 #include "peer/presence/location_lookup.hpp"
 
@@ -11,6 +12,7 @@ namespace cedarline::peer {
 /// A client's contacts and presence, and its lookups in the presence index (docs/presence.md).
 class PresenceClient final : public overlay::Component,
                              public overlay::LocationService,
+                             public overlay::ContactService,
                              private link::Handler,
                              private presence::IndexConnection::Owner {
  public:
@@ -31,18 +33,15 @@ class PresenceClient final : public overlay::Component,
                  overlay::Callback<overlay::Location> callback) override;
   void set_call_party(TimePoint now, std::optional<UserId> user) override;
 
+  bool may_be_blocked(UserId user) const override;
+  std::optional<overlay::PresenceKey> get_key_for(const link::SessionId& watcher) const override;
+  void handle_contact_key(TimePoint now, UserId contact, const overlay::PresenceKey& key) override;
+
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
 
  private:
-  /// The set_presence commands of one turn of the event loop, which share one durable write.
-  struct UnstoredPresence {
-    TimePoint store_time;
-    Presence presence{};
-    std::vector<CommandId> commands;
-  };
-
   void handle_message(TimePoint now, const link::Message& message) override;
   bool has_presence_key() const override;
   void fill_record_body(const presence::Version& version,
@@ -57,18 +56,16 @@ class PresenceClient final : public overlay::Component,
   std::vector<link::SessionId> handle_updates(TimePoint now,
                                               const std::vector<presence::Update>& updates);
   void set_presence(TimePoint now, CommandId id, Presence presence);
-  void store_presence(TimePoint now);
-  Presence load_presence() const;
+  void handle_presence_changed(TimePoint now);
 
   overlay::Context& context_;
   overlay::DirectoryService& directory_;
   link::Port port_;
   presence::ContactBook book_;
+  presence::ContactCache cache_;
   presence::IndexConnection connection_;
   presence::ListSynchronizer synchronizer_;
-  UserId own_user_{};
-  Presence presence_ = Presence::online;
-  std::unique_ptr<UnstoredPresence> unstored_presence_;
+  presence::ChosenPresence chosen_presence_;
   std::optional<UserId> call_party_;
   presence::Version call_party_version_;
   /// When the subscription of call_party_ is due; no_deadline once it has been made.

@@ -108,6 +108,7 @@ void RequestQueue::complete_batch(TimePoint now, const std::list<Entry>& batch,
     if (result && entry.request.has_change_lists() && index < result->contacts_size()) {
       proto::Response response;
       *response.mutable_own_access() = result->own_access();
+      response.set_epoch_floor(result->epoch_floor());
       *response.add_contacts() = result->contacts(index++);
       entry.callback(now, std::move(response));
     } else {

@@ -62,7 +62,7 @@ class Session final : public overlay::Component,
   void fetch_contact_list(TimePoint now, overlay::Callback<overlay::ContactList> callback) override;
   void fetch_contact_list_in_background(TimePoint now,
                                         overlay::Callback<overlay::ContactList> callback) override;
-  void fetch_contact_access(TimePoint now, UserId contact,
+  void fetch_contact_access(TimePoint now, UserId contact, std::uint32_t key_version,
                             overlay::Callback<overlay::ContactAccess> callback) override;
   void change_list(TimePoint now, CommandKind kind, const std::string& user_name,
                    overlay::Callback<overlay::ListChangeResult> callback) override;

@@ -47,8 +47,10 @@ overlay::PresenceKey convert_presence_key(const proto::Access& access) {
           wire::Reader(as_byte_view(access.presence_key())).read<crypto::ShortKey>()};
 }
 
-overlay::ContactAccess convert_access(UserId user, const proto::Access& access) {
-  overlay::ContactAccess converted{.user = user, .list_version = access.list_version()};
+overlay::ContactAccess convert_access(UserId user, const proto::Access& access,
+                                      std::uint32_t epoch_floor) {
+  overlay::ContactAccess converted{
+      .user = user, .list_version = access.list_version(), .epoch_floor = epoch_floor};
   if (!access.presence_key().empty()) {
     converted.presence_key = convert_presence_key(access);
   }
@@ -63,10 +65,12 @@ overlay::ContactList convert_lists(TimePoint /*now*/, const proto::Response& res
   overlay::ContactList list{
       .list_version = response.own_access().list_version(),
       .own_presence_key = convert_presence_key(response.own_access()),
-      .blocked_users = {response.blocked_names().begin(), response.blocked_names().end()}};
+      .blocked_users = {response.blocked_names().begin(), response.blocked_names().end()},
+      .epoch_floor = response.epoch_floor()};
   for (const proto::Access& access : response.contacts()) {
     list.contacts.push_back(
-        {access.user_name(), convert_access(crypto::derive_user_id(access.user_name()), access)});
+        {access.user_name(),
+         convert_access(crypto::derive_user_id(access.user_name()), access, list.epoch_floor)});
   }
   return list;
 }
@@ -77,7 +81,7 @@ Result<overlay::ListChangeResult> convert_list_change(CommandKind kind, UserId t
   if (!access.has_error_code()) {
     return overlay::ListChangeResult{response.own_access().list_version(),
                                      convert_presence_key(response.own_access()),
-                                     convert_access(target, access)};
+                                     convert_access(target, access, response.epoch_floor())};
   }
   if (access.error_code() != to_underlying(ErrorCode::limit_exceeded)) {
     return make_directory_error(ErrorCode::unknown_user);
@@ -178,6 +182,9 @@ void Session::request_permit(TimePoint now, const link::SessionId& caller,
     if (response.verdict() == proto::CALLER_BLOCKED) {
       return make_directory_error(ErrorCode::blocked);
     }
+    if (Epoch{response.epoch()} == caller.epoch) {
+      return make_error(ErrorCode::cancelled, "the caller has signed out");
+    }
     context_.broadcast.handle_session_seen(now, {caller.user, Epoch{response.epoch()}});
     return make_error(ErrorCode::superseded, "the caller's session is not current");
   };
@@ -203,7 +210,11 @@ void Session::fetch_location_hint(TimePoint now, UserId user,
                                   overlay::Callback<overlay::Location> callback) {
   proto::SessionRequest request;
   request.set_get_location(to_underlying(user));
-  const auto convert = [](TimePoint /*now*/, const proto::Response& response) {
+  const auto convert = [](TimePoint /*now*/,
+                          const proto::Response& response) -> Result<overlay::Location> {
+    if (response.verdict() == proto::CALLER_BLOCKED) {
+      return make_directory_error(ErrorCode::blocked);
+    }
     return overlay::Location{Epoch{response.epoch()},
                              convert_addresses<overlay::AddressList>(response.pool().supernodes()),
                              Duration(response.log_time_ns())};
@@ -248,12 +259,13 @@ void Session::fetch_contact_list_in_background(TimePoint now,
                      adapt_callback(std::move(callback), convert_lists));
 }
 
-void Session::fetch_contact_access(TimePoint now, UserId contact,
+void Session::fetch_contact_access(TimePoint now, UserId contact, std::uint32_t key_version,
                                    overlay::Callback<overlay::ContactAccess> callback) {
   proto::SessionRequest request;
   request.set_get_access(to_underlying(contact));
+  request.set_access_key_version(key_version);
   const auto convert = [contact](TimePoint /*now*/, const proto::Response& response) {
-    return convert_access(contact, get_first_contact(response));
+    return convert_access(contact, get_first_contact(response), response.epoch_floor());
   };
   send_request(now, std::move(request), now + command_timeout,
                adapt_callback(std::move(callback), convert));

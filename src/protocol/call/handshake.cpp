@@ -69,6 +69,13 @@ std::optional<VerifiedSignal> verify_signal(const crypto::Suite& suite,
   return VerifiedSignal{*ticket, fields};
 }
 
+std::optional<crypto::Key> derive_key_reply_key(const crypto::Suite& suite,
+                                                const crypto::ExchangeKeyPair& local_keys,
+                                                const crypto::PublicKey& remote_key) {
+  const auto secret = suite.compute_shared_secret(local_keys, remote_key);
+  return secret ? std::optional(suite.derive_key(*secret, "presence key reply", {})) : std::nullopt;
+}
+
 }  // namespace
 
 Bytes sign_invite(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
@@ -150,6 +157,55 @@ std::optional<InviteReply> verify_invite_reply(const crypto::Suite& suite,
                           fields.read_address(),
                           read_duration(fields)};
   return fields.is_complete() ? std::optional(reply) : std::nullopt;
+}
+
+Bytes sign_key_request(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                       const KeyRequest& request) {
+  wire::Writer body;
+  crypto::write_ticket(body.write(SignalType::key_request), request.ticket);
+  return append_signature(suite, keys, {}, body.write(request.owner, request.ephemeral_key));
+}
+
+std::optional<KeyRequest> verify_key_request(const crypto::Suite& suite,
+                                             std::span<const crypto::PublicKey> ticket_keys,
+                                             ByteView payload) {
+  auto signal = verify_signal(suite, ticket_keys, {}, SignalType::key_request, payload);
+  if (!signal) {
+    return std::nullopt;
+  }
+  wire::Reader& fields = signal->fields;
+  const KeyRequest request{signal->ticket, fields.read<UserId>(), fields.read<crypto::PublicKey>()};
+  return fields.is_complete() ? std::optional(request) : std::nullopt;
+}
+
+std::optional<Bytes> encrypt_key_reply(const crypto::Suite& suite,
+                                       const crypto::ExchangeKeyPair& local_keys,
+                                       const crypto::PublicKey& request_key, ByteView plaintext) {
+  const auto key = derive_key_reply_key(suite, local_keys, request_key);
+  if (!key) {
+    return std::nullopt;
+  }
+  wire::Writer payload;
+  payload.write(SignalType::key_reply, local_keys.public_key);
+  suite.encrypt_message(*key, 0, {}, plaintext,
+                        payload.extend(plaintext.size() + crypto::aead_tag_size));
+  return to_bytes(payload.get_view());
+}
+
+std::optional<Bytes> decrypt_key_reply(const crypto::Suite& suite,
+                                       const crypto::ExchangeKeyPair& local_keys,
+                                       ByteView payload) {
+  wire::Reader reader(payload);
+  const bool is_reply = reader.read<SignalType>() == SignalType::key_reply;
+  const auto remote_key = reader.read<crypto::PublicKey>();
+  const ByteView ciphertext = reader.read_remaining();
+  if (!is_reply || ciphertext.size() <= crypto::aead_tag_size) {
+    return std::nullopt;
+  }
+  const auto key = derive_key_reply_key(suite, local_keys, remote_key);
+  Bytes plaintext(ciphertext.size() - crypto::aead_tag_size);
+  return key && suite.decrypt_message(*key, 0, {}, ciphertext, plaintext) ? std::optional(plaintext)
+                                                                          : std::nullopt;
 }
 
 std::optional<CallKeys> derive_call_keys(const crypto::Suite& suite,

@@ -15,7 +15,9 @@ namespace cedarline::call {
 enum class SignalType : std::uint8_t {
   invite,
   invite_reply,
-  packet,  ///< token, packet
+  packet,       ///< token, packet
+  key_request,  ///< ticket, owner, ephemeral key, signature
+  key_reply,    ///< ephemeral key, encrypted presence key
 };
 
 /// From the location hint that the caller obtained for this dial; zero if it has none.
@@ -56,6 +58,13 @@ struct InviteReply {
   Duration rtt{};
 };
 
+/// Asks `owner` for its presence key.
+struct KeyRequest {
+  crypto::Ticket ticket;
+  UserId owner{};
+  crypto::PublicKey ephemeral_key{};
+};
+
 struct CallKeys {
   crypto::Key send_key{};
   crypto::Key receive_key{};
@@ -83,6 +92,19 @@ std::optional<InviteReply> verify_invite_reply(const crypto::Suite& suite,
                                                std::span<const crypto::PublicKey> ticket_keys,
                                                const crypto::PublicKey& invite_key,
                                                ByteView payload);
+
+Bytes sign_key_request(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
+                       const KeyRequest& request);
+std::optional<KeyRequest> verify_key_request(const crypto::Suite& suite,
+                                             std::span<const crypto::PublicKey> ticket_keys,
+                                             ByteView payload);
+
+/// `local_keys` must be ephemeral. Each returns nothing for a low-order remote key.
+std::optional<Bytes> encrypt_key_reply(const crypto::Suite& suite,
+                                       const crypto::ExchangeKeyPair& local_keys,
+                                       const crypto::PublicKey& request_key, ByteView plaintext);
+std::optional<Bytes> decrypt_key_reply(const crypto::Suite& suite,
+                                       const crypto::ExchangeKeyPair& local_keys, ByteView payload);
 
 /// Returns nothing for a low-order `remote_key`.
 std::optional<CallKeys> derive_call_keys(const crypto::Suite& suite,

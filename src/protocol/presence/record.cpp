@@ -52,14 +52,16 @@ void encrypt_presence(const crypto::Suite& suite, const overlay::PresenceKey& ke
                         plaintext, body.encrypted_presence);
 }
 
-Presence decrypt_presence(const crypto::Suite& suite, const overlay::PresenceKey& key,
-                          const Version& version, const RecordContent& body) {
+std::optional<Presence> decrypt_presence(const crypto::Suite& suite,
+                                         const overlay::PresenceKey& key, const Version& version,
+                                         const RecordContent& body) {
   ByteArray<presence_plaintext_size> plaintext{};
   const bool is_valid =
+      key.version == body.key_version &&
       suite.decrypt_message(derive_epoch_key(suite, key, version.epoch), version.get_sequence(), {},
                             body.encrypted_presence, plaintext) &&
       plaintext[0] < to_underlying(Presence::invisible);
-  return is_valid ? Presence{plaintext[0]} : Presence::offline;
+  return is_valid ? std::optional(Presence{plaintext[0]}) : std::nullopt;
 }
 
 }  // namespace cedarline::presence

@@ -73,7 +73,7 @@ std::uint8_t compute_change_tag(UserId owner, std::uint32_t list_version, UserId
 
 /// The presence, padded so that RecordBody has a fixed layout.
 inline constexpr std::size_t presence_plaintext_size = 4;
-/// The key version of a record without a presence, which leaves the one shown unchanged.
+/// The key version of a record without a presence, which no key decrypts.
 inline constexpr std::uint32_t no_key_version = UINT32_MAX;
 
 /// The part of a record that a watching client needs.
@@ -117,8 +117,9 @@ bool verify_body(const crypto::Suite& suite, const crypto::PublicKey& signing_ke
 void encrypt_presence(const crypto::Suite& suite, const overlay::PresenceKey& key,
                       const Version& version, Presence presence, RecordBody& body);
 
-/// Returns `offline` unless `key` decrypts a valid presence.
-Presence decrypt_presence(const crypto::Suite& suite, const overlay::PresenceKey& key,
-                          const Version& version, const RecordContent& body);
+/// Returns nothing unless `key` decrypts a valid presence.
+std::optional<Presence> decrypt_presence(const crypto::Suite& suite,
+                                         const overlay::PresenceKey& key, const Version& version,
+                                         const RecordContent& body);
 
 }  // namespace cedarline::presence

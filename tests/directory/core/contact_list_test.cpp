@@ -13,7 +13,7 @@ class ContactListTest : public testing::Test, public DirectoryWorld {
   static std::optional<overlay::PresenceKey> fetch_key(SessionDevice& device, const char* user) {
     return device
         .run_request<overlay::ContactAccess>(&peer::Session::fetch_contact_access,
-                                             crypto::derive_user_id(user))
+                                             crypto::derive_user_id(user), 0U)
         .value()
         .presence_key;
   }

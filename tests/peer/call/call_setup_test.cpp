@@ -311,7 +311,7 @@ TEST_F(CallCostTest, PunchedCallOnAWideAreaNetworkAddsHedgesAndTheStandbyRelay) 
 
 TEST_F(CallCostTest, RelayOnlyCallAcknowledgesEachChangeOnce) {
   world.config.allows_direct_media = false;
-  EXPECT_EQ(count_supernode_datagrams(100us), 13);
+  EXPECT_EQ(count_supernode_datagrams(100us), 14);
 }
 
 TEST_F(CallCostTest, FailedPunchLeavesTheStatesToTheRelay) {

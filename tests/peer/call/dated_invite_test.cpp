@@ -23,7 +23,8 @@ struct DatedInviteTest : CallTest {
     dial_callee(caller);
     ASSERT_TRUE(network.run_until([this] { return !invite.datagram.empty(); }, 1s));
     invite.source = {50, 1};
-    invite.datagram.back() = UINT8_MAX;  // The age, which makes the ring overdue.
+    // The high byte of the age in milliseconds, which makes the ring overdue.
+    invite.datagram.back() = to_milliseconds(peer::ring_delay_max).count() / 256 + 1;
   }
 
   /// Delivers the invite, and returns whether `client` rings.

@@ -82,11 +82,14 @@ TEST_P(DistantCallTest, RingsByItsDeadlineOrAfterTwoRoundTrips) {
                              std::max<Duration>(peer::ring_delay_max, 2 * rtt) + 1ms));
 }
 
-TEST_P(DistantCallTest, CalleeWhoIsNotCachedRingsOneRoundTripLater) {
+TEST_P(DistantCallTest, CalleeWhoIsNotCachedRingsOneRoundTripLaterIfTheCallerCanHearOfIt) {
   caller.cached_attachments.clear();
   dial_callee(caller);
-  EXPECT_TRUE(wait_for_event(callee, EventKind::ringing,
-                             std::max<Duration>(peer::ring_delay_max, 3 * rtt) + 1ms));
+  const bool can_succeed = 4 * rtt < command_timeout;
+  EXPECT_EQ(
+      wait_for_event(callee, EventKind::ringing,
+                     can_succeed ? std::max<Duration>(peer::ring_delay_max, 3 * rtt) + 1ms : 10s),
+      can_succeed);
 }
 
 TEST_P(DistantCallTest, SecondCallNeedsNoLookup) {

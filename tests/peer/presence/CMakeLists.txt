@@ -1,2 +1,1 @@
-cedarline_add_test(presence_client_test cedarline_presence_client cedarline_presence_index
-                   cedarline_engine)
+cedarline_add_test(presence_client_test cedarline_peer cedarline_directory_core cedarline_engine)

@@ -1,5 +1,6 @@
 #include "peer/presence/contact_table.hpp"
 
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include "crypto/user_name.hpp"
@@ -56,6 +57,20 @@ TEST(ContactTableTest, PoolDoesNotPassAKeyToAnotherTable) {
   contacts[0].access.presence_key.reset();
   EXPECT_FALSE(ContactTable(&pool, {}, contacts).find_contact(user)->access.presence_key);
   EXPECT_TRUE(mutual_table.find_contact(user)->access.presence_key);
+}
+
+TEST(ContactTableTest, OpensARecordThatCommitFf51f76Wrote) {
+  const std::string record = absl::HexStringToBytes(
+      "0394c5b539044c11c502000000400000000100000052933869afe6da364bc55f891f7b937501000000ffb3150202"
+      "131bb293f70b3d662b0404d7dada2864616e6e");
+  const ContactTable table = ContactTable::parse_record(nullptr, as_byte_view(record)).value();
+  EXPECT_EQ(table.get_header().owner, crypto::derive_user_id("watcher"));
+  EXPECT_EQ(table.get_header().list_version, 2);
+  EXPECT_EQ(table.get_header().own_key.version, 1);
+  EXPECT_EQ(
+      table.find_contact(crypto::derive_user_id("ann")).value().access.presence_key.value().version,
+      1);
+  EXPECT_FALSE(table.get_blocked_users());
 }
 
 TEST(ContactTableTest, RejectsATruncatedOrDamagedRecord) {

@@ -57,7 +57,7 @@ TEST_F(PresenceClientTest, QueuedPresenceCommandsShareOneWrite) {
   EXPECT_EQ(add_device("bob", {}, bob.state).client.get_presence(), busy);
 }
 
-TEST_F(PresenceClientTest, OfflineListComesFromTheCacheUnlessAChangeMayBeMissing) {
+TEST_F(PresenceClientTest, OfflineListComesFromTheCacheAndLacksOnlyUnacknowledgedChanges) {
   PresenceDevice& ann = add_device("ann");
   network.run_for(2s);
   PresenceDevice& restarted = devices.emplace_back(*this, allocate_address(), "ann");
@@ -75,8 +75,9 @@ TEST_F(PresenceClientTest, OfflineListComesFromTheCacheUnlessAChangeMayBeMissing
   ann.run_command({.kind = CommandKind::add_contact, .user = "eve"});
   ann.directory.error_code = ErrorCode::unavailable;
   restarted.state = ann.state;
-  EXPECT_TRUE(ann.run_command(list).error);
-  EXPECT_TRUE(restarted.run_command(list).error);
+  for (PresenceDevice* device : {&ann, &restarted}) {
+    EXPECT_THAT(device->run_command(list).contacts, ElementsAre(Contact{"bob", offline}));
+  }
 }
 
 TEST_F(PresenceClientTest, PresenceFollowsTheOtherUsersList) {

@@ -26,7 +26,7 @@ struct PresenceRecordTest : testing::Test {
 
 TEST_F(PresenceRecordTest, OnlyThePresenceKeyDecrypts) {
   EXPECT_EQ(decrypt_presence(suite, presence_key, record.version, record.body), Presence::busy);
-  EXPECT_EQ(decrypt_presence(suite, {3, {8}}, record.version, record.body), Presence::offline);
+  EXPECT_EQ(decrypt_presence(suite, {3, {8}}, record.version, record.body), std::nullopt);
 }
 
 TEST_F(PresenceRecordTest, EqualPresenceHasDistinctCiphertexts) {

@@ -1,0 +1,18 @@
+# A call party can aim datagrams at a third party (partly open)
+
+Known from the threat model, which a model wrote. An address that the other end names as its relay, attachment or
+direct address receives probes. Probes had a rate limit, but signals had none: a caller that named three new
+attachments in each state drew 2,382 datagrams in 15 s, and more with more states.
+
+**Cause.** Each new attachment got a signal at once.
+
+**Fix.** Signals to named addresses that have not answered are limited to 8 a second after a burst of 100, as probes
+of relays are. A caller [without a permit](bug-caller-learns-callee-address.md) draws none from the callee.
+
+The first datagram cannot be avoided. Whether an address is a supernode's, or the other end's NAT mapping, shows
+only by its answer. A directory's signature on addresses would not cover mappings, and would make relays depend on
+the directory.
+
+**Test.** `ThirdPartyTest`; `ExpectedFailureReceivesNothing` shows what remains.
+
+**Cost.** None for honest calls.

@@ -1,0 +1,20 @@
+# `call` failed while the callee rang (K9)
+
+Found by a model, as a tester. At round trips of 1.2 s a stranger's phone rang after 3.6 s, and `call` failed with
+`unreachable` at 4.5 s. The callee could answer, with nobody there.
+
+**Cause.** The ring had no latest time, although the callee knows the time of the dial and both round trips.
+
+**Fix.** `IncomingCall::can_notify_caller` refuses a ring whose notice would miss the caller's deadline. The
+invite's age now includes the time that the command has waited. Four round trips of over 1.11 s do not fit in 4.5 s,
+so such a call fails at both ends.
+
+A ring whose notice is *lost* remains, and no protocol removes it. Whichever message is the last before the ring, it
+or its answer can be lost, so one end acts without the other knowing. The caller's end message, or 4.5 s without its
+first packet, ends that ring. Deferring `call_connected` until the first packet was rejected: that packet does not
+show that the caller has heard of the ring.
+
+**Test.** `LateRingTest` sweeps the round trips from 1 to 2 s. `LostNoticeTest` is expected to fail.
+`DistantCallTest` had required the late ring at 1.2 and 1.4 s, and now forbids it.
+
+**Cost.** A margin of 60 ms: a call whose notice would arrive in the last 60 ms fails.

@@ -1,0 +1,128 @@
+#include "peer/presence/chosen_presence.hpp"
+
+#include <algorithm>
+
+#include "peer/presence/state.pb.h"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+using Choice = pb::StoredPresence::Choice;
+
+constexpr std::uint32_t format_version = 1;
+constexpr std::uint8_t damaged_record = 0;
+/// Past it, the oldest visible choice is dropped, or else the oldest.
+constexpr std::size_t choices_max = 100;
+
+struct Choices {
+  /// The oldest first.
+  std::vector<std::pair<UserId, Presence>> entries;
+  bool has_lost_choice = false;
+};
+
+Choices parse_choices(ByteView record) {
+  if (record.empty()) {
+    return {};
+  }
+  const auto stored = wire::parse_message<pb::StoredPresence>(record);
+  if (!stored || stored->format_version() != format_version) {
+    return {.has_lost_choice = true};
+  }
+  Choices choices{.has_lost_choice = stored->has_lost_choice()};
+  const auto add_choice = [&](const auto& choice) {
+    const auto presence = static_cast<Presence>(choice.presence());
+    if (to_underlying(presence) == choice.presence() && ChosenPresence::is_settable(presence)) {
+      choices.entries.emplace_back(UserId{choice.owner()}, presence);
+    } else {
+      choices.has_lost_choice = true;
+    }
+  };
+  std::ranges::for_each(stored->earlier_choices(), add_choice);
+  add_choice(*stored);
+  return choices;
+}
+
+Presence find_choice(ByteView record, UserId user) {
+  const Choices choices = parse_choices(record);
+  const auto entry = std::ranges::find(choices.entries, user, &std::pair<UserId, Presence>::first);
+  if (entry != choices.entries.end()) {
+    return entry->second;
+  }
+  return choices.has_lost_choice ? Presence::invisible : Presence::online;
+}
+
+Bytes add_choice(ByteView record, UserId user, Presence presence) {
+  auto [entries, has_lost_choice] = parse_choices(record);
+  std::erase_if(entries, [&](const auto& entry) { return entry.first == user; });
+  while (entries.size() >= choices_max) {
+    const auto visible = std::ranges::find_if(
+        entries, [](const auto& entry) { return entry.second != Presence::invisible; });
+    has_lost_choice = has_lost_choice || visible == entries.end();
+    entries.erase(visible == entries.end() ? entries.begin() : visible);
+  }
+  pb::StoredPresence stored;
+  stored.set_format_version(format_version);
+  stored.set_owner(to_underlying(user));
+  stored.set_presence(to_underlying(presence));
+  stored.set_has_lost_choice(has_lost_choice);
+  for (const auto& entry : entries) {
+    Choice& choice = *stored.add_earlier_choices();
+    choice.set_owner(to_underlying(entry.first));
+    choice.set_presence(to_underlying(entry.second));
+  }
+  return wire::serialize_message(stored);
+}
+
+}  // namespace
+
+void ChosenPresence::start_session(UserId user, bool was_invisible) {
+  // Only this object writes the record, and the store may return one that it will refuse.
+  if (user_ == UserId{}) {
+    record_ = context_.state_store.load_record(overlay::StateKey::presence).value_or(Bytes{});
+  }
+  if (record_.empty() && was_invisible) {
+    record_ = {damaged_record};
+  }
+  user_ = user;
+  presence_ = find_choice(record_, user);
+}
+
+void ChosenPresence::set_presence(TimePoint now, CommandId id, Presence presence) {
+  WaitingCommands& waiting = waiting_.get_mutable();
+  waiting.store_time = now;
+  waiting.deadline =
+      std::min(waiting.deadline, context_.get_command_deadline(now) + overlay::storage_grace);
+  waiting.ids.push_back(id);
+  waiting.choices[user_] = presence;
+}
+
+void ChosenPresence::flush_commands(TimePoint now) {
+  if (poll_timeout() == no_deadline) {
+    return;
+  }
+  const WaitingCommands commands = std::move(waiting_.get_mutable());
+  waiting_.reset();
+  Bytes record = record_;
+  for (const auto& [user, presence] : commands.choices) {
+    record = add_choice(record, user, presence);
+  }
+  is_writing_ = true;
+  context_.state_store.commit_record(
+      now, overlay::StateKey::presence, record, commands.deadline,
+      [this, record, ids = commands.ids](TimePoint time, const Result<>& result) {
+        is_writing_ = false;
+        if (result || result.error().code == ErrorCode::outcome_unknown) {
+          record_ = record;
+        }
+        if (const Presence presence = find_choice(record_, user_);
+            std::exchange(presence_, presence) != presence) {
+          change_callback_(time);
+        }
+        for (const CommandId id : ids) {
+          context_.observer.handle_reply(id, result ? Reply{} : Reply{.error = result.error()});
+        }
+      });
+}
+
+}  // namespace cedarline::presence

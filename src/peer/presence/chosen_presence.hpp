@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "base/lazy.hpp"
+#include "overlay/component.hpp"
+
+namespace cedarline::presence {
+
+/// The presence that each user has chosen on this device. A choice takes effect once it is durable,
+/// or else a restart could show an invisible user as online.
+class ChosenPresence {
+ public:
+  using ChangeCallback = std::function<void(TimePoint now)>;
+
+  ChosenPresence(overlay::Context& context, ChangeCallback change_callback)
+      : context_(context), change_callback_(std::move(change_callback)) {}
+
+  static bool is_settable(Presence presence) {
+    return presence >= Presence::online && presence <= Presence::invisible;
+  }
+
+  /// `was_invisible` is what the contact cache says of `user`. It counts if the record is missing.
+  void start_session(UserId user, bool was_invisible);
+  Presence get_presence() const { return presence_; }
+  void set_presence(TimePoint now, CommandId id, Presence presence);
+
+  /// Starts a write for the waiting commands, unless one is open.
+  void flush_commands(TimePoint now);
+  TimePoint poll_timeout() const { return is_writing_ ? no_deadline : waiting_->store_time; }
+
+ private:
+  /// The set_presence commands that share the next write.
+  struct WaitingCommands {
+    TimePoint store_time = no_deadline;
+    TimePoint deadline = no_deadline;
+    std::vector<CommandId> ids;
+    /// The last choice of each user among them.
+    std::map<UserId, Presence> choices;
+  };
+
+  overlay::Context& context_;
+  ChangeCallback change_callback_;
+  /// As stored; empty if there is none.
+  Bytes record_;
+  Lazy<WaitingCommands> waiting_;
+  UserId user_{};
+  Presence presence_ = Presence::online;
+  bool is_writing_ = false;
+};
+
+}  // namespace cedarline::presence

@@ -1,0 +1,152 @@
+#include "peer/call/call_fixture.hpp"
+
+namespace cedarline::test {
+namespace {
+
+/// The caller's supernodes stand for addresses that it controls. Only the caller names them.
+struct AddressPrivacyTest : CallTest {
+  AddressPrivacyTest() {
+    std::erase_if(world.supernode_addresses, is_of_caller);
+    filter = [this](const Packet& packet) {
+      leaked_datagram_count +=
+          packet.source == callee.host.address && is_of_caller(packet.destination.address) ? 1 : 0;
+      return !is_lost(packet);
+    };
+  }
+
+  static bool is_of_caller(const Address& address) { return address < get_supernode_address(3); }
+
+  /// Leaves the ends only the call routers.
+  static bool is_relayed(const Packet& packet) {
+    return wire::parse_header(packet.datagram).value().family == wire::Family::relay &&
+           !has_type(packet, wire::Family::relay, call::RelayType::signal);
+  }
+
+  std::function<bool(const Packet&)> is_lost = [](const Packet&) { return false; };
+  int leaked_datagram_count = 0;
+};
+
+TEST_F(AddressPrivacyTest, BlockedCallerNamesItsAddressesInVain) {
+  world.blocked_callers.insert(caller.user);
+  sign_in_both();
+  is_lost = is_relayed;
+  world.is_directory_up = false;
+  const CommandId dial = dial_callee(caller);
+  network.run_for(2s);
+  world.is_directory_up = true;
+  EXPECT_EQ(wait_for_reply(caller, dial), ErrorCode::blocked);
+  network.run_for(5s);
+  EXPECT_EQ(leaked_datagram_count, 0);
+}
+
+/// The caller names addresses of a third party as its attachments, and acknowledges nothing.
+struct ThirdPartyTest : CallTest {
+  int count_reflected_signals(Duration duration) {
+    start_ringing();
+    int datagram_count = 0;
+    filter = [&](const Packet& packet) {
+      datagram_count += packet.source == callee.host.address &&
+                                has_type(packet, wire::Family::relay, call::RelayType::signal) &&
+                                packet.destination.address.ip == third_party_ip
+                            ? 1
+                            : 0;
+      return packet.destination.address != caller.host.address &&
+             packet.destination.address.ip != third_party_ip;
+    };
+    run_command(callee, CommandKind::answer);
+    std::uint16_t port = 0;
+    for (const TimePoint end = network.now + duration; network.now < end; network.run_for(20ms)) {
+      for (Address& attachment : caller.attachments) {
+        attachment = {third_party_ip, ++port};
+      }
+      caller.manager.handle_change(network.now, overlay::Change::route_changed);
+    }
+    filter = nullptr;
+    return datagram_count;
+  }
+
+  static constexpr std::uint32_t third_party_ip = 500;
+};
+
+TEST_F(ThirdPartyTest, ReceivesFewSignalsHoweverManyStatesNameIt) {
+  EXPECT_LT(count_reflected_signals(15s), 250);
+}
+
+// Only a datagram to an address can show whether it is a supernode's.
+TEST_F(ThirdPartyTest, ExpectedFailureReceivesNothing) {
+  EXPECT_EQ(count_reflected_signals(5s), 0);
+}
+
+struct RelayOnlyCalleeTest : AddressPrivacyTest {
+  RelayOnlyCalleeTest() { world.config.allows_direct_media = false; }
+  ~RelayOnlyCalleeTest() override { EXPECT_EQ(leaked_datagram_count, 0); }
+};
+
+TEST_F(RelayOnlyCalleeTest, KeepsAStandbyWhileOneRelayAfterAnotherIsLost) {
+  connect_call();
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(count_reservations(), 2);
+    supernodes.erase(caller.path.relays.front());
+    stream_audio(4s);
+  }
+  EXPECT_EQ(count_reservations(), 2);
+  expect_gaps_below(200ms);
+}
+
+TEST_F(RelayOnlyCalleeTest, MeetsTheCallerAtASpareWhenAllItsAttachmentsAreLost) {
+  std::ranges::reverse(world.supernode_addresses);
+  connect_call();
+  for (std::uint32_t index = 3; index < 6; ++index) {
+    supernodes.erase(get_supernode_address(index));
+  }
+  stream_audio(5s);
+  expect_gaps_below(650ms);
+}
+
+TEST_F(RelayOnlyCalleeTest, HangsUpThroughItsOwnAttachments) {
+  connect_call();
+  is_lost = [&](const Packet& packet) {
+    return packet.source == caller.host.address || is_relayed(packet);
+  };
+  run_command(callee, CommandKind::hang_up);
+  EXPECT_EQ(wait_for_end(caller), CallEndReason::remote_hung_up);
+}
+
+TEST_F(RelayOnlyCalleeTest, DistantCallerReleasesItsUnusedRelay) {
+  network.one_way_delay = 350ms;
+  start_ringing();
+  run_command(callee, CommandKind::answer);
+  stream_audio(20s);
+  EXPECT_EQ(count_reservations(), 2);
+  expect_gaps_below(50ms);
+}
+
+TEST_F(RelayOnlyCalleeTest, IsReachedByACallerThatIsLimitedToPort443) {
+  const Address attachment{100, 443};
+  const Address relay{200, 443};
+  for (std::uint32_t index = 8; index < 30; ++index) {
+    world.supernode_addresses.push_back(get_supernode_address(index));
+  }
+  world.supernode_addresses.push_back(relay);
+  for (const Address& address : world.supernode_addresses) {
+    supernodes.try_emplace(address, world, address);
+  }
+  supernodes.try_emplace(attachment, world, attachment);
+  filter = [&, count_leaks = filter](Packet& packet) {
+    count_leaks(packet);
+    return packet.source != caller.host.address || packet.destination.address.port == 443;
+  };
+  caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+  caller.sign_in({attachment});
+  callee.sign_in(list_supernodes(3));
+  callee.publish_location();
+  network.run_for(2s);
+  ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+  run_command(callee, CommandKind::answer);
+  stream_audio(1s);
+  EXPECT_FALSE(caller.audio_frames.empty());
+  EXPECT_FALSE(callee.audio_frames.empty());
+}
+
+}  // namespace
+}  // namespace cedarline::test

@@ -1,0 +1,43 @@
+// Presence between whole peers while the directory has no quorum.
+#include "peer/presence/whole_peer_fixture.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using enum CommandKind;
+using enum Presence;
+
+using DirectoryOutageTest = WholePeerTest;
+
+struct RevocationBeforeOutageTest : DirectoryOutageTest,
+                                    testing::WithParamInterface<CommandKind> {};
+
+TEST_P(RevocationBeforeOutageTest, OnlyTheRemainingContactSeesEachChange) {
+  const std::size_t old_event_count = eve->events.size();
+  EXPECT_FALSE(ann->run_command({GetParam(), "eve"}).error);
+  start_outage();
+  for (const Presence presence : {away, invisible, busy}) {
+    choose_presence(presence);
+    EXPECT_EQ(get_shown_presence(*bob), presence == invisible ? offline : presence);
+  }
+  network.run_for(presence_lag_max - 3 * presence::bound::delivery);
+  EXPECT_EQ(get_shown_presence(*bob), busy);
+  EXPECT_EQ(get_shown_presence(*eve), offline);
+  EXPECT_EQ(eve->events.size(), old_event_count + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, RevocationBeforeOutageTest,
+                         testing::Values(remove_contact, block_user));
+
+TEST_F(DirectoryOutageTest, ContactThatWasAddedJustBeforeSeesThePresence) {
+  EXPECT_FALSE(ann->run_command({remove_contact, "eve"}).error);
+  network.run_for(15s);
+  ASSERT_EQ(get_shown_presence(*eve), offline);
+  EXPECT_FALSE(ann->run_command({add_contact, "eve"}).error);
+  start_outage();
+  choose_presence(away);
+  EXPECT_EQ(get_shown_presence(*eve), away);
+}
+
+}  // namespace
+}  // namespace cedarline::test
