@@ -24,7 +24,11 @@ void run_addition(const ResizeArguments& arguments) {
   for (const std::filesystem::path& config_file : config_files) {
     fmt::print("  cedarline directory --config {}\n", config_file.string());
   }
-  fmt::print("Once they serve, announce them to clients with `cedarline sign-network`.\n");
+  fmt::print(
+      "The addition is pending, and a write needs only a majority of the previous replicas, until\n"
+      "the new ones serve and the gauge cedarline_directory_replicas has risen. Then announce "
+      "them\n"
+      "to clients with `cedarline sign-network`.\n");
 }
 
 void run_removal(const ResizeArguments& arguments) {

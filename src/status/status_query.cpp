@@ -26,11 +26,12 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
   // A replica that has just restarted has not yet heard from every supernode.
   directory::ReplicaStatus& totals = summary.totals;
   totals = std::ranges::max(statuses, {}, [](const auto& status) {
-    // The replica that reaches the most others excludes the fewest.
-    const auto& advice = status.recovery_advice;
-    const int reachable_count =
-        advice ? advice->replica_count - std::popcount(advice->unreachable_replicas) : 0;
-    return std::tuple(status.is_serving, reachable_count, status.supernode_count, status.revision);
+    // The best advice is that of a member, and excludes the fewest replicas.
+    const auto advice = status.recovery_advice.value_or(directory::RecoveryAdvice());
+    return std::tuple(status.is_serving, status.recovery_advice.has_value(),
+                      status.replica_index < advice.replica_count,
+                      -std::popcount(advice.unreachable_replicas), status.supernode_count,
+                      status.revision);
   });
   totals.admission_rate = 0;
   totals.telemetry = {};

@@ -12,12 +12,14 @@ from cluster import (CLIENT_PORT, PEER_PORT, RECOVERY_TIMEOUT, Cluster, Replica,
                      start_replicas, wait_until_serving)
 from driver import Peer, connect_call, run_cedarline, run_successfully, wait_for_audio, wait_until
 from overlay import Overlay
+from test_absent_replicas import query_status
 
 # Keeps each user below the directory's rate limits.
 OPERATION_INTERVAL = 0.5
 
 
-def add_replicas(cluster: Cluster, replica_count: int) -> None:
+def request_addition(cluster: Cluster, replica_count: int) -> list[Replica]:
+    """Return the added replicas, which have not started."""
     added = [Replica(cluster.directory / f"replica-{index}", f"{cluster.subnet}.{index + 1}")
              for index in range(len(cluster.replicas), replica_count)]
     run_successfully("add-replicas", "--config", cluster.replicas[0].config_file,
@@ -25,7 +27,11 @@ def add_replicas(cluster: Cluster, replica_count: int) -> None:
                      "--replica", *(f"{replica.host}:{CLIENT_PORT}" for replica in added))
     cluster.replicas += added
     cluster.callback(kill_replicas, added)
-    start_replicas(added)
+    return added
+
+
+def add_replicas(cluster: Cluster, replica_count: int) -> None:
+    start_replicas(request_addition(cluster, replica_count))
     for replica in cluster.replicas:
         wait_until(lambda: replica.list_events("configuration_stored")[-1]["replica_count"]
                    == replica_count, RECOVERY_TIMEOUT)
@@ -37,6 +43,7 @@ def remove_replicas(cluster: Cluster, remaining_count: int) -> list[Replica]:
                      "--keep", remaining_count)
     removed = cluster.replicas[remaining_count:]
     del cluster.replicas[remaining_count:]
+    cluster.callback(kill_replicas, removed)
     return removed
 
 
@@ -121,6 +128,55 @@ def test_single_replica_grows_and_the_leader_is_removed(cluster: Cluster) -> Non
     kill_replicas([first, *removed])
     start_replicas([first])
     cluster.check_durability()
+
+
+def test_two_of_five_acknowledge_no_write_after_an_addition_with_an_absent_replica(
+        cluster: Cluster) -> None:
+    added = request_addition(cluster, 5)
+    assert cluster.replicas[0].get_metric("replicas") == 3
+    cluster.replicas[2].stop_process()
+    start_replicas(added)
+    wait_until(lambda: added[0].get_metric("replicas") == 5, RECOVERY_TIMEOUT)
+    cluster.replicas[1].stop_process()
+    wait_until(lambda: added[0].get_metric("participants") == 3, RECOVERY_TIMEOUT)
+    cluster.write_contacts(added[0])
+    cluster.replicas[0].stop_process()
+    cluster.check_unavailable(added)
+
+
+def test_removed_replicas_do_not_say_that_recover_loses_nothing(cluster: Cluster) -> None:
+    first = cluster.replicas[0]
+    removed = remove_replicas(cluster, 1)
+    first.stop_process()
+    for replica in removed:
+        replica.wait_for_state("waiting for replica 0")
+    assert query_status(cluster)["recovery"] is None
+    # A restart forgets the removal's target.
+    kill_replicas(removed)
+    for replica in removed:
+        replica.start_process()
+        replica.wait_for_state("waiting for replica 0")
+    wait_until(lambda: query_status(cluster)["recovery"] is not None)
+    assert "only the missing replicas hold" in query_status(cluster)["recovery"]["loss_condition"]
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_addition_is_repeated_after_each_of_its_steps(cluster: Cluster) -> None:
+    first, = cluster.replicas
+    original_text = first.config_file.read_text()
+    arguments = ["add-replicas", "--config", str(first.config_file), "--replica",
+                 *(f"{cluster.subnet}.{number}:{CLIENT_PORT}" for number in (2, 3)), "--dir"]
+    assert run_cedarline(*arguments, first.config_file / "new").returncode == 2
+    assert first.config_file.read_text() == original_text
+    # As if it was killed before it had named either replica.toml, and then between the two.
+    for indexes in ((1, 2), (2,)):
+        run_successfully(*arguments, cluster.directory)
+        for index in indexes:
+            config_file = cluster.directory / f"replica-{index}/replica.toml"
+            config_file.rename(f"{config_file}.pending")
+        first.stop_process()
+        start_replicas([first])
+    add_replicas(cluster, 3)
 
 
 def test_unsafe_changes_are_refused(cluster: Cluster, tmp_path: Path) -> None:

@@ -36,8 +36,7 @@ std::string RecoveryAdvice::format_command() const {
 }
 
 std::string RecoveryAdvice::describe_loss_condition() const {
-  const int copy_count = replica_count / 2 + 1 - std::popcount(missing_replicas);
-  if (missing_replicas == 0 || copy_count <= 0) {
+  if (missing_replicas == 0 || copy_count == 0) {
     return fmt::format("It loses the acknowledged writes that only the {} hold.",
                        missing_replicas == 0 ? "faulty disks" : "missing replicas");
   }

@@ -9,11 +9,14 @@ namespace cedarline::directory {
 
 /// A set has bit I for replica I.
 struct RecoveryAdvice {
+  /// The committed count.
   std::uint8_t replica_count = 0;
   /// The set whose return would end the wait. Empty if too many disks have lost their data.
   std::uint8_t missing_replicas = 0;
   /// The set that `cedarline recover` has to exclude.
   std::uint8_t unreachable_replicas = 0;
+  /// On how many running replicas each acknowledged write was provably stored.
+  std::uint8_t copy_count = 0;
 
   std::vector<std::uint32_t> list_missing_replicas() const;
   std::string describe_cause() const;

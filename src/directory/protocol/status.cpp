@@ -37,6 +37,7 @@ Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
   const RecentTelemetry& telemetry = status.telemetry;
   writer.write(telemetry.success_count, telemetry.failure_count, telemetry.unanswered_count,
                telemetry.client_time_ms, telemetry.unattached_time_ms);
+  writer.write(advice.copy_count);
   return to_bytes(writer.get_view());
 }
 
@@ -67,6 +68,10 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
                       .unanswered_count = reader.read<std::uint32_t>(),
                       .client_time_ms = reader.read<std::uint64_t>(),
                       .unattached_time_ms = reader.read<std::uint64_t>()};
+  // An earlier version sends no copy_count.
+  if (const ByteView rest = reader.read_remaining(); status.recovery_advice && !rest.empty()) {
+    status.recovery_advice->copy_count = rest.front();
+  }
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
 }
 

@@ -8,6 +8,20 @@ std::uint32_t Membership::count_voters() const {
   return std::ranges::count(members, false, &Member::is_learner);
 }
 
+bool may_remove_voter(const Membership& membership, const ClusterView& view) {
+  const std::uint32_t replica_count = membership.configuration.replica_count();
+  const ReplicaSet participants(membership.configuration.participants());
+  const auto knows_count = [&](std::uint32_t index) {
+    const ReplicaStatus* const status = view.find_status(index);
+    return status != nullptr && status->member().role() == ROLE_VOTER &&
+           status->member().generation().configuration().replica_count() <= replica_count;
+  };
+  return membership.has_spare_voter() &&
+         ((participants >> replica_count).none() ||
+          2 * std::ranges::count_if(list_indexes(participants), knows_count) >
+              membership.count_voters());
+}
+
 WriteConfiguration claim_removal(const Membership& membership, std::uint64_t member_id) {
   WriteConfiguration step{membership.configuration};
   step.configuration.set_removed_member_id(member_id);
@@ -23,6 +37,7 @@ std::optional<MembershipStep> plan_claimed_removal(const Membership& membership)
 }
 
 std::optional<MembershipStep> plan_removal_step(const Membership& membership,
+                                                const ClusterView& view,
                                                 std::uint32_t replica_index,
                                                 std::uint64_t current_member_id) {
   if (auto step = plan_claimed_removal(membership)) {
@@ -30,7 +45,7 @@ std::optional<MembershipStep> plan_removal_step(const Membership& membership,
   }
   for (const Member& member : membership.members) {
     if (member.address.replica_index == replica_index && member.id != current_member_id &&
-        (member.is_learner || membership.has_spare_voter())) {
+        (member.is_learner || may_remove_voter(membership, view))) {
       return claim_removal(membership, member.id);
     }
   }
@@ -41,7 +56,7 @@ std::optional<MembershipStep> plan_admission_step(const Membership& membership,
                                                   const ClusterView& view,
                                                   std::uint32_t replica_index,
                                                   bool may_evict_learner) {
-  if (auto step = plan_removal_step(membership, replica_index, 0)) {
+  if (auto step = plan_removal_step(membership, view, replica_index, 0)) {
     return step;
   }
   const std::vector<Member>& members = membership.members;
@@ -61,6 +76,19 @@ std::optional<MembershipStep> plan_admission_step(const Membership& membership,
     }
   }
   return std::nullopt;
+}
+
+bool lacks_third_replica(const ClusterView& view, std::uint32_t voter_index) {
+  const ReplicaStatus& voter = *view.statuses[voter_index];
+  if (voter.member().generation().configuration().replica_count() != 1) {
+    return false;
+  }
+  return std::ranges::none_of(
+      list_indexes(view.get_reachable_replicas()), [&](std::uint32_t index) {
+        return index != view.own_index && index != voter_index &&
+               !view.statuses[index]->member().offer().is_disk_full() &&
+               can_follow_log(view.statuses[index]->store(), voter.member());
+      });
 }
 
 }  // namespace cedarline::directory::recovery

@@ -59,6 +59,10 @@ struct Membership {
   bool has_spare_voter() const { return count_voters() >= configuration.replica_count(); }
 };
 
+/// Whether a voter is spare, and most voters know the count that makes it so. Otherwise those that
+/// remain after a crash could report more copies of a write than there are.
+bool may_remove_voter(const Membership& membership, const ClusterView& view);
+
 /// Names the member as the one to remove. That serializes concurrent removals.
 WriteConfiguration claim_removal(const Membership& membership, std::uint64_t member_id);
 /// Returns nothing unless the member that the configuration names is still to be removed.
@@ -67,6 +71,7 @@ std::optional<MembershipStep> plan_claimed_removal(const Membership& membership)
 /// Returns the next step toward removing `replica_index`'s members other than `current_member_id`,
 /// if one is allowed now.
 std::optional<MembershipStep> plan_removal_step(const Membership& membership,
+                                                const ClusterView& view,
                                                 std::uint32_t replica_index,
                                                 std::uint64_t current_member_id);
 
@@ -77,5 +82,9 @@ std::optional<MembershipStep> plan_admission_step(const Membership& membership,
                                                   const ClusterView& view,
                                                   std::uint32_t replica_index,
                                                   bool may_evict_learner);
+
+/// Whether the own replica would be the second voter of a directory of one replica, with no third
+/// ready to follow it. Two voters need each other, so the crash of either would stop the directory.
+bool lacks_third_replica(const ClusterView& view, std::uint32_t voter_index);
 
 }  // namespace cedarline::directory::recovery

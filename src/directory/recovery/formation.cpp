@@ -164,11 +164,18 @@ bool have_same_override(const Offer& left, const Offer& right) {
 }
 
 ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available) {
-  const ReplicaSet missing =
-      ReplicaSet(find_newest_configuration(view).participants()) & ~available;
-  // A minority of disks could all be rolled back to a time with fewer replicas.
-  if (missing.none() && 2 * available.count() <= view.get_replica_count()) {
-    return make_replica_range(view.get_replica_count()) & ~available;
+  const Configuration configuration = find_newest_configuration(view);
+  const ReplicaSet missing = ReplicaSet(configuration.participants()) & ~available;
+  const ReplicaStatus* const own = view.find_status(view.own_index);
+  const std::uint32_t used_count =
+      own != nullptr && own->used_address_count() != 0
+          ? std::min(own->used_address_count(), view.get_replica_count())
+          : view.get_replica_count();
+  // The count may have risen since. A minority of disks could all be rolled back to before that,
+  // and one more replica may have missed it.
+  if (const ReplicaSet unavailable = make_replica_range(used_count) & ~available;
+      missing.none() && configuration.replica_count() < used_count && unavailable.count() > 1) {
+    return unavailable;
   }
   return missing;
 }

@@ -15,7 +15,8 @@ bool may_vote(const MemberStatus& member, bool is_initial_voter, std::uint64_t g
     case ROLE_LEARNER:
       return false;
     default:
-      return is_initial_voter && member.plan_id() == generation_id;
+      return is_initial_voter && member.plan_id() == generation_id &&
+             !member.offer().is_disk_full();
   }
 }
 

@@ -56,6 +56,7 @@ ReplicaSet find_leaving_replicas(const Membership& membership, const ClusterView
 bool is_subset(ReplicaSet set, ReplicaSet superset) { return (set & ~superset).none(); }
 
 std::optional<MembershipStep> plan_member_removal(const Membership& membership,
+                                                  const ClusterView& view,
                                                   const MemberSummary& summary,
                                                   ReplicaSet leaving) {
   const std::uint32_t majority_size = get_majority_size(membership.configuration);
@@ -66,14 +67,15 @@ std::optional<MembershipStep> plan_member_removal(const Membership& membership,
     if (member.address == placeholder_address || !(stopped.any() ? stopped : leaving)[index]) {
       continue;
     }
-    if (member.is_learner || membership.has_spare_voter()) {
+    if (member.is_learner || may_remove_voter(membership, view)) {
       return claim_removal(membership, member.id);
     }
-    if (!summary.has_placeholder && summary.with_running_voter.count() >= majority_size) {
+    if (!membership.has_spare_voter() && !summary.has_placeholder &&
+        summary.with_running_voter.count() >= majority_size) {
       return AddPlaceholder{};
     }
   }
-  if (summary.has_placeholder && membership.has_spare_voter()) {
+  if (summary.has_placeholder && may_remove_voter(membership, view)) {
     return claim_removal(
         membership,
         std::ranges::find(membership.members, placeholder_address, &Member::address)->id);
@@ -81,19 +83,24 @@ std::optional<MembershipStep> plan_member_removal(const Membership& membership,
   return std::nullopt;
 }
 
-/// Whether the `replica_count` first replicas all ask for that count, and could serve alone.
+/// Whether enough of the `replica_count` first replicas ask for that count, and could serve alone.
+/// A reduction needs them all. An addition needs the added ones and one more than a majority: while
+/// it waited for an absent replica, the previous count would let the voters shrink to a minority.
 bool is_ready_for_replica_count(const ClusterView& view, const Configuration& configuration,
                                 const MemberSummary& summary, std::uint32_t replica_count) {
-  if (replica_count == 0 ||
-      !is_subset(make_replica_range(replica_count),
-                 summary.with_configuration & ReplicaSet(configuration.initial_voters()))) {
-    return false;
+  const ReplicaSet replicas = make_replica_range(replica_count);
+  ReplicaSet ready =
+      replicas & summary.with_configuration & ReplicaSet(configuration.initial_voters());
+  for (const std::uint32_t index : list_indexes(ready)) {
+    const ReplicaStatus& status = *view.statuses[index];
+    ready[index] = status.target_replica_count() == replica_count &&
+                   status.store().is_caught_up() && status.store().is_verified();
   }
-  return std::all_of(view.statuses.begin(), view.statuses.begin() + replica_count,
-                     [&](const auto& status) {
-                       return status->target_replica_count() == replica_count &&
-                              status->store().is_caught_up() && status->store().is_verified();
-                     });
+  if (replica_count < configuration.replica_count()) {
+    return replica_count > 0 && ready == replicas;
+  }
+  return is_subset(replicas & ~make_replica_range(configuration.replica_count()), ready) &&
+         ready.count() > replica_count / 2 + 1;
 }
 
 Configuration choose_next_configuration(const Membership& membership, const ClusterView& view,
@@ -183,7 +190,7 @@ std::optional<MembershipStep> plan_reconfiguration_step(const Membership& member
     }
     return std::nullopt;
   }
-  if (auto step = plan_member_removal(membership, summary, leaving)) {
+  if (auto step = plan_member_removal(membership, view, summary, leaving)) {
     return step;
   }
   const Configuration next = choose_next_configuration(membership, view, summary, leaving);

@@ -1,4 +1,4 @@
-// The rules for changing the configuration. models/reconfiguration.pml checks them.
+// The rules for changing the configuration. models/{reconfiguration,resizing}.pml check them.
 #pragma once
 
 #include <array>

@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 using config::NamedAddress;
 
 constexpr std::uint32_t loopback_ip = 0x7f000001;
+constexpr const char* pending_config_suffix = ".pending";
 
 ClusterFiles get_paths(const fs::path& root, std::size_t replica_count) {
   ClusterFiles files{.network_file = root / "network.toml"};
@@ -92,6 +93,19 @@ ReplicaConfig make_config(ReplicaConfig config, const std::vector<NamedAddress>&
   return config;
 }
 
+/// Of a result of make_config.
+fs::path get_config_path(const ReplicaConfig& config) {
+  return config.network_file.parent_path() / "replica.toml";
+}
+
+/// Whether an interrupted `add-replicas` with the same arguments has created the replica's files.
+bool is_created(const ReplicaConfig& config) {
+  const ReplicaConfig stored = load_replica_config(get_config_path(config));
+  return stored.index == config.index && !fs::exists(stored.data_directory) &&
+         std::ranges::equal(stored.peer_addresses, config.peer_addresses, {},
+                            config::format_named_address, config::format_named_address);
+}
+
 void create_data_directory(const ReplicaConfig& config) {
   const DataDirectory data_directory(config.data_directory);
   data_directory.clean_up();
@@ -152,26 +166,35 @@ std::vector<ReplicaConfig> plan_added_replicas(const fs::path& root, const Repli
   const ClusterFiles files = get_paths(root, all_addresses.size());
   std::vector<ReplicaConfig> configs;
   for (std::size_t index = existing.peer_addresses.size(); index < all_addresses.size(); ++index) {
-    if (fs::exists(files.config_files[index])) {
-      throw InputError(files.config_files[index].string() + " exists already");
-    }
     configs.push_back(
         make_config(existing, all_addresses, index, files.config_files[index].parent_path()));
+    if (fs::exists(files.config_files[index]) && !is_created(configs.back())) {
+      throw InputError(files.config_files[index].string() + " exists already");
+    }
   }
   return configs;
 }
 
-std::vector<fs::path> create_added_replica_files(const ReplicaConfig& existing,
-                                                 const std::vector<ReplicaConfig>& added) {
+void create_added_replica_files(const ReplicaConfig& existing,
+                                const std::vector<ReplicaConfig>& added) {
   for (const ReplicaConfig& config : added) {
     write_key_file(config.key_directory, load_key_file(existing.key_directory));
     add_certificate(existing.key_directory, config.key_directory, config.index);
     fs::copy_file(existing.network_file, config.network_file, fs::copy_options::overwrite_existing);
+    if (!fs::exists(get_config_path(config))) {
+      write_replica_config(get_config_path(config) += pending_config_suffix, config);
+    }
   }
+}
+
+std::vector<fs::path> install_added_replica_files(const std::vector<ReplicaConfig>& added) {
   std::vector<fs::path> config_files;
   for (const ReplicaConfig& config : added) {
-    config_files.push_back(config.network_file.parent_path() / "replica.toml");
-    write_replica_config(config_files.back(), config);
+    const fs::path& path = config_files.emplace_back(get_config_path(config));
+    if (!fs::exists(path)) {
+      fs::rename(fs::path(path) += pending_config_suffix, path);
+      runtime::sync_directory(path.parent_path());
+    }
   }
   return config_files;
 }

@@ -43,9 +43,14 @@ std::vector<ReplicaConfig> plan_added_replicas(const std::filesystem::path& root
                                                const ReplicaConfig& existing,
                                                const std::vector<config::NamedAddress>& addresses);
 
-/// Returns each one's replica.toml. They have no data, and download it when they start.
-std::vector<std::filesystem::path> create_added_replica_files(
-    const ReplicaConfig& existing, const std::vector<ReplicaConfig>& added);
+/// Creates their files, with replica.toml under another name, so that they cannot start yet. They
+/// have no data, and download it when they start.
+void create_added_replica_files(const ReplicaConfig& existing,
+                                const std::vector<ReplicaConfig>& added);
+
+/// Gives each replica.toml of create_added_replica_files its name, and returns the paths.
+std::vector<std::filesystem::path> install_added_replica_files(
+    const std::vector<ReplicaConfig>& added);
 
 /// Returns the files that create_cluster_files made in `root`.
 ClusterFiles list_cluster_files(const std::filesystem::path& root);

@@ -64,7 +64,10 @@ void add_replication_metrics(MetricList& list, const ReplicaState& state,
   list.add_gauge("member_stall_share", "The share of the last second in which etcd was stalled.",
                  own.member().stall_share());
   list.add_gauge("generation", "The number of its generation.", health.generation);
-  list.add_gauge("replicas", "Configured replicas.", view.get_replica_count());
+  list.add_gauge("replicas", "The committed replica count. A write needs a majority of it.",
+                 recovery::find_newest_configuration(view).replica_count());
+  list.add_gauge("target_replicas", "The replica count that the operator has asked for.",
+                 own.target_replica_count());
   list.add_gauge(
       "reachable_replicas", "Replicas that answer it, itself included.",
       std::ranges::count_if(view.statuses, [](const auto& status) { return status.has_value(); }));
@@ -85,8 +88,7 @@ void add_replication_metrics(MetricList& list, const ReplicaState& state,
   list.add_gauge("trimmed_revision", "The last discarded log revision.",
                  own.member().trimmed_revision());
   list.add_gauge("log_bytes", "Bytes in use in etcd's database.", own.member().log_size());
-  list.add_gauge("free_disk_bytes", "Free space in data_dir.",
-                 state.data_directory.get_free_space());
+  list.add_gauge("free_disk_bytes", "Free space in data_dir.", state.disk_probe.get_free_space());
 }
 
 void add_integrity_metrics(MetricList& list, const IntegrityCounters& counters) {
@@ -125,14 +127,17 @@ monitoring::Page build_health_page(const ReplicaHealth& health) {
 }  // namespace
 
 ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& service) {
-  const recovery::MemberStatus member = state.member_status.load();
-  const recovery::StoreStatus store = state.store_status.load();
+  const recovery::ReplicaStatus own = state.get_own_status();
+  const recovery::MemberStatus& member = own.member();
+  const recovery::StoreStatus& store = own.store();
   const ReplicaStatus status = service.report.load().status;
   ReplicaHealth health{.is_voter = state.voting_member.load() != nullptr,
                        .is_leader = member.is_leader(),
                        .generation = member.generation().number(),
                        .applied_revision = status.revision};
-  if (store.is_downloading()) {
+  if (state.is_blocked()) {
+    health.state = "blocked: the disk does not respond";
+  } else if (store.is_downloading()) {
     health.state = "downloading a checkpoint";
   } else if (!health.is_voter || !member.has_leader()) {
     health.state = member.activity().empty() ? "inspecting the disk" : member.activity();

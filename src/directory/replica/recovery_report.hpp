@@ -2,19 +2,26 @@
 
 #include "directory/protocol/recovery_advice.hpp"
 #include "directory/recovery/blocked_formation.hpp"
+#include "directory/recovery/configuration.hpp"
+#include "directory/recovery/loss_bound.hpp"
 
 namespace cedarline::directory {
 
-/// Returns nothing while the replicas serve, or recover by themselves.
+/// Returns nothing while the replicas serve, or recover by themselves, and on a removed replica.
 inline std::optional<RecoveryAdvice> find_recovery_advice(const recovery::ClusterView& view) {
   const auto blocked = recovery::find_blocked_formation(view);
   if (!blocked) {
     return std::nullopt;
   }
+  const std::uint32_t replica_count = recovery::find_newest_configuration(view).replica_count();
+  if (view.own_index >= std::max(replica_count, view.get_own_status().target_replica_count())) {
+    return std::nullopt;
+  }
   return RecoveryAdvice{
-      .replica_count = static_cast<std::uint8_t>(view.get_replica_count()),
+      .replica_count = static_cast<std::uint8_t>(replica_count),
       .missing_replicas = static_cast<std::uint8_t>(blocked->missing.to_ulong()),
-      .unreachable_replicas = static_cast<std::uint8_t>(blocked->unreachable.to_ulong())};
+      .unreachable_replicas = static_cast<std::uint8_t>(blocked->unreachable.to_ulong()),
+      .copy_count = static_cast<std::uint8_t>(recovery::count_guaranteed_copies(view))};
 }
 
 }  // namespace cedarline::directory

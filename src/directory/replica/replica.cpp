@@ -107,6 +107,12 @@ class Replica {
                            "replica_count is not 1, 3 or 5, or not above the added replicas");
     if (!request.keeps_peer_addresses()) {
       check_address_count(request.replica_count());
+      // Until an added replica is admitted, a formation needs no more replicas than before.
+      if (const std::uint32_t address_count = state_.get_view().get_replica_count();
+          request.replica_count() > address_count &&
+          (state_.used_address_count == 0 || state_.used_address_count > address_count)) {
+        state_.store_used_address_count(address_count);
+      }
       rewrite_peer_addresses(config_file_, request.replica_count() - added.size(),
                              {added.begin(), added.end()});
       apply_config_file();

@@ -59,6 +59,7 @@ std::vector<fs::path> add_replicas(const fs::path& config_file,
   check_reachable(view, previous_count);
   config.peer_addresses.resize(previous_count);
   const std::vector<ReplicaConfig> added = plan_added_replicas(output_directory, config, addresses);
+  create_added_replica_files(config, added);
 
   rpc::ResizeRequest request;
   request.set_replica_count(previous_count + added.size());
@@ -67,7 +68,8 @@ std::vector<fs::path> add_replicas(const fs::path& config_file,
         config::format_named_address(replica.peer_addresses[replica.index]));
   }
   send_request(config, recovery::make_replica_range(previous_count), request);
-  return create_added_replica_files(config, added);
+  // Only now may they start: the count can rise without a replica that lacks their addresses.
+  return install_added_replica_files(added);
 }
 
 void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count) {

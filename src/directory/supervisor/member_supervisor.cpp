@@ -89,6 +89,7 @@ struct MemberSupervisor::TaskState {
   TimePoint next_maintenance_time;
   bool is_newly_promoted = false;
   bool is_log_verified = false;
+  std::uint32_t promotion_failure_count = 0;
 };
 
 void MemberSupervisor::run_member(const std::stop_token& stop_token) {
@@ -100,6 +101,7 @@ void MemberSupervisor::run_member(const std::stop_token& stop_token) {
   if (!start) {
     return;
   }
+  state_.update_used_address_count(start->generation.configuration());
   state_.member_status.modify([&](recovery::MemberStatus& status) {
     status.set_role(start->learner_id ? recovery::ROLE_LEARNER : recovery::ROLE_VOTER);
     status.set_member_id(start->learner_id.value_or(0));
@@ -131,6 +133,7 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   bool is_unresponsive = false;
   while (!stop_token.stop_requested()) {
     const TimePoint request_time = state_.read_clock();
+    state_.member_check_time = request_time;
     const std::optional<etcd::Status> status = query_member(*member);
     // etcd takes its id from a peer's member list, where another member may have its address.
     if (status && start.learner_id && status->member_id != *start.learner_id) {
@@ -178,7 +181,7 @@ void MemberSupervisor::run_due_task(RunningMember& process, const VotingMember& 
     if (!std::exchange(tasks.is_log_verified, true)) {
       process.verify_received_log();
     }
-    request_promotion(view);
+    request_promotion(view, tasks.promotion_failure_count);
   } else if (const auto successor_id = tasks.transfer_policy.choose_successor(now, view)) {
     log_event("leader_transfer_started");
     member.client->transfer_leadership(*successor_id);
@@ -197,6 +200,7 @@ void MemberSupervisor::run_due_task(RunningMember& process, const VotingMember& 
     advance_reconfiguration(now, member, view, absent_replicas, tasks.removal_arbiter);
   }
 } catch (const rpc::RpcError& error) {
+  ++tasks.promotion_failure_count;
   log_failure(status && status->is_learner ? "promotion_failed" : "maintenance_failed",
               error.what());
 }
@@ -208,6 +212,10 @@ std::optional<etcd::Status> MemberSupervisor::query_member(const VotingMember& m
   }
   const recovery::Configuration configuration = read_applied_configuration(member);
   recovery::Generation generation = state_.member_status.load().generation();
+  // A learner may not yet have applied the configuration with which it was admitted.
+  if (!recovery::is_older(configuration, generation.configuration())) {
+    state_.update_used_address_count(configuration);
+  }
   if (recovery::is_older(generation.configuration(), configuration)) {
     *generation.mutable_configuration() = configuration;
     io_.write_log_generation(generation);
@@ -248,7 +256,8 @@ void MemberSupervisor::publish_status(const etcd::Status& etcd_status,
 }
 
 // The learner answers, so it has caught up with the log.
-void MemberSupervisor::request_promotion(const recovery::ClusterView& view) {
+void MemberSupervisor::request_promotion(const recovery::ClusterView& view,
+                                         std::uint32_t failure_count) {
   const std::vector<std::uint32_t> voters = recovery::list_active_voters(view);
   if (voters.empty() || !recovery::can_follow_log(view.get_own_status().store(),
                                                   view.statuses[voters.front()]->member())) {
@@ -256,7 +265,7 @@ void MemberSupervisor::request_promotion(const recovery::ClusterView& view) {
   }
   rpc::PromoteRequest request;
   request.set_member_id(view.get_own_status().member().member_id());
-  io_.request_promotion(voters.front(), request);
+  io_.request_promotion(voters[failure_count % voters.size()], request);
 }
 
 void MemberSupervisor::maintain_log(const VotingMember& member, const recovery::ClusterView& view) {

@@ -27,7 +27,8 @@ class MemberSupervisor {
   /// Also stores the member's configuration, so a replica never serves with an outdated one.
   std::optional<etcd::Status> query_member(const VotingMember& member);
   void publish_status(const etcd::Status& etcd_status, const std::shared_ptr<VotingMember>& member);
-  void request_promotion(const recovery::ClusterView& view);
+  /// Each failure moves on to the next voter.
+  void request_promotion(const recovery::ClusterView& view, std::uint32_t failure_count);
   void maintain_log(const VotingMember& member, const recovery::ClusterView& view);
 
   SupervisorState& state_;

@@ -93,8 +93,11 @@ rpc::AdmitResponse admit_learner(const SupervisorState& state, const rpc::AdmitR
   rpc::require_condition(request.replica_index() < view.get_replica_count() &&
                              request.replica_index() != view.own_index,
                          "replica_index does not name another replica");
-  if (!recovery::find_present_replicas(view)[request.replica_index()]) {
-    throw rpc::RpcError({grpc::ABORTED, "no voter reaches the replica"});
+  // A replaced machine may still run, with the index and the certificate of its successor.
+  if (const recovery::ReplicaStatus* const status = view.find_status(request.replica_index());
+      status == nullptr || !status->member().has_offer() ||
+      (request.offer_nonce() != 0 && request.offer_nonce() != status->member().offer().nonce())) {
+    throw rpc::RpcError({grpc::ABORTED, "the caller does not answer at its peer address"});
   }
   const auto member = get_voting_member(state);
   for (int step_count = 0; step_count < steps_max; ++step_count) {
@@ -137,7 +140,7 @@ void promote_learner(const SupervisorState& state, const rpc::PromoteRequest& re
 void remove_predecessors(const VotingMember& member, const recovery::ClusterView& view) {
   for (int step_count = 0; step_count < steps_max; ++step_count) {
     const MembershipSnapshot snapshot(member, Consistency::linearizable);
-    const auto step = recovery::plan_removal_step(snapshot.get_membership(), view.own_index,
+    const auto step = recovery::plan_removal_step(snapshot.get_membership(), view, view.own_index,
                                                   view.get_own_status().member().member_id());
     if (!step) {
       return;

@@ -1,15 +1,28 @@
 #include "directory/supervisor/replica_state.hpp"
 
 #include "runtime/clock.hpp"
+#include "runtime/files.hpp"
 #include "runtime/thread_sleep.hpp"
 
 namespace cedarline::directory {
+namespace {
+
+/// In the runtime directory, which no rollback of data_dir changes. Without the file, every address
+/// counts as used, which only makes a formation wait for more replicas.
+constexpr const char* used_address_file_name = "used-address-count";
+
+}  // namespace
 
 ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
     : options(initial_options),
       data_directory(options.data_directory),
       host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory),
-           options.thread_count) {
+           options.thread_count),
+      disk_probe(options.data_directory) {
+  if (recovery::ReplicaStatus stored;
+      read_record_file(options.runtime_directory / used_address_file_name, stored)) {
+    used_address_count = stored.used_address_count();
+  }
   network_id = options.network_id;
   const auto make_request = [this] { return make_status_request(options.replica_index); };
   for (std::uint32_t index = 0; index < peer_address_count_max; ++index) {
@@ -27,6 +40,20 @@ void ReplicaState::set_peer_addresses(const std::vector<Address>& addresses) {
   if (address_count_.exchange(addresses.size()) != addresses.size()) {
     target_replica_count = addresses.size();
   }
+}
+
+void ReplicaState::store_used_address_count(std::uint32_t count) {
+  const std::scoped_lock lock(used_address_mutex_);
+  const std::filesystem::path path = options.runtime_directory / used_address_file_name;
+  if (count == 0) {
+    std::filesystem::remove(path);
+    runtime::sync_directory(options.runtime_directory);
+  } else {
+    recovery::ReplicaStatus stored;
+    stored.set_used_address_count(count);
+    write_record_file(path, stored);
+  }
+  used_address_count = count;
 }
 
 TimePoint ReplicaState::read_clock() const { return runtime::read_boot_clock(); }

@@ -4,6 +4,7 @@
 #include "directory/etcd/member_process.hpp"
 #include "directory/store/rocks_store.hpp"
 #include "directory/supervisor/batch_combiner.hpp"
+#include "directory/supervisor/disk_probe.hpp"
 #include "directory/supervisor/peer_monitor.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
 #include "directory/transfer/export_table.hpp"
@@ -35,6 +36,7 @@ class ReplicaState final : public SupervisorState {
   TimePoint read_clock() const override;
   bool sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) override;
   void set_polling_urgent(bool is_urgent) override;
+  void store_used_address_count(std::uint32_t count) override;
 
   /// Another number of addresses also becomes the target_replica_count.
   void set_peer_addresses(const std::vector<Address>& addresses);
@@ -48,6 +50,7 @@ class ReplicaState final : public SupervisorState {
   const SupervisorOptions options;
   const DataDirectory data_directory;
   const etcd::Host host;
+  const DiskProbe disk_probe;
   ExportTable exports;
 
   /// Written by the owner of the store.
@@ -57,10 +60,12 @@ class ReplicaState final : public SupervisorState {
                                [this](ByteView entry) { append_entry(entry); }};
 
  private:
+  Duration get_disk_wait_duration() const override { return disk_probe.get_wait_duration(); }
   recovery::ClusterView get_peer_view() const override;
 
   std::map<std::uint32_t, std::unique_ptr<PeerMonitor>> peers_;
   std::atomic<std::uint32_t> address_count_ = 0;
+  std::mutex used_address_mutex_;
 };
 
 }  // namespace cedarline::directory

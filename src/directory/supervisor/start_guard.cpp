@@ -323,11 +323,16 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
     set_activity("waiting for a checkpoint");
     return std::nullopt;
   }
+  if (recovery::lacks_third_replica(view, voter_index)) {
+    set_activity("waiting for another added replica: start them all");
+    return std::nullopt;
+  }
   set_activity("joining the running cluster");
   const TimePoint now = state_.read_clock();
   eviction_time_ = std::min(eviction_time_, now + learner_eviction_delay);
   rpc::AdmitRequest request;
   request.set_replica_index(view.own_index);
+  request.set_offer_nonce(view.get_own_status().member().offer().nonce());
   if (now >= eviction_time_) {
     request.set_may_evict_learner(true);
     eviction_time_ = no_deadline;
@@ -338,7 +343,11 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
         voter_index, request,
         std::min((admission_failure_count_ + 1) * admission_timeout_min, admission_timeout_max));
   } catch (const rpc::RpcError& error) {
-    if (error.get_code() != grpc::ABORTED) {
+    // A voter admits only a replica that it reaches. If it still does not, another one may.
+    const bool is_unreached =
+        request.may_evict_learner() &&
+        !recovery::ReplicaSet(voter.member().reachable_replicas())[view.own_index];
+    if (error.get_code() != grpc::ABORTED || is_unreached) {
       log_failure("admission_failed", error.what());
       ++admission_failure_count_;
     }

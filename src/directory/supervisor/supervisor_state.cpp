@@ -10,14 +10,24 @@ namespace {
 
 constexpr Duration failure_backoff_min = 50ms;
 constexpr Duration failure_backoff_max = 1s;
+/// Longer than a call to etcd that times out, or a slow write of the configuration.
+constexpr Duration leader_claim_lifetime = 5s;
+constexpr Duration disk_wait_duration_max = 10s;
+/// Longer than the calls to etcd of one membership change.
+constexpr Duration member_check_interval_max = 30s;
 
 }  // namespace
 
 recovery::ReplicaStatus SupervisorState::get_own_status() const {
   recovery::ReplicaStatus status;
   *status.mutable_member() = member_status.load();
+  if (read_clock() > member_check_time.load() + leader_claim_lifetime) {
+    status.mutable_member()->clear_has_leader();
+    status.mutable_member()->clear_is_leader();
+  }
   *status.mutable_store() = store_status.load();
   status.set_target_replica_count(target_replica_count);
+  status.set_used_address_count(used_address_count);
   return status;
 }
 
@@ -40,6 +50,7 @@ rpc::StatusRequest SupervisorState::make_status_request(std::uint32_t own_index)
 }
 
 recovery::ReplicaStatus SupervisorState::answer_status_request(const rpc::StatusRequest& request) {
+  rpc::require_condition(!is_blocked(), "the replica is blocked: its disk does not respond");
   const std::uint32_t index = request.replica_index();
   const bool is_unlisted = request.status().member().has_generation() &&
                            index < recovery::ReplicaSet().size() &&
@@ -57,6 +68,24 @@ recovery::ReplicaStatus SupervisorState::answer_status_request(const rpc::Status
 void SupervisorState::report_log_damage(std::string_view cause) {
   log_failure("log_damaged", cause);
   ++integrity_counters.log_damage_count;
+}
+
+void SupervisorState::update_used_address_count(const recovery::Configuration& configuration) {
+  const recovery::ReplicaSet participants(configuration.participants());
+  const std::uint32_t replica_count = configuration.replica_count();
+  if (used_address_count != 0 && (participants >> used_address_count).any()) {
+    store_used_address_count(0);
+  } else if (used_address_count != replica_count && target_replica_count == replica_count &&
+             (participants >> replica_count).none() &&
+             replica_count < get_peer_view().get_replica_count()) {
+    store_used_address_count(replica_count);  // A removal is complete.
+  }
+}
+
+bool SupervisorState::is_blocked() const {
+  return get_disk_wait_duration() > disk_wait_duration_max ||
+         (voting_member.load() &&
+          read_clock() > member_check_time.load() + member_check_interval_max);
 }
 
 void SupervisorState::repeat_task(const char* failure_event,

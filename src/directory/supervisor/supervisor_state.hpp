@@ -33,6 +33,10 @@ class SupervisorState {
   /// While no voter has a leader, the other replicas are polled much more often.
   virtual void set_polling_urgent(bool is_urgent) = 0;
 
+  /// Durably sets ReplicaStatus::used_address_count.
+  virtual void store_used_address_count(std::uint32_t count) = 0;
+
+  /// It claims no leader unless MemberSupervisor has lately confirmed that.
   recovery::ReplicaStatus get_own_status() const;
   recovery::ClusterView get_view() const;
   rpc::StatusRequest make_status_request(std::uint32_t own_index) const;
@@ -47,12 +51,21 @@ class SupervisorState {
 
   void report_log_damage(std::string_view cause);
 
+  /// Call it before the own status shows `configuration` as that of a running member.
+  void update_used_address_count(const recovery::Configuration& configuration);
+
+  /// Whether the disk or MemberSupervisor has been blocked for so long that the replica would never
+  /// offer its log. It then answers no status request, so that the others remove it.
+  bool is_blocked() const;
+
   IntegrityCounters integrity_counters;
   /// Set before any thread starts.
   std::uint64_t network_id = 0;
 
   // Written by MemberSupervisor.
   Guarded<recovery::MemberStatus> member_status;
+  /// When it last began a check of its running member.
+  std::atomic<TimePoint> member_check_time;
   Guarded<std::shared_ptr<VotingMember>> voting_member;
   Guarded<rpc::Manifest> seed_manifest;
   /// Of the offered log. It has no revisions if the offer has no log.
@@ -65,8 +78,12 @@ class SupervisorState {
   Guarded<std::optional<recovery::Override>> operator_override;
   /// The number of peer addresses, or less while the operator removes replicas.
   std::atomic<std::uint32_t> target_replica_count = 0;
+  /// Written by store_used_address_count.
+  std::atomic<std::uint32_t> used_address_count = 0;
 
  private:
+  /// Returns for how long a write to the disk has been waiting.
+  virtual Duration get_disk_wait_duration() const = 0;
   /// Returns the view without the own status.
   virtual recovery::ClusterView get_peer_view() const = 0;
 

@@ -36,9 +36,9 @@ TEST_F(MemberAdmissionTest, KeepsFourOfFiveVoters) {
   membership.members.pop_back();
   EXPECT_EQ(std::get<AddLearner>(plan_step(3)).address, (MemberAddress{3, 1}));
   membership.members.push_back({23, {3, 1}, true});
-  EXPECT_FALSE(plan_removal_step(membership, 3, 23));
+  EXPECT_FALSE(plan_removal_step(membership, view, 3, 23));
   membership.members.back().is_learner = false;
-  EXPECT_EQ(std::get<WriteConfiguration>(*plan_removal_step(membership, 3, 23))
+  EXPECT_EQ(std::get<WriteConfiguration>(*plan_removal_step(membership, view, 3, 23))
                 .configuration.removed_member_id(),
             13);
 }

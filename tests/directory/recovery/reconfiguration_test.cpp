@@ -89,6 +89,20 @@ TEST_F(ReconfigurationRulesTest, CountChangesOnceAllRemainingReplicasAskAndServe
   EXPECT_EQ(configuration.replica_count(), 3);
 }
 
+TEST_F(ReconfigurationRulesTest, QuorumShrinksOnlyOnceAMajorityHasStoredTheLowerCount) {
+  store_configuration(0b11111);
+  for (std::uint32_t index = 0; index < 5; ++index) {
+    view.statuses[index]->set_target_replica_count(1);
+    get_store(view, index).set_is_caught_up(true);
+  }
+  commit_write(plan_step());
+  store_configuration(0b00011);
+  EXPECT_FALSE(plan_step());
+  store_configuration(0b00100);
+  commit_write(plan_step());
+  EXPECT_EQ(configuration.removed_member_id(), 11);
+}
+
 TEST_F(ReconfigurationRulesTest, LeaderFinishesAnotherVotersRemovalOnlyAfterATimeout) {
   configuration.set_removed_member_id(14);
   RemovalArbiter arbiter;

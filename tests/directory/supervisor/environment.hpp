@@ -60,6 +60,7 @@ struct Machine {
   Disk disk;
   /// The number of peer addresses in replica.toml.
   std::uint32_t address_count = 0;
+  std::uint32_t used_address_count = 0;
   bool is_disk_full = false;
   /// The time that a download of a store takes, besides the disk's latency.
   Duration download_duration{};

@@ -132,8 +132,15 @@ TEST_F(ThreeReplicaTest, DelayedAdmissionReplacesALearnerBeforeItsEtcdStarts) {
   tier.machines[0].disk_latency_max = 1s;
   tier.restart_replica(0);
   run_until_role(0, recovery::ROLE_LEARNER);
+  // The voter admits only on a status with an offer, so it must have an outdated one.
+  auto& member_status = tier.machines[0].supervisor->member_status;
+  member_status.modify([](auto& status) { status.mutable_offer(); });
   tier.scheduler.start_task(1, [&] {
-    admit_learner(*tier.machines[1].supervisor, rpc::AdmitRequest(), [] { return false; });
+    const SupervisorState& voter = *tier.machines[1].supervisor;
+    tier.scheduler.wait_until([&] { return voter.get_view().statuses[0]->member().has_offer(); },
+                              1s);
+    member_status.modify([](auto& status) { status.clear_offer(); });
+    admit_learner(voter, rpc::AdmitRequest(), [] { return false; });
   });
   tier.run_for(1s);
   expect_recovery();

@@ -60,10 +60,13 @@ void OperatorCommands::force_recovery(std::uint32_t reached_count) {
 bool OperatorCommands::resize_tier(std::uint32_t replica_count, Duration timeout) {
   log_event("resize", {{"replica_count", replica_count}});
   for (Machine& machine : tier_.machines) {
-    machine.address_count = std::max(machine.address_count, replica_count);
     if (machine.supervisor != nullptr) {
+      if (replica_count > machine.address_count) {
+        machine.supervisor->store_used_address_count(machine.address_count);
+      }
       machine.supervisor->target_replica_count = replica_count;
     }
+    machine.address_count = std::max(machine.address_count, replica_count);
   }
   const recovery::ReplicaSet replicas = recovery::make_replica_range(replica_count);
   const Indexes indexes = recovery::list_indexes(replicas);

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "directory/supervisor/membership_changes.hpp"
 #include "directory/supervisor/simulated_tier.hpp"
 
 namespace cedarline::directory::simulation {
@@ -52,10 +53,13 @@ class ReconfigurationTest : public testing::Test {
 
   void set_target(std::uint32_t replica_count) {
     for (Machine& machine : tier.machines) {
-      machine.address_count = std::max(machine.address_count, replica_count);
       if (machine.supervisor != nullptr) {
+        if (replica_count > machine.address_count) {
+          machine.supervisor->store_used_address_count(machine.address_count);
+        }
         machine.supervisor->target_replica_count = replica_count;
       }
+      machine.address_count = std::max(machine.address_count, replica_count);
     }
   }
 
@@ -72,6 +76,14 @@ class ReconfigurationTest : public testing::Test {
     }
   }
 
+  std::uint32_t find_leader() const {
+    std::uint32_t leader = 0;
+    while (leader + 1 < ReplicaCount && !tier.get_member_status(leader).is_leader()) {
+      ++leader;
+    }
+    return leader;
+  }
+
   Disk& get_disk(std::uint32_t index) { return tier.machines[index].disk; }
 
   SimulatedTier tier{ReplicaCount, 1, MachineCount};
@@ -80,12 +92,10 @@ class ReconfigurationTest : public testing::Test {
 using AbsenceOfThreeTest = ReconfigurationTest<3>;
 using AbsenceOfFiveTest = ReconfigurationTest<5>;
 using ResizeTest = ReconfigurationTest<3, 5>;
+using ResizeOfOneTest = ReconfigurationTest<1, 3>;
 
 TEST_F(AbsenceOfThreeTest, FollowerWithACutLinkVotesWhenTheLeaderDies) {
-  std::uint32_t leader = 0;
-  while (!tier.get_member_status(leader).is_leader()) {
-    ++leader;
-  }
+  const std::uint32_t leader = find_leader();
   tier.disconnect_pair(leader, (leader + 1) % 3);
   tier.run_for(70s);
   tier.kill_replica(leader);
@@ -215,6 +225,112 @@ TEST_F(ResizeTest, TwoOfFiveThatAreRolledBackToBeingTwoOfThreeDoNotForm) {
   expect_wait(0, "replica 2 and replica 3 and replica 4");
   tier.clear_faults();
   expect_service();
+}
+
+TEST_F(ResizeTest, CountRisesWhileAnOriginalReplicaIsAbsent) {
+  set_target(5);
+  tier.kill_replica(2);
+  start_replicas({3, 4});
+  expect_service();
+  tier.run_for(2s);
+  EXPECT_EQ(get_disk(3).generation->configuration().replica_count(), 5);
+  kill_until_removed({1});
+  expect_service();
+  tier.kill_replica(0);
+  EXPECT_FALSE(tier.run_until_serving(2 * removal_duration));
+  tier.clear_faults();
+  expect_service();
+}
+
+TEST_F(ResizeTest, TwoRolledBackDisksDoNotFormWithTheReplicaThatMissedTheAddition) {
+  const std::array copies{get_disk(0), get_disk(1)};
+  set_target(5);
+  tier.kill_replica(2);
+  start_replicas({3, 4});
+  tier.run_for(removal_duration);
+  kill_replicas({0, 1, 3, 4});
+  get_disk(0) = copies[0];
+  get_disk(1) = copies[1];
+  start_replicas({0, 1, 2});
+  expect_wait(0, "replica 3 and replica 4");
+  tier.clear_faults();
+  expect_service();
+}
+
+TEST_F(ResizeTest, ReplicasRestartWithoutAnAbsentOneUntilTheAddedOnesStart) {
+  set_target(5);
+  kill_until_removed({2});
+  restart_replicas({1});
+  expect_service();
+}
+
+TEST_F(ResizeTest, RemainingReplicasRestartAfterAnInterruptedRemoval) {
+  tier.clear_faults();
+  resize_tier(5);
+  set_target(3);
+  kill_until_removed({3, 4});
+  restart_replicas({0, 1, 2});
+  expect_service();
+}
+
+TEST_F(ResizeOfOneTest, ReplicaRestartsBeforeTheAddedOnesStart) {
+  set_target(3);
+  restart_replicas({0});
+  expect_service();
+}
+
+TEST_F(ResizeOfOneTest, CrashOfTheFirstAddedReplicaStopsNoWrite) {
+  set_target(3);
+  tier.start_replica(1);
+  tier.run_for(service_timeout);
+  tier.kill_replica(1);
+  expect_service();
+  tier.clear_faults();
+  resize_tier(3);
+}
+
+TEST_F(AbsenceOfThreeTest, OtherProcessWithTheIndexOfAVoterIsNotAdmitted) {
+  const std::uint64_t member_id = tier.get_member_status(2).member_id();
+  // An earlier version sends no nonce.
+  for (const std::uint64_t offer_nonce : {0, 7}) {
+    tier.scheduler.start_task(2, [this, offer_nonce] {
+      rpc::AdmitRequest request;
+      request.set_replica_index(2);
+      request.set_offer_nonce(offer_nonce);
+      EXPECT_THROW(query_replica(tier, 2, 0,
+                                 [=](auto& state, const auto& is_cancelled) {
+                                   return admit_learner(state, request, is_cancelled);
+                                 }),
+                   rpc::RpcError);
+    });
+    tier.run_for(5s);
+  }
+  EXPECT_EQ(tier.get_member_status(2).member_id(), member_id);
+}
+
+TEST_F(AbsenceOfFiveTest, LeaderWhoseSupervisorIsBlockedDoesNotKeepAReplicaFromJoining) {
+  while (find_leader() != 4) {
+    tier.machines[find_leader()].member->resign_leadership();
+    tier.run_for(2s);
+  }
+  // It blocks on its disk when it stores the claim to remove the restarted replica's member.
+  tier.machines[4].disk_latency_max = 1h;
+  restart_replicas({0});
+  ASSERT_TRUE(tier.scheduler.run_until([&] { return tier.is_serving(0); }, service_timeout));
+  tier.machines[4].member->kill_process();
+  tier.run_for(service_timeout);
+  EXPECT_FALSE(tier.machines[4].supervisor->get_own_status().member().is_leader());
+  restart_replicas({1});
+  EXPECT_TRUE(tier.scheduler.run_until([&] { return tier.is_serving(1); }, service_timeout));
+}
+
+TEST_F(AbsenceOfFiveTest, VoterWhoseSupervisorIsBlockedIsRemoved) {
+  tier.machines[4].disk_latency_max = 1h;
+  restart_replicas({0});
+  tier.run_for(30s + removal_duration);
+  restart_replicas({0, 1, 2, 3});
+  EXPECT_TRUE(tier.scheduler.run_until([&] { return tier.is_serving(0); }, service_timeout))
+      << tier.describe_replicas();
 }
 
 }  // namespace

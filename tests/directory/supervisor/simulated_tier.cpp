@@ -53,6 +53,7 @@ class SimulatedTier::Process final : public SupervisorState {
         store_io_(create_fake_store_io(environment, index)) {
     network_id = simulation::network_id;
     target_replica_count = environment.machines[index].address_count;
+    used_address_count = environment.machines[index].used_address_count;
     environment.scheduler.start_task(index, [this] {
       MemberSupervisor supervisor(*this, *member_io_, log_retention_size);
       repeat_task("member_failed", std::bind_front(&MemberSupervisor::run_member, &supervisor), {});
@@ -79,11 +80,17 @@ class SimulatedTier::Process final : public SupervisorState {
 
   void set_polling_urgent(bool is_urgent) override { is_urgent_ = is_urgent; }
 
+  void store_used_address_count(std::uint32_t count) override {
+    used_address_count = environment_.machines[index_].used_address_count = count;
+  }
+
  private:
   struct Sample {
     std::optional<recovery::ReplicaStatus> status;
     TimePoint request_time;
   };
+
+  Duration get_disk_wait_duration() const override { return {}; }
 
   recovery::ClusterView get_peer_view() const override {
     recovery::ClusterView view{.own_index = index_};
