@@ -90,20 +90,27 @@ std::optional<Account> AccountStore::find_account(std::string_view name) const {
   return account;
 }
 
-Account AccountStore::get_account(UserId user) const {
-  auto account = find_account(user);
-  CEDARLINE_CHECK(account.has_value());
-  return std::move(*account);
+std::optional<AccountSummary> AccountStore::find_summary(std::string_view name,
+                                                         UserId reader) const {
+  const UserId user = crypto::derive_user_id(name);
+  auto summary = contact_table_->find_summary(user, reader);
+  if (const auto account = summary ? std::nullopt : find_account(user)) {
+    summary = account->summarize_for(reader);
+  }
+  return summary && summary->name == name ? summary : std::nullopt;
 }
 
-ListPage AccountStore::get_page(UserId user, const ListRange& range) const {
+std::optional<ListPage> AccountStore::find_page(UserId user, const ListRange& range) const {
   auto page = contact_table_->find_page(user, range);
   if (!page) {
-    const Account account = get_account(user);
-    page = ListPage{.owner = account.summarize_for(user),
-                    .contact_count = account.contacts.size(),
-                    .blocked_count = account.blocked.size()};
-    for (const UserId listed : range.select_elements<UserId>(account.contacts, account.blocked)) {
+    const auto account = find_account(user);
+    if (!account) {
+      return std::nullopt;
+    }
+    page = ListPage{.owner = account->summarize_for(user),
+                    .contact_count = account->contacts.size(),
+                    .blocked_count = account->blocked.size()};
+    for (const UserId listed : range.select_elements<UserId>(account->contacts, account->blocked)) {
       page->entries.push_back({listed, contact_table_->find_summary(listed, user)});
     }
   }
@@ -115,12 +122,15 @@ ListPage AccountStore::get_page(UserId user, const ListRange& range) const {
       summary = account->summarize_for(user);
     }
   }
-  return std::move(*page);
+  return page;
 }
 
 bool AccountStore::has_blocked(UserId user, UserId other_user) const {
-  const auto is_blocked = contact_table_->find_is_blocked(user, other_user);
-  return is_blocked ? *is_blocked : get_account(user).has_blocked(other_user);
+  if (const auto is_blocked = contact_table_->find_is_blocked(user, other_user)) {
+    return *is_blocked;
+  }
+  const auto account = find_account(user);
+  return account && account->has_blocked(other_user);
 }
 
 void AccountStore::put_account(UserId user, const Account& account) {

@@ -103,10 +103,10 @@ class AccountStore {
   std::optional<Account> find_account(UserId user) const;
   /// Returns nothing if another name has the same id.
   std::optional<Account> find_account(std::string_view name) const;
-  /// For a user that has had a session: accounts are never deleted.
-  Account get_account(UserId user) const;
-  /// Also for a user that has had a session. An entry has no summary if it has no account.
-  ListPage get_page(UserId user, const ListRange& range) const;
+  /// Also returns nothing if another name has the same id.
+  std::optional<AccountSummary> find_summary(std::string_view name, UserId reader) const;
+  /// An entry has no summary if it has no account.
+  std::optional<ListPage> find_page(UserId user, const ListRange& range) const;
   bool has_blocked(UserId user, UserId other_user) const;
   void put_account(UserId user, const Account& account);
 

@@ -209,12 +209,13 @@ AdmissionToken Admission::encode_token(TimePoint now, std::uint64_t client_id,
   const Duration log_time = state_.get_log_time(now) + (slot.time - now);
   const std::uint64_t encoded =
       static_cast<std::uint64_t>(log_time.count()) * 2 + (slot.is_continuation ? 1 : 0);
-  return {encoded, authority_.compute_token_tag(client_id, encoded)};
+  return {encoded, authority_.compute_token_tag(client_id, state_.get_epoch_floor(), encoded)};
 }
 
 std::optional<Admission::Slot> Admission::verify_token(TimePoint now, std::uint64_t client_id,
                                                        const AdmissionToken& token) const {
-  if (token.tag == 0 || token.tag != authority_.compute_token_tag(client_id, token.slot)) {
+  if (token.tag == 0 ||
+      token.tag != authority_.compute_token_tag(client_id, state_.get_epoch_floor(), token.slot)) {
     return std::nullopt;
   }
   const Slot slot{now + (Duration(token.slot / 2) - state_.get_log_time(now)), token.slot % 2 == 1};

@@ -6,7 +6,7 @@ namespace {
 /// A cookie is accepted in the period of its issue and in the next.
 constexpr Duration cookie_period = 30s;
 
-enum class TagPurpose : std::uint8_t { device_id, owner_id, session_id, token, cookie };
+enum class TagPurpose : std::uint8_t { device_id, owner_id, session_id, token, cookie, guess };
 
 template <typename... Values>
 std::uint64_t compute_tag(const crypto::ShortKey& key, TagPurpose purpose,
@@ -22,6 +22,15 @@ Secret derive_secret(const crypto::Suite& suite, const crypto::Key& key, std::st
   wire::Writer context;
   const crypto::Key secret = suite.derive_key(key, label, context.write(values...).get_view());
   return wire::Reader(secret).read<Secret>();
+}
+
+/// With a floor of 0, the secret is the one that earlier releases derive.
+template <typename Secret, typename... Values>
+Secret derive_floor_secret(const crypto::Suite& suite, const crypto::Key& key,
+                           std::string_view label, std::uint32_t epoch_floor,
+                           const Values&... values) {
+  return epoch_floor == 0 ? derive_secret<Secret>(suite, key, label, values...)
+                          : derive_secret<Secret>(suite, key, label, values..., epoch_floor);
 }
 
 }  // namespace
@@ -72,20 +81,17 @@ crypto::Key Authority::derive_session_secret(const KeyGeneration& generation,
 
 crypto::ShortKey Authority::derive_presence_key(UserId user, std::uint32_t epoch_floor,
                                                 std::uint32_t version) const {
-  const auto derive_key = [&](const auto&... context) {
-    return derive_secret<crypto::ShortKey>(suite_, root_secret_, "presence key", context...);
-  };
-  // Clients have stored the keys that earlier releases derived without a floor.
-  return epoch_floor == 0 ? derive_key(user, version) : derive_key(user, version, epoch_floor);
+  return derive_floor_secret<crypto::ShortKey>(suite_, root_secret_, "presence key", epoch_floor,
+                                               user, version);
 }
 
 ChallengeTag Authority::derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,
-                                             std::uint32_t generation, const LogDate& date,
-                                             const PasswordVerifier& verifier,
+                                             std::uint32_t epoch_floor, std::uint32_t generation,
+                                             const LogDate& date, const PasswordVerifier& verifier,
                                              bool has_blocked_users) const {
-  return derive_secret<ChallengeTag>(suite_, keys.secret, "challenge", device, generation, date.era,
-                                     date.time.count(), verifier,
-                                     static_cast<std::uint8_t>(has_blocked_users));
+  return derive_floor_secret<ChallengeTag>(suite_, keys.secret, "challenge", epoch_floor, device,
+                                           generation, date.era, date.time.count(), verifier,
+                                           static_cast<std::uint8_t>(has_blocked_users));
 }
 
 // Without the directory key, so that a request stays a duplicate when it is encrypted to a new one.
@@ -103,8 +109,16 @@ std::uint64_t Authority::derive_session_id(std::uint64_t owner_id, std::uint64_t
   return compute_tag(identifier_key_, TagPurpose::session_id, owner_id, resume_counter, keys);
 }
 
-std::uint64_t Authority::compute_token_tag(std::uint64_t client_id, std::uint64_t slot) const {
-  return compute_tag(state_.load()->admission_key, TagPurpose::token, client_id, slot);
+std::uint64_t Authority::compute_guess_id(std::uint64_t session_id, std::uint32_t sequence,
+                                          const PasswordProof& old_proof,
+                                          const PasswordProof& new_proof) const {
+  return compute_tag(identifier_key_, TagPurpose::guess, session_id, sequence, old_proof,
+                     new_proof);
+}
+
+std::uint64_t Authority::compute_token_tag(std::uint64_t client_id, std::uint32_t epoch_floor,
+                                           std::uint64_t slot) const {
+  return compute_tag(state_.load()->admission_key, TagPurpose::token, client_id, epoch_floor, slot);
 }
 
 std::uint64_t Authority::compute_cookie(Duration log_time, const Endpoint& source) const {

@@ -36,8 +36,9 @@ class Authority {
   crypto::ShortKey derive_presence_key(UserId user, std::uint32_t epoch_floor,
                                        std::uint32_t version) const;
   ChallengeTag derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,
-                                    std::uint32_t generation, const LogDate& date,
-                                    const PasswordVerifier& verifier, bool has_blocked_users) const;
+                                    std::uint32_t epoch_floor, std::uint32_t generation,
+                                    const LogDate& date, const PasswordVerifier& verifier,
+                                    bool has_blocked_users) const;
 
   /// The identifiers are never 0, and a client cannot choose them.
   std::uint64_t derive_device_id(const ExchangeId& exchange) const;
@@ -45,7 +46,11 @@ class Authority {
   std::uint64_t derive_session_id(std::uint64_t owner_id, std::uint64_t resume_counter,
                                   const SessionPublicKeys& keys) const;
 
-  std::uint64_t compute_token_tag(std::uint64_t client_id, std::uint64_t slot) const;
+  std::uint64_t compute_guess_id(std::uint64_t session_id, std::uint32_t sequence,
+                                 const PasswordProof& old_proof,
+                                 const PasswordProof& new_proof) const;
+  std::uint64_t compute_token_tag(std::uint64_t client_id, std::uint32_t epoch_floor,
+                                  std::uint64_t slot) const;
   std::uint64_t compute_cookie(Duration log_time, const Endpoint& source) const;
   bool is_cookie_valid(Duration log_time, const Endpoint& source, std::uint64_t cookie) const;
 

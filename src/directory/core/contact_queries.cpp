@@ -26,15 +26,18 @@ proto::Access ContactQueries::evaluate_access(UserId other_user, const AccountSu
   return access;
 }
 
-proto::Response ContactQueries::get_page(const proto::PageRequest& request) const {
+std::optional<proto::Response> ContactQueries::get_page(const proto::PageRequest& request) const {
   const bool is_block_list = request.is_block_list();
-  ListPage page =
-      accounts_.get_page(user_, {is_block_list, request.offset(), get_page_size(is_block_list)});
+  auto page =
+      accounts_.find_page(user_, {is_block_list, request.offset(), get_page_size(is_block_list)});
+  if (!page) {
+    return std::nullopt;
+  }
   proto::Response response = create_response();
-  *response.mutable_own_access() = evaluate_access(user_, page.owner, false);
-  response.set_contact_count(page.contact_count);
-  response.set_blocked_count(page.blocked_count);
-  for (auto& [other_user, summary] : page.entries) {
+  *response.mutable_own_access() = evaluate_access(user_, page->owner, false);
+  response.set_contact_count(page->contact_count);
+  response.set_blocked_count(page->blocked_count);
+  for (auto& [other_user, summary] : page->entries) {
     if (!summary) {
       continue;
     }
@@ -49,7 +52,12 @@ proto::Response ContactQueries::get_page(const proto::PageRequest& request) cons
   return response;
 }
 
-proto::Response ContactQueries::get_access(UserId contact, std::uint32_t key_version) const {
+std::optional<proto::Response> ContactQueries::get_access(UserId contact,
+                                                          std::uint32_t key_version) const {
+  const auto account = accounts_.find_account(user_);
+  if (!account) {
+    return std::nullopt;
+  }
   proto::Response response = create_response();
   proto::Access& access = *response.add_contacts();
   if (const auto other_account = accounts_.find_account(contact)) {
@@ -58,19 +66,24 @@ proto::Response ContactQueries::get_access(UserId contact, std::uint32_t key_ver
       summary.presence_key_version =
           std::min(summary.presence_key_version, key_version - epoch_floor_);
     }
-    access = evaluate_access(contact, summary, accounts_.get_account(user_).has_contact(contact));
+    access = evaluate_access(contact, summary, account->has_contact(contact));
   }
   return response;
 }
 
-proto::Response ContactQueries::get_change_results(const proto::ListChanges& changes) const {
+std::optional<proto::Response> ContactQueries::get_change_results(
+    const proto::ListChanges& changes) const {
+  const auto stored = accounts_.find_account(user_);
+  if (!stored) {
+    return std::nullopt;
+  }
+  const Account& account = *stored;
   proto::Response response = create_response();
-  const Account account = accounts_.get_account(user_);
   *response.mutable_own_access() = evaluate_access(user_, account.summarize_for(user_), false);
   for (int index = 0; index < changes.changes_size(); ++index) {
     const proto::ListChange& change = changes.changes(index);
     const UserId target = crypto::derive_user_id(change.user_name());
-    const auto other_account = accounts_.find_account(change.user_name());
+    const auto other_account = accounts_.find_summary(change.user_name(), user_);
     proto::Access& access = *response.add_contacts();
     // The state is that after the last change, so the later removals are taken back.
     bool is_listed =
@@ -88,8 +101,7 @@ proto::Response ContactQueries::get_change_results(const proto::ListChanges& cha
       access.set_error_code(to_underlying(other_account && is_full ? ErrorCode::limit_exceeded
                                                                    : ErrorCode::unknown_user));
     } else if (other_account) {
-      access =
-          evaluate_access(target, other_account->summarize_for(user_), account.has_contact(target));
+      access = evaluate_access(target, *other_account, account.has_contact(target));
     }
   }
   return response;

@@ -6,19 +6,20 @@
 
 namespace cedarline::directory {
 
-/// Answers one user's questions about their lists, and decides who gets a presence key.
+/// Answers one user's questions about their lists, and decides who gets a presence key. There is
+/// no answer for a user without an account.
 class ContactQueries {
  public:
   ContactQueries(const AccountStore& accounts, const Authority& authority,
                  std::uint32_t epoch_floor, UserId user)
       : accounts_(accounts), authority_(authority), epoch_floor_(epoch_floor), user_(user) {}
 
-  proto::Response get_page(const proto::PageRequest& request) const;
+  std::optional<proto::Response> get_page(const proto::PageRequest& request) const;
   /// Gives the current key unless `key_version` names an earlier one under the same floor.
-  proto::Response get_access(UserId contact, std::uint32_t key_version) const;
+  std::optional<proto::Response> get_access(UserId contact, std::uint32_t key_version) const;
 
   /// The lists have not changed since `changes` were applied, so they show each change's outcome.
-  proto::Response get_change_results(const proto::ListChanges& changes) const;
+  std::optional<proto::Response> get_change_results(const proto::ListChanges& changes) const;
 
  private:
   proto::Response create_response() const;

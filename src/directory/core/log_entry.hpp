@@ -1,7 +1,11 @@
 // A log entry is one or more batches. A batch is the format version, a BatchHeader, the size of its
 // commands and the commands, each of which starts with its CommandType. Every command carries a
-// condition that its own effect makes false, so a duplicate changes nothing.
+// condition that its own effect makes false, so a duplicate changes nothing. Every replica
+// ignores what is malformed, so a new kind of command needs a new format version.
 #pragma once
+
+#include <variant>
+#include <vector>
 
 #include "directory/core/log.pb.h"
 #include "directory/protocol/location_hint.hpp"
@@ -91,5 +95,18 @@ inline void write_command(wire::Writer& writer, const proto::Command& command) {
 inline ByteView read_protobuf_command(wire::Reader& reader) {
   return reader.read_bytes(reader.read<std::uint16_t>());
 }
+
+using LogCommand = std::variant<SignInCommand, proto::Command>;
+
+struct ParsedEntry {
+  std::vector<BatchHeader> headers;
+  /// Those of each batch.
+  std::vector<std::vector<LogCommand>> commands;
+  /// Of the commands and batches that were left out.
+  std::size_t malformed_count = 0;
+};
+
+/// Throws InputError for a later format version, which a newer program would apply.
+ParsedEntry parse_entry(ByteView entry);
 
 }  // namespace cedarline::directory

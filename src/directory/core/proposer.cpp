@@ -168,7 +168,9 @@ bool Proposer::has_recent_commit(TimePoint now) const {
 
 DirectoryStatistics Proposer::get_statistics() const {
   const std::scoped_lock lock(mutex_);
-  return statistics_;
+  DirectoryStatistics statistics = statistics_;
+  statistics.ignored_command_count = state_.get_ignored_command_count();
+  return statistics;
 }
 
 void Proposer::handle_timeout(TimePoint now, bool is_saturated) {

@@ -37,12 +37,16 @@ struct PendingAccountRequest {
   std::shared_ptr<const PendingRenewal> renewal;
 };
 
+enum class GuessStatus : std::uint8_t { refused, charged, copy };
+
 struct PendingSessionRequest {
   Requester requester;
   CredentialId session;
   proto::SessionRequest request;
-  /// A password change that is over the limit of wrong old passwords.
-  bool is_guess_refused = false;
+  /// A write of a session that this replica did not know as current, which was not proposed.
+  bool is_write_withheld = false;
+  /// Of a password change, by the limit of wrong old passwords.
+  GuessStatus guess_status{};
 };
 
 /// The requests that are answered when one log entry has been applied.

@@ -1,5 +1,7 @@
 #include "directory/core/rate_limits.hpp"
 
+#include <cmath>
+
 #include "base/random.hpp"
 
 namespace cedarline::directory {
@@ -24,10 +26,12 @@ bool KeyedRateLimiter::try_consume(TimePoint now, std::uint64_t key) {
   return get_bucket(now, key).try_consume(now, rate_);
 }
 
-void KeyedRateLimiter::consume_unit(TimePoint now, std::uint64_t key) {
+void KeyedRateLimiter::consume_units(TimePoint now, std::uint64_t key, double units) {
   const std::scoped_lock lock(mutex_);
   get_bucket(now, key).try_consume(
-      now, {rate_.units_per_second, rate_.burst_units + concurrent_caller_count_max});
+      now,
+      {rate_.units_per_second, rate_.burst_units + concurrent_caller_count_max * std::abs(units)},
+      units);
 }
 
 bool KeyedRateLimiter::is_exhausted(TimePoint now, std::uint64_t key) const {
@@ -51,10 +55,10 @@ std::optional<Duration> GuessLimiter::find_retry_after(TimePoint now, UserId use
 }
 
 void GuessLimiter::count_wrong_guess(TimePoint now, UserId user, std::uint32_t ip) {
-  per_account_and_source_.consume_unit(now, hash_integers(user, ip));
-  per_account_.consume_unit(now, to_underlying(user));
+  per_account_and_source_.consume_units(now, hash_integers(user, ip));
+  per_account_.consume_units(now, to_underlying(user));
   if (!per_source_.try_consume(now, ip)) {
-    per_account_and_exhausted_source_.consume_unit(now, hash_integers(user, ip));
+    per_account_and_exhausted_source_.consume_units(now, hash_integers(user, ip));
   }
 }
 

@@ -20,7 +20,8 @@ class KeyedRateLimiter {
   bool try_consume(TimePoint now, std::uint64_t key);
   /// Consumes even from an empty bucket, so that concurrent callers that passed is_exhausted are
   /// all charged.
-  void consume_unit(TimePoint now, std::uint64_t key);
+  void consume_units(TimePoint now, std::uint64_t key, double units = 1);
+  void refund_unit(TimePoint now, std::uint64_t key) { consume_units(now, key, -1); }
   bool is_exhausted(TimePoint now, std::uint64_t key) const;
   Duration get_refill_interval() const { return from_seconds(1 / rate_.units_per_second); }
 
@@ -56,7 +57,13 @@ struct SessionLimiters {
   /// exhausts the user's limits. The burst holds several reads of the longest lists.
   KeyedRateLimiter requests{{.units_per_second = 1000, .burst_units = 5000}};
   KeyedRateLimiter locations{{.units_per_second = 10, .burst_units = 50}};
-  /// Per user.
+  /// Per source address: the part of `write_work` that long lists cause.
+  KeyedRateLimiter list_work{{.units_per_second = 5000, .burst_units = 25'000}};
+  /// By Authority::compute_guess_id. A copy of a guess that has been charged is free.
+  KeyedRateLimiter charged_guesses{{.units_per_second = 1.0 / 30, .burst_units = 1}};
+  /// Per user. A unit takes the thread that applies the log about 13 us. The burst fills both
+  /// lists.
+  KeyedRateLimiter write_work{{.units_per_second = 2500, .burst_units = 25'000}};
   KeyedRateLimiter old_passwords{{.units_per_second = 1.0 / 30, .burst_units = 10}};
   KeyedRateLimiter telemetry_reports{
       {.units_per_second = 1 / to_seconds(telemetry_interval_min), .burst_units = 3}};

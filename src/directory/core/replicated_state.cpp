@@ -1,5 +1,7 @@
 #include "directory/core/replicated_state.hpp"
 
+#include <ranges>
+
 #include "crypto/user_name.hpp"
 #include "directory/core/epoch_floor.hpp"
 #include "directory/core/store_format.hpp"
@@ -38,14 +40,20 @@ bool try_replace_verifier(Account& account, const proto::VerifierChange& change)
   return true;
 }
 
-void collect_sign_in_users(wire::Reader commands, std::vector<UserId>& users) {
-  while (commands.is_valid() && commands.get_remaining_size() > 0) {
-    if (const auto type = commands.read<CommandType>(); type == CommandType::protobuf) {
-      read_protobuf_command(commands);
-    } else {
-      users.push_back(read_sign_in_command(commands, type).user);
+std::vector<UserId> list_sign_in_users(const ParsedEntry& entry) {
+  std::vector<UserId> users;
+  for (const LogCommand& command : entry.commands | std::views::join) {
+    if (const auto* sign_in = std::get_if<SignInCommand>(&command)) {
+      users.push_back(sign_in->user);
     }
   }
+  return users;
+}
+
+void end_session(SessionRow& row) {
+  row.owner_id = 0;
+  row.session_id = 0;
+  row.hint = {};
 }
 
 }  // namespace
@@ -76,45 +84,25 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
 
 std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision revision,
                                                       ByteView entry) {
-  std::vector<BatchHeader> headers;
-  std::vector<wire::Reader> commands;
-  std::vector<UserId> users;
-  do {
-    wire::Reader reader = open_versioned_value(entry, "a log entry");
-    headers.push_back(reader.read<BatchHeader>());
-    commands.emplace_back(reader.read_bytes(reader.read<std::uint32_t>()));
-    CEDARLINE_CHECK(reader.is_valid());
-    collect_sign_in_users(commands.back(), users);
-    entry = reader.read_remaining();
-  } while (!entry.empty());
+  ParsedEntry parsed = parse_entry(entry);
+  ignored_command_count_ += parsed.malformed_count;
   // This is the only thread that writes, so it may read without the lock.
-  sessions_.prefetch_rows(users);
+  sessions_.prefetch_rows(list_sign_in_users(parsed));
   const auto lock = lock_for_writing();
-  for (std::size_t index = 0; index < headers.size(); ++index) {
-    advance_clocks(now, headers[index]);
-    apply_commands(now, commands[index], headers[index].replica_index);
+  for (std::size_t index = 0; index < parsed.headers.size(); ++index) {
+    advance_clocks(now, parsed.headers[index]);
+    for (const LogCommand& command : parsed.commands[index]) {
+      if (const auto* sign_in = std::get_if<SignInCommand>(&command)) {
+        apply_sign_in(*sign_in, parsed.headers[index].replica_index);
+      } else {
+        apply_command(now, std::get<proto::Command>(command));
+      }
+    }
   }
   sessions_.persist_changes();
   takeovers_.persist_changes();
   revision_ = revision;
-  return headers;
-}
-
-void ReplicatedState::apply_commands(TimePoint now, wire::Reader reader,
-                                     std::uint8_t proposer_index) {
-  // Skipping a command that other replicas apply would diverge from them, so a bad one is fatal.
-  while (reader.get_remaining_size() > 0) {
-    const auto type = reader.read<CommandType>();
-    CEDARLINE_CHECK(type <= CommandType::protobuf);
-    if (type == CommandType::protobuf) {
-      const auto command = wire::parse_message<proto::Command>(read_protobuf_command(reader));
-      CEDARLINE_CHECK(command && command->operation_case() != proto::Command::OPERATION_NOT_SET);
-      apply_command(now, *command);
-    } else {
-      apply_sign_in(read_sign_in_command(reader, type), proposer_index);
-    }
-  }
-  CEDARLINE_CHECK(reader.is_valid());
+  return std::move(parsed.headers);
 }
 
 void ReplicatedState::advance_clocks(TimePoint now, const BatchHeader& header) {
@@ -240,9 +228,7 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
       pool_.add_report(user, command.report_role());
       break;
     case proto::Command::kSignOut:
-      row.owner_id = 0;
-      row.session_id = 0;
-      row.hint = {};
+      end_session(row);
       break;
     case proto::Command::kUpdateHint:
       if (static_cast<std::uint8_t>(row.hint_sequence - command.sequence()) >= hint_replay_window) {
@@ -265,6 +251,14 @@ void ReplicatedState::apply_account_creation(UserId user, const proto::AccountCr
                            .password_verifier = read_field<PasswordVerifier>(creation.verifier()),
                            .password_salt = creation.password_salt(),
                            .creation_id = creation.creation_id()});
+    if (const SessionRow* stored = sessions_.find_row(user);
+        stored != nullptr && creation.ends_session()) {
+      SessionRow row = *stored;
+      end_session(row);
+      // Voids the challenges of the lost account.
+      ++row.generation;
+      sessions_.put_row(row);
+    }
   }
 }
 
@@ -288,22 +282,33 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   if (command.sequence() <= row.write_sequence) {
     return;
   }
+  auto stored = accounts_.find_account(row.user);
+  if (!stored) {
+    ++ignored_command_count_;
+    return;
+  }
   row.write_sequence = command.sequence();
-  Account account = accounts_.get_account(row.user);
+  Account& account = *stored;
+  const std::uint32_t old_list_version = account.list_version;
   for (const proto::ListChange& change : command.change_lists().changes()) {
     apply_list_change(account, change);
   }
-  if (command.has_update_profile()) {
+  bool is_changed = account.list_version != old_list_version;
+  if (command.has_update_profile() && account.display_name != command.update_profile()) {
     account.display_name = command.update_profile();
+    is_changed = true;
   }
   if (try_replace_verifier(account, command.change_verifier())) {
     row.owner_id = command.change_verifier().owner_id();
     // Voids the challenges that were issued for the old password.
     ++row.generation;
+    is_changed = true;
   }
   row.list_version = account.list_version;
   row.has_blocked_users = account.blocked.empty() ? 0 : 1;
-  accounts_.put_account(row.user, account);
+  if (is_changed) {
+    accounts_.put_account(row.user, account);
+  }
 }
 
 void ReplicatedState::apply_list_change(Account& account, const proto::ListChange& change) const {
@@ -319,7 +324,7 @@ void ReplicatedState::apply_list_change(Account& account, const proto::ListChang
   if (change.is_removal()) {
     list.erase(position);
   } else if (list.size() < (change.is_block_list() ? blocked_users_max : contacts_max) &&
-             accounts_.find_account(change.user_name())) {
+             accounts_.find_summary(change.user_name(), target)) {
     list.insert(position, target);
   } else {
     return;

@@ -24,6 +24,7 @@ class ReplicatedState {
                   const ProcessIdentity& identity = {});
 
   /// Excludes readers, so that they see only whole entries. Returns the header of each batch.
+  /// What is malformed or cannot be applied changes nothing, and is counted.
   std::vector<BatchHeader> apply_entry(TimePoint now, Revision revision, ByteView entry);
   /// Follows each apply_entry, on its thread, and does not exclude readers.
   void commit_entry() { store_.commit_revision(revision_); }
@@ -62,10 +63,10 @@ class ReplicatedState {
 
   /// Counts the replicas that have lately committed an entry; at least 1.
   std::uint32_t get_live_replica_count() const { return live_replica_count_; }
+  std::uint64_t get_ignored_command_count() const { return ignored_command_count_; }
 
  private:
   void advance_clocks(TimePoint now, const BatchHeader& header);
-  void apply_commands(TimePoint now, wire::Reader reader, std::uint8_t proposer_index);
   void apply_sign_in(const SignInCommand& command, std::uint8_t proposer_index);
   void apply_repeated_sign_in(SessionRow& row, const SignInCommand& command);
   void apply_command(TimePoint now, const proto::Command& command);
@@ -98,6 +99,7 @@ class ReplicatedState {
   /// The service time of each replica's last entry.
   std::vector<Duration> replica_entry_times_;
   std::atomic<std::uint32_t> live_replica_count_;
+  std::atomic<std::uint64_t> ignored_command_count_ = 0;
 };
 
 }  // namespace cedarline::directory

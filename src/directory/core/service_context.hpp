@@ -19,8 +19,8 @@ struct ServiceContext {
   Random& sampling_random;
   DirectoryStatistics& statistics;
 
-  template <typename LogCommand, typename Pending>
-  void propose_command(TimePoint now, const LogCommand& command, Pending pending) const {
+  template <typename Command, typename Pending>
+  void propose_command(TimePoint now, const Command& command, Pending pending) const {
     wire::Writer writer;
     write_command(writer, command);
     proposer.add_request(now, writer.get_view(), front_end_index, std::move(pending));

@@ -8,6 +8,15 @@ namespace {
 
 using Request = proto::SessionRequest;
 
+/// A write decodes and encodes its whole account. Of SessionLimiters::write_work, it takes one
+/// unit, one for each list change, and one for this many entries of the account's lists.
+constexpr std::size_t list_entries_per_work_unit = 200;
+
+SessionService::Outcome require_account(std::optional<proto::Response> response) {
+  return response ? SessionService::Outcome(std::move(*response))
+                  : tl::unexpected(Failure{ErrorCode::unknown_user});
+}
+
 void add_addresses(google::protobuf::RepeatedField<std::uint64_t>& field,
                    const AddressSample& addresses) {
   for (const Address& address : addresses) {
@@ -39,10 +48,9 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
     }
     return;
   }
-  pending.is_guess_refused =
-      pending.request.has_change_password() &&
-      limiters_.old_passwords.is_exhausted(now, to_underlying(pending.session.user));
-  context_.statistics.write_count += is_write(pending.request) ? 1 : 0;
+  if (is_write(pending.request) && !try_admit_write(now, pending)) {
+    return;
+  }
   const proto::Command command = build_command(pending);
   if (command.operation_case() == proto::Command::OPERATION_NOT_SET) {
     context_.propose_read(now, std::move(pending));
@@ -60,7 +68,7 @@ void SessionService::handle_telemetry_report(TimePoint now, const PendingSession
     ++context_.statistics.dropped_report_count;
     return;
   }
-  limiters_.all_telemetry_reports.consume_unit(now, 0);
+  limiters_.all_telemetry_reports.consume_units(now, 0);
   telemetry_.add_report(now, pending.request.report_telemetry());
   proto::Response response;
   response.mutable_pool()->set_supernode_count(context_.count_supernodes());
@@ -79,22 +87,90 @@ const KeyedRateLimiter* SessionService::apply_rate_limits(TimePoint now,
   return nullptr;
 }
 
+// The limits are charged on arrival, because a client need not wait for its replies. Only a write
+// that the log can apply is charged, so neither a replaced session nor a replay uses them up.
+bool SessionService::try_admit_write(TimePoint now, PendingSessionRequest& pending) {
+  const auto lock = context_.state.lock_for_reading();
+  const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
+  pending.is_write_withheld = row == nullptr || row->session_id != pending.session.id;
+  if (pending.is_write_withheld || pending.request.sequence() < row->write_sequence) {
+    return true;
+  }
+  if (pending.request.sequence() > row->write_sequence && !try_charge_write(now, pending)) {
+    return false;
+  }
+  if (pending.request.has_change_password()) {
+    pending.guess_status = charge_guess(now, pending);
+  }
+  ++context_.statistics.write_count;
+  return true;
+}
+
+bool SessionService::try_charge_write(TimePoint now, const PendingSessionRequest& pending) {
+  const std::uint64_t user = to_underlying(pending.session.user);
+  const std::uint32_t ip = pending.requester.source.address.ip;
+  if (limiters_.write_work.is_exhausted(now, user)) {
+    return false;
+  }
+  const ListPage lists =
+      context_.state.get_accounts().find_page(pending.session.user, {}).value_or(ListPage{});
+  const std::size_t list_work =
+      (lists.contact_count + lists.blocked_count) / list_entries_per_work_unit;
+  limiters_.write_work.consume_units(
+      now, user,
+      static_cast<double>(1 + pending.request.change_lists().changes_size() + list_work));
+  if (list_work == 0) {
+    return true;
+  }
+  if (limiters_.list_work.is_exhausted(now, ip)) {
+    return false;
+  }
+  limiters_.list_work.consume_units(now, ip, static_cast<double>(list_work));
+  return true;
+}
+
+GuessStatus SessionService::charge_guess(TimePoint now, const PendingSessionRequest& pending) {
+  const proto::PasswordChange& change = pending.request.change_password();
+  const std::uint64_t guess_id = context_.authority.compute_guess_id(
+      pending.session.id, pending.request.sequence(),
+      *wire::parse_fixed_field<PasswordProof>(change.old_proof()),
+      *wire::parse_fixed_field<PasswordProof>(change.new_proof()));
+  if (limiters_.charged_guesses.is_exhausted(now, guess_id)) {
+    return GuessStatus::copy;
+  }
+  if (!limiters_.old_passwords.try_consume(now, to_underlying(pending.session.user))) {
+    return GuessStatus::refused;
+  }
+  limiters_.charged_guesses.consume_units(now, guess_id);
+  return GuessStatus::charged;
+}
+
+// No message of the client is copied whole: its unknown fields would enter the log.
 proto::Command SessionService::build_command(const PendingSessionRequest& pending) const {
   const Request& request = pending.request;
   proto::Command command;
+  if (pending.is_write_withheld) {
+    return command;
+  }
   command.set_user(to_underlying(pending.session.user));
   command.set_session_id(pending.session.id);
   command.set_sequence(request.sequence());
   switch (request.operation_case()) {
     case Request::kChangeLists:
-      *command.mutable_change_lists() = request.change_lists();
+      command.mutable_change_lists();
+      for (const proto::ListChange& change : request.change_lists().changes()) {
+        proto::ListChange& copy = *command.mutable_change_lists()->add_changes();
+        copy.set_user_name(change.user_name());
+        copy.set_is_block_list(change.is_block_list());
+        copy.set_is_removal(change.is_removal());
+      }
       break;
     case Request::kUpdateProfile:
       command.set_update_profile(request.update_profile());
       break;
     case Request::kChangePassword:
       // An empty change uses up the sequence number, after which no copy can commit.
-      *command.mutable_change_verifier() = pending.is_guess_refused
+      *command.mutable_change_verifier() = pending.guess_status == GuessStatus::refused
                                                ? proto::VerifierChange()
                                                : build_verifier_change(request.change_password());
       break;
@@ -121,10 +197,14 @@ proto::Command SessionService::build_command(const PendingSessionRequest& pendin
       command.set_update_hint(hint.data(), hint.size());
       break;
     }
-    case Request::kReportRole:
+    case Request::kReportRole: {
       command.mutable_report_role()->set_address(pending.requester.source.address.to_integer());
-      *command.mutable_report_role()->mutable_report() = request.report_role();
+      proto::RoleReport& report = *command.mutable_report_role()->mutable_report();
+      report.set_role(request.report_role().role());
+      report.set_primary_client_count(request.report_role().primary_client_count());
+      report.set_free_slot_count(request.report_role().free_slot_count());
       break;
+    }
     default:
       break;
   }
@@ -160,8 +240,13 @@ void SessionService::answer_request(TimePoint now, const PendingSessionRequest& 
         pending.requester,
         {.code = ErrorCode::superseded,
          .is_outcome_unknown = is_write(request) && !is_write_unapplied(*row, request)});
+  } else if (pending.is_write_withheld) {
+    // This replica had not yet applied the sign-in. The client retransmits.
   } else if (is_write(request) && row->write_sequence != request.sequence()) {
-    context_.sender.send_failure(pending.requester, {ErrorCode::outcome_unknown});
+    // The log uses up the number of every write that has an account.
+    context_.sender.send_failure(
+        pending.requester, {row->write_sequence > request.sequence() ? ErrorCode::outcome_unknown
+                                                                     : ErrorCode::unknown_user});
   } else if (const Outcome outcome = evaluate_request(now, pending, *row)) {
     context_.sender.send_response(pending.requester, *outcome);
   } else {
@@ -196,15 +281,19 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       }
       return response;
     case Request::kChangeLists:
-      return load_lists().get_change_results(request.change_lists());
+      return require_account(load_lists().get_change_results(request.change_lists()));
     case Request::kGetPage:
-      return load_lists().get_page(request.get_page());
+      return require_account(load_lists().get_page(request.get_page()));
     case Request::kGetAccess:
-      return load_lists().get_access(UserId{request.get_access()}, request.access_key_version());
+      return require_account(
+          load_lists().get_access(UserId{request.get_access()}, request.access_key_version()));
     case Request::kGetProfile: {
-      const Account account = accounts.get_account(row.user);
-      response.set_display_name(account.display_name);
-      response.set_password_salt(account.password_salt);
+      const auto account = accounts.find_account(row.user);
+      if (!account) {
+        return tl::unexpected(Failure{ErrorCode::unknown_user});
+      }
+      response.set_display_name(account->display_name);
+      response.set_password_salt(account->password_salt);
       return response;
     }
     case Request::kGetSupernodes: {
@@ -229,18 +318,29 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
 SessionService::Outcome SessionService::evaluate_password_change(
     TimePoint now, const PendingSessionRequest& pending, const SessionRow& row) {
   const proto::VerifierChange expected = build_verifier_change(pending.request.change_password());
-  const Account account = context_.state.get_accounts().get_account(row.user);
-  if (row.owner_id == expected.owner_id() &&
-      crypto::are_secrets_equal(account.password_verifier, as_byte_view(expected.new_verifier()))) {
+  const Failure refusal{ErrorCode::rate_limited, limiters_.old_passwords.get_refill_interval()};
+  const bool may_be_applied = row.owner_id == expected.owner_id();
+  // A comparison of either password with the stored one would be a guess.
+  if (pending.guess_status == GuessStatus::refused) {
+    return tl::unexpected(may_be_applied ? Failure{ErrorCode::outcome_unknown} : refusal);
+  }
+  const auto account = context_.state.get_accounts().find_account(row.user);
+  if (!account) {
+    return tl::unexpected(Failure{ErrorCode::unknown_user});
+  }
+  const auto is_stored = [&](const std::string& verifier) {
+    return crypto::are_secrets_equal(account->password_verifier, as_byte_view(verifier));
+  };
+  if (may_be_applied && is_stored(expected.new_verifier())) {
+    if (pending.guess_status == GuessStatus::charged) {
+      limiters_.old_passwords.refund_unit(now, to_underlying(row.user));
+    }
     return proto::Response();
   }
   // With the right old password, it was another copy that a replica refused.
-  if (pending.is_guess_refused ||
-      crypto::are_secrets_equal(account.password_verifier, as_byte_view(expected.old_verifier()))) {
-    return tl::unexpected(
-        Failure{ErrorCode::rate_limited, limiters_.old_passwords.get_refill_interval()});
+  if (is_stored(expected.old_verifier())) {
+    return tl::unexpected(refusal);
   }
-  limiters_.old_passwords.try_consume(now, to_underlying(row.user));
   return tl::unexpected(Failure{ErrorCode::wrong_password});
 }
 

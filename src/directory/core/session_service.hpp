@@ -12,6 +12,8 @@ namespace cedarline::directory {
 /// Serves the requests of a signed-in session, once authenticated and validated.
 class SessionService {
  public:
+  using Outcome = tl::expected<proto::Response, Failure>;
+
   SessionService(const ServiceContext& context, SessionLimiters& limiters,
                  TelemetryCollector& telemetry)
       : context_(context), limiters_(limiters), telemetry_(telemetry) {}
@@ -20,11 +22,13 @@ class SessionService {
   void answer_request(TimePoint now, const PendingSessionRequest& pending);
 
  private:
-  using Outcome = tl::expected<proto::Response, Failure>;
-
   void handle_telemetry_report(TimePoint now, const PendingSessionRequest& pending);
   /// Returns the limiter that refuses the request, or null.
   const KeyedRateLimiter* apply_rate_limits(TimePoint now, const PendingSessionRequest& pending);
+  /// Returns false if the write is to be dropped. Only the log can refuse one.
+  bool try_admit_write(TimePoint now, PendingSessionRequest& pending);
+  bool try_charge_write(TimePoint now, const PendingSessionRequest& pending);
+  GuessStatus charge_guess(TimePoint now, const PendingSessionRequest& pending);
   /// The operation is not set for a read.
   proto::Command build_command(const PendingSessionRequest& pending) const;
   proto::VerifierChange build_verifier_change(const proto::PasswordChange& change) const;

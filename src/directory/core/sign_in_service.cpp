@@ -124,6 +124,7 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   command.mutable_create_account()->set_user_name(request->user_name());
   command.mutable_create_account()->set_verifier(verifier.data(), verifier.size());
   command.mutable_create_account()->set_creation_id(device_id);
+  command.mutable_create_account()->set_ends_session(true);
   command.mutable_create_account()->set_password_salt(request->password_salt());
   ++context_.statistics.write_count;
   context_.propose_command(now, command, std::move(pending));
@@ -140,6 +141,12 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
   if (!proof || !keys) {
     return false;
   }
+  const std::uint32_t epoch_floor = context_.state.get_epoch_floor();
+  if (request.challenge().epoch_floor() != epoch_floor) {
+    // The account may be among what was lost. The client asks for another challenge.
+    context_.sender.send_failure(requester, {ErrorCode::superseded});
+    return true;
+  }
   const std::uint32_t ip = requester.source.address.ip;
   if (const auto retry_after = guess_limiter_.find_retry_after(now, device.user, ip)) {
     context_.sender.send_failure(requester, {ErrorCode::rate_limited, *retry_after});
@@ -151,8 +158,8 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
   const PasswordVerifier verifier = derive_password_verifier(context_.suite, *proof);
   const auto matches_tag = [&](bool flag) {
     return crypto::are_secrets_equal(
-        context_.authority.derive_challenge_tag(*requester.generation, device, generation, date,
-                                                verifier, flag),
+        context_.authority.derive_challenge_tag(*requester.generation, device, epoch_floor,
+                                                generation, date, verifier, flag),
         as_byte_view(request.challenge().tag()));
   };
   // Anyone can fetch a challenge, so only its tag holds the flag.
@@ -219,12 +226,14 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
     return;
   }
   const std::uint32_t generation = row != nullptr ? row->generation : 0;
+  const std::uint32_t epoch_floor = context_.state.get_epoch_floor();
   const ChallengeTag tag = context_.authority.derive_challenge_tag(
-      *pending.requester.generation, device, generation, *date, account.password_verifier,
-      !account.blocked.empty());
+      *pending.requester.generation, device, epoch_floor, generation, *date,
+      account.password_verifier, !account.blocked.empty());
   const AdmissionToken token = context_.admission.issue_continuation_token(now, device.id);
   proto::Response response;
   response.mutable_challenge()->set_generation(generation);
+  response.mutable_challenge()->set_epoch_floor(epoch_floor);
   response.mutable_challenge()->set_password_salt(account.password_salt);
   response.mutable_challenge()->set_tag(tag.data(), tag.size());
   response.mutable_challenge()->set_admission_token(&token, sizeof(token));

@@ -35,6 +35,8 @@ struct DirectoryStatistics {
   std::uint64_t proposed_entry_count = 0;
   std::uint64_t repeated_entry_count = 0;
   std::uint64_t applied_entry_count = 0;
+  /// Committed commands, or rests of an entry, that are malformed or cannot be applied.
+  std::uint64_t ignored_command_count = 0;
   /// From proposing to applying, summed over the proposed entries.
   std::uint64_t commit_latency_us = 0;
   /// Of the thread that applies the log, its waits for the state lock and the store included.

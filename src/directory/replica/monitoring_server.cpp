@@ -35,6 +35,8 @@ void add_request_metrics(MetricList& list, const DirectoryStatistics& counts) {
   list.add_counter("proposed_entries", "Log entries proposed.", counts.proposed_entry_count);
   list.add_counter("repeated_entries", "Log entries proposed again.", counts.repeated_entry_count);
   list.add_counter("applied_entries", "Log entries applied.", counts.applied_entry_count);
+  list.add_counter("ignored_commands", "Committed commands that could not be applied.",
+                   counts.ignored_command_count);
   list.add_counter("commit_seconds",
                    "Time from proposing to applying, summed over the proposed entries.",
                    1e-6 * static_cast<double>(counts.commit_latency_us));

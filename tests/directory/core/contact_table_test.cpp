@@ -55,7 +55,8 @@ TEST_P(ContactTableSizeTest, AnswersEqualThoseOfTheStore) {
     accounts.put_account(get_user(random.draw_below(account_count + 10)), draw_account(random));
     const UserId user = get_user(random.draw_below(account_count));
     const ListRange range{step % 4 == 0, random.draw_below(step % 4 == 0 ? 20 : 200), 16};
-    ASSERT_EQ(accounts.get_page(user, range), reference.get_page(user, range)) << step;
+    ASSERT_EQ(accounts.find_page(user, range).value(), reference.find_page(user, range).value())
+        << step;
     const UserId caller = get_user(random.draw_below(2 * listed_user_count));
     ASSERT_EQ(accounts.has_blocked(user, caller), reference.has_blocked(user, caller)) << step;
   }

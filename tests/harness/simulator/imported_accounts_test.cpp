@@ -15,15 +15,16 @@ TEST(ImportedAccountsTest, PagesEqualTheStoredAccountsAfterWritesToo) {
   directory::AccountStore accounts(store);
   for (UserIndex user = 0; user < 10'000; user += 7) {
     const UserId id = crypto::derive_user_id(format_user_name(user));
-    directory::Account account = accounts.get_account(id);
+    directory::Account account = accounts.find_account(id).value();
     ++account.list_version;
     accounts.put_account(id, account);
   }
   std::array<int, 2> counts_by_access{};
   for (UserIndex user = 0; user < 10'000; user += 25) {
     const UserId reader = crypto::derive_user_id(format_user_name(user));
-    for (const auto& entry : accounts.get_page(reader, {.size_max = 50}).entries) {
-      const auto expected = accounts.get_account(entry.user).summarize_for(reader);
+    const auto page = accounts.find_page(reader, {.size_max = 50}).value();
+    for (const auto& entry : page.entries) {
+      const auto expected = accounts.find_account(entry.user).value().summarize_for(reader);
       ASSERT_EQ(entry.summary, expected);
       ++counts_by_access.at(expected.grants_access ? 1 : 0);
     }

@@ -1,0 +1,142 @@
+// What a lost history issued has no effect after a restore.
+#include <gtest/gtest.h>
+
+#include "directory/core/epoch_floor.hpp"
+#include "support/wire_session.hpp"
+
+namespace cedarline::test {
+namespace {
+
+class RestoreTest : public testing::Test, public DirectoryWorld {
+ protected:
+  void create_backup() { backup = cluster.replicas[0].store.values; }
+
+  void restore_backup(std::uint32_t loss_time = 1000) {
+    for (DirectoryCluster::Replica& replica : cluster.replicas) {
+      replica.store.values = backup;
+      directory::raise_epoch_floor(replica.store, loss_time);
+    }
+    cluster.restart_replicas();
+  }
+
+  void create_account(const std::string& user, const std::string& new_password = password) {
+    CEDARLINE_CHECK(
+        !add_device().run_command({CommandKind::create_account, user, new_password}).error);
+  }
+
+  /// The device has its challenge, and sends its proof 10 s later.
+  SessionDevice& start_slow_sign_in(const std::string& user) {
+    SessionDevice& device = add_device();
+    device.hashing_duration = 10s;
+    device.start_command(make_sign_in(user));
+    network.run_for(1s);
+    return device;
+  }
+
+  std::map<std::string, Bytes> backup;
+};
+
+TEST_F(RestoreTest, ChallengeOfALostAccountGrantsNoSession) {
+  create_backup();
+  create_account("zoe");
+  SessionDevice& device = start_slow_sign_in("zoe");
+  restore_backup();
+  ASSERT_FALSE(device.wait_until_signed_in(60s));
+  EXPECT_EQ(device.events.back().error.code, ErrorCode::unknown_user);
+}
+
+TEST_F(RestoreTest, ChallengeOfALostAccountDoesNotOpenANewAccountOfItsName) {
+  create_backup();
+  create_account("zoe");
+  SessionDevice& device = start_slow_sign_in("zoe");
+  restore_backup();
+  create_account("zoe", "other password");
+  ASSERT_FALSE(device.wait_until_signed_in(60s));
+  EXPECT_EQ(device.events.back().error.code, ErrorCode::wrong_password);
+}
+
+TEST_F(RestoreTest, SignInOfARestoredAccountGetsANewChallenge) {
+  create_backup();
+  SessionDevice& device = start_slow_sign_in("ann");
+  restore_backup();
+  EXPECT_TRUE(device.wait_until_signed_in(60s));
+}
+
+TEST_F(RestoreTest, NewAccountOfALostNameHasAnotherPresenceKey) {
+  create_backup();
+  const auto fetch_new_key = [&] {
+    create_account("zoe");
+    return fetch_list(add_signed_in_device("zoe")).value().own_presence_key;
+  };
+  const auto [lost_version, lost_key] = fetch_new_key();
+  restore_backup();
+  const auto [version, key] = fetch_new_key();
+  EXPECT_GT(version, lost_version);
+  EXPECT_NE(key, lost_key);
+}
+
+TEST_F(RestoreTest, VersionsOfAnUnchangedAccountExceedThoseOfItsLostChanges) {
+  SessionDevice& device = add_signed_in_device("ann");
+  create_backup();
+  ASSERT_TRUE(change_list(device, CommandKind::add_contact, "bob"));
+  const auto lost = change_list(device, CommandKind::remove_contact, "bob").value();
+  restore_backup();
+  const auto list = fetch_list(device).value();
+  EXPECT_GT(list.list_version, lost.list_version);
+  EXPECT_GT(list.own_presence_key.version, lost.own_presence_key.version);
+
+  for (const std::uint32_t expected_version : {0U, list.list_version}) {
+    device.restart_process();
+    ASSERT_TRUE(device.wait_until_signed_in(reply_deadline));
+    EXPECT_EQ(device.get_session().get_session()->list_version, expected_version);
+  }
+}
+
+TEST_F(RestoreTest, OnlyACurrentContactGetsAnEarlierKeyOfTheSameFloor) {
+  create_backup();
+  restore_backup();
+  SessionDevice& ann = add_signed_in_device("ann");
+  SessionDevice& bob = add_signed_in_device("bob");
+  ASSERT_TRUE(change_list(bob, CommandKind::add_contact, "ann"));
+  ASSERT_TRUE(change_list(ann, CommandKind::add_contact, "bob"));
+  const auto [old_version, old_key] =
+      change_list(ann, CommandKind::add_contact, "eve").value().own_presence_key;
+  ASSERT_TRUE(change_list(ann, CommandKind::remove_contact, "eve"));
+  WireSession session(*this, bob);
+  const auto fetch_access = [&](std::uint32_t key_version) {
+    directory::proto::SessionRequest request;
+    request.set_get_access(to_underlying(crypto::derive_user_id("ann")));
+    request.set_access_key_version(key_version);
+    const auto response = session.run_request(request).value();
+    EXPECT_EQ(response.epoch_floor(), 1000);
+    return response.contacts(0);
+  };
+  EXPECT_EQ(fetch_access(old_version).presence_key(), as_string_view(old_key));
+  for (const std::uint32_t version : {0U, 1U, old_version + 2}) {
+    EXPECT_EQ(fetch_access(version).presence_key_version(), old_version + 1);
+  }
+  ASSERT_TRUE(change_list(ann, CommandKind::block_user, "bob"));
+  EXPECT_EQ(fetch_access(old_version).presence_key(), "");
+}
+
+TEST_F(RestoreTest, RetrySlotOfTheLostHistoryDelaysNoSignIn) {
+  create_backup();
+  network.run_for(20min);
+  cluster.set_sign_in_capacity(0.3);
+  for (int index = 0; index < 8; ++index) {
+    add_device().start_command(make_sign_in("ann"));
+  }
+  network.run_for(1s);
+  ASSERT_EQ(devices.back().events.at(0).error.code, ErrorCode::overloaded);
+  for (std::uint32_t index = 0; index < cluster.replicas.size(); ++index) {
+    cluster.power_off_replica(index);
+  }
+  restore_backup();
+  network.run_for(90s);
+  for (const SessionDevice& device : devices) {
+    EXPECT_NE(device.events.back().error.code, ErrorCode::overloaded);
+  }
+}
+
+}  // namespace
+}  // namespace cedarline::test
