@@ -56,7 +56,8 @@ void accept_grant(LoadUser& user, const directory::SignInGrant& grant) {
   user.write_sequence = 0;
   user.list_version = grant.list_version;
   user.epoch_uncertainty = 0;
-  user.list_version_uncertainty = 0;
+  // The first grant after a restore names no version.
+  user.list_version_uncertainty = grant.list_version == 0 ? INT32_MAX : 0;
 }
 
 void set_busy(const Operation& operation, bool is_busy) {
