@@ -1,13 +1,15 @@
 /*
  * The rules of docs/sessions.md that order one user's password sign-ins and their retries:
- *   - a sign-in is never refused for one whose command is earlier by more than a round trip;
- *   - it never displaces one whose command is later by more than a round trip, unless the log clock
- *     has missed time since that one committed, and this one had no challenge before the gap.
+ *   - a sign-in never displaces one whose command is later by more than a round trip;
+ *   - it is never told `superseded` for one whose command is earlier by more than a round trip;
+ *   - it is told `login_order_unknown` only if the log clock has missed an unknown time since that
+ *     one committed.
  *
  * A challenge is a linearizable read that dates the command on the log clock, up to ROUND_TRIP late.
  * The sign-in message may be committed at any later time, repeatedly, and its grant may be lost.
- * Once, all replica hosts reboot: the log clock misses any time, and starts a new era. Login 2 may be
- * the user's repetition of login 0, which has the same session id.
+ * Once, the serving replicas' hosts reboot: the log clock misses any time, and starts a new era. A
+ * replica whose host stayed up may later report that time. Login 2 may be the user's repetition of
+ * login 0, which has the same session id.
  *
  * Each of these variants must fail:
  *   NO_GENERATION_CHECK      a sign-in commits whatever the generation of its challenge
@@ -18,7 +20,7 @@
  *   DATE_AT_COMMIT           a login is dated by the arrival of its sign-in message
  *   NO_RENEWAL               a sign-in that has lost its generation is final
  *   IGNORED_GAP              dates of different eras are compared as if no time were missing
- *   NO_EARLIER_DATE          a renewal ignores the date of the earlier challenge
+ *   LATER_ERA_WINS           a login that cannot be ordered across the gap gets its challenge
  */
 
 #define LOGINS 3
@@ -42,13 +44,11 @@ Login login[LOGINS];
 
 byte time, missed_time;
 bit era;
-bool is_down;
+bool is_down, is_gap_known;
 byte generation, stored_date;
-bit stored_era, commit_era;
+bit stored_era;
 /* Of the logins that were given the current session, the latest. */
 byte holder = NONE;
-/* The set of logins that had a challenge in era 0. */
-byte dated_before_gap;
 
 /* The offset keeps every date positive. */
 #define LOG_TIME(true_time) (TIME_MAX + (true_time) - missed_time)
@@ -65,6 +65,7 @@ end:
   :: d_step { time < TIME_MAX -> time++; missed_time = missed_time + is_down }
   :: d_step { era == 0 -> era = 1; is_down = true }
   :: d_step { is_down -> is_down = false }
+  :: d_step { era == 1 && !is_down && !is_gap_known -> is_gap_known = true }
   :: d_step { login[0].stage == UNUSED && time == 0 -> give_command(0, 0) }
   :: d_step { login[0].stage != UNUSED && login[1].stage == UNUSED -> give_command(1, 1) }
   :: d_step { login[1].stage != UNUSED && login[2].stage == UNUSED -> give_command(2, 2) }
@@ -81,16 +82,24 @@ end:
 #define HAS_SESSION (holder != NONE && login[holder].session == OWN.session)
 #define IS_DUPLICATE (HAS_SESSION && OWN.era == era)
 
-#define IS_DATE_EARLIER (date < stored_date || (OWN.has_challenge && date == stored_date))
+#define IS_COMPARABLE (stored_era == era || is_gap_known)
+/* In the stored login's era. It is a lower bound unless IS_COMPARABLE. */
+#define COMPARED_DATE (date + (stored_era < era && is_gap_known -> missed_time : 0))
+#define IS_PROVEN_NEWER \
+  (COMPARED_DATE > stored_date || (!OWN.has_challenge && COMPARED_DATE == stored_date) || \
+   (OWN.has_challenge && OWN.era < era && OWN.era >= stored_era && OWN.date > stored_date))
 #ifdef IGNORED_GAP
-#define IS_STORED_LATER IS_DATE_EARLIER
+#define IS_STORED_LATER (!IS_PROVEN_NEWER)
 #else
-#define IS_STORED_LATER (stored_era == era && IS_DATE_EARLIER)
+#define IS_STORED_LATER (!IS_PROVEN_NEWER && IS_COMPARABLE)
 #endif
-#if defined(NO_RENEWAL)
+#ifdef LATER_ERA_WINS
+#define IS_ORDER_UNKNOWN false
+#else
+#define IS_ORDER_UNKNOWN (!IS_PROVEN_NEWER)
+#endif
+#ifdef NO_RENEWAL
 #define IS_RENEWAL_REFUSED OWN.has_challenge
-#elif defined(NO_EARLIER_DATE)
-#define IS_RENEWAL_REFUSED false
 #else
 #define IS_RENEWAL_REFUSED (OWN.has_challenge && OWN.era <= stored_era && OWN.date < stored_date)
 #endif
@@ -117,7 +126,7 @@ end:
 #define COMMITTED_DATE OWN.date
 #endif
 
-/* SignInService::date_command */
+/* date_command in login_order.cpp */
 inline request_challenge(error) {
   date = LOG_TIME(OWN.command_time + error);
   date = (OWN.has_challenge && OWN.era == era && OWN.date < date -> OWN.date : date);
@@ -126,12 +135,15 @@ inline request_challenge(error) {
      is_refusal_justified = OWN.command_time <= login[holder].command_time + ROUND_TRIP;
      assert(is_refusal_justified);
      OWN.stage = ENDED
+  :: holder != NONE && IS_CHECKED && !IS_STORED_LATER && !IS_RENEWAL_REFUSED && IS_ORDER_UNKNOWN ->
+     is_refusal_justified = stored_era < era && !is_gap_known;
+     assert(is_refusal_justified);
+     OWN.stage = ENDED
   :: else ->
      OWN.date = date;
      OWN.era = era;
      OWN.has_challenge = true;
-     OWN.challenge_generation = generation;
-     dated_before_gap = dated_before_gap | (!era << SELF)
+     OWN.challenge_generation = generation
   fi
 }
 
@@ -161,12 +173,10 @@ end:
   :: d_step { /* ReplicatedState::apply_sign_in */
        !is_down && OWN.has_challenge && !HAS_SESSION && IS_CONDITION_MET ->
        is_takeover_justified =
-         holder == NONE || login[holder].command_time <= OWN.command_time + ROUND_TRIP ||
-         (commit_era < era && (dated_before_gap & (1 << SELF)) == 0);
+         holder == NONE || login[holder].command_time <= OWN.command_time + ROUND_TRIP;
        assert(is_takeover_justified);
        generation++;
        holder = SELF;
-       commit_era = era;
        stored_era = OWN.era;
        stored_date = COMMITTED_DATE
      }

@@ -1,6 +1,7 @@
 """A short run of the audit, and records that its checker must reject."""
 
 import json
+import math
 import sys
 from pathlib import Path
 from typing import Any
@@ -58,6 +59,7 @@ def list_violated_rules(steps: list[Step], **record_fields: Any) -> list[str]:
 
 LATE_GRANT = make_event(20, "signed_in", epoch=4)
 LATE_REFUSAL = make_event(20, "sign_in_refused", error="superseded", retry_after_ms=1000)
+UNKNOWN_ORDER = make_event(20, "sign_in_refused", error="login_order_unknown", retry_after_ms=1000)
 VALID_STEPS = [("old", make_request(0, "create_account", {"password": "a"})),
                *make_login("old", 1, epoch=2),
                ("old", make_request(2, "add_contact", {"user": "bob"})),
@@ -106,12 +108,15 @@ def test_checker_names_the_violated_rule(expected_rule: str | None, steps: list[
 
 
 @pytest.mark.parametrize("expected_rule, clock_loss_time, steps", [
-    (None, 15, make_retried_login("old", 9, LATE_GRANT)),
+    ("newest_login_wins", 15, make_retried_login("old", 9, LATE_GRANT)),
+    (None, 15, make_retried_login("old", 9, UNKNOWN_ORDER)),
+    ("order_is_unknown_only_after_clock_loss", math.inf,
+     make_retried_login("old", 9, UNKNOWN_ORDER)),
     ("newest_login_wins", 9.5, make_retried_login("old", 9, LATE_GRANT)),
     ("newest_login_wins", 15, [("old", LATE_GRANT)]),
     ("newest_login_is_not_refused", 15, make_retried_login("old", 11.2, LATE_REFUSAL)),
 ])
-def test_loss_of_all_clocks_excuses_only_a_login_that_was_pending_across_it(
+def test_loss_of_all_clocks_excuses_only_the_refusal_of_a_pending_login(
         expected_rule: str | None, clock_loss_time: float, steps: list[Step]) -> None:
     faults = [FaultPeriod("reboot", True, 9, 16, clock_loss_time)]
     assert list_violated_rules(steps, faults=faults) == (

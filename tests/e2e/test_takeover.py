@@ -43,12 +43,13 @@ def test_party_ends_the_call_of_a_frozen_replaced_device(network: Network) -> No
     bob.wait_for_event("call_ended", TAKEOVER_DEADLINE, call_id=call_id, reason="superseded")
 
 
-def test_login_during_a_reboot_of_all_replica_hosts_wins(network: Network) -> None:
+def test_login_during_a_reboot_of_all_replica_hosts_wins_when_it_is_repeated(
+        network: Network) -> None:
     reboot = ["unshare", "--map-root-user", "--time", "--kill-child",
               f"--boottime={10 - int(read_clock())}"]
     if subprocess.run([*reboot, "true"], check=False).returncode != 0:
         pytest.skip("cannot create a time namespace")
-    network.start_user("ann")
+    ann = network.start_user("ann")
     for replica in network.replicas:
         network.signal_node(replica)
     new_ann = network.start_peer("second-device")
@@ -56,9 +57,10 @@ def test_login_during_a_reboot_of_all_replica_hosts_wins(network: Network) -> No
     for replica in network.replicas:
         replica["command"] = reboot + replica["command"]
         network.restart_node(replica)
-    wait_until(lambda: new_ann.list_events("signed_in")
-               or new_ann.list_events("sign_in_refused")[-1]["error"] == "superseded",
-               6 * DEFAULT_TIMEOUT)
+    # The directory cannot tell it from a login that was cut off since before the first one.
+    new_ann.wait_for_event("sign_in_refused", 6 * DEFAULT_TIMEOUT, error="login_order_unknown")
+    assert ann.run_command("get_profile")
+    new_ann.sign_in("ann")
     assert new_ann.get_status()["epoch"] == 2
 
 

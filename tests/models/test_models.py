@@ -22,7 +22,7 @@ WEAKENED_RULES = [
     ("invites", "end_time", ["NO_INVITE_AGE"]),
     ("permits", "owner==", ["NO_OWNERSHIP_CHECK"]),
     ("permits", "epoch==0", ["NO_COUNTER_CHECK"]),
-    ("logins", "is_takeover_justified", ["NO_GENERATION_CHECK", "NO_ERA_CHECK", "NO_EARLIER_DATE",
+    ("logins", "is_takeover_justified", ["NO_GENERATION_CHECK", "NO_ERA_CHECK", "LATER_ERA_WINS",
                                          "UNCHECKED_FIRST_ATTEMPT", "REPEAT_KEEPS_DATE",
                                          "REPEAT_VOIDS_NOTHING"]),
     ("logins", "is_refusal_justified", ["DATE_AT_COMMIT", "NO_RENEWAL", "IGNORED_GAP"]),

@@ -64,26 +64,15 @@ def is_displaced(login: Login, rival: Login, grant: Grant) -> bool:
     return login.is_older_than(rival)
 
 
-def check_grant(record: Record, grant: Grant, logins: list[Login], verdict: Verdict) -> None:
+def check_grant(grant: Grant, logins: list[Login], verdict: Verdict) -> None:
     """Some login on the state directory of the grant must not have been displaced before it."""
     request_ids = set(map(id, grant.process.list_logins(grant.time)))
     own_logins = [login for login in logins if id(login.request) in request_ids
                   and login.request.outcome not in CREDENTIAL_ERRORS]
     rivals = [login for login in logins if login.epoch is not None and login.epoch < grant.epoch]
-
-    def is_justified() -> bool:
-        return any(not any(is_displaced(login, rival, grant) for rival in rivals)
-                   for login in own_logins)
-
-    # No clock measures a downtime of all replica hosts. A login that is pending across it cannot
-    # be told from one given during it, which must win. Such wins are counted apart.
-    loss_time = max((fault.clock_loss_time for fault in record.faults
-                     if fault.clock_loss_time < grant.time), default=-math.inf)
-    rule = "newest_login_wins"
-    if not is_justified() and any(login.epoch == grant.epoch for login in own_logins):
-        rivals = [rival for rival in rivals if rival.result_time > loss_time]
-        rule = "unordered_after_clock_loss" if is_justified() else rule
-    verdict.check_rule(f"single_session.{rule}", is_justified(),
+    verdict.check_rule("single_session.newest_login_wins",
+                       any(not any(is_displaced(login, rival, grant) for rival in rivals)
+                           for login in own_logins),
                        grant.process.name, "got epoch", grant.epoch, "at", grant.time,
                        own_logins[-1:])
 
@@ -96,13 +85,25 @@ def check_refusal(login: Login, logins: list[Login], verdict: Verdict) -> None:
                            and not rival.is_older_than(login) for rival in logins), login)
 
 
+def check_unknown_order(record: Record, login: Login, logins: list[Login],
+                        verdict: Verdict) -> None:
+    """The order is unknown only if no replica's clock spans both logins and the refusal."""
+    verdict.check_rule("single_session.order_is_unknown_only_after_clock_loss",
+                       any(rival is not login and max(rival.request.send_time,
+                                                      login.request.send_time) < fault.end_time
+                           and fault.clock_loss_time < login.result_time
+                           for rival in logins for fault in record.faults), login)
+
+
 def check_logins(record: Record, verdict: Verdict) -> None:
     logins: dict[str, list[Login]] = {user: [] for user in record.grants}
     for process, request in record.list_requests("sign_in"):
         logins[process.user].append(resolve_login(process, request))
     for user, grants in record.grants.items():
         for grant in grants:
-            check_grant(record, grant, logins[user], verdict)
+            check_grant(grant, logins[user], verdict)
         for login in logins[user]:
             if login.outcome == "superseded":
                 check_refusal(login, logins[user], verdict)
+            elif login.outcome == "login_order_unknown":
+                check_unknown_order(record, login, logins[user], verdict)

@@ -49,6 +49,11 @@ void LogClock::fill_snapshot(proto::PoolSnapshot& snapshot) {
 
 Duration LogClock::apply_header(TimePoint now, const BatchHeader& header) {
   const std::scoped_lock lock(mutex_);
+  if (header.clock_status == ClockStatus::earlier_era) {
+    record_missed_time(header);
+    return {};
+  }
+  last_header_ = header;
   if (header.clock_status == ClockStatus::next_era && header.clock_era == era_) {
     begin_era(now, header);
     return {};
@@ -70,7 +75,20 @@ Duration LogClock::apply_header(TimePoint now, const BatchHeader& header) {
   return batch_time - std::exchange(last_batch_time_, batch_time);
 }
 
+// The reporter's clock of the current era can only lag, so the smallest difference is the best.
+void LogClock::record_missed_time(const BatchHeader& header) {
+  if (last_header_.clock_era == era_ && last_header_.proposer_id == header.proposer_id) {
+    const Duration missed_time(header.log_time_ns - last_header_.log_time_ns);
+    Duration& minimum = missed_times_.try_emplace(header.clock_era, missed_time).first->second;
+    minimum = std::min(minimum, missed_time);
+  }
+}
+
 void LogClock::begin_era(TimePoint now, const BatchHeader& header) {
+  if (is_exact_) {
+    earlier_clock_ = {era_, origin_};
+  }
+  missed_times_.clear();
   ++era_;
   wire::Writer value;
   store_.put_value(encode_store_key(KeyPrefix::clock_era, 0),
@@ -99,6 +117,28 @@ void LogClock::stamp_header(TimePoint now, BatchHeader& header) const {
     const bool has_search_ended = era_ == 0 || search_duration_ >= exact_clock_search_duration;
     header.clock_status = has_search_ended ? ClockStatus::next_era : ClockStatus::lower_bound;
   }
+}
+
+std::optional<BatchHeader> LogClock::stamp_earlier_era(TimePoint now,
+                                                       const BatchHeader& header) const {
+  const std::scoped_lock lock(mutex_);
+  if (!earlier_clock_ || header.clock_status != ClockStatus::exact || header.clock_era != era_) {
+    return std::nullopt;
+  }
+  BatchHeader earlier_header = header;
+  earlier_header.log_time_ns = (now - earlier_clock_->origin).count();
+  earlier_header.clock_status = ClockStatus::earlier_era;
+  earlier_header.clock_era = earlier_clock_->era;
+  return earlier_header;
+}
+
+std::optional<Duration> LogClock::find_missed_time(ClockEra era) const {
+  const std::scoped_lock lock(mutex_);
+  if (era == era_) {
+    return 0s;
+  }
+  const auto match = missed_times_.find(era);
+  return match != missed_times_.end() ? std::optional(match->second) : std::nullopt;
 }
 
 std::optional<LogDate> LogClock::find_exact_date(TimePoint now) const {

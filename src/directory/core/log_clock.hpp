@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <optional>
 
@@ -22,7 +23,8 @@ struct ProcessIdentity {
 ///
 /// Within an *era* it misses no time. A replica whose host has rebooted knows only a lower bound,
 /// until a replica with an exact clock commits a batch after its own first. If none does, it starts
-/// the next era, and an unknown time is missing between the two. Thread-safe.
+/// the next era, and an unknown time is missing between the two. A replica that returns later
+/// with an exact clock of the earlier era reports that time through the log. Thread-safe.
 class LogClock {
  public:
   LogClock(TimePoint now, KeyValueStore& store, const ProcessIdentity& identity);
@@ -34,15 +36,25 @@ class LogClock {
   /// Returns by how much the batch advances the log's time.
   Duration apply_header(TimePoint now, const BatchHeader& header);
   void stamp_header(TimePoint now, BatchHeader& header) const;
+  /// Returns the header of the ClockStatus::earlier_era batch that is to follow `header`, if any.
+  std::optional<BatchHeader> stamp_earlier_era(TimePoint now, const BatchHeader& header) const;
 
   Duration get_time(TimePoint now) const { return now - origin_.load(); }
   /// Returns nothing while this replica knows only a lower bound.
   std::optional<LogDate> find_exact_date(TimePoint now) const;
+  /// Returns how much time is missing between `era` and the current one, if that is known.
+  std::optional<Duration> find_missed_time(ClockEra era) const;
   /// A function of the log alone.
   ClockEra get_era() const { return era_; }
 
  private:
+  struct EarlierClock {
+    ClockEra era = 0;
+    TimePoint origin;
+  };
+
   void begin_era(TimePoint now, const BatchHeader& header);
+  void record_missed_time(const BatchHeader& header);
   void set_exact(bool is_exact);
 
   KeyValueStore& store_;
@@ -57,6 +69,10 @@ class LogClock {
   std::optional<TimePoint> last_own_batch_time_;
   /// How long this process's batches have committed without an exact one among them.
   Duration search_duration_{};
+  /// The last exact clock that a new era has replaced.
+  std::optional<EarlierClock> earlier_clock_;
+  BatchHeader last_header_;
+  std::map<ClockEra, Duration> missed_times_;
 };
 
 }  // namespace cedarline::directory

@@ -29,6 +29,8 @@ enum class ClockStatus : std::uint8_t {
   lower_bound,
   exact,
   next_era,  ///< The proposer's clock is to define the next era. The first such batch wins.
+  /// An empty batch with the exact time of an earlier era, at the instant of the batch before it.
+  earlier_era,
 };
 
 struct BatchHeader {

@@ -255,6 +255,9 @@ Bytes Proposer::prepare_entry(TimePoint now, Batch& batch) {
   append_values(entry, format_version, batch.header,
                 static_cast<std::uint32_t>(batch.commands.size()));
   append_elements(entry, batch.commands);
+  if (const auto header = state_.get_clock().stamp_earlier_era(now, batch.header)) {
+    append_values(entry, format_version, *header, std::uint32_t{0});
+  }
   return entry;
 }
 

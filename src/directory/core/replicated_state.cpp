@@ -102,6 +102,9 @@ std::vector<BatchHeader> ReplicatedState::apply_entry(TimePoint now, Revision re
   sessions_.persist_changes();
   takeovers_.persist_changes();
   revision_ = revision;
+  std::erase_if(parsed.headers, [](const BatchHeader& header) {
+    return header.clock_status == ClockStatus::earlier_era;
+  });
   return std::move(parsed.headers);
 }
 

@@ -2,35 +2,10 @@
 
 #include "crypto/user_name.hpp"
 #include "directory/core/key_renewal.hpp"
+#include "directory/core/login_order.hpp"
 
 namespace cedarline::directory {
 namespace {
-
-/// About 35 years, which cannot overflow a Duration.
-constexpr std::uint64_t command_age_ms_max = std::uint64_t{1} << 40;
-
-/// Returns the latest date at which the user can have given the command, or nothing if the command
-/// of the stored login is proven to be later. The request arrived `log_delay` before `now`.
-std::optional<LogDate> date_command(const LogDate& now, Duration log_delay,
-                                    const proto::ChallengeRequest& request,
-                                    const std::optional<LogDate>& stored) {
-  const std::chrono::milliseconds age(std::min(request.command_age_ms(), command_age_ms_max));
-  LogDate date{now.era, now.time - log_delay - age};
-  const Duration earlier_time(request.command_time_ns());
-  if (request.clock_era() == now.era) {
-    date.time = std::min(date.time, earlier_time);
-  }
-  if (!stored || request.clock_era() == 0) {
-    // The log's delay covers the lag of this replica's clock, so a command that follows a grant is
-    // never refused.
-    return LogDate{now.era, now.time - age} < stored ? std::nullopt : std::optional(date);
-  }
-  // A renewal loses a tie, or two logins could displace each other for ever. Time is only ever
-  // missing between two eras, so the earlier date proves nothing about an era before its own.
-  const bool is_superseded =
-      date <= *stored || (request.clock_era() <= stored->era && earlier_time < stored->time);
-  return is_superseded ? std::nullopt : std::optional(date);
-}
 
 std::optional<proto::Command> build_migration(const crypto::Suite& suite, UserId user,
                                               const PasswordVerifier& verifier,
@@ -218,11 +193,15 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
   const bool is_owner =
       row != nullptr && row->owner_id == context_.authority.derive_owner_id(
                                              device.id, pending.challenge_request.resume_token());
-  const auto date = date_command(
-      *exact_now, now - pending.arrival_time, pending.challenge_request,
-      is_owner ? std::nullopt : context_.state.get_login_times().find_date(device.user));
+  std::optional<StoredLogin> stored;
+  if (const auto stored_date =
+          is_owner ? std::nullopt : context_.state.get_login_times().find_date(device.user)) {
+    stored = {*stored_date, context_.state.get_clock().find_missed_time(stored_date->era)};
+  }
+  const auto date =
+      date_command(*exact_now, now - pending.arrival_time, pending.challenge_request, stored);
   if (!date) {
-    context_.sender.send_failure(pending.requester, {ErrorCode::superseded});
+    context_.sender.send_failure(pending.requester, {date.error()});
     return;
   }
   const std::uint32_t generation = row != nullptr ? row->generation : 0;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "directory/core/epoch_floor.hpp"
+#include "directory/core/login_times.hpp"
 #include "support/directory_world.hpp"
 
 namespace cedarline::test {
@@ -20,6 +21,23 @@ class LoginOrderTest : public testing::TestWithParam<Duration>, public Directory
     network.run_for(90s);
     EXPECT_TRUE(can_ring(newer));
     EXPECT_FALSE(can_ring(older));
+  }
+
+  void expect_unknown_order(SessionDevice& device) {
+    ASSERT_FALSE(device.wait_until_signed_in(90s));
+    EXPECT_EQ(device.events.back().error.code, ErrorCode::login_order_unknown);
+    EXPECT_GT(device.events.back().error.retry_after, 0s);
+  }
+
+  void reboot_two_hosts_while_the_third_replica_is_stopped() {
+    cluster.kill_replica(2);
+    power_off_replicas(2);
+    network.run_for(45s);
+    cluster.restart_replica(0);
+    cluster.restart_replica(1);
+    network.run_for(15s);
+    cluster.restart_replica(2);
+    network.run_for(5s);
   }
 
   SessionDevice& older = add_device();
@@ -48,14 +66,83 @@ TEST_P(LoginOrderTest, NewerLoginWinsWhenTheOlderCommitsAfterItsChallenge) {
   expect_newer_login_wins();
 }
 
-TEST_P(LoginOrderTest, LoginDuringRebootOfAllHostsWins) {
+// The directory receives the same messages as in the next test, so it cannot grant this login.
+TEST_P(LoginOrderTest, LoginDuringRebootOfAllHostsWinsWhenItIsRepeated) {
   ASSERT_FALSE(older.run_command(sign_in).error);
   power_off_replicas(3);
   network.run_for(GetParam());
   newer.start_command(sign_in);
   network.run_for(45s);
   cluster.restart_replicas();
+  expect_unknown_order(newer);
+  EXPECT_TRUE(can_ring(older));
+  EXPECT_FALSE(newer.run_command(sign_in).error);
   expect_newer_login_wins();
+}
+
+TEST_P(LoginOrderTest, OlderLoginThatWasCutOffAcrossRebootOfAllHostsLoses) {
+  cut_off_device(older);
+  older.start_command(sign_in);
+  network.run_for(GetParam());
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  power_off_replicas(3);
+  network.run_for(45s);
+  cluster.restart_replicas();
+  network.filter = nullptr;
+  expect_unknown_order(older);
+  expect_newer_login_wins();
+}
+
+TEST_P(LoginOrderTest, LoginDuringRebootOfAllHostsWinsOverOneLongBeforeIt) {
+  ASSERT_FALSE(older.run_command(sign_in).error);
+  network.run_for(50s);
+  power_off_replicas(3);
+  network.run_for(GetParam());
+  newer.start_command(sign_in);
+  network.run_for(45s);
+  cluster.restart_replicas();
+  expect_newer_login_wins();
+}
+
+TEST_P(LoginOrderTest, ChallengeBeforeRebootOfAllHostsProvesThatLoginIsNewer) {
+  ASSERT_FALSE(older.run_command(sign_in).error);
+  network.run_for(GetParam());
+  newer.start_command(sign_in);
+  cut_off_device(newer);
+  network.run_for(200ms);
+  power_off_replicas(3);
+  network.run_for(45s);
+  cluster.restart_replicas();
+  network.filter = nullptr;
+  expect_newer_login_wins();
+}
+
+TEST_P(LoginOrderTest, HostThatReturnsAfterTheNewEraProvesThatLoginIsOlder) {
+  cut_off_device(older);
+  older.start_command(sign_in);
+  network.run_for(GetParam());
+  ASSERT_FALSE(newer.run_command(sign_in).error);
+  reboot_two_hosts_while_the_third_replica_is_stopped();
+  use_only_replica(0);
+  expect_newer_login_wins();
+  EXPECT_EQ(older.events.back().error.code, ErrorCode::superseded);
+}
+
+TEST_P(LoginOrderTest, HostThatReturnsAfterTheNewEraProvesThatLoginIsNewer) {
+  ASSERT_FALSE(older.run_command(sign_in).error);
+  network.run_for(GetParam());
+  cut_off_device(newer);
+  newer.start_command(sign_in);
+  reboot_two_hosts_while_the_third_replica_is_stopped();
+  use_only_replica(0);
+  expect_newer_login_wins();
+}
+
+TEST_F(LoginOrderTest, StoredDateInTheFutureLocksNobodyOut) {
+  for (DirectoryCluster::Replica& replica : cluster.replicas) {
+    directory::LoginTimes(replica.store).record_login(crypto::derive_user_id("ann"), {1, 24h});
+  }
+  EXPECT_FALSE(newer.run_command(sign_in).error);
 }
 
 TEST_P(LoginOrderTest, ChallengeBeforeRebootOfAllHostsProvesThatLoginIsOlder) {
