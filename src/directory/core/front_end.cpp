@@ -34,6 +34,7 @@ ServiceContext FrontEnd::create_service_context(std::uint32_t index, Random& ran
           .state = core_.state,
           .admission = core_.admission,
           .proposer = core_.proposer,
+          .notifier = core_.notifier,
           .sender = sender_,
           .secure_random = random,
           .sampling_random = sampling_random_,

@@ -8,6 +8,9 @@ namespace {
 /// A serving replica commits at least two batches in this time.
 constexpr Duration exact_clock_search_duration = heartbeat_interval * 5 / 2;
 
+/// Above the age at which a proposer gives a batch up.
+constexpr Duration current_batch_age_max = 4s;
+
 ClockEra load_era(KeyValueStore& store) {
   const auto value = store.get_value(encode_store_key(KeyPrefix::clock_era, 0));
   return value ? open_versioned_value(*value, "the clock era").read<ClockEra>() : ClockEra{};
@@ -139,6 +142,11 @@ std::optional<Duration> LogClock::find_missed_time(ClockEra era) const {
   }
   const auto match = missed_times_.find(era);
   return match != missed_times_.end() ? std::optional(match->second) : std::nullopt;
+}
+
+bool LogClock::is_log_current(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return last_own_batch_time_ && get_time(now) - last_batch_time_ < current_batch_age_max;
 }
 
 std::optional<LogDate> LogClock::find_exact_date(TimePoint now) const {

@@ -44,6 +44,8 @@ class LogClock {
   std::optional<LogDate> find_exact_date(TimePoint now) const;
   /// Returns how much time is missing between `era` and the current one, if that is known.
   std::optional<Duration> find_missed_time(ClockEra era) const;
+  /// Returns false while the applied batches are old, or may be.
+  bool is_log_current(TimePoint now) const;
   /// A function of the log alone.
   ClockEra get_era() const { return era_; }
 

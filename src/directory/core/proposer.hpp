@@ -21,6 +21,10 @@ struct PendingSignIn {
   std::optional<std::uint64_t> new_device_id;
   ClockEra clock_era = 0;
   AddressSample supernodes;
+  /// When this replica first had the sign-in's outcome.
+  std::optional<TimePoint> commit_time;
+  /// An entry that was proposed long after that has committed too.
+  bool is_commit_confirmed = false;
 };
 
 struct PendingRenewal;

@@ -220,6 +220,10 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
   switch (command.operation_case()) {
     case proto::Command::kRecordPermit:
       permits_.record_permit(now, user);
+      // A callee asks about a blocked caller during its call, too.
+      if (row.has_blocked_users != 0 && accounts_.has_blocked(user, UserId{command.call_party()})) {
+        break;
+      }
       [[fallthrough]];
     case proto::Command::kRecordCall:
       // A user without a row would let one client fill the table with invented parties.

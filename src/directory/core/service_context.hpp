@@ -2,6 +2,7 @@
 
 #include "directory/core/admission.hpp"
 #include "directory/core/proposer.hpp"
+#include "directory/core/takeover_notifier.hpp"
 
 namespace cedarline::directory {
 
@@ -13,6 +14,7 @@ struct ServiceContext {
   const ReplicatedState& state;
   const Admission& admission;
   Proposer& proposer;
+  const TakeoverNotifier& notifier;
   ReplySender& sender;
   Random& secure_random;
   /// Cheaper than `secure_random`, for samples.

@@ -7,6 +7,11 @@
 namespace cedarline::directory {
 namespace {
 
+/// Three transmissions of a notice, each to another supernode.
+constexpr Duration notice_wait_max = 1s;
+/// An acknowledgement may arrive at any front end.
+constexpr Duration notice_poll_interval = 10ms;
+
 std::optional<proto::Command> build_migration(const crypto::Suite& suite, UserId user,
                                               const PasswordVerifier& verifier,
                                               const proto::PasswordSignIn& request) {
@@ -246,13 +251,24 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
           sign_in.requester, {context_.state.get_ownership_error(row != nullptr ? row->epoch : 0)});
       continue;
     }
+    sign_in.commit_time = sign_in.commit_time.value_or(now);
     const TimePoint permit_expiry = context_.state.get_permits().get_expiry(row->user);
     if (row->epoch > 1 && permit_expiry > now) {
       ++context_.statistics.permit_wait_count;
-      awaiting_permit_expiry_.emplace(permit_expiry, std::move(sign_in));
+      deferred_sign_ins_.emplace(permit_expiry, std::move(sign_in));
       continue;
     }
-    granted.emplace_back(&sign_in, *row);
+    // If this replica alone knew of the takeover, its failure would leave a call of the replaced
+    // session running. So a supernode has the news before the grant, or else a majority.
+    if (sign_in.is_commit_confirmed || context_.state.get_pool().get_supernode_count() == 0 ||
+        !context_.notifier.has_unacknowledged_lookup({row->user, row->epoch})) {
+      granted.emplace_back(&sign_in, *row);
+    } else if (now < *sign_in.commit_time + notice_wait_max) {
+      deferred_sign_ins_.emplace(now + notice_poll_interval, std::move(sign_in));
+    } else {
+      sign_in.is_commit_confirmed = true;
+      context_.propose_read(now, std::move(sign_in));
+    }
   }
   return granted;
 }
@@ -303,7 +319,7 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
 void SignInService::handle_timeout(TimePoint now) {
   std::vector<PendingSignIn> sign_ins;
   while (poll_timeout() <= now) {
-    auto node = awaiting_permit_expiry_.extract(awaiting_permit_expiry_.begin());
+    auto node = deferred_sign_ins_.extract(deferred_sign_ins_.begin());
     const auto lock = context_.state.lock_for_reading();
     // A later permit is of a later session, or of this one, which then has its grant already.
     // Dropping the request bounds its age; a client that still waits retransmits.

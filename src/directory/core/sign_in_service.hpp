@@ -31,13 +31,13 @@ class SignInService {
 
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const {
-    return awaiting_permit_expiry_.empty() ? no_deadline : awaiting_permit_expiry_.begin()->first;
+    return deferred_sign_ins_.empty() ? no_deadline : deferred_sign_ins_.begin()->first;
   }
 
  private:
   using GrantedSignIn = std::pair<const PendingSignIn*, SessionRow>;
 
-  /// Answers the superseded sign-ins and defers those that must wait for a permit.
+  /// Answers the superseded sign-ins and defers those that must wait for a permit or a notice.
   std::vector<GrantedSignIn> select_granted(TimePoint now, std::vector<PendingSignIn>& sign_ins);
   /// All of `granted` have one key generation.
   void send_grants(std::span<const GrantedSignIn> granted);
@@ -48,7 +48,7 @@ class SignInService {
 
   ServiceContext context_;
   GuessLimiter& guess_limiter_;
-  std::multimap<TimePoint, PendingSignIn> awaiting_permit_expiry_;
+  std::multimap<TimePoint, PendingSignIn> deferred_sign_ins_;
 };
 
 }  // namespace cedarline::directory

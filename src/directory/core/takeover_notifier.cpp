@@ -33,14 +33,10 @@ TakeoverNotifier::TakeoverNotifier(const crypto::Suite& suite, const Authority& 
       replica_index_(replica_index),
       nonce_key_(SeededRandom(seed).draw_bytes<sizeof(crypto::ShortKey)>()) {}
 
-// Nearly all were delivered before the restart, and the newest are the likeliest exceptions.
 void TakeoverNotifier::repeat_stored_takeovers(TimePoint now, std::span<const Takeover> takeovers) {
-  const double rate =
-      repeated_takeovers_per_second * std::max(state_.get_pool().get_supernode_count(), 1U);
   const std::scoped_lock lock(mutex_);
-  for (std::size_t rank = 0; rank < takeovers.size(); ++rank) {
-    add_takeover(now + from_seconds(static_cast<double>(rank) / rate),
-                 takeovers[takeovers.size() - 1 - rank]);
+  for (const Takeover& takeover : takeovers) {
+    add_old_takeover(now, takeover);
   }
   publish_timeout();
 }
@@ -56,12 +52,29 @@ bool TakeoverNotifier::handle_entry(TimePoint now, std::span<const BatchHeader> 
       sender.takeovers.pop_front();
     }
   }
+  const bool is_replay = !takeovers.empty() && !state_.get_clock().is_log_current(now);
   for (const Takeover& takeover : takeovers) {
+    if (is_replay && !takeover.sender_index) {
+      add_old_takeover(now, takeover);
+      continue;
+    }
     add_takeover(now, takeover);
   }
   const TimePoint previous_timeout = timeout_;
   publish_timeout();
   return timeout_.load() < previous_timeout;
+}
+
+// Nearly all have been delivered, and the newest are the likeliest exceptions. Only the thread that
+// writes the state calls this.
+void TakeoverNotifier::add_old_takeover(TimePoint now, const Takeover& takeover) {
+  if (old_takeovers_.size() == deliveries_max) {
+    old_takeovers_.pop_front();
+  }
+  old_takeovers_.push_back(takeover);
+  old_takeover_time_ = std::max(old_takeover_time_, now);
+  old_takeover_interval_ = from_seconds(
+      1 / (repeated_takeovers_per_second * std::max(state_.get_pool().get_supernode_count(), 1U)));
 }
 
 void TakeoverNotifier::add_takeover(TimePoint now, const Takeover& takeover) {
@@ -70,7 +83,11 @@ void TakeoverNotifier::add_takeover(TimePoint now, const Takeover& takeover) {
     for (const Address& supernode : decode_hint(takeover.hint)) {
       add_delivery(now, supernode, notice);
     }
-    add_delivery(now, std::nullopt, notice);
+    if (Delivery* lookup = add_delivery(now, std::nullopt, notice);
+        lookup != nullptr && takeover.has_parties) {
+      lookup->is_awaited = true;
+      ++unacknowledged_lookup_counts_[takeover.session];
+    }
   } else if (*takeover.sender_index == replica_index_) {
     add_to_batches(now + batch_delay, takeover);
   } else if (takeover.hint != LocationHint{} || takeover.lookup_supernode != Address{}) {
@@ -131,12 +148,31 @@ void TakeoverNotifier::replace_silent_senders(TimePoint now) {
 
 void TakeoverNotifier::handle_acknowledgement(std::uint64_t nonce) {
   const std::scoped_lock lock(mutex_);
-  deliveries_.erase(nonce);
+  erase_delivery(nonce);
+}
+
+void TakeoverNotifier::erase_delivery(std::uint64_t nonce) {
+  const auto node = deliveries_.extract(nonce);
+  if (!node.empty() && node.mapped().is_awaited) {
+    const NewSession& session = node.mapped().notice.sessions.front();
+    if (--unacknowledged_lookup_counts_.at(session) == 0) {
+      unacknowledged_lookup_counts_.erase(session);
+    }
+  }
+}
+
+bool TakeoverNotifier::has_unacknowledged_lookup(const NewSession& session) const {
+  const std::scoped_lock lock(mutex_);
+  return unacknowledged_lookup_counts_.contains(session);
 }
 
 std::vector<TakeoverNotifier::Delivery> TakeoverNotifier::collect_due_deliveries(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   replace_silent_senders(now);
+  for (; !old_takeovers_.empty() && old_takeover_time_ <= now; old_takeovers_.pop_back()) {
+    add_takeover(now, old_takeovers_.back());
+    old_takeover_time_ += old_takeover_interval_;
+  }
   std::vector<Delivery> due;
   while (!schedule_.empty() && schedule_.begin()->first <= now &&
          due.size() < transmissions_per_call_max) {
@@ -154,7 +190,7 @@ std::vector<TakeoverNotifier::Delivery> TakeoverNotifier::collect_due_deliveries
       schedule_.emplace(now + retransmission_backoff.get_limit(delivery.transmission_count++ / 2),
                         delivery.nonce);
     } else {
-      deliveries_.erase(match);
+      erase_delivery(delivery.nonce);
     }
   }
   publish_timeout();
@@ -194,6 +230,9 @@ std::size_t TakeoverNotifier::send_due_notices(TimePoint now, Transport& transpo
 
 void TakeoverNotifier::publish_timeout() {
   TimePoint timeout = schedule_.empty() ? no_deadline : schedule_.begin()->first;
+  if (!old_takeovers_.empty()) {
+    timeout = std::min(timeout, old_takeover_time_);
+  }
   for (const auto& [index, sender] : other_senders_) {
     if (!sender.takeovers.empty()) {
       timeout = std::min(timeout, sender.last_batch_time + sender_timeout);

@@ -27,6 +27,9 @@ class TakeoverNotifier {
   bool handle_entry(TimePoint now, std::span<const BatchHeader> headers,
                     std::span<const Takeover> takeovers);
   void handle_acknowledgement(std::uint64_t nonce);
+  /// Returns whether `session` may have replaced one in a call, and some end's lookup has not been
+  /// accepted by a supernode.
+  bool has_unacknowledged_lookup(const NewSession& session) const;
 
   /// Returns the number of datagrams sent.
   std::size_t send_due_notices(TimePoint now, Transport& transport, Random& random);
@@ -41,6 +44,8 @@ class TakeoverNotifier {
     TimePoint expiry;
     std::uint64_t lookup_mask = 0;
     int transmission_count = 0;
+    /// It counts in `unacknowledged_lookup_counts_`.
+    bool is_awaited = false;
   };
 
   /// The takeovers that another replica may not have sent yet, with their times, oldest first.
@@ -52,7 +57,9 @@ class TakeoverNotifier {
   /// Returns null at the limit.
   Delivery* add_delivery(TimePoint send_time, std::optional<Address> supernode,
                          TakeoverNotice notice);
+  void erase_delivery(std::uint64_t nonce);
   void add_takeover(TimePoint now, const Takeover& takeover);
+  void add_old_takeover(TimePoint now, const Takeover& takeover);
   void add_to_batches(TimePoint send_time, const Takeover& takeover);
   void add_to_batch(TimePoint send_time, const Address& supernode, const NewSession& session,
                     bool needs_lookup);
@@ -68,7 +75,7 @@ class TakeoverNotifier {
   const crypto::ShortKey nonce_key_;
   std::atomic<TimePoint> timeout_ = no_deadline;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::uint64_t delivery_count_ = 0;
   /// The keys of the first, and the values of the other two, are nonces.
   absl::flat_hash_map<std::uint64_t, Delivery> deliveries_;
@@ -76,6 +83,11 @@ class TakeoverNotifier {
   /// The batches that have not been due yet, by Address::to_integer.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> open_batches_;
   absl::btree_map<std::uint8_t, OtherSender> other_senders_;
+  absl::btree_map<NewSession, std::size_t> unacknowledged_lookup_counts_;
+  /// From the store or from a replay of the log, oldest first.
+  std::deque<Takeover> old_takeovers_;
+  TimePoint old_takeover_time_ = TimePoint::min();
+  Duration old_takeover_interval_{};
 };
 
 }  // namespace cedarline::directory

@@ -5,8 +5,9 @@
 namespace cedarline::directory {
 namespace {
 
-/// A device has one call, but its last permit may be of a setup that lost to that call.
-constexpr std::size_t parties_max = 4;
+/// A device has one call, but its last permits may be of the 15 setups that lost to that call, and
+/// of those that took their places before it rang.
+constexpr std::size_t parties_max = 64;
 
 enum class ItemType : std::uint8_t { call, takeover };
 
@@ -28,9 +29,9 @@ void TakeoverTable::load_record(ByteView value) {
     const auto user = reader.read<UserId>();
     const auto party = reader.read<UserId>();
     if (type == ItemType::call) {
-      add_party(user, party);
-      add_party(party, user);
+      current_.add_party(user, party);
     } else {
+      erase_call(user, party);
       takeovers_.push_back(
           {{user, reader.read<std::uint32_t>()}, party, reader.read<LocationHint>()});
     }
@@ -38,31 +39,55 @@ void TakeoverTable::load_record(ByteView value) {
   check_stored_value(reader.is_valid(), "a takeover record");
 }
 
-bool TakeoverTable::add_party(UserId user, UserId party) {
-  Parties& parties = current_.parties[user];
-  const auto* match = std::ranges::find(parties, party);
-  const bool is_new = match == parties.end();
-  if (!is_new || parties.size() == parties_max) {
-    parties.erase(is_new ? parties.begin() : match);
+bool TakeoverTable::Period::add_party(UserId user, UserId party) {
+  const bool is_new = requesters.emplace(party, user).second;
+  Parties& named = parties[user];
+  if (!is_new) {
+    named.erase(std::ranges::find(named, party));
+  } else if (named.size() == parties_max) {
+    erase_party(user, named.front());
   }
-  parties.push_back(party);
+  named.push_back(party);
   return is_new;
 }
 
+void TakeoverTable::Period::erase_party(UserId user, UserId party) {
+  if (requesters.erase({party, user}) > 0) {
+    Parties& named = parties.at(user);
+    named.erase(std::ranges::find(named, party));
+  }
+}
+
 void TakeoverTable::record_call(UserId user, UserId party) {
-  const bool is_new_for_user = add_party(user, party);
-  if (add_party(party, user) || is_new_for_user) {
+  if (party != user && current_.add_party(user, party)) {
     append_values(unwritten_items_, ItemType::call, user, party);
   }
 }
 
-TakeoverTable::Parties TakeoverTable::list_parties(UserId user) const {
-  Parties parties;
+void TakeoverTable::erase_call(UserId user, UserId party) {
+  for (Period* source : {&current_, &previous_}) {
+    source->erase_party(user, party);
+    source->erase_party(party, user);  // NOLINT(readability-suspicious-call-argument)
+  }
+}
+
+std::vector<UserId> TakeoverTable::list_parties(UserId user) const {
+  std::vector<UserId> parties;
+  absl::btree_set<UserId> listed;
+  const auto add_party = [&](UserId party) {
+    if (listed.insert(party).second) {
+      parties.push_back(party);
+    }
+  };
   for (const Period* source : {&current_, &previous_}) {
     if (const auto match = source->parties.find(user); match != source->parties.end()) {
-      std::ranges::copy_if(match->second, std::back_inserter(parties), [&](UserId party) {
-        return party != user && std::ranges::count(parties, party) == 0;
-      });
+      std::ranges::for_each(match->second, add_party);
+    }
+  }
+  for (const Period* source : {&current_, &previous_}) {
+    for (auto pair = source->requesters.lower_bound({user, UserId{}});
+         pair != source->requesters.end() && pair->first == user; ++pair) {
+      add_party(pair->second);
     }
   }
   return parties;
@@ -72,7 +97,7 @@ void TakeoverTable::record_takeover(const SessionTable& sessions, const SessionR
                                     const SessionRow& row,
                                     std::optional<std::uint8_t> resume_proposer_index) {
   const NewSession session{row.user, row.epoch};
-  const Parties parties = list_parties(replaced.user);
+  const std::vector<UserId> parties = list_parties(replaced.user);
   if (resume_proposer_index && parties.empty()) {
     // The new hint is a fresh sample of the pool.
     const AddressSample sample = decode_hint(row.hint);
@@ -80,12 +105,18 @@ void TakeoverTable::record_takeover(const SessionTable& sessions, const SessionR
                           sample.empty() ? Address{} : sample.back()});
     return;
   }
-  add_stored_takeover({session, replaced.user, replaced.hint});
+  add_stored_takeover({.session = session,
+                       .recipient = replaced.user,
+                       .hint = replaced.hint,
+                       .has_parties = !parties.empty()});
   for (const UserId party : parties) {
     if (const SessionRow* other = sessions.find_row(party);
         other != nullptr && other->session_id != 0) {
-      add_stored_takeover({session, party, other->hint});
+      add_stored_takeover(
+          {.session = session, .recipient = party, .hint = other->hint, .has_parties = true});
     }
+    // This notice ends the call, so each request causes at most one, however many sign-ins follow.
+    erase_call(replaced.user, party);
   }
 }
 

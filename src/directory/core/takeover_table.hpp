@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "directory/core/session_table.hpp"
@@ -20,10 +21,13 @@ struct Takeover {
   std::optional<std::uint8_t> sender_index;
   /// With `sender_index`: the supernode that is to look the recipient up.
   Address lookup_supernode;
+  /// The replaced session may be in a call.
+  bool has_parties = false;
 };
 
 /// Finds who must learn that a session has been replaced: its own device, and the parties of its
-/// recent permits and call validations.
+/// recent permits and call validations. Only a user's own requests displace the parties that it has
+/// named.
 ///
 /// The parties, and the takeovers that every replica sends, are kept for one to two periods, also
 /// in the store: as one record for each log entry that added any.
@@ -47,14 +51,21 @@ class TakeoverTable {
   using Parties = absl::InlinedVector<UserId, 2>;
 
   struct Period {
+    /// Returns false if `user` already has `party`.
+    bool add_party(UserId user, UserId party);
+    void erase_party(UserId user, UserId party);
+
+    /// By the user whose requests named them.
     absl::flat_hash_map<UserId, Parties> parties;
+    /// The same pairs, with the party first.
+    absl::btree_set<std::pair<UserId, UserId>> requesters;
     std::vector<std::uint64_t> record_numbers;
   };
 
   void load_record(ByteView value);
-  /// Returns false if the current period already has `party`.
-  bool add_party(UserId user, UserId party);
-  Parties list_parties(UserId user) const;
+  /// Those that `user` has named come first.
+  std::vector<UserId> list_parties(UserId user) const;
+  void erase_call(UserId user, UserId party);
   void add_stored_takeover(const Takeover& takeover);
 
   KeyValueStore& store_;

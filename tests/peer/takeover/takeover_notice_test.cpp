@@ -1,5 +1,6 @@
 // A new device that is a SessionDevice tells the overlay nothing, as if it died at its grant.
 #include <map>
+#include <set>
 
 #include <gtest/gtest.h>
 
@@ -151,6 +152,94 @@ TEST_F(TakeoverNoticeTest, ReachesPartyOfLongCallThroughTheIndex) {
   add_signed_in_device("ann");
   ASSERT_TRUE(wait_for_event(*party, EventKind::call_ended));
   EXPECT_EQ(party->events.back().reason, CallEndReason::superseded);
+}
+
+TEST_F(TakeoverNoticeTest, RequestsOfOtherUsersDoNotEvictTheParty) {
+  connect_call();
+  old_device->host.node = nullptr;
+  add_users(8);
+  for (SessionDevice& stranger : devices) {
+    ASSERT_TRUE(stranger.run_request<void>(&peer::Session::validate_session,
+                                           std::optional(crypto::derive_user_id("ann"))));
+  }
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_for_event(*party, EventKind::call_ended));
+}
+
+TEST_F(TakeoverNoticeTest, PermitsForOtherCallersDoNotEvictTheParty) {
+  add_users(100);
+  SessionDevice& callee = add_signed_in_device("eve");
+  for (int index = 0; index < 80; ++index) {
+    ASSERT_TRUE(change_list(callee, CommandKind::block_user, "user" + std::to_string(index)));
+  }
+  ASSERT_TRUE(request_permit(callee, {crypto::derive_user_id("bob"), Epoch{1}}));
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(request_permit(callee, devices[index].get_session_id()).has_value(), index >= 80);
+  }
+  std::set<UserId> recipients;
+  network.filter = [&](const Packet& packet) {
+    if (const auto notice = parse_notice(packet)) {
+      recipients.insert(directory::verify_notice(cluster.suite, cluster.config.network.ticket_keys,
+                                                 notice->signed_notice)
+                            .value()
+                            .recipient.value());
+    }
+    return true;
+  };
+  add_signed_in_device("eve");
+  network.run_for(takeover_deadline);
+  network.filter = nullptr;
+  EXPECT_TRUE(recipients.contains(crypto::derive_user_id("bob")));
+  EXPECT_FALSE(recipients.contains(crypto::derive_user_id("user79")));
+}
+
+TEST_F(TakeoverNoticeTest, CallEndsAlthoughTheOnlyReplicaThatKnowsDiesAtTheGrant) {
+  connect_call();
+  cluster.replicas[1].is_isolated = cluster.replicas[2].is_isolated = true;
+  network.filter = [this, loss_end_time = network.now + 600ms](const Packet& packet) {
+    if (packet.destination.address == devices.back().host.address &&
+        packet.datagram.size() > directory::reply_overhead + directory::challenge_reply_size_max) {
+      cluster.replicas[0].host.node = nullptr;
+    }
+    return !parse_notice(packet) || network.now > loss_end_time;
+  };
+  add_signed_in_device("ann");
+  ASSERT_EQ(cluster.replicas[0].host.node, nullptr);
+  EXPECT_TRUE(wait_for_event(*party, EventKind::call_ended));
+}
+
+TEST_F(TakeoverNoticeTest, ReplicaThatReachesNeitherSupernodesNorTheLogGrantsNoTakeoverOfACall) {
+  connect_call();
+  cluster.replicas[1].is_isolated = cluster.replicas[2].is_isolated = true;
+  network.filter = [this](const Packet& packet) {
+    cluster.replicas[0].is_isolated |= parse_notice(packet).has_value();
+    return !parse_notice(packet);
+  };
+  EXPECT_EQ(get_error_code(add_device().run_command(make_sign_in("ann"))), ErrorCode::unavailable);
+}
+
+TEST_F(TakeoverNoticeTest, ReplicaThatReplaysTheLogPacesItsNotices) {
+  cluster.import_account({.name = "frequent"}, password);
+  cluster.kill_replica(1);
+  cluster.replicas[2].is_isolated = true;
+  SessionDevice& device = add_device();
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_FALSE(device.run_command(make_sign_in("frequent")).error);
+  }
+  network.run_for(10s);
+  cluster.restart_replica(1);
+  cluster.replicas[2].is_isolated = false;
+  std::map<Address, int> notice_counts;
+  network.filter = [&](const Packet& packet) {
+    notice_counts[packet.source] += parse_notice(packet) ? 1 : 0;
+    return true;
+  };
+  network.run_for(2s);
+  network.filter = nullptr;
+  for (const std::size_t index : {1, 2}) {
+    EXPECT_GT(notice_counts[cluster.replicas[index].host.address], 0) << index;
+    EXPECT_LT(notice_counts[cluster.replicas[index].host.address], 200) << index;
+  }
 }
 
 // A replica that starts sends its stored notices again.
