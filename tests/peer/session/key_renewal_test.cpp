@@ -65,7 +65,8 @@ class KeyRenewalTest : public testing::Test, public DirectoryWorld {
         old_authority_.derive_device_id(
             {cluster.suite.derive_exchange_keys(key_seed_).public_key})};
     *challenge.mutable_tag() = as_string_view(old_authority_.derive_challenge_tag(
-        old_authority_.get_keys().generations[0], device, challenge.generation(),
+        old_authority_.get_keys().generations[0], device, challenge.epoch_floor(),
+        challenge.generation(),
         {static_cast<directory::ClockEra>(challenge.clock_era()),
          Duration(challenge.command_time_ns())},
         directory::derive_password_verifier(cluster.suite, {}), false));
