@@ -24,15 +24,6 @@ Secret derive_secret(const crypto::Suite& suite, const crypto::Key& key, std::st
   return wire::Reader(secret).read<Secret>();
 }
 
-/// With a floor of 0, the secret is the one that earlier releases derive.
-template <typename Secret, typename... Values>
-Secret derive_floor_secret(const crypto::Suite& suite, const crypto::Key& key,
-                           std::string_view label, std::uint32_t epoch_floor,
-                           const Values&... values) {
-  return epoch_floor == 0 ? derive_secret<Secret>(suite, key, label, values...)
-                          : derive_secret<Secret>(suite, key, label, values..., epoch_floor);
-}
-
 }  // namespace
 
 Authority::Authority(const crypto::Suite& suite, DirectoryKeys keys)
@@ -79,19 +70,17 @@ crypto::Key Authority::derive_session_secret(const KeyGeneration& generation,
   return derive_secret<crypto::Key>(suite_, generation.secret, "session secret", session);
 }
 
-crypto::ShortKey Authority::derive_presence_key(UserId user, std::uint32_t epoch_floor,
-                                                std::uint32_t version) const {
-  return derive_floor_secret<crypto::ShortKey>(suite_, root_secret_, "presence key", epoch_floor,
-                                               user, version);
+crypto::ShortKey Authority::derive_presence_key(UserId user, std::uint32_t version) const {
+  return derive_secret<crypto::ShortKey>(suite_, root_secret_, "presence key", user, version);
 }
 
 ChallengeTag Authority::derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,
                                              std::uint32_t epoch_floor, std::uint32_t generation,
                                              const LogDate& date, const PasswordVerifier& verifier,
                                              bool has_blocked_users) const {
-  return derive_floor_secret<ChallengeTag>(suite_, keys.secret, "challenge", epoch_floor, device,
-                                           generation, date.era, date.time.count(), verifier,
-                                           static_cast<std::uint8_t>(has_blocked_users));
+  return derive_secret<ChallengeTag>(suite_, keys.secret, "challenge", device, epoch_floor,
+                                     generation, date.era, date.time.count(), verifier,
+                                     static_cast<std::uint8_t>(has_blocked_users));
 }
 
 // Without the directory key, so that a request stays a duplicate when it is encrypted to a new one.

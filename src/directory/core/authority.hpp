@@ -33,8 +33,8 @@ class Authority {
   crypto::Key derive_legacy_device_secret(const CredentialId& device) const;
   crypto::Key derive_session_secret(const KeyGeneration& generation,
                                     const CredentialId& session) const;
-  crypto::ShortKey derive_presence_key(UserId user, std::uint32_t epoch_floor,
-                                       std::uint32_t version) const;
+  /// `version` includes the epoch floor, so a restore issues no key a second time.
+  crypto::ShortKey derive_presence_key(UserId user, std::uint32_t version) const;
   ChallengeTag derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,
                                     std::uint32_t epoch_floor, std::uint32_t generation,
                                     const LogDate& date, const PasswordVerifier& verifier,

@@ -14,13 +14,15 @@ proto::Response ContactQueries::create_response() const {
 
 // With the floor added, a loss looks like a list change and a key rotation of every account.
 proto::Access ContactQueries::evaluate_access(UserId other_user, const AccountSummary& summary,
-                                              bool is_contact) const {
+                                              bool is_contact, std::uint32_t key_version) const {
   proto::Access access;
   access.set_list_version(epoch_floor_ + summary.list_version);
   if (other_user == user_ || (is_contact && summary.grants_access)) {
-    const crypto::ShortKey key =
-        authority_.derive_presence_key(other_user, epoch_floor_, summary.presence_key_version);
-    access.set_presence_key_version(epoch_floor_ + summary.presence_key_version);
+    const std::uint32_t current_version = epoch_floor_ + summary.presence_key_version;
+    const std::uint32_t version =
+        key_version != 0 ? std::min(key_version, current_version) : current_version;
+    const crypto::ShortKey key = authority_.derive_presence_key(other_user, version);
+    access.set_presence_key_version(version);
     access.set_presence_key(key.data(), key.size());
   }
   return access;
@@ -61,12 +63,8 @@ std::optional<proto::Response> ContactQueries::get_access(UserId contact,
   proto::Response response = create_response();
   proto::Access& access = *response.add_contacts();
   if (const auto other_account = accounts_.find_account(contact)) {
-    AccountSummary summary = other_account->summarize_for(user_);
-    if (key_version > epoch_floor_) {
-      summary.presence_key_version =
-          std::min(summary.presence_key_version, key_version - epoch_floor_);
-    }
-    access = evaluate_access(contact, summary, account->has_contact(contact));
+    access = evaluate_access(contact, other_account->summarize_for(user_),
+                             account->has_contact(contact), key_version);
   }
   return response;
 }

@@ -15,7 +15,8 @@ class ContactQueries {
       : accounts_(accounts), authority_(authority), epoch_floor_(epoch_floor), user_(user) {}
 
   std::optional<proto::Response> get_page(const proto::PageRequest& request) const;
-  /// Gives the current key unless `key_version` names an earlier one under the same floor.
+  /// Gives the current key unless `key_version` names an earlier one. A contact that has not
+  /// read its lists since a restore still publishes under a key of an earlier floor.
   std::optional<proto::Response> get_access(UserId contact, std::uint32_t key_version) const;
 
   /// The lists have not changed since `changes` were applied, so they show each change's outcome.
@@ -24,8 +25,8 @@ class ContactQueries {
  private:
   proto::Response create_response() const;
   /// `is_contact` is whether the user lists `other_user`.
-  proto::Access evaluate_access(UserId other_user, const AccountSummary& summary,
-                                bool is_contact) const;
+  proto::Access evaluate_access(UserId other_user, const AccountSummary& summary, bool is_contact,
+                                std::uint32_t key_version = 0) const;
 
   const AccountStore& accounts_;
   const Authority& authority_;

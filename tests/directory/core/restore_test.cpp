@@ -92,16 +92,16 @@ TEST_F(RestoreTest, VersionsOfAnUnchangedAccountExceedThoseOfItsLostChanges) {
   }
 }
 
-TEST_F(RestoreTest, OnlyACurrentContactGetsAnEarlierKeyOfTheSameFloor) {
-  create_backup();
-  restore_backup();
+TEST_F(RestoreTest, OnlyACurrentContactGetsTheKeyThatARunningDeviceHasFromTheLostHistory) {
   SessionDevice& ann = add_signed_in_device("ann");
   SessionDevice& bob = add_signed_in_device("bob");
   ASSERT_TRUE(change_list(bob, CommandKind::add_contact, "ann"));
   ASSERT_TRUE(change_list(ann, CommandKind::add_contact, "bob"));
+  create_backup();
+  ASSERT_TRUE(change_list(ann, CommandKind::add_contact, "eve"));
   const auto [old_version, old_key] =
-      change_list(ann, CommandKind::add_contact, "eve").value().own_presence_key;
-  ASSERT_TRUE(change_list(ann, CommandKind::remove_contact, "eve"));
+      change_list(ann, CommandKind::remove_contact, "eve").value().own_presence_key;
+  restore_backup();
   WireSession session(*this, bob);
   const auto fetch_access = [&](std::uint32_t key_version) {
     directory::proto::SessionRequest request;
@@ -112,8 +112,8 @@ TEST_F(RestoreTest, OnlyACurrentContactGetsAnEarlierKeyOfTheSameFloor) {
     return response.contacts(0);
   };
   EXPECT_EQ(fetch_access(old_version).presence_key(), as_string_view(old_key));
-  for (const std::uint32_t version : {0U, 1U, old_version + 2}) {
-    EXPECT_EQ(fetch_access(version).presence_key_version(), old_version + 1);
+  for (const std::uint32_t version : {0U, 1002U}) {
+    EXPECT_EQ(fetch_access(version).presence_key_version(), 1001);
   }
   ASSERT_TRUE(change_list(ann, CommandKind::block_user, "bob"));
   EXPECT_EQ(fetch_access(old_version).presence_key(), "");
