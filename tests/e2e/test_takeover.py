@@ -10,7 +10,7 @@ import pytest
 
 from cluster import Cluster, kill_replicas, start_replicas
 from driver import (DEFAULT_TIMEOUT, REPLY_DEADLINE, Network, connect_call, make_password,
-                    read_clock, run_successfully, wait_until)
+                    read_clock, run_successfully)
 
 TAKEOVER_DEADLINE = 5.0
 
