@@ -1,2 +1,2 @@
 cedarline_add_library(cedarline_config cedarline_network_protocol cedarline_runtime absl::time
-                      tomlplusplus::tomlplusplus)
+                      nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)

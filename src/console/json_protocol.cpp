@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/retry_after.hpp"
+#include "config/json_object.hpp"
 #include "console/command_syntax.hpp"
 #include "console/terminal.hpp"
 
@@ -13,39 +14,50 @@ namespace {
 using InputJson = nlohmann::json;
 using OutputJson = nlohmann::ordered_json;
 
-/// Finds the id in a line that is cut off or malformed further on, so that the refusal carries it.
+/// Finds the text of a valid id, also in a line that is cut off or malformed further on.
 class IdScanner final : public InputJson::json_sax_t {
  public:
-  std::string id = "null";
+  std::optional<std::string> id;
 
-  bool null() override { return handle_value(nullptr); }
-  bool boolean(bool value) override { return handle_value(value); }
+  bool null() override { return !is_at_id_; }
+  bool boolean(bool) override { return !is_at_id_; }
   bool number_integer(number_integer_t value) override { return handle_value(value); }
   bool number_unsigned(number_unsigned_t value) override { return handle_value(value); }
-  bool number_float(number_float_t value, const string_t&) override { return handle_value(value); }
   bool string(string_t& value) override { return handle_value(value); }
   bool binary(binary_t&) override { return false; }
-  bool start_object(std::size_t) override { return !std::exchange(is_inside_object_, true); }
-  bool end_object() override { return false; }
-  bool start_array(std::size_t) override { return false; }
-  bool end_array() override { return false; }
+  bool start_object(std::size_t) override { return enter_container(); }
+  bool end_object() override { return --depth_ > 0; }
+  bool start_array(std::size_t) override { return enter_container(); }
+  bool end_array() override { return --depth_ > 0; }
   bool parse_error(std::size_t, const std::string&, const InputJson::exception&) override {
     return false;
   }
   bool key(string_t& name) override {
-    is_at_id_ = name == "id";
+    is_at_id_ = depth_ == 1 && name == "id";
     return true;
   }
-
- private:
-  bool handle_value(const InputJson& value) {
+  // A double does not hold every number.
+  bool number_float(number_float_t, const string_t& text) override {
     if (is_at_id_) {
-      id = value.dump();
+      id = text;
     }
     return !is_at_id_;
   }
 
-  bool is_inside_object_ = false;
+ private:
+  bool enter_container() {
+    ++depth_;
+    return !is_at_id_;
+  }
+
+  bool handle_value(const InputJson& value) {
+    if (is_at_id_) {
+      id = value.dump(-1, ' ', /*ensure_ascii=*/true);
+    }
+    return !is_at_id_;
+  }
+
+  std::size_t depth_ = 0;
   bool is_at_id_ = false;
 };
 
@@ -99,10 +111,18 @@ Result<Command> parse_command(InputJson& request) {
   });
 }
 
-JsonRequest refuse_line(std::string_view line, tl::unexpected<Error> error) {
-  IdScanner scanner;
-  InputJson::sax_parse(line, &scanner);
-  return {scanner.id, std::move(error)};
+Result<Command> parse_line(std::string_view line, bool has_id) {
+  if (line.size() > line_size_max) {
+    return make_error(ErrorCode::limit_exceeded,
+                      fmt::format("the line exceeds the limit of {} bytes", line_size_max));
+  }
+  return config::parse_json_object(line).and_then([&](InputJson request) -> Result<Command> {
+    if (!has_id) {
+      return make_argument_error("the request needs an \"id\" that is a number or a string");
+    }
+    request.erase("id");
+    return parse_command(request);
+  });
 }
 
 OutputJson describe_error(const Error& error) {
@@ -191,44 +211,27 @@ std::string format_line(OutputJson line, const OutputJson& fields) {
   return line.dump(-1, ' ', /*ensure_ascii=*/true, OutputJson::error_handler_t::replace);
 }
 
+std::string format_reply_line(const std::string& id, bool is_ok, const OutputJson& fields) {
+  return fmt::format("{{\"id\":{},{}", id, format_line({{"ok", is_ok}}, fields).substr(1));
+}
+
 }  // namespace
 
 JsonRequest parse_json_request(std::string_view line) {
-  if (line.size() > line_size_max) {
-    return refuse_line(
-        line, make_error(ErrorCode::limit_exceeded,
-                         fmt::format("the line exceeds the limit of {} bytes", line_size_max)));
-  }
-  InputJson request;
-  try {
-    request = InputJson::parse(line);
-  } catch (const InputJson::parse_error& error) {
-    // The library's message quotes the input, which may be a password.
-    return refuse_line(
-        line, make_argument_error(fmt::format("invalid JSON or UTF-8 at byte {}", error.byte)));
-  } catch (const InputJson::out_of_range&) {
-    return refuse_line(line, make_argument_error("a JSON number is out of range"));
-  }
-  if (!request.is_object()) {
-    return {.command = make_argument_error("a request must be a JSON object")};
-  }
-  if (!request["id"].is_primitive()) {
-    return {.command = make_argument_error("\"id\" must be a number or a string")};
-  }
-  std::string id = request["id"].dump();
-  request.erase("id");
-  return {std::move(id), parse_command(request)};
+  IdScanner scanner;
+  InputJson::sax_parse(line, &scanner);
+  return {scanner.id.value_or("null"), parse_line(line, scanner.id.has_value())};
 }
 
 std::string format_json_error(const std::string& id, const Error& error) {
-  return format_line({{"id", OutputJson::parse(id)}, {"ok", false}}, describe_error(error));
+  return format_reply_line(id, false, describe_error(error));
 }
 
 std::string format_json_reply(const std::string& id, CommandKind kind, const Reply& reply) {
   if (reply.error) {
     return format_json_error(id, *reply.error);
   }
-  return format_line({{"id", OutputJson::parse(id)}, {"ok", true}}, describe_result(kind, reply));
+  return format_reply_line(id, true, describe_result(kind, reply));
 }
 
 std::string format_json_event(const Event& event) {

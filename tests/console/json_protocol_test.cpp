@@ -25,10 +25,30 @@ TEST(JsonProtocol, ParsesArguments) {
   EXPECT_EQ(request.command.value().kind, CommandKind::change_password);
   EXPECT_EQ(request.command->password, " x ");
   EXPECT_EQ(request.command->new_password, "y");
-  EXPECT_EQ(parse_json_request("\xef\xbb\xbf{\"command\":\"answer\",\"call_id\":7}")
+  EXPECT_EQ(parse_json_request("\xef\xbb\xbf{\"id\":1,\"command\":\"answer\",\"call_id\":7}")
                 .command.value()
                 .call_id,
             CallId{7});
+}
+
+TEST(JsonProtocol, RequestOfWhichAPartWouldBeIgnoredIsRefused) {
+  const std::string request = R"({"id":1,"command":"sign_out"})";
+  expect_refusal(request + '\0' + request, "1", "NUL");
+  expect_refusal(R"({"id":1,"command":"get_status","command":"sign_out"})", "1", "repeated key");
+}
+
+TEST(JsonProtocol, RequestWithoutAValidIdIsRefused) {
+  for (const std::string member : {"", R"("id":null,)", R"("id":true,)", R"("id":{"id":1},)"}) {
+    expect_refusal("{" + member + R"("command":"sign_out"})", "null", "\"id\"");
+  }
+}
+
+TEST(JsonProtocol, ReplyRepeatsEveryDigitOfTheId) {
+  for (const std::string id : {"18446744073709551617", "0.10000000000000000001", R"("\u00e4")"}) {
+    const JsonRequest request = parse_json_request(R"({"command":"sign_out","id":)" + id + "}");
+    EXPECT_EQ(format_json_reply(request.id, request.command.value().kind, {}),
+              R"({"id":)" + id + R"(,"ok":true})");
+  }
 }
 
 TEST(JsonProtocol, EveryCommandHasASyntax) {

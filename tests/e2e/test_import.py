@@ -35,6 +35,15 @@ def derive_verifier(user: str, network_salt: bytes) -> str:
     return derive_key(proof.raw, b"cedarline password verifier", b"").hex()
 
 
+def test_line_of_which_a_part_would_be_ignored_is_reported(tmp_path: Path) -> None:
+    command = write_lines(Cluster(tmp_path, 1), [])
+    ann, bob = (f'"user": "{user}", "password": "x"' for user in ("ann", "bob"))
+    (tmp_path / "accounts.jsonl").write_text(f"{{{ann}}}\0{{{bob}}}\n{{{ann}, {bob}}}\n")
+    result = run_cedarline(*command)
+    assert result.returncode == 2
+    assert list_reported_lines(result.stderr) == [1, 2]
+
+
 def test_every_problem_is_reported_with_its_line(tmp_path: Path) -> None:
     lines: list[object] = [{"user": f"user{index}", "password": "x"} for index in range(1, 10_001)]
     problems = {2: [], 5000: {"user": "x" * (1 << 20)}, 5001: {"user": "no password"},

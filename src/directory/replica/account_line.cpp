@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/constants.hpp"
+#include "config/json_object.hpp"
 #include "config/values.hpp"
 #include "crypto/user_name.hpp"
 
@@ -60,22 +61,15 @@ const std::string& get_bounded_string(const std::string& key, const json& value,
   return text;
 }
 
-json parse_object(std::string_view line) try {
-  json object = json::parse(line);
-  if (!object.is_object()) {
-    throw InputError(
-        fmt::format("expected a JSON object on each line, found {}", object.type_name()));
+json parse_object(std::string_view line) {
+  Result<json> object = config::parse_json_object(line);
+  if (!object) {
+    throw InputError(object.error().message);
   }
   // Database exports write null for an absent value.
-  std::erase_if(object.get_ref<json::object_t&>(),
+  std::erase_if(object->get_ref<json::object_t&>(),
                 [](const auto& member) { return member.second.is_null(); });
-  return object;
-} catch (const json::parse_error& error) {
-  // The parser's own message quotes the input, which may be a password.
-  throw InputError(fmt::format(
-      "expected a JSON object on each line, found invalid JSON or UTF-8 at byte {}", error.byte));
-} catch (const json::out_of_range&) {
-  throw InputError("a JSON number is out of range");
+  return std::move(*object);
 }
 
 }  // namespace

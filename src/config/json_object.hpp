@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string_view>
+
+#include <nlohmann/json.hpp>
+
+#include "base/result.hpp"
+
+namespace cedarline::config {
+
+/// Parses a line that holds one JSON object, of which no byte and no member is ignored. The error
+/// never quotes a value, which may be a password.
+Result<nlohmann::json> parse_json_object(std::string_view line);
+
+}  // namespace cedarline::config
