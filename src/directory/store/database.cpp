@@ -4,11 +4,12 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/rate_limiter.h>
 #include <rocksdb/sst_file_manager.h>
 #include <rocksdb/table.h>
 
 #include "directory/disk/media_error.hpp"
+#include "directory/store/pacing_rate_limiter.hpp"
+#include "directory/store/random_block_boundaries.hpp"
 #include "directory/store/wal_gap_filter.hpp"
 
 namespace cedarline::directory {
@@ -17,7 +18,7 @@ namespace {
 constexpr double filter_bits_per_key = 10;
 /// Replicas apply the same log, so they all compact at once, and no quorum hides a busy disk.
 constexpr std::int64_t write_bytes_per_second_per_job = std::int64_t{24} << 20;
-constexpr std::int64_t write_refill_period_us = 10'000;
+constexpr Duration write_burst_duration = 10ms;
 /// Freeing blocks also delays the log's syncs. Each byte is freed twice: from the WAL, and from a
 /// table file.
 constexpr std::int64_t deleted_bytes_per_second_per_job = 2 * write_bytes_per_second_per_job;
@@ -49,6 +50,7 @@ void set_table_format(rocksdb::Options& options, std::shared_ptr<rocksdb::Cache>
   table_options.no_block_cache = block_cache == nullptr;
   table_options.block_cache = std::move(block_cache);
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
+  table_options.flush_block_policy_factory = create_random_block_boundaries();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
 }
 
@@ -91,8 +93,9 @@ rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thr
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_background_jobs = static_cast<int>(thread_count) + 1;
-  options.rate_limiter.reset(rocksdb::NewGenericRateLimiter(
-      write_bytes_per_second_per_job * options.max_background_jobs, write_refill_period_us));
+  options.rate_limiter = std::make_shared<PacingRateLimiter>(
+      write_bytes_per_second_per_job * options.max_background_jobs, write_burst_duration,
+      rocksdb::RateLimiter::Mode::kWritesOnly);
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
       options.env, nullptr, "", deleted_bytes_per_second_per_job * options.max_background_jobs,
       /*delete_existing_trash=*/false, nullptr, deletion_backlog_ratio_max, deletion_chunk_size));

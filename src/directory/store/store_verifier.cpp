@@ -7,6 +7,7 @@
 #include <rocksdb/convenience.h>
 #include <rocksdb/snapshot.h>
 
+#include "directory/store/pacing_rate_limiter.hpp"
 #include "runtime/descriptor.hpp"
 
 namespace cedarline::directory {
@@ -15,10 +16,16 @@ namespace {
 constexpr std::size_t readahead_size = std::size_t{256} * 1024;
 /// An iterator keeps replaced table files on disk, so each reads only this many bytes.
 constexpr std::size_t scan_step_size = std::size_t{1} << 20;
-constexpr std::int64_t unlimited_bytes_per_second = std::int64_t{1} << 40;
+constexpr Duration read_burst_duration = 100ms;
 
 bool supports_direct_reads(const std::string& path) {
   return runtime::Descriptor(open(path.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC)).is_open();
+}
+
+/// No file of the store is deleted or truncated while the result exists.
+auto pin_files(rocksdb::DB& instance) {
+  check_status(instance.DisableFileDeletions());
+  return absl::Cleanup([&instance] { instance.EnableFileDeletions(false).PermitUncheckedError(); });
 }
 
 }  // namespace
@@ -27,17 +34,13 @@ StoreVerifier::StoreVerifier(rocksdb::DB& instance, std::stop_token stop_token,
                              std::int64_t bytes_per_second)
     : instance_(instance), stop_token_(std::move(stop_token)) {
   if (bytes_per_second > 0) {
-    rate_limiter_.reset(
-        rocksdb::NewGenericRateLimiter(bytes_per_second, /*refill_period_us=*/100'000,
-                                       /*fairness=*/10, rocksdb::RateLimiter::Mode::kReadsOnly));
+    rate_limiter_ = std::make_shared<PacingRateLimiter>(
+        bytes_per_second, read_burst_duration, rocksdb::RateLimiter::Mode::kReadsOnly, stop_token_);
   }
 }
 
 void StoreVerifier::verify_recovery(std::uint64_t synced_commit_number) const {
-  check_status(instance_.DisableFileDeletions());
-  const absl::Cleanup enable_deletions = [this] {
-    instance_.EnableFileDeletions(false).PermitUncheckedError();
-  };
+  const auto pin = pin_files(instance_);
   const std::uint64_t commit_number = inspect_files(instance_.GetName()).recoverable_commit_number;
   if (commit_number < synced_commit_number) {
     throw CorruptStoreError(fmt::format("the store's files end at commit {}, but {} was synced",
@@ -52,12 +55,6 @@ std::vector<rocksdb::LiveFileMetaData> StoreVerifier::list_table_files() const {
 }
 
 void StoreVerifier::verify_table_files() const {
-  // The verification of one file cannot be interrupted.
-  const std::stop_callback remove_limit(stop_token_, [this] {
-    if (rate_limiter_) {
-      rate_limiter_->SetBytesPerSecond(unlimited_bytes_per_second);
-    }
-  });
   rocksdb::Options options = make_inspection_options();
   options.rate_limiter = rate_limiter_;
   rocksdb::ReadOptions read_options;
@@ -67,16 +64,16 @@ void StoreVerifier::verify_table_files() const {
     if (stop_token_.stop_requested()) {
       return;
     }
+    // The paced deletion truncates a file, and RocksDB asserts that a direct read is not short.
+    const auto pin = pin_files(instance_);
+    if (std::ranges::count(list_table_files(), file.name, &rocksdb::LiveFileMetaData::name) == 0) {
+      continue;
+    }
     const std::string path = file.db_path + file.name;
     rocksdb::EnvOptions file_options;
     file_options.use_direct_reads = rate_limiter_ && supports_direct_reads(path);
-    const rocksdb::Status status = rocksdb::VerifySstFileChecksum(
-        options, file_options, read_options, path, file.largest_seqno);
-    // A compaction may have deleted the file meanwhile.
-    if (!status.ok() &&
-        std::ranges::count(list_table_files(), file.name, &rocksdb::LiveFileMetaData::name) > 0) {
-      check_status(status);
-    }
+    check_status(rocksdb::VerifySstFileChecksum(options, file_options, read_options, path,
+                                                file.largest_seqno));
   }
 }
 

@@ -166,7 +166,7 @@ TEST_F(RocksStoreTest, CompactionReportsTheDamagedFirstBlockOfALaterTableFile) {
   rocksdb::DB& instance = *database->instance;
   // The first key overlaps the existing file, so the compaction rewrites the keys, one per file.
   for (const std::string key : {"b", "k1", "k2", "k3"}) {
-    check_status(instance.Put({}, key, "value-" + key + std::string(5000, '.')));
+    check_status(instance.Put({}, key, "value-" + key + std::string(70'000, '.')));
   }
   check_status(instance.CompactRange({}, nullptr, nullptr));
   rocksdb::ColumnFamilyMetaData family;
