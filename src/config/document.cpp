@@ -3,28 +3,12 @@
 #include <fmt/format.h>
 
 #include "config/cursor.hpp"
+#include "config/key_depth.hpp"
 #include "config/values.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::config {
 namespace {
-
-/// toml++ recurses once for each part of a dotted key and sets no limit of its own.
-constexpr std::size_t dots_per_line_max = 1000;
-
-void check_key_depth(std::string_view text, const std::string& source_name) {
-  std::size_t line_number = 1;
-  std::size_t dot_count = 0;
-  for (const char character : text) {
-    if (character == '\n') {
-      ++line_number;
-      dot_count = 0;
-    } else if (character == '.' && ++dot_count > dots_per_line_max) {
-      throw InputError(fmt::format("{}:{}: the line exceeds the limit of {} dots", source_name,
-                                   line_number, dots_per_line_max));
-    }
-  }
-}
 
 /// Returns a table whose key "value" holds `text` as TOML, or else as a string.
 toml::table parse_toml_or_string(const std::string& text) {

@@ -62,6 +62,30 @@ TEST(TomlReader, RefusesDeepKeysWithoutOverflowingTheStack) {
   EXPECT_THAT(read_sample(key + " = 1"), HasSubstr("limit"));
 }
 
+TEST(TomlReader, RefusesDeepKeysOnTheLinesOfOneValue) {
+  std::string key = "a";
+  while (key.size() < 1900) {
+    key += ".a";
+  }
+  for (const std::string closers : {"", "s = ']}', ", R"(s = "\"]}", )", R"(s = """]}"""", )"}) {
+    std::string opening = "a = [\n";
+    std::string closing = "]";
+    for (int depth = 0; depth < 120; ++depth) {
+      opening.append("{").append(closers).append(key).append(" = [ # ]}\n");
+      closing += "}]";
+    }
+    EXPECT_THAT(read_sample(opening + closing), HasSubstr("limit"));
+  }
+}
+
+TEST(TomlReader, AcceptsManyDotsInAShallowValue) {
+  std::string text = "a = [\n";
+  for (int index = 0; index < 10'000; ++index) {
+    text += "{ at = 1.5, replicas = [0] }, # 127.0.0.1 [\n";
+  }
+  EXPECT_NO_THROW(Document::parse_text(text + "]", "sample.toml"));
+}
+
 TEST(TomlReader, AppliesOverrides) {
   constexpr std::string_view text = "[[event]]\nwindow = '1s'";
   EXPECT_EQ(read_sample(text, {"event.0.window=5s", "link.loss = 0.5"}), "5s");
