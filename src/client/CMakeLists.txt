@@ -18,7 +18,8 @@ set_target_properties(
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/cedarline)
-write_basic_package_version_file(cedarline-config-version.cmake COMPATIBILITY SameMinorVersion)
+# The source interface is stable within a major version, the binary one within a minor version.
+write_basic_package_version_file(cedarline-config-version.cmake COMPATIBILITY SameMajorVersion)
 cmake_path(RELATIVE_PATH CMAKE_INSTALL_PREFIX BASE_DIRECTORY ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
            OUTPUT_VARIABLE relative_prefix)
 configure_file(cedarline.pc.in cedarline.pc @ONLY)

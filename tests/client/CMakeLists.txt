@@ -1,4 +1,7 @@
 cedarline_add_test(client_test cedarline_client)
+set_source_files_properties(
+  binary_interface_test.cpp PROPERTIES COMPILE_DEFINITIONS
+  CEDARLINE_SOVERSION="$<TARGET_PROPERTY:cedarline_shared,SOVERSION>")
 
 # Compiled here too, so that the project's warnings and linters cover it.
 add_library(echo_service OBJECT ${PROJECT_SOURCE_DIR}/examples/echo_service.cpp)

@@ -121,7 +121,7 @@ def test_dependencies_can_be_installed(package_directory: Path) -> None:
     output = subprocess.check_output(
         ["apt-get", "install", "--simulate", "--reinstall", *package_directory.glob("*.deb")],
         text=True)
-    assert {"cedarline", "libcedarline0.1", "libcedarline-dev"} <= set(
+    assert {"cedarline", "libcedarline0.2", "libcedarline-dev"} <= set(
         re.findall(r"^Inst (\S+)", output, re.MULTILINE))
 
 
