@@ -88,6 +88,17 @@ overlay::NetworkConfig load_unresolved_network_file(const std::filesystem::path&
   return network;
 }
 
+std::string format_replicas(const overlay::NetworkConfig& network) {
+  std::vector<std::string> addresses;
+  std::ranges::transform(list_replicas(network), std::back_inserter(addresses),
+                         format_named_address);
+  return fmt::to_string(fmt::join(addresses, " "));
+}
+
+bool lacks_signing_key(const overlay::NetworkConfig& network) {
+  return network.signing_key == network.ticket_keys.front();
+}
+
 Result<> add_replica(overlay::NetworkConfig& network, const NamedAddress& address) {
   const std::string text = format_named_address(address);
   if ((address.host.empty() && address.ip == 0) || address.port == 0) {
@@ -173,7 +184,8 @@ memory_kib = {}
 }
 
 void write_network_file(const std::filesystem::path& path, const overlay::NetworkConfig& network) {
-  runtime::write_file_atomically(path, format_network_config(network), {.mode = 0644});
+  runtime::write_file_atomically(std::filesystem::weakly_canonical(path),
+                                 format_network_config(network), {.mode = 0644});
 }
 
 }  // namespace cedarline::config

@@ -34,4 +34,10 @@ std::string format_network_config(const overlay::NetworkConfig& network);
 /// Writes it atomically and durably, readable by everyone.
 void write_network_file(const std::filesystem::path& path, const overlay::NetworkConfig& network);
 
+/// Returns each "host:port", separated by spaces.
+std::string format_replicas(const overlay::NetworkConfig& network);
+
+/// Whether `network` is from a file of release 0.1, in which the ticket key signs.
+bool lacks_signing_key(const overlay::NetworkConfig& network);
+
 }  // namespace cedarline::config

@@ -86,7 +86,8 @@ def test_signing_refuses_wrong_steps_keys_and_outdated_files(cluster: Cluster) -
     check_refusal("has not been finished", *rotate, "begin")
 
     old_key = shutil.copy(cluster.directory / "signing-key.toml", cluster.directory / "old.toml")
-    run_successfully(*sign, "--replace-signing-key", "--replica", "localhost:7400")
+    run_successfully(*sign, "--replace-signing-key", "--replica", "localhost:7400",
+                     f"{first.host}:{CLIENT_PORT}")
     assert '"localhost:7400"' in (first.directory / "network.toml").read_text()
     check_refusal("is not this network's signing key", *sign, "--signing-key", old_key)
     check_refusal("does not exist", *sign, "--signing-key", cluster.directory / "absent.toml")

@@ -10,10 +10,11 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, start_replicas
+from cluster import CLIENT_PORT, Cluster, start_replicas
 from create_upgrade_fixture import (BACKED_UP_CONTACTS, DECOMPOSED_PASSWORD, FINAL_CONTACTS,
                                     IMPORTED_USERS)
-from driver import REPOSITORY, Peer, connect_call, load_report, run_successfully, wait_until
+from driver import (REPOSITORY, Peer, connect_call, load_report, run_cedarline, run_successfully,
+                    wait_until)
 from overlay import Overlay
 
 FIXTURE = Path(__file__).parent / "fixtures/0.1.tar.zst"
@@ -99,6 +100,21 @@ def test_upgrade_steps_of_the_changelog_retire_the_old_keys(old_cluster: Cluster
     for form in ("NFD", "NFC"):
         overlay.start_device(form).run_command(
             "sign_in", user="zoe", password=unicodedata.normalize(form, DECOMPOSED_PASSWORD))
+
+
+@pytest.mark.parametrize("command", [["sign-network"], ["rotate-keys", "begin"]])
+def test_first_signing_refuses_an_outdated_address(old_cluster: Cluster,
+                                                   command: list[str]) -> None:
+    start_replicas(old_cluster.replicas)
+    first, _, moved = old_cluster.replicas
+    network_file = first.directory / "network.toml"
+    outdated_text = network_file.read_text().replace(f"{moved.host}:", f"{old_cluster.subnet}.9:")
+    network_file.write_text(outdated_text)
+    result = run_cedarline(*command, "--config", first.config_file)
+    assert result.returncode == 2 and f"{old_cluster.subnet}.9:" in result.stderr
+    assert network_file.read_text() == outdated_text
+    run_successfully("sign-network", "--config", first.config_file, "--replica",
+                     *(f"{replica.host}:{CLIENT_PORT}" for replica in old_cluster.replicas))
 
 
 def test_history_is_checked_with_the_same_result(old_cluster: Cluster) -> None:

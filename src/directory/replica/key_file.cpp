@@ -78,7 +78,7 @@ void write_key_file(const fs::path& key_directory, const KeyFile& key_file) {
     text += fmt::format("signed_network = \"{}\"\n", config::format_hex(key_file.signed_network));
   }
   runtime::create_private_directory(key_directory);
-  runtime::write_file_atomically(key_directory / key_file_name, text);
+  runtime::write_file_atomically(fs::weakly_canonical(key_directory / key_file_name), text);
 }
 
 void set_public_keys(const KeyFile& key_file, overlay::NetworkConfig& network) {
@@ -90,23 +90,54 @@ void set_public_keys(const KeyFile& key_file, overlay::NetworkConfig& network) {
   }
 }
 
-DirectoryKeys load_directory_keys(const fs::path& key_directory, const fs::path& network_file) {
-  const KeyFile key_file = load_key_file(key_directory);
-  overlay::NetworkConfig network = config::load_network_keys(network_file);
+KeyFile load_matching_key_file(const fs::path& key_directory, const fs::path& network_file,
+                               overlay::NetworkConfig& network) {
+  KeyFile key_file = load_key_file(key_directory);
   if (auto other =
           network::verify_config(crypto::get_sodium_suite(), network, key_file.signed_network);
       other && other->serial > network.serial) {
     network = std::move(*other);
   }
-  DirectoryKeys keys{key_file.root_secret, derive_generations(key_file), network.serial,
-                     network.signed_form};
-  if (network.serial != 0 && std::ranges::none_of(keys.generations, [&](const auto& generation) {
-        return generation.exchange_keys.public_key == network.directory_key;
-      })) {
-    throw InputError(fmt::format("{}: directory_key is not in {}; copy both files from one replica",
-                                 network_file.string(), (key_directory / key_file_name).string()));
+  // A rotation of release 0.1 updated the network file of only one replica.
+  if (config::lacks_signing_key(network)) {
+    return key_file;
   }
-  return keys;
+  if (network.ticket_keys.size() == 1) {
+    key_file.previous_seed.reset();
+  }
+  overlay::NetworkConfig derived;
+  set_public_keys(key_file, derived);
+  const auto [derived_key, named_key] =
+      std::ranges::mismatch(derived.ticket_keys, network.ticket_keys);
+  if (derived.directory_key != network.directory_key ||
+      (derived_key != derived.ticket_keys.end() && named_key != network.ticket_keys.end())) {
+    throw InputError(
+        fmt::format("{} names other keys than {} holds; copy both files from one replica",
+                    network_file.string(), (key_directory / key_file_name).string()));
+  }
+  return key_file;
+}
+
+DirectoryKeys load_directory_keys(const fs::path& key_directory, const fs::path& network_file) {
+  overlay::NetworkConfig network = config::load_network_keys(network_file);
+  const KeyFile key_file = load_matching_key_file(key_directory, network_file, network);
+  return {key_file.root_secret, derive_generations(key_file), network.serial, network.signed_form};
+}
+
+void check_key_change(const DirectoryKeys& current, const DirectoryKeys& next) {
+  if (next.root_secret != current.root_secret) {
+    throw InputError("the root_secret of the key file cannot change");
+  }
+  if (next.network_serial < current.network_serial) {
+    throw InputError(fmt::format("the files have serial {}, but serial {} is in force",
+                                 next.network_serial, current.network_serial));
+  }
+  if (next.network_serial == current.network_serial &&
+      (next.signed_network != current.signed_network ||
+       next.generations.front().secret != current.generations.front().secret)) {
+    throw InputError(fmt::format(
+        "the files differ from those in force, but have the same serial {}", next.network_serial));
+  }
 }
 
 }  // namespace cedarline::directory

@@ -34,9 +34,17 @@ void write_key_file(const std::filesystem::path& key_directory, const KeyFile& k
 /// Sets the keys that clients pin.
 void set_public_keys(const KeyFile& key_file, overlay::NetworkConfig& network);
 
-/// Loads the key file, and the newer of the two files' signed configurations. Throws InputError if
-/// that names a directory key which the key file lacks.
+/// `network` is that of `network_file`. It is replaced by the key file's signed configuration, if
+/// that is newer. Throws InputError if it names other keys. A seed that it has retired is left out.
+KeyFile load_matching_key_file(const std::filesystem::path& key_directory,
+                               const std::filesystem::path& network_file,
+                               overlay::NetworkConfig& network);
+
+/// Loads both files, as load_matching_key_file does.
 DirectoryKeys load_directory_keys(const std::filesystem::path& key_directory,
                                   const std::filesystem::path& network_file);
+
+/// Throws InputError unless `next` is `current`, or a later configuration of the same network.
+void check_key_change(const DirectoryKeys& current, const DirectoryKeys& next);
 
 }  // namespace cedarline::directory

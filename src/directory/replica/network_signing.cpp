@@ -8,6 +8,7 @@
 #include "directory/replica/replica_config.hpp"
 #include "protocol/network/signed_network.hpp"
 #include "runtime/files.hpp"
+#include "status/status_query.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -49,7 +50,7 @@ void write_signing_key_file(const fs::path& path, const SigningKeyFile& file) {
   if (file.previous_seed) {
     text += fmt::format("previous_seed = \"{}\"\n", config::format_hex(*file.previous_seed));
   }
-  runtime::write_file_atomically(path, text);
+  runtime::write_file_atomically(fs::weakly_canonical(path), text);
 }
 
 /// Returns the keys that clients trust now. In a network of release 0.1 that is the ticket key.
@@ -75,7 +76,8 @@ void advance_rotation(RotationStep step, KeyFile& key_file) {
       if (key_file.previous_seed) {
         throw InputError("the previous rotation has not been finished");
       }
-      key_file.next_seed = key_file.next_seed.value_or(generate_key());
+      // The key file of an abandoned rotation may have leaked since.
+      key_file.next_seed = generate_key();
       break;
     case RotationStep::activate:
       if (const auto next_seed = std::exchange(key_file.next_seed, std::nullopt)) {
@@ -92,15 +94,49 @@ void advance_rotation(RotationStep step, KeyFile& key_file) {
   }
 }
 
-void add_replicas(const std::vector<std::string>& replicas, overlay::NetworkConfig& network) {
+void replace_replicas(const std::vector<std::string>& replicas, overlay::NetworkConfig& network) {
   if (replicas.size() > overlay::replicas_max) {
     throw InputError(fmt::format("--replica: expected at most {} replicas, found {}",
                                  overlay::replicas_max, replicas.size()));
   }
+  network.replicas.clear();
+  network.replica_hosts.clear();
   for (const auto& replica : config::parse_named_addresses("--replica", replicas)) {
     if (const Result<> added = config::add_replica(network, replica); !added) {
       throw InputError("--replica: " + added.error().message);
     }
+  }
+}
+
+/// Release 0.1 did not need the addresses in a replica's network file, so they may be outdated.
+void check_replicas_answer(const overlay::NetworkConfig& network, const fs::path& network_file) {
+  for (const status::ReplicaReport& report : status::query_network_status(network).replicas) {
+    if (!report.status) {
+      throw InputError(fmt::format(
+          "{} lists {}, where no replica answers; give the present address of every replica with "
+          "`sign-network --replica`",
+          network_file.string(), config::format_named_address({report.address, report.host})));
+    }
+  }
+}
+
+bool has_answering_replica(const overlay::NetworkConfig& network) {
+  return std::ranges::any_of(status::query_network_status(network).replicas,
+                             [](const auto& report) { return report.status.has_value(); });
+}
+
+/// Clients that lose every running replica cannot fetch a correction.
+void check_address_change(const overlay::NetworkConfig& network, const fs::path& network_file) {
+  const auto last_signed =
+      network::verify_config(crypto::get_sodium_suite(), network, network.signed_form);
+  const overlay::NetworkConfig previous =
+      last_signed ? *last_signed : config::load_unresolved_network_file(network_file);
+  if (config::format_replicas(network) != config::format_replicas(previous) &&
+      !has_answering_replica(network) && has_answering_replica(previous)) {
+    throw InputError(fmt::format(
+        "no replica answers at {}, so clients would lose the directory; until the replicas have "
+        "moved, also list their present addresses: {}",
+        config::format_replicas(network), config::format_replicas(previous)));
   }
 }
 
@@ -124,14 +160,18 @@ SigningResult sign_network(const SigningOptions& options) {
   overlay::NetworkConfig network = options.replicas.empty()
                                        ? config::load_unresolved_network_file(config.network_file)
                                        : config::load_network_keys(config.network_file);
-  add_replicas(options.replicas, network);
+  KeyFile key_file = load_matching_key_file(config.key_directory, config.network_file, network);
+  if (!options.replicas.empty()) {
+    replace_replicas(options.replicas, network);
+  } else if (config::lacks_signing_key(network)) {
+    check_replicas_answer(network, config.network_file);
+  }
   // Clients that adopted mistyped names would lose the directory. A rotation must not wait for DNS.
   if (!options.rotation_step) {
     if (const Result<> resolved = config::resolve_replicas(network); !resolved) {
       throw InputError("replicas: " + resolved.error().message);
     }
   }
-  KeyFile key_file = load_key_file(config.key_directory);
   const fs::path path = get_signing_key_path(options);
   SigningKeyFile file =
       fs::exists(path) ? load_signing_key_file(path) : SigningKeyFile{generate_key()};
@@ -142,6 +182,7 @@ SigningResult sign_network(const SigningOptions& options) {
                     "newest files",
                     config.network_file.string(), network.serial, file.serial));
   }
+  check_address_change(network, config.network_file);
   if (options.rotation_step) {
     advance_rotation(*options.rotation_step, key_file);
     set_public_keys(key_file, network);
@@ -154,7 +195,7 @@ SigningResult sign_network(const SigningOptions& options) {
                        network);
 
   // Each secret is durable before the network file names it.
-  SigningResult result{network.serial, {config.network_file}};
+  SigningResult result{network.serial, config::format_replicas(network), {config.network_file}};
   write_signing_key_file(path, file);
   if (options.rotation_step) {
     key_file.signed_network = network.signed_form;

@@ -31,6 +31,8 @@ struct SigningOptions {
 
 struct SigningResult {
   std::uint32_t serial = 0;
+  /// The addresses that clients will use.
+  std::string replicas;
   /// What the operator copies to every replica.
   std::vector<std::filesystem::path> changed_files;
   /// Empty unless the signing key is new.

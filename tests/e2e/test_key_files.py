@@ -1,0 +1,161 @@
+"""Outdated, damaged and leftover key files, for `init`, the signing commands and a replica."""
+
+import shutil
+import signal
+import subprocess
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from cluster import CLIENT_PORT, PEER_PORT, Cluster, Replica, replace_toml_value, start_replicas
+from driver import CEDARLINE, Argument, run_cedarline, run_successfully, wait_until
+from test_directory_operations import check_refusal
+
+KEY_FILE = "keys/directory.toml"
+STEPS = ("begin", "activate", "finish")
+
+
+def rotate_keys(replica: Replica, *steps: str) -> None:
+    for step in steps:
+        run_successfully("rotate-keys", "--config", replica.config_file, step)
+
+
+def is_reload_accepted(replica: Replica) -> bool:
+    def count_results() -> tuple[int, int]:
+        return replica.count_events("config_reloaded"), replica.count_events("config_rejected")
+
+    counts = count_results()
+    assert replica.process
+    replica.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: count_results() != counts)
+    return count_results()[1] == counts[1]
+
+
+def run_until_killed(command: list[Argument], rename_number: int) -> bool:
+    """Kill the command before that rename. Return false if it has fewer."""
+    return subprocess.run(
+        ["strace", "-o", "/dev/null", "-e", "trace=rename", "-e",
+         f"inject=rename:signal=SIGKILL:when={rename_number}", CEDARLINE, *map(str, command)],
+        stdout=subprocess.DEVNULL, check=False).returncode != 0
+
+
+@pytest.mark.parametrize("outdated_step_count", [0, 1])
+def test_outdated_key_file_is_not_signed(tmp_path: Path, outdated_step_count: int) -> None:
+    replica, = Cluster(tmp_path, 1).replicas
+    rotate_keys(replica, *STEPS[:outdated_step_count])
+    outdated_keys = (replica.directory / KEY_FILE).read_text()
+    rotate_keys(replica, *STEPS[outdated_step_count:])
+    (replica.directory / KEY_FILE).write_text(outdated_keys)
+    for command in (["rotate-keys", "begin"], ["sign-network"]):
+        check_refusal("copy both files", *command, "--config", replica.config_file)
+
+
+def test_finished_rotation_is_not_activated_again(tmp_path: Path) -> None:
+    replica, = Cluster(tmp_path, 1).replicas
+    rotate_keys(replica, "begin", "activate")
+    outdated_keys = (replica.directory / KEY_FILE).read_text()
+    rotate_keys(replica, "finish")
+    (replica.directory / KEY_FILE).write_text(outdated_keys)
+    check_refusal("no rotation has begun", "rotate-keys", "activate",
+                  "--config", replica.config_file)
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_damaged_seed_is_rejected(cluster: Cluster) -> None:
+    replica, = cluster.replicas
+    key_file = replica.directory / KEY_FILE
+    for key, step in zip(("seed", "next_seed", "previous_seed"), STEPS):
+        text = key_file.read_text()
+        key_file.write_text(replace_toml_value(text, key, tomllib.loads(text)[key][::-1]))
+        assert not is_reload_accepted(replica), key
+        key_file.write_text(text)
+        rotate_keys(replica, step)
+        assert is_reload_accepted(replica)
+    cluster.write_contacts(replica)
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_files_from_before_a_rotation_are_rejected(cluster: Cluster) -> None:
+    replica, = cluster.replicas
+    outdated_files = {path: path.read_text() for path in
+                      (replica.directory / KEY_FILE, replica.directory / "network.toml")}
+    rotate_keys(replica, *STEPS)
+    assert is_reload_accepted(replica)
+    for path, text in outdated_files.items():
+        path.write_text(text)
+    assert not is_reload_accepted(replica)
+
+
+@pytest.mark.parametrize("rename_number", [1, 2, 3, 4])
+def test_interrupted_rotation_step_is_repeated(tmp_path: Path, rename_number: int) -> None:
+    with Cluster(tmp_path, 1) as cluster:
+        replica, = cluster.replicas
+        cluster.import_accounts(20)
+        for step in STEPS:
+            assert run_until_killed(["rotate-keys", "--config", replica.config_file, step],
+                                    rename_number)
+            rotate_keys(replica, step)
+        start_replicas([replica])
+        cluster.write_contacts(replica)
+
+
+@pytest.mark.parametrize("kept_name", ["signing-key.toml", "replica-0/keys", "replica-0/data"])
+def test_init_replaces_no_file_of_another_network(tmp_path: Path, kept_name: str) -> None:
+    Cluster(tmp_path / "first", 1)
+    kept_path = tmp_path / "second" / kept_name
+    kept_path.parent.mkdir(parents=True)
+    shutil.move(tmp_path / "first" / kept_name, kept_path)
+    check_refusal("exists already", "init", "--dir", tmp_path / "second",
+                  "--replica", "127.0.0.1:7400")
+
+
+def test_interrupted_init_is_repeated_or_says_what_to_do(tmp_path: Path) -> None:
+    repeated_count = 0
+    for rename_number in range(1, 100):
+        directory = tmp_path / str(rename_number)
+        command: list[Argument] = ["init", "--dir", directory, "--replica", "127.0.0.1:7400"]
+        if not run_until_killed(command, rename_number):
+            break
+        result = run_cedarline(*command)
+        if result.returncode == 0:
+            repeated_count += 1
+            run_successfully("sign-network", "--config", directory / "replica-0/replica.toml")
+        else:
+            assert "interrupted" in result.stderr
+    # Only replica.toml, signing-key.toml and network.toml make the output usable.
+    assert repeated_count >= rename_number - 3 > 0
+
+
+def test_signing_writes_through_symbolic_links(tmp_path: Path) -> None:
+    replica, = Cluster(tmp_path / "network", 1).replicas
+    links = [tmp_path / "network/signing-key.toml", replica.directory / KEY_FILE,
+             replica.directory / "network.toml"]
+    for link in links:
+        link.symlink_to(link.rename(tmp_path / link.name))
+    run_successfully("sign-network", "--config", replica.config_file, "--replace-signing-key")
+    run_successfully("rotate-keys", "begin", "--config", replica.config_file,
+                     "--signing-key", tmp_path / "signing-key.toml")
+    assert all(link.is_symlink() for link in links)
+
+
+def test_rotation_retires_the_seed_of_an_abandoned_one(tmp_path: Path) -> None:
+    replica, = Cluster(tmp_path, 1).replicas
+    rotate_keys(replica, "begin")
+    leaked_keys = (replica.directory / KEY_FILE).read_text()
+    rotate_keys(replica, *STEPS)
+    assert tomllib.loads((replica.directory / KEY_FILE).read_text())["seed"] not in leaked_keys
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_list_without_a_running_replica_is_not_signed(cluster: Cluster) -> None:
+    replica, = cluster.replicas
+    config = f"--config={replica.config_file}"
+    mistyped_address = f"{replica.host}:{PEER_PORT}"
+    check_refusal("no replica answers", "sign-network", config, "--replica", mistyped_address)
+    run_successfully("sign-network", config,
+                     "--replica", f"{replica.host}:{CLIENT_PORT}", mistyped_address)
+    network_file = replica.directory / "network.toml"
+    network_file.write_text(
+        replace_toml_value(network_file.read_text(), "replicas", [mistyped_address]))
+    check_refusal("no replica answers", "rotate-keys", "begin", config)
