@@ -56,7 +56,7 @@ void VoiceEngine::receive_frame(CallId call_id, std::uint32_t sequence, Bytes fr
 }
 
 void VoiceEngine::open_call(CallId call_id) {
-  call_ = Call{.id = call_id};
+  call_ = Call{.id = call_id, .is_recording = recording_ != nullptr};
   if (!options_.input_file.empty()) {
     try_action([&] { call_->source = open_wav_source(options_.input_file); });
   } else if (!options_.sound_device.empty()) {
@@ -78,11 +78,10 @@ void VoiceEngine::process_frame(TimePoint now) {
   callbacks_.send_frame(call.id, call.encoder.encode_frame(captured));
 
   const PcmFrame received = call.decoder.decode_frame(call.jitter_buffer.pop_frame());
-  for (std::unique_ptr<Sink>* sink : {&call.playback, &recording_}) {
-    if (*sink && !try_action([&] { (*sink)->write_frame(received); })) {
-      sink->reset();
-    }
+  if (call.playback && !try_action([&] { call.playback->write_frame(received); })) {
+    call.playback.reset();
   }
+  call.is_recording = call.is_recording && try_action([&] { recording_->write_frame(received); });
   call.next_frame_time =
       std::max(call.next_frame_time + audio_frame_interval, now - frame_backlog_max);
   frame_timer_.set_deadline(call.next_frame_time);

@@ -30,6 +30,8 @@ class VoiceEngine {
  private:
   struct Call {
     CallId id{};
+    /// A write error ends the recording of this call only.
+    bool is_recording = false;
     TimePoint next_frame_time;
     std::unique_ptr<Source> source;
     std::unique_ptr<Sink> playback;

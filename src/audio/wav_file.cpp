@@ -88,13 +88,17 @@ class WavSink final : public Sink {
   }
 
   void write_frame(const PcmFrame& frame) override {
-    if (++frame_count_ > recorded_frames_max) {
+    if (frame_count_ >= recorded_frames_max) {
       throw_error(
           fmt::format("it has reached the limit of {} hours", recording_duration_max.count()));
     }
     if (sf_write_short(file_.get(), frame.data(), frame_sample_count) != frame_sample_count) {
-      throw_error(sf_strerror(file_.get()));
+      const std::string cause = sf_strerror(file_.get());
+      // The next frame replaces the incomplete one.
+      sf_seek(file_.get(), frame_count_ * frame_sample_count, SEEK_SET);
+      throw_error(cause);
     }
+    ++frame_count_;
   }
 
  private:

@@ -1,3 +1,4 @@
+#include <csignal>
 #include <cstdio>
 #include <exception>
 
@@ -46,6 +47,8 @@ int run_command_line(int argument_count, char** arguments) {
 }  // namespace cedarline::cli
 
 int main(int argument_count, char** arguments) {
+  // If a parent has left it ignored, the kernel discards the exit status of each child.
+  std::signal(SIGCHLD, SIG_DFL);
   try {
     return cedarline::cli::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {

@@ -1,13 +1,19 @@
 #include <csignal>
 
+#include <fmt/format.h>
+
 #include "cli/commands.hpp"
 #include "console/consoles.hpp"
 #include "console/json_protocol.hpp"
+#include "console/output.hpp"
 #include "console/text_output.hpp"
 #include "runtime/process.hpp"
 
 namespace cedarline::cli {
 namespace {
+
+/// cedarline-supernode.service does not restart after it.
+constexpr int superseded_status = 3;
 
 struct PeerArguments {
   ClientOptions options;
@@ -32,9 +38,7 @@ ClientOptions make_client_options(const PeerArguments& arguments, bool has_termi
   } else if (options.audio.sound_device.empty() && is_attended) {
     options.audio.sound_device = "default";
   }
-  options.on_warning = [](const std::string& message) {
-    std::fprintf(stderr, "cedarline: warning: %s\n", message.c_str());
-  };
+  options.on_warning = console::print_warning;
   return options;
 }
 
@@ -51,7 +55,12 @@ void run_peer(const PeerArguments& arguments) {
     options.on_event = [format_event](const Event& event) {
       console::print_line(format_event(event));
     };
-    console::run_unattended_peer(std::move(options), arguments.account_file, signal);
+    if (!console::run_unattended_peer(std::move(options), arguments.account_file, signal)) {
+      console::print_to_standard_error(
+          fmt::format("cedarline: another device has signed in with the account of {}\n",
+                      arguments.account_file.string()));
+      exit_on_failure(superseded_status);
+    }
   } else if (arguments.is_json) {
     console::run_json_console(std::move(options), input);
   } else {

@@ -2,7 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "config/network_file.hpp"
-#include "console/terminal.hpp"
+#include "console/output.hpp"
 #include "status/status_output.hpp"
 
 namespace cedarline::cli {

@@ -4,10 +4,12 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/result.hpp"
 #include "cli/commands.hpp"
-#include "console/terminal.hpp"
+#include "console/output.hpp"
 #include "local_network/local_network.hpp"
 #include "runtime/files.hpp"
+#include "runtime/termination_signal.hpp"
 
 namespace cedarline::cli {
 namespace {
@@ -60,7 +62,18 @@ std::string format_ready_text(const LocalNetwork& network) {
                     network_file);
 }
 
+/// With replaced bytes, the commands of the ready line would not run.
+void check_json_path(const std::filesystem::path& path) try {
+  Json(path).dump();
+} catch (const Json::type_error&) {
+  throw InputError("--json needs UTF-8 in the paths of --dir and this program: " + path.string());
+}
+
 void run_up(const UpArguments& arguments) {
+  if (arguments.is_json) {
+    check_json_path(std::filesystem::absolute(arguments.layout.directory));
+    check_json_path(runtime::get_executable_path());
+  }
   std::signal(SIGPIPE, SIG_IGN);
   runtime::raise_open_file_limit();
   const runtime::TerminationSignal signal;

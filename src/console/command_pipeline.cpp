@@ -1,6 +1,6 @@
 #include "console/command_pipeline.hpp"
 
-#include "console/terminal.hpp"
+#include "console/output.hpp"
 #include "console/text_output.hpp"
 #include "directory/protocol/plaintext.hpp"
 

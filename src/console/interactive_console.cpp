@@ -9,6 +9,7 @@
 #include "console/command_pipeline.hpp"
 #include "console/command_syntax.hpp"
 #include "console/consoles.hpp"
+#include "console/output.hpp"
 #include "console/text_output.hpp"
 
 namespace cedarline::console {
@@ -86,6 +87,10 @@ class InteractiveConsole {
   void run_commands() {
     print_line("Type help for the list of commands.");
     while (const std::optional<std::string> raw_line = input_.read_line()) {
+      // Commands run one at a time, so the buffered lines could take minutes.
+      if (input_.is_interrupted()) {
+        break;
+      }
       const std::string line = config::trim_text(
           raw_line->substr(raw_line->starts_with(byte_order_mark) ? byte_order_mark.size() : 0));
       const std::string name =

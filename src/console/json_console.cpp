@@ -4,6 +4,7 @@
 
 #include "console/consoles.hpp"
 #include "console/json_protocol.hpp"
+#include "console/output.hpp"
 
 namespace cedarline::console {
 namespace {

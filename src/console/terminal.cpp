@@ -2,17 +2,9 @@
 
 #include <termios.h>
 
-#include <cstdio>
-
-#include "runtime/files.hpp"
+#include "console/output.hpp"
 
 namespace cedarline::console {
-
-void print_line(std::string line) {
-  line += '\n';
-  std::fwrite(line.data(), 1, line.size(), stdout);
-  std::fflush(stdout);
-}
 
 bool LineReader::is_terminal() const { return isatty(descriptor_) != 0; }
 
@@ -65,10 +57,10 @@ std::optional<std::string> LineReader::read_secret(std::string_view prompt) {
   hidden.c_cc[VSUSP] = _POSIX_VDISABLE;
   hidden.c_cc[VQUIT] = _POSIX_VDISABLE;
   tcsetattr(descriptor_, TCSANOW, &hidden);
-  runtime::write_fully(STDERR_FILENO, prompt);
+  print_to_standard_error(prompt);
   std::optional<std::string> secret = read_line();
   tcsetattr(descriptor_, TCSANOW, &original);
-  runtime::write_fully(STDERR_FILENO, "\n");
+  print_to_standard_error("\n");
   return secret;
 }
 

@@ -1,4 +1,4 @@
-// Standard input and output, whether they are a terminal, pipes or files.
+// Standard input, whether it is a terminal, a pipe or a file.
 #pragma once
 
 #include <optional>
@@ -10,15 +10,13 @@ namespace cedarline::console {
 
 inline constexpr std::size_t line_size_max = std::size_t{1} << 20;
 
-/// Writes one whole line to standard output at once. It is thread-safe, and ignores a closed pipe.
-void print_line(std::string line);
-
 class LineReader {
  public:
   LineReader(int descriptor, const runtime::TerminationSignal& signal)
       : descriptor_(descriptor), signal_(signal) {}
 
   bool is_terminal() const;
+  bool is_interrupted() const { return signal_.is_received(); }
 
   /// Returns the next line without its LF or CRLF, or nothing after the end of the input or a
   /// termination signal. A line above line_size_max is cut short, but stays above that limit.

@@ -5,7 +5,7 @@
 #include "base/constants.hpp"
 #include "client/account_file.hpp"
 #include "config/values.hpp"
-#include "console/terminal.hpp"
+#include "console/output.hpp"
 #include "monitoring/http_server.hpp"
 #include "probe/probe_metrics.hpp"
 #include "runtime/clock.hpp"
@@ -55,7 +55,7 @@ std::string format_result(const ProbeResult& result) {
               {"audio_ms", describe_milliseconds(result.audio_latency)},
               {"round_trip_ms", describe_milliseconds(result.round_trip)},
               {"loss_rate", result.loss_rate ? Json(*result.loss_rate) : Json()}}
-      .dump();
+      .dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }
 
 }  // namespace
@@ -80,7 +80,7 @@ bool run_probe(const ProbeOptions& options, const runtime::TerminationSignal& si
       probe_client.try_sign_in(signal);
     }
     if (signal.is_received()) {
-      break;
+      return false;
     }
     const ProbeResult result =
         place_probe_call(clients.at(index % 2).client, clients.at((index + 1) % 2).client);

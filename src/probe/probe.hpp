@@ -18,7 +18,8 @@ struct ProbeOptions {
   std::uint32_t call_count = 0;
 };
 
-/// Prints one JSON line for each call, and returns whether all succeeded. Throws InputError.
+/// Prints one JSON line for each call, and returns whether all `call_count` succeeded. Throws
+/// InputError.
 bool run_probe(const ProbeOptions& options, const runtime::TerminationSignal& signal);
 
 }  // namespace cedarline::probe

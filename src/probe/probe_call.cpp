@@ -16,20 +16,26 @@ std::uint64_t count_received_frames(Client& client) {
   return client.get_status().status.received_audio_frame_count;
 }
 
-/// Answers the call, and returns the time until both ends have received audio.
-std::optional<Duration> measure_audio_latency(Client& caller, Client& callee, CallId call_id) {
+/// Returns whether both ends receive another frame within `timeout`.
+bool wait_for_audio(Client& caller, Client& callee, Duration timeout) {
   const std::uint64_t caller_frame_count = count_received_frames(caller);
   const std::uint64_t callee_frame_count = count_received_frames(callee);
-  const TimePoint answer_time = runtime::read_boot_clock();
-  if (callee.answer_call(call_id).error) {
-    return std::nullopt;
-  }
+  const TimePoint deadline = runtime::read_boot_clock() + timeout;
   while (count_received_frames(caller) == caller_frame_count ||
          count_received_frames(callee) == callee_frame_count) {
-    if (runtime::read_boot_clock() > answer_time + audio_timeout) {
-      return std::nullopt;
+    if (runtime::read_boot_clock() > deadline) {
+      return false;
     }
     std::this_thread::sleep_for(audio_poll_interval);
+  }
+  return true;
+}
+
+/// Answers the call, and returns the time until both ends have received audio.
+std::optional<Duration> measure_audio_latency(Client& caller, Client& callee, CallId call_id) {
+  const TimePoint answer_time = runtime::read_boot_clock();
+  if (callee.answer_call(call_id).error || !wait_for_audio(caller, callee, audio_timeout)) {
+    return std::nullopt;
   }
   return runtime::read_boot_clock() - answer_time;
 }
@@ -40,9 +46,10 @@ ProbeOutcome measure_audio(Client& caller, Client& callee, CallId call_id, Probe
     return ProbeOutcome::no_audio;
   }
   std::this_thread::sleep_for(call_duration);
+  const bool has_audio = wait_for_audio(caller, callee, audio_timeout);
   const auto caller_quality = caller.get_status().status.call_quality;
   const auto callee_quality = callee.get_status().status.call_quality;
-  if (!caller_quality || !callee_quality) {
+  if (!has_audio || !caller_quality || !callee_quality) {
     return ProbeOutcome::dropped;
   }
   result.round_trip = caller_quality->round_trip;

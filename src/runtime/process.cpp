@@ -169,8 +169,8 @@ std::optional<int> ChildProcess::wait_for_exit(Duration timeout) {
 int ChildProcess::reap_child() {
   if (!exit_status_) {
     int status = 0;
-    TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0));
-    exit_status_ = to_exit_status(status);
+    const bool is_reaped = TEMP_FAILURE_RETRY(waitpid(pid_, &status, 0)) == pid_;
+    exit_status_ = is_reaped ? to_exit_status(status) : EXIT_FAILURE;
   }
   return *exit_status_;
 }

@@ -21,6 +21,17 @@ void set_handler(void (*handler)(int)) {
   sigaction(SIGTERM, &action, nullptr);
 }
 
+bool wait_for_event(pollfd request, Duration timeout) {
+  const auto timeout_ms = std::clamp<std::int64_t>(to_milliseconds(timeout).count(), 0, INT32_MAX);
+  return TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(timeout_ms))) > 0;
+}
+
+bool wait_for_event_or_signal(const pollfd& request, int signal_descriptor) {
+  std::array requests{pollfd{.fd = signal_descriptor, .events = POLLIN}, request};
+  return TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), -1)) > 0 &&
+         requests[1].revents != 0;
+}
+
 }  // namespace
 
 TerminationSignal::TerminationSignal() : event_descriptor_(eventfd(0, EFD_CLOEXEC)) {
@@ -34,19 +45,23 @@ TerminationSignal::TerminationSignal() : event_descriptor_(eventfd(0, EFD_CLOEXE
 // The program is already exiting, and a late signal should not change its status.
 TerminationSignal::~TerminationSignal() {
   set_handler([](int) {});
+  signal_event_descriptor = -1;
 }
 
 bool TerminationSignal::wait_for(Duration timeout) const {
-  pollfd request{.fd = event_descriptor_.get(), .events = POLLIN};
-  const auto timeout_ms = std::clamp<std::int64_t>(to_milliseconds(timeout).count(), 0, INT32_MAX);
-  return TEMP_FAILURE_RETRY(poll(&request, 1, static_cast<int>(timeout_ms))) > 0;
+  return wait_for_event({.fd = event_descriptor_.get(), .events = POLLIN}, timeout);
 }
 
 bool TerminationSignal::wait_until_readable(int descriptor) const {
-  std::array requests{pollfd{.fd = event_descriptor_.get(), .events = POLLIN},
-                      pollfd{.fd = descriptor, .events = POLLIN}};
-  return TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), -1)) > 0 &&
-         requests[1].revents != 0;
+  return wait_for_event_or_signal({.fd = descriptor, .events = POLLIN}, event_descriptor_.get());
+}
+
+bool wait_until_writable_or_terminated(int descriptor) {
+  return wait_for_event_or_signal({.fd = descriptor, .events = POLLOUT}, signal_event_descriptor);
+}
+
+bool wait_until_writable(int descriptor, Duration timeout) {
+  return wait_for_event({.fd = descriptor, .events = POLLOUT}, timeout);
 }
 
 }  // namespace cedarline::runtime

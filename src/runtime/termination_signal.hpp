@@ -23,4 +23,9 @@ class TerminationSignal {
   Descriptor event_descriptor_;
 };
 
+/// Returns true once `descriptor` is writable, or false if it is not and the process's
+/// TerminationSignal has received a signal.
+bool wait_until_writable_or_terminated(int descriptor);
+bool wait_until_writable(int descriptor, Duration timeout);
+
 }  // namespace cedarline::runtime

@@ -1,7 +1,9 @@
 #include <sndfile.h>
+#include <sys/resource.h>
 
 #include <cmath>
 #include <complex>
+#include <csignal>
 #include <future>
 #include <numbers>
 
@@ -116,6 +118,35 @@ TEST(VoiceEngine, MissingDeviceIsAWarningAndFramesStillFlow) {
   ASSERT_EQ(third_frame.get_future().wait_for(30s), std::future_status::ready);
   EXPECT_THAT(warnings, ::testing::ElementsAre(::testing::HasSubstr("capture device"),
                                                ::testing::HasSubstr("playback device")));
+}
+
+TEST(VoiceEngine, WriteErrorEndsTheRecordingOfOneCall) {
+  const test::TemporaryDirectory root;
+  const auto path = root.get_path() / "recording.wav";
+  std::promise<void> warning;
+  std::promise<void> tenth_frame;
+  int frame_count = 0;
+  VoiceEngine engine({.output_file = path},
+                     {.send_frame =
+                          [&](CallId call_id, const Bytes&) {
+                            if (call_id == CallId{2} && ++frame_count == 10) {
+                              tenth_frame.set_value();
+                            }
+                          },
+                      .report_warning = [&](const std::string&) { warning.set_value(); }});
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit limit{2 * sizeof(PcmFrame), original_limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &limit);
+  engine.start_call(CallId{1});
+  const std::future_status status = warning.get_future().wait_for(30s);
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  ASSERT_EQ(status, std::future_status::ready);
+
+  engine.start_call(CallId{2});
+  ASSERT_EQ(tenth_frame.get_future().wait_for(30s), std::future_status::ready);
+  EXPECT_GT(std::filesystem::file_size(path), 10 * sizeof(PcmFrame));
 }
 
 TEST(VoiceEngine, RefusesToOverwriteItsInput) {

@@ -1,0 +1,45 @@
+"""A peer with --account-file, after its session has ended."""
+
+import signal
+
+import pytest
+
+from cluster import Cluster, start_replicas
+from driver import DEFAULT_TIMEOUT, REPOSITORY, Peer, make_password, run_successfully
+
+pytestmark = pytest.mark.parametrize("cluster", [1], indirect=True)
+
+
+def start_supernode(cluster: Cluster) -> Peer:
+    account_file = cluster.directory / "account.toml"
+    account_file.write_text(f'user = "relay"\npassword = "{make_password("relay")}"\n')
+    account_file.chmod(0o600)
+    peer = Peer(cluster.directory / "network.toml", cluster.directory / "relay",
+                "--account-file", account_file, "--supernode", "always",
+                "--listen", f"{cluster.subnet}.21:7500")
+    cluster.callback(peer.stop_process, signal.SIGKILL)
+    peer.wait_for_event("signed_in")
+    peer.wait_for_event("role_changed", role="supernode")
+    return peer
+
+
+def test_supernode_that_a_backup_lacks_serves_again(cluster: Cluster) -> None:
+    replica, = cluster.replicas
+    backup = cluster.directory / "backup"
+    run_successfully("backup", "--config", replica.config_file, "--out", backup)
+    supernode = start_supernode(cluster)
+    replica.wipe_disk()
+    run_successfully("restore", "--config", replica.config_file, "--from", backup)
+    start_replicas([replica])
+    supernode.wait_for_event("signed_in")
+    supernode.wait_for_event("role_changed", role="supernode")
+
+
+def test_superseded_supernode_exits_and_displaces_nobody(cluster: Cluster) -> None:
+    supernode = start_supernode(cluster)
+    successor = cluster.start_peer(cluster.replicas[0])
+    successor.sign_in("relay")
+    exit_status = supernode.process.wait(DEFAULT_TIMEOUT)
+    unit = (REPOSITORY / "packaging/cedarline-supernode.service").read_text()
+    assert f"RestartPreventExitStatus={exit_status}\n" in unit
+    successor.run_command("get_profile")
