@@ -150,8 +150,10 @@ std::shared_ptr<directory::SigningOptions> configure_signing_command(CLI::App& c
     options->config_file = *config;
     options->signing_key_file = *key_file;
     const directory::SigningResult result = directory::sign_network(*options);
-    fmt::print("Signed configuration {}. Copy to every replica, and send each SIGHUP:\n",
-               result.serial);
+    fmt::print(
+        "Signed configuration {}, with the replicas {}.\nCopy to every replica, and send each "
+        "SIGHUP:\n",
+        result.serial, result.replicas);
     for (const fs::path& path : result.changed_files) {
       fmt::print("  {}\n", path.string());
     }

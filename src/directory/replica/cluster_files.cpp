@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 using config::NamedAddress;
 
 constexpr std::uint32_t loopback_ip = 0x7f000001;
+/// Exists until `init` writes its first usable file. The other files may be replaced meanwhile.
+constexpr const char* incomplete_marker_name = "init-incomplete";
 constexpr const char* pending_config_suffix = ".pending";
 
 ClusterFiles get_paths(const fs::path& root, std::size_t replica_count) {
@@ -49,14 +51,21 @@ void check_addresses(std::vector<NamedAddress> addresses) {
   }
 }
 
-void check_absent(const ClusterFiles& files) {
-  if (fs::exists(files.network_file)) {
-    throw InputError(files.network_file.string() + " exists already");
-  }
-  // The files of an interrupted attempt may be replaced, but not those of a replica with data.
+void check_absent(const fs::path& root, const ClusterFiles& files) {
+  std::vector<fs::path> paths{files.network_file, root / signing_key_file_name};
   for (const fs::path& config_file : files.config_files) {
-    if (fs::exists(config_file)) {
-      throw InputError(config_file.string() + " exists already");
+    paths.push_back(config_file);
+    if (!fs::exists(root / incomplete_marker_name)) {
+      const DataDirectory data_directory(config_file.parent_path() / "data");
+      paths.insert(paths.end(), {config_file.parent_path() / "keys" / key_file_name,
+                                 data_directory.get_log_path(), data_directory.get_store_path()});
+    }
+  }
+  for (const fs::path& path : paths) {
+    if (fs::exists(path)) {
+      throw InputError(path.string() +
+                       " exists already: choose another directory, or empty this one if an "
+                       "interrupted `init` wrote it");
     }
   }
 }
@@ -119,7 +128,7 @@ void create_data_directory(const ReplicaConfig& config) {
 ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& options) {
   check_addresses(options.replica_addresses);
   ClusterFiles files = get_paths(root, options.replica_addresses.size());
-  check_absent(files);
+  check_absent(root, files);
   overlay::NetworkConfig network{
       .password_cost = options.password_cost,
       .password_salt = options.password_salt.value_or(crypto::SecureRandom()())};
@@ -130,7 +139,10 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
   }
   const KeyFile key_file{generate_key(), generate_key()};
   fs::create_directories(root);
-  network.signing_key = create_signing_key_file(root / signing_key_file_name);
+  runtime::write_file_atomically(root / incomplete_marker_name, "");
+  const crypto::SigningKeyPair signing_keys =
+      crypto::get_sodium_suite().derive_signing_keys(generate_key());
+  network.signing_key = signing_keys.public_key;
   set_public_keys(key_file, network);
 
   const ReplicaConfig settings{.thread_count = options.thread_count,
@@ -147,6 +159,8 @@ ClusterFiles create_cluster_files(const fs::path& root, const ClusterOptions& op
     key_directories.push_back(config.key_directory);
   }
   create_certificates(key_directories);
+  fs::remove(root / incomplete_marker_name);
+  create_signing_key_file(root / signing_key_file_name, signing_keys.seed);
   for (const ReplicaConfig& config : configs) {
     write_replica_config(files.config_files[config.index], config);
   }

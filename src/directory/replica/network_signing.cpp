@@ -149,10 +149,8 @@ fs::path get_signing_key_path(const SigningOptions& options) {
 
 }  // namespace
 
-crypto::PublicKey create_signing_key_file(const fs::path& path) {
-  const SigningKeyFile file{generate_key()};
-  write_signing_key_file(path, file);
-  return derive_signing_keys(file.seed).public_key;
+void create_signing_key_file(const fs::path& path, const crypto::Key& seed) {
+  write_signing_key_file(path, {seed});
 }
 
 SigningResult sign_network(const SigningOptions& options) {

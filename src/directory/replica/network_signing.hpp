@@ -12,8 +12,7 @@ namespace cedarline::directory {
 
 inline constexpr const char* signing_key_file_name = "signing-key.toml";
 
-/// Returns the public key.
-crypto::PublicKey create_signing_key_file(const std::filesystem::path& path);
+void create_signing_key_file(const std::filesystem::path& path, const crypto::Key& seed);
 
 enum class RotationStep : std::uint8_t { begin, activate, finish };
 
