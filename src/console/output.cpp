@@ -5,6 +5,7 @@
 #include <climits>
 #include <mutex>
 #include <system_error>
+#include <tuple>
 #include <utility>
 
 #include "runtime/clock.hpp"
@@ -71,7 +72,7 @@ void print_line(std::string line) {
 
 void print_to_standard_error(std::string_view text) {
   static OutputStream stream(STDERR_FILENO);
-  stream.write_text(text);
+  std::ignore = stream.write_text(text);
 }
 
 void print_warning(const std::string& message) {

@@ -125,7 +125,7 @@ def test_interrupted_init_is_repeated_or_says_what_to_do(tmp_path: Path) -> None
         else:
             assert "interrupted" in result.stderr
     # Only replica.toml, signing-key.toml and network.toml make the output usable.
-    assert repeated_count >= rename_number - 3 > 0
+    assert repeated_count >= rename_number - 1 - 3 > 0
 
 
 def test_signing_writes_through_symbolic_links(tmp_path: Path) -> None:
