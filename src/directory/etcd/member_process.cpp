@@ -88,7 +88,8 @@ runtime::ProcessOptions Host::make_process_options(const std::vector<std::string
       .command = {"env", "--ignore-environment", "--ignore-signal=HUP",
                   "--chdir=" + socket_directory_.string(),
                   fmt::format("GOMAXPROCS={}", thread_count_),
-                  fmt::format("PATH={}", search_path != nullptr ? search_path : "/usr/bin")}};
+                  fmt::format("PATH={}", search_path != nullptr ? search_path : "/usr/bin")},
+      .log_file = log_pipe_.get_path()};
   options.command.insert(options.command.end(), command.begin(), command.end());
   return options;
 }

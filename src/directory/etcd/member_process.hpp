@@ -5,6 +5,7 @@
 
 #include "base/address.hpp"
 #include "directory/etcd/client.hpp"
+#include "runtime/log_output.hpp"
 #include "runtime/process.hpp"
 
 namespace cedarline::directory::etcd {
@@ -37,6 +38,7 @@ class Host {
   runtime::Descriptor socket_directory_descriptor_;
   rpc::TlsFiles tls_files_;
   std::uint32_t thread_count_;
+  runtime::LogPipe log_pipe_;
   /// Only the thread that starts members uses it.
   mutable std::uint64_t client_socket_number_ = 0;
 };

@@ -1,10 +1,23 @@
 #include "directory/supervisor/event_log.hpp"
 
+#include <mutex>
+
 #include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
+
+#include "runtime/log_output.hpp"
 
 namespace cedarline::directory {
 namespace {
+
+class LogSink final : public spdlog::sinks::base_sink<std::mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    runtime::write_log({line.data(), line.size()});
+  }
+  void flush_() override {}
+};
 
 void write_line(spdlog::level::level_enum level, std::string_view event,
                 const nlohmann::ordered_json& fields) {
@@ -25,7 +38,7 @@ void write_line(spdlog::level::level_enum level, std::string_view event,
 
 spdlog::logger& get_event_logger() {
   static spdlog::logger logger = [] {
-    spdlog::logger result("replica", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+    spdlog::logger result("replica", std::make_shared<LogSink>());
     result.set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",%v)",
                        spdlog::pattern_time_type::utc);
     return result;
