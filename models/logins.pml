@@ -46,7 +46,7 @@ byte time, missed_time;
 bit era;
 bool is_down, is_gap_known;
 byte generation, stored_date;
-bit stored_era;
+bit stored_era, commit_era;
 /* Of the logins that were given the current session, the latest. */
 byte holder = NONE;
 
@@ -136,7 +136,7 @@ inline request_challenge(error) {
      assert(is_refusal_justified);
      OWN.stage = ENDED
   :: holder != NONE && IS_CHECKED && !IS_STORED_LATER && !IS_RENEWAL_REFUSED && IS_ORDER_UNKNOWN ->
-     is_refusal_justified = stored_era < era && !is_gap_known;
+     is_refusal_justified = commit_era < era && !is_gap_known;
      assert(is_refusal_justified);
      OWN.stage = ENDED
   :: else ->
@@ -177,6 +177,7 @@ end:
        assert(is_takeover_justified);
        generation++;
        holder = SELF;
+       commit_era = era;
        stored_era = OWN.era;
        stored_date = COMMITTED_DATE
      }
