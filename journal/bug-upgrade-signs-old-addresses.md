@@ -8,9 +8,7 @@ adopted it, and lost the directory.
 **Cause.** Release 0.1 never needed that list to be current, and `sign-network` checked only that names resolve.
 
 **Fix.** The first signing of such a network, also by `rotate-keys`, requires an answer from every listed address,
-unless `--replica` gives the list. Each signing prints its addresses. A client that kept the `begin` file of a 0.1
-rotation still needs a new file, as the changelog now says: trusting the second ticket key as a signer would also
-trust the retired key of an `activate` file, which looks the same.
+unless `--replica` gives the list. Each signing prints its addresses.
 
 **Test.** `test_first_signing_refuses_an_outdated_address` failed in both cases before the fix.
 

@@ -54,12 +54,12 @@ overlay::NetworkConfig read_without_replicas(const Table& table) {
   for (const Value& key : table.get_value("ticket_keys").to_array(1, overlay::ticket_keys_max)) {
     network.ticket_keys.push_back(key.to_key());
   }
-  // A file of release 0.1 has none of the next three keys.
+  // A file of release 0.1 has none of the next three keys. Its last ticket key is the newest.
   const auto salt = table.find_value("password_salt");
   network.password_salt = salt ? std::bit_cast<std::uint64_t>(salt->to_key<8>())
                                : wire::Reader(network.directory_key).read<std::uint64_t>();
   const auto signing_key = table.find_value("signing_key");
-  network.signing_key = signing_key ? signing_key->to_key() : network.ticket_keys.front();
+  network.signing_key = signing_key ? signing_key->to_key() : network.ticket_keys.back();
   if (const auto signed_form = table.find_value("signed")) {
     read_signed_form(*signed_form, network);
   }
@@ -96,7 +96,7 @@ std::string format_replicas(const overlay::NetworkConfig& network) {
 }
 
 bool lacks_signing_key(const overlay::NetworkConfig& network) {
-  return network.signing_key == network.ticket_keys.front();
+  return network.signing_key == network.ticket_keys.back();
 }
 
 Result<> add_replica(overlay::NetworkConfig& network, const NamedAddress& address) {
