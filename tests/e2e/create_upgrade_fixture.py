@@ -13,13 +13,14 @@ import tempfile
 import unicodedata
 from pathlib import Path
 
-from cluster import Cluster, kill_replicas, start_replicas
+from cluster import Cluster, kill_replicas, start_replicas, wait_until_serving
 from driver import make_password, run_successfully, wait_until
 from overlay import Overlay
 
 IMPORTED_USERS = [f"user{index}" for index in range(40)]
 BACKED_UP_CONTACTS = {"bob", *IMPORTED_USERS[:10]}
 FINAL_CONTACTS = {"bob", *IMPORTED_USERS[:20]}
+RECOVERED_CONTACTS = {"bob", *IMPORTED_USERS[:25]}
 DECOMPOSED_PASSWORD = unicodedata.normalize("NFD", "crème brûlée")
 SCENARIO = ("duration = '20s'\npopulation = {accounts = 200, online = 60, eligible_fraction = 0.1, "
             "contacts_mean = 3}\ntraffic.calls_per_user_hour = 20\n")
@@ -53,6 +54,33 @@ def write_directory_and_peers(root: Path) -> None:
     for replica in cluster.replicas:
         shutil.rmtree(replica.data_directory / "store")
         (replica.directory / "data-copy/store").rename(replica.data_directory / "store")
+    with cluster:
+        cluster.callback(kill_replicas, cluster.replicas)
+        write_operator_results(cluster)
+
+
+def write_operator_results(cluster: Cluster) -> None:
+    """Beside each data_dir, write the result of `restore`, and for replica 2 that of `recover`."""
+    for replica in cluster.replicas:
+        replica.data_directory.rename(replica.directory / "data-kept")
+        run_successfully("restore", "--config", replica.config_file,
+                         "--from", cluster.directory / "backup")
+        replica.data_directory.rename(replica.directory / "data-restored")
+    survivor = cluster.replicas[2]
+    shutil.copytree(survivor.directory / "data-kept", survivor.data_directory)
+    survivor.start_process()
+    survivor.wait_for_state("waiting for replica 0")
+    run_successfully("recover", "--config", survivor.config_file, "--without", 0, 1,
+                     "--accept-data-loss")
+    wait_until_serving([survivor])
+    peer = cluster.start_peer(survivor)
+    peer.sign_in("ann")
+    for contact in sorted(RECOVERED_CONTACTS - FINAL_CONTACTS):
+        peer.run_command("add_contact", user=contact)
+    survivor.stop_process()
+    survivor.data_directory.rename(survivor.directory / "data-recovered")
+    for replica in cluster.replicas:
+        (replica.directory / "data-kept").rename(replica.data_directory)
 
 
 def write_history(root: Path) -> None:
@@ -67,7 +95,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as root:
         write_directory_and_peers(Path(root))
         write_history(Path(root))
-        excluded = ["data-copy", "run", "replica.log", "report.*", "*.tmp", "LOG", "LOG.old.*"]
+        excluded = ["data-copy", "run", "replica.log", "report.*", "*.tmp", "LOG", "LOG.old.*",
+                    "device-*"]
         subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=zstd -19",
                         *(f"--exclude={pattern}" for pattern in excluded), "--numeric-owner",
                         "--file", sys.argv[1], "--directory", root, "."], check=True)

@@ -76,7 +76,6 @@ def test_damaged_seed_is_rejected(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)
-@pytest.mark.xfail(reason="SIGHUP does not compare serials")
 def test_files_from_before_a_rotation_are_rejected(cluster: Cluster) -> None:
     replica, = cluster.replicas
     outdated_files = {path: path.read_text() for path in

@@ -1,4 +1,4 @@
-"""Files that release 0.1 wrote open whole. create_upgrade_fixture.py made them."""
+"""Files of release 0.1 and of commit ff51f76 open whole. create_upgrade_fixture.py made them."""
 
 import json
 import re
@@ -12,22 +12,24 @@ import pytest
 
 from cluster import CLIENT_PORT, Cluster, start_replicas
 from create_upgrade_fixture import (BACKED_UP_CONTACTS, DECOMPOSED_PASSWORD, FINAL_CONTACTS,
-                                    IMPORTED_USERS)
+                                    IMPORTED_USERS, RECOVERED_CONTACTS)
 from driver import (REPOSITORY, Peer, connect_call, load_report, run_cedarline, run_successfully,
                     wait_until)
 from overlay import Overlay
 
-FIXTURE = Path(__file__).parent / "fixtures/0.1.tar.zst"
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 CHANGELOG = REPOSITORY / "CHANGELOG.md"
+for_each_version = pytest.mark.parametrize("old_cluster", ["0.1", "ff51f76"], indirect=True)
 
 
 @pytest.fixture
-def old_cluster(tmp_path: Path) -> Iterator[Cluster]:
+def old_cluster(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Cluster]:
     """The fixture's stopped replicas, moved to the loopback addresses of this test process."""
+    archive = FIXTURE_DIRECTORY / f"{getattr(request, 'param', '0.1')}.tar.zst"
     with Cluster(tmp_path) as cluster:
         shutil.rmtree(tmp_path)
         tmp_path.mkdir()
-        subprocess.run(["tar", "-xf", FIXTURE, "-C", tmp_path], check=True)
+        subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
         for path in [tmp_path / "network.toml", *tmp_path.glob("replica-*/*.toml")]:
             path.write_text(re.sub(r"127\.1\.\d+", cluster.subnet, path.read_text()))
         yield cluster
@@ -57,11 +59,13 @@ def check_accounts(cluster: Cluster, expected_contacts: set[str]) -> None:
         peer.sign_in(user)
 
 
+@for_each_version
 def test_directory_opens_with_the_writes_that_only_its_log_holds(old_cluster: Cluster) -> None:
     start_replicas(old_cluster.replicas)
     check_accounts(old_cluster, FINAL_CONTACTS)
 
 
+@for_each_version
 def test_backup_is_restored(old_cluster: Cluster) -> None:
     for replica in old_cluster.replicas:
         replica.wipe_disk()
@@ -71,6 +75,26 @@ def test_backup_is_restored(old_cluster: Cluster) -> None:
     check_accounts(old_cluster, BACKED_UP_CONTACTS)
 
 
+@pytest.mark.parametrize("old_cluster", ["ff51f76"], indirect=True)
+def test_restore_of_the_old_program_raises_the_epochs(old_cluster: Cluster) -> None:
+    for replica in old_cluster.replicas:
+        replica.wipe_disk()
+        (replica.directory / "data-restored").rename(replica.data_directory)
+    start_replicas(old_cluster.replicas)
+    assert old_cluster.start_peer(old_cluster.replicas[0]).sign_in("ann")["epoch"] > 1_000_000
+    check_accounts(old_cluster, BACKED_UP_CONTACTS)
+
+
+@pytest.mark.parametrize("old_cluster", ["ff51f76"], indirect=True)
+def test_recovery_of_the_old_program_outranks_the_excluded_disks(old_cluster: Cluster) -> None:
+    survivor = old_cluster.replicas[2]
+    survivor.wipe_disk()
+    (survivor.directory / "data-recovered").rename(survivor.data_directory)
+    start_replicas(old_cluster.replicas)
+    check_accounts(old_cluster, RECOVERED_CONTACTS)
+
+
+@for_each_version
 def test_devices_resume_without_a_password(old_cluster: Cluster) -> None:
     start_replicas(old_cluster.replicas)
     for expected_epoch in (2, 3):
@@ -117,6 +141,7 @@ def test_first_signing_refuses_an_outdated_address(old_cluster: Cluster,
                      *(f"{replica.host}:{CLIENT_PORT}" for replica in old_cluster.replicas))
 
 
+@for_each_version
 def test_history_is_checked_with_the_same_result(old_cluster: Cluster) -> None:
     run_successfully("check", old_cluster.directory / "history")
     report = load_report(old_cluster.directory / "history")

@@ -34,7 +34,7 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view) {
   // Before the first offer, nobody knows what the own log holds.
   const bool is_log_inspected = own.member().has_offer() || own.member().role() != ROLE_STOPPED;
   const std::optional<MemberStatus> member = find_unfollowed_log(view);
-  if (!member || !is_log_inspected || own.member().offer().is_withheld() ||
+  if (!member || !is_log_inspected || !view.is_polled || own.member().offer().is_withheld() ||
       find_replacement_objection(own, member->generation())) {
     return {};
   }

@@ -31,6 +31,8 @@ struct ClusterView {
   /// The round trip to the most distant replica, without queueing delay.
   Duration rtt_max{};
   std::uint64_t network_id = 0;
+  /// Whether anybody asks for the own status. Nobody asks a machine that has been replaced.
+  bool is_polled = true;
   /// What the replicas that peer_addresses lacks have last sent with their status requests.
   std::map<std::uint32_t, ReplicaStatus> unlisted_statuses;
 

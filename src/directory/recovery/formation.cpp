@@ -117,7 +117,8 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
       disk.mutable_member()->clear_committed_position();
     }
     if (!disk.member().offer().is_withheld() && find_replacement_objection(disk, continued)) {
-      return fmt::format("replica {} has entries that replica {} lacks", index, plan.source_index);
+      return fmt::format("replica {} has entries that replica {} lacks; empty the wrong data_dir",
+                         index, plan.source_index);
     }
   }
   if (const auto index = find_superseding_replica(view, *generation)) {

@@ -112,11 +112,12 @@ StorePosition make_restored_position(StorePosition position) {
 }
 
 bool contains_entries(const Generation& generation, const StorePosition& position) {
-  // Each import has its own id, but one that has applied no entry may give way to another.
-  if (position.revision() <= std::min(imported_revision, generation.revision_base())) {
-    return true;
-  }
-  return is_in_generation(position, generation.id()) ||
+  // An earlier version gave each import a random id, also if the accounts were the same.
+  const bool is_earlier_import = position.network_id() == 0 &&
+                                 position.revision() == imported_revision &&
+                                 generation.revision_base() == imported_revision;
+  return position.revision() == 0 || is_earlier_import ||
+         is_in_generation(position, generation.id()) ||
          std::ranges::any_of(generation.ancestors(), [&](const StorePosition& ancestor) {
            return is_in_generation(position, ancestor.generation_id()) &&
                   position.revision() <= ancestor.revision();
@@ -191,7 +192,8 @@ std::optional<std::string> find_withholding_reason(const ClusterView& view,
   find_replica(view, [&](const ReplicaStatus& status) {
     const Generation& generation = status.member().generation();
     const auto is_outdated = [&](const StorePosition* position) {
-      return position->generation_number() < generation.number() &&
+      return is_prefix_of(status.store().position(), generation) &&
+             position->generation_number() < generation.number() &&
              precedes_ancestors(*position, generation);
     };
     if (has_entries_of_larger_directory(status, view.network_id, own_generation) ||

@@ -3,13 +3,40 @@
 #include <algorithm>
 
 #include "directory/recovery/configuration.hpp"
+#include "directory/recovery/source_selection.hpp"
 
 namespace cedarline::directory::recovery {
+namespace {
+
+/// Returns the offer that `recover` would continue.
+std::optional<Source> find_forced_source(const ClusterView& view) {
+  Offers offers;
+  for (const auto& status : view.statuses) {
+    if (status && status->member().has_offer()) {
+      offers.push_back(&status->member().offer());
+    }
+  }
+  return select_source(offers, /*is_forced=*/true);
+}
+
+/// Whether `recover` would drop the offered log, or continue one that lacks the disk's entries.
+bool is_abandoned(const Offer& offer, const Offer& source) {
+  return has_higher_log(offer, source) ||
+         (offer.has_store() && !contains_entries(source.generation(), offer.store()));
+}
+
+}  // namespace
 
 // A write is on a majority of the committed count, and only participants vote. The number of peer
 // addresses says nothing: it is larger during an addition, and on a replica that was removed.
 std::uint32_t count_guaranteed_copies(const ClusterView& view) {
   const Configuration configuration = find_newest_configuration(view);
+  if (const std::optional<Source> source = find_forced_source(view);
+      source && std::ranges::any_of(view.statuses, [&](const auto& status) {
+        return status && is_abandoned(status->member().offer(), source->offer);
+      })) {
+    return 0;
+  }
   const auto lacks_log = [&](std::uint32_t index) {
     const ReplicaStatus* const status = view.find_status(index);
     return status == nullptr ||

@@ -78,9 +78,14 @@ std::optional<std::string_view> MemberWatchdog::find_stop_reason(
     // The initial voters of a forced generation are its quorum, even if they are a minority. A
     // predecessor that is not yet removed enlarges the quorum.
     const std::uint32_t majority_size = get_majority_size(configuration);
+    // A member answers only after its first leader, so until then it has the initial voters.
+    const std::uint32_t voter_count =
+        own.role() == ROLE_VOTER && own.member_id() == 0
+            ? ReplicaSet(own.generation().configuration().initial_voters()).count()
+            : own.voter_count();
     const std::uint32_t quorum_size = own.is_forced()
                                           ? std::min(participants.count, majority_size)
-                                          : std::max(majority_size, own.voter_count() / 2 + 1);
+                                          : std::max(majority_size, voter_count / 2 + 1);
     if (can_form && participants.voter_count < quorum_size) {
       return "too few voters remain for a quorum";
     }

@@ -139,6 +139,16 @@ std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t
       })) {
     return "the store that was imported or restored is missing or damaged";
   }
+  std::set<std::uint64_t> backup_revisions;
+  for (const Offer* offer : offers) {
+    // The origins of `init` and `import` have the number 0.
+    if (offer->generation().is_origin() && offer->generation().number() > 0) {
+      backup_revisions.insert(offer->generation().revision_base());
+    }
+  }
+  if (backup_revisions.size() > 1) {
+    return "the replicas were restored from different backups";
+  }
   return std::nullopt;
 }
 

@@ -5,8 +5,8 @@
 
 #include <fmt/format.h>
 
+#include "base/random.hpp"
 #include "base/result.hpp"
-#include "crypto/secure_random.hpp"
 #include "directory/recovery/cluster_view.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_config.hpp"
@@ -116,10 +116,15 @@ void import_accounts(std::span<const fs::path> config_files, std::uint64_t accou
   StoreBuilder builder(store_paths.at(0), thread_count);
   RunGenerator(builder, account_count, generate_account).generate_runs(thread_count);
   recovery::StorePosition position;
-  position.set_generation_id(crypto::SecureRandom()());
   position.set_revision(recovery::imported_revision);
   position.set_network_id(network_id);
   builder.finish_store(position);
+  {
+    // Replicas that were given the same accounts separately have the same store.
+    RocksStore store(store_paths[0]);
+    position.set_generation_id(hash_integers(network_id, store.get_digest()));
+    store.set_generation(position);
+  }
 
   for (std::size_t index = 1; index < store_paths.size(); ++index) {
     fs::copy(store_paths[0], store_paths[index]);

@@ -127,6 +127,14 @@ void describe_risk(const recovery::ClusterView& view, std::ostream& output) {
          "they start again.\n";
 }
 
+/// Returns 0 unless `data_directory` has a readable log of this network.
+std::uint32_t read_history_number(const DataDirectory& data_directory, std::uint64_t network_id) {
+  const auto generation = read_generation(data_directory.get_log_path());
+  return generation && !recovery::is_foreign(generation->network_id(), network_id)
+             ? recovery::get_history_number(*generation)
+             : 0;
+}
+
 /// The copies get the modes of a data_dir, although the backup may be write-protected.
 void copy_store(const fs::path& source, const fs::path& target) {
   runtime::create_private_directory(target);
@@ -173,9 +181,11 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
   }
   recovery::StorePosition position = recovery::make_restored_position(store->get_position());
   position.set_network_id(network_id);
-  const std::uint32_t epoch_floor = choose_epoch_floor(
-      options.epoch_floor, std::max(load_epoch_floor(*store), position.history_number()),
-      recovery::get_history_number(*generation));
+  const std::uint32_t epoch_floor =
+      choose_epoch_floor(options.epoch_floor,
+                         std::max({load_epoch_floor(*store), position.history_number(),
+                                   read_history_number(data_directory, network_id)}),
+                         recovery::get_history_number(*generation));
   store->set_generation(position);
   store.reset();
   data_directory.archive_contents();

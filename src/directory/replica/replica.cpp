@@ -10,6 +10,7 @@
 #include "directory/replica/monitoring_server.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/peer_resolver.hpp"
+#include "directory/replica/runtime_directory.hpp"
 #include "directory/replica/system_store_io.hpp"
 #include "directory/supervisor/control_server.hpp"
 #include "directory/supervisor/event_log.hpp"
@@ -26,13 +27,15 @@ namespace {
 static_assert(replica_count_max == peer_address_count_max);
 
 constexpr Duration maintenance_interval = 100ms;
+constexpr Duration runtime_check_interval = 1s;
 
-SupervisorOptions make_supervisor_options(const ReplicaConfig& config) {
+SupervisorOptions make_supervisor_options(const ReplicaConfig& config,
+                                          const RuntimeDirectory& runtime_directory) {
   return {.replica_index = config.index,
           .network_id = load_network_id(config.key_directory),
           .data_directory = config.data_directory,
           .key_directory = config.key_directory,
-          .runtime_directory = config.runtime_directory,
+          .runtime_directory = runtime_directory.get_path(),
           .peer_listen_address = config.peer_listen_address,
           .peer_addresses = list_dialled_addresses(config.peer_addresses),
           .log_retention_size = std::uint64_t{config.log_retention_mib} << 20,
@@ -55,8 +58,8 @@ class Replica {
   Replica(runtime::EventLoop& loop, std::filesystem::path config_file, const ReplicaConfig& config)
       : loop_(loop),
         config_file_(std::move(config_file)),
-        lock_(config.runtime_directory),
-        state_(make_supervisor_options(config)),
+        runtime_directory_(config.runtime_directory),
+        state_(make_supervisor_options(config, runtime_directory_)),
         forwarder_(state_),
         peer_resolver_(loop, state_, forwarder_),
         monitoring_server_(config.health_listen_address, state_, service_),
@@ -76,6 +79,12 @@ class Replica {
         "store_failed", std::bind_front(&StoreSupervisor::run_store, &store_supervisor_));
     member_thread_ = start_repeating_thread(
         "member_failed", std::bind_front(&MemberSupervisor::run_member, &member_supervisor_));
+    // The disk may hang, so the event loop does not look at it.
+    runtime_check_thread_ =
+        start_repeating_thread("runtime_dir_failed", [this](const std::stop_token& stop_token) {
+          runtime_directory_.check_intact();
+          state_.sleep_unless_stopped(stop_token, runtime_check_interval);
+        });
   }
 
   ~Replica() { store_thread_.request_stop(); }
@@ -133,9 +142,7 @@ class Replica {
     const ReplicaConfig config = load_replica_config(config_file_);
     check_address_count(config.peer_addresses.size());
     const auto keys = load_keys(config);
-    if (keys->root_secret != service_.keys.load()->root_secret) {
-      throw InputError("the root_secret of the key file cannot change");
-    }
+    check_key_change(*service_.keys.load(), *keys);
     service_.keys.store(keys);
     peer_resolver_.set_addresses(config.peer_addresses);
     service_.config.modify([&](ReplicaConfig& current) {
@@ -181,7 +188,7 @@ class Replica {
   /// Held while config_file_ is rewritten or applied.
   std::mutex config_mutex_;
   ServiceState service_;
-  runtime::DirectoryLock lock_;
+  RuntimeDirectory runtime_directory_;
   ReplicaState state_;
   PeerForwarder forwarder_;
   PeerResolver peer_resolver_;
@@ -195,6 +202,7 @@ class Replica {
   std::optional<ControlServer> control_server_;
   std::jthread store_thread_;
   std::jthread member_thread_;
+  std::jthread runtime_check_thread_;
 };
 
 }  // namespace

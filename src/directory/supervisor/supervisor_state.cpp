@@ -15,6 +15,8 @@ constexpr Duration leader_claim_lifetime = 5s;
 constexpr Duration disk_wait_duration_max = 10s;
 /// Longer than the calls to etcd of one membership change.
 constexpr Duration member_check_interval_max = 30s;
+/// Longer than a status request that times out, and a new connection.
+constexpr Duration status_request_lifetime = 5s;
 
 }  // namespace
 
@@ -35,6 +37,7 @@ recovery::ClusterView SupervisorState::get_view() const {
   recovery::ClusterView view = get_peer_view();
   view.statuses[view.own_index] = get_own_status();
   view.network_id = network_id;
+  view.is_polled = read_clock() < request_expiry_time_.load();
   view.unlisted_statuses = unlisted_statuses_.load();
   std::erase_if(view.unlisted_statuses,
                 [&](const auto& entry) { return entry.first < view.get_replica_count(); });
@@ -51,6 +54,7 @@ rpc::StatusRequest SupervisorState::make_status_request(std::uint32_t own_index)
 
 recovery::ReplicaStatus SupervisorState::answer_status_request(const rpc::StatusRequest& request) {
   rpc::require_condition(!is_blocked(), "the replica is blocked: its disk does not respond");
+  request_expiry_time_ = read_clock() + status_request_lifetime;
   const std::uint32_t index = request.replica_index();
   const bool is_unlisted = request.status().member().has_generation() &&
                            index < recovery::ReplicaSet().size() &&

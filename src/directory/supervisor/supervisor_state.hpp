@@ -89,6 +89,7 @@ class SupervisorState {
 
   /// They outlast their senders' reachability, because what they prove remains true.
   Guarded<std::map<std::uint32_t, recovery::ReplicaStatus>> unlisted_statuses_;
+  std::atomic<TimePoint> request_expiry_time_ = TimePoint::min();
 };
 
 }  // namespace cedarline::directory

@@ -86,6 +86,9 @@ TEST_F(ReplacementTest, DiskThatPrecedesEveryListedAncestorIsWithheld) {
   }
   ClusterView view{.statuses = {disk, ReplicaStatus()}, .network_id = network_id};
   *get_member(view, 1).mutable_generation() = replacement;
+  // Without any store, that generation is no directory, and `recover` needs this disk.
+  EXPECT_EQ(find_withholding_reason(view, own), std::nullopt);
+  *get_store(view, 1).mutable_position() = make_position(replacement, 2 * store_revision);
   EXPECT_THAT(find_withholding_reason(view, own), Optional(HasSubstr("may lack")));
 }
 

@@ -24,7 +24,9 @@ void Environment::call_replica(std::uint32_t client_index, std::uint32_t server_
                                Handler handler, Duration timeout) {
   const TimePoint deadline = scheduler.get_time() + timeout;
   const auto status = std::make_shared<std::optional<grpc::Status>>();
-  const auto is_connected = [&] { return is_reachable(client_index, server_index); };
+  const auto is_connected = [&] {
+    return is_reachable(client_index, server_index) && !machines[server_index].is_unlisted;
+  };
   if (scheduler.wait_until(is_connected, timeout)) {
     scheduler.start_task(server_index, [=, this, handler = std::move(handler)] {
       wait_for_network();

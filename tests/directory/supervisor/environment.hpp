@@ -22,6 +22,8 @@ struct MemberFiles {
   /// The state before `entries`.
   FakeDatabase seed;
   std::vector<RaftEntry> entries;
+  /// Of `entries`, as far as the member knew.
+  std::size_t committed_count = 0;
   /// No seed can be built from these files.
   bool is_corrupt = false;
   /// `seed` lacks its last record, which only a comparison with another log shows.
@@ -62,6 +64,8 @@ struct Machine {
   std::uint32_t address_count = 0;
   std::uint32_t used_address_count = 0;
   bool is_disk_full = false;
+  /// It can call the other replicas, but they cannot call it.
+  bool is_unlisted = false;
   /// The time that a download of a store takes, besides the disk's latency.
   Duration download_duration{};
   std::uint32_t download_count = 0;

@@ -216,6 +216,7 @@ void FakeMember::send_entries(FakeMember& follower) {
 void FakeMember::apply_entries() {
   while (applied_count_ < commit_count_) {
     const RaftEntry& entry = get_files().entries.at(applied_count_++);
+    get_files().committed_count = applied_count_;
     const bool is_accepted = database_.apply_entry(entry);
     if (const auto result = results_.find(entry.request_id); result != results_.end()) {
       result->second = is_accepted;

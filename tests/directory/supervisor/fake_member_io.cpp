@@ -17,6 +17,9 @@ recovery::LogSummary summarize_log(const MemberFiles& files) {
       summary.add_term_ends()->set_term(entry.term);
     }
     summary.mutable_term_ends()->rbegin()->set_index(++index);
+    if (index <= files.committed_count) {
+      summary.set_committed_revision(database.get_revision());
+    }
     // As in a real summary, a term does not end in loss markers.
     std::uint64_t revision = database.get_revision();
     while (database.values[revision] != 0 && database.values[revision] % 2 == 0) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "directory/recovery/blocked_formation.hpp"
+#include "directory/recovery/loss_bound.hpp"
 #include "directory/recovery/reconfiguration.hpp"
 #include "directory/supervisor/operator_commands.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
@@ -77,6 +78,10 @@ class HistoryTest : public testing::Test {
         .has_value();
   }
 
+  std::uint32_t count_guaranteed_copies(std::uint32_t index) {
+    return recovery::count_guaranteed_copies(tier.machines[index].supervisor->get_view());
+  }
+
   Disk& get_disk(std::uint32_t index) { return tier.machines[index].disk; }
 
   SimulatedTier tier{ReplicaCount, 1, MachineCount};
@@ -117,6 +122,7 @@ TEST_P(ForeignDataTest, WithoutANetworkIdReplacesNothing) {
   get_disk(2).generation->set_number(GetParam() == 1 ? 1 : 4001);
   get_disk(2).store->written.position.clear_network_id();
   expect_wait({0, 1, 2}, "has entries that replica");
+  EXPECT_EQ(count_guaranteed_copies(0), 0);
   tier.kill_replica(2);
   get_disk(2) = {};
   expect_service_with({0, 1, 2}, written);
@@ -195,6 +201,33 @@ TEST_F(GrowthFromThreeTest, RemovedReplicasDownloadNothing) {
   EXPECT_EQ(tier.machines[3].download_count, download_count);
 }
 
+TEST_F(GrowthFromOneTest, InitialVoterOfAShrunkCountStopsWithoutTheOtherVoters) {
+  run_service({0});
+  resize_tier(3);
+  run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  // As when all stop in the middle of a removal.
+  for (Machine& machine : tier.machines) {
+    machine.disk.generation->mutable_configuration()->set_replica_count(1);
+    machine.disk_latency_max = 2s;
+  }
+  tier.machines[0].disk_latency_max = 1ms;
+  start_replicas({0, 1, 2});
+  ASSERT_TRUE(tier.scheduler.run_until(
+      [&] { return tier.get_member_status(0).role() == recovery::ROLE_VOTER; }, service_timeout));
+  kill_replicas({1, 2});
+  tier.clear_faults();
+  run_service({0});
+}
+
+TEST_F(HistoryOfThreeTest, MachineThatNobodyPollsDownloadsNothing) {
+  run_service({0, 1, 2});
+  // The others have the address of its successor.
+  tier.machines[2].is_unlisted = true;
+  tier.run_for(60s);
+  EXPECT_EQ(tier.machines[2].download_count, 0);
+}
+
 class ExclusionTest : public HistoryOfThreeTest {
  protected:
   /// Returns what replica 2 has written after `recover` excluded the participants 0 and 1.
@@ -254,6 +287,7 @@ TEST_F(HistoryOfThreeTest, RecoveryPassesOverALogThatNoStoreCanFollow) {
   kill_replicas({0, 1});
   get_disk(0).store.reset();
   expect_wait({0, 2}, "waiting for replica 1");
+  EXPECT_EQ(count_guaranteed_copies(2), 0);
   commands.force_recovery();
   expect_service_with({0, 2}, stale);
 }
@@ -287,11 +321,24 @@ TEST_F(HistoryOfThreeTest, UnreadableImportIsNotReplacedByAnEmptyStore) {
   expect_wait({0, 1, 2}, "imported or restored");
 }
 
-TEST_F(HistoryOfThreeTest, SeparateImportsOfEachReplicaServe) {
-  for (const std::uint32_t index : {0, 1, 2}) {
-    commands.import_accounts({index});
-  }
-  run_service({0, 1, 2});
+TEST_F(HistoryOfThreeTest, DifferentImportsWaitForTheOperator) {
+  commands.import_accounts({0});
+  const StoreState imported = commands.import_accounts({1});
+  expect_wait({0, 1, 2}, "replica 1 has entries that replica 0 lacks");
+  tier.kill_replica(0);
+  get_disk(0) = {};
+  expect_service_with({0, 1, 2}, imported);
+}
+
+TEST_F(HistoryOfThreeTest, DifferentBackupsWaitForTheOperator) {
+  const StoreState older = run_service({0, 1, 2});
+  const StoreState newer = run_service({0, 1, 2});
+  commands.restore_backup(0, older);
+  commands.restore_backup(1, older);
+  commands.restore_backup(2, newer);
+  expect_wait({0, 1, 2}, "different backups");
+  commands.force_recovery();
+  expect_service_with({0, 1, 2}, newer);
 }
 
 TEST_F(HistoryOfThreeTest, CopiesOfInitCountAsEmptyDisks) {
