@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "base/constants.hpp"
 #include "config/toml_reader.hpp"
 #include "config/values.hpp"
 #include "crypto/secure_random.hpp"
 #include "crypto/user_name.hpp"
+#include "runtime/clock.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::client {
@@ -14,10 +16,11 @@ namespace {
 constexpr Duration status_poll_interval = 20ms;
 constexpr Duration retry_delay_min = 200ms;
 
-bool is_final(ErrorCode code) {
+/// A storage_failure at the deadline is of a slow write, which a retry finds finished.
+bool is_final(ErrorCode code, Duration attempt_duration) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
          code == ErrorCode::invalid_argument || code == ErrorCode::limit_exceeded ||
-         code == ErrorCode::storage_failure;
+         (code == ErrorCode::storage_failure && attempt_duration < command_timeout);
 }
 
 std::optional<Error> create_and_sign_in(Client& client, const Account& account) {
@@ -60,6 +63,7 @@ void establish_session(Client& client, const Account& account,
                        const std::function<bool(Duration)>& sleep_for) {
   Duration delay{};
   while (sleep_for(delay)) {
+    const TimePoint start_time = runtime::read_boot_clock();
     if (const Status status = client.get_status().status; status.user == account.user) {
       if (status.is_signed_in) {
         return;
@@ -68,7 +72,7 @@ void establish_session(Client& client, const Account& account,
       delay = status_poll_interval;
     } else if (const std::optional<Error> error = create_and_sign_in(client, account); !error) {
       return;
-    } else if (is_final(error->code)) {
+    } else if (is_final(error->code, runtime::read_boot_clock() - start_time)) {
       throw InputError(fmt::format("cannot sign in as {}: {}", account.user, error->message));
     } else {
       delay = std::max<Duration>(error->retry_after, retry_delay_min);

@@ -18,8 +18,6 @@ constexpr std::uint32_t supernode_uplink_kbps_max = 100'000'000;
 
 /// Bounds a handover that finds no other supernode.
 constexpr Duration leave_timeout = 10s;
-/// From the start of a command or sign-in attempt until the peer stops waiting for the disk.
-constexpr Duration storage_timeout = (command_timeout + reply_deadline) / 2;
 constexpr Duration shutdown_poll_interval = 5ms;
 
 /// These bound the memory behind a handler that has stopped returning.
@@ -54,8 +52,9 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
 Client::Runner::Runner(ClientOptions options)
     : options_(std::move(options)),
       config_(make_peer_config(options_)),
-      state_store_(options_.state_directory, std::bind_front(&Runner::report_warning, this),
-                   std::bind_front(&Runner::get_storage_deadline, this)),
+      state_store_(network_loop_, options_.state_directory,
+                   std::bind_front(&Runner::report_warning, this),
+                   [this] { driver_.update_timer(); }),
       transport_(client::open_transport(network_loop_, options_)),
       password_hasher_(network_loop_, crypto::get_sodium_suite(),
                        [this] { driver_.update_timer(); }),
@@ -79,7 +78,6 @@ Client::Runner::Runner(ClientOptions options)
 }
 
 void Client::Runner::start_threads() {
-  // A resume waits for the disk, and commands must be accepted and timed meanwhile.
   network_thread_.emplace(network_loop_, [this] {
     peer_.start(runtime::read_boot_clock());
     driver_.update_timer();
@@ -132,19 +130,15 @@ void Client::Runner::post_command(Command command, ReplyCallback callback) {
     callback(make_shutdown_refusal());
     return;
   }
-  const std::scoped_lock lock(submission_mutex_);
-  queued_submission_times_.push(runtime::read_boot_clock());
-  network_loop_.post([this, command = std::move(command),
-                      callback = std::move(callback)]() mutable {
-    const TimePoint submission_time = take_submission_time();
+  network_loop_.post([this, command = std::move(command), callback = std::move(callback),
+                      submission_time = runtime::read_boot_clock()]() mutable {
     if (phase_ != Phase::running) {
       callback(make_shutdown_refusal());
     } else if (command.kind == CommandKind::get_status) {
       callback({.status = get_status()});
     } else {
       const CommandId id{++command_count_};
-      open_commands_.emplace(
-          id, OpenCommand{std::move(callback), submission_time, transport_->count_routed_sends()});
+      open_commands_.emplace(id, std::move(callback));
       const TimePoint now = runtime::read_boot_clock();
       peer_.handle_command(now, id, std::move(command), now - submission_time);
       driver_.update_timer();
@@ -170,24 +164,6 @@ void Client::Runner::post_handler(std::function<void()> handler) {
   });
 }
 
-TimePoint Client::Runner::take_submission_time() {
-  const std::scoped_lock lock(submission_mutex_);
-  const TimePoint submission_time = queued_submission_times_.front();
-  queued_submission_times_.pop();
-  return submission_time;
-}
-
-TimePoint Client::Runner::get_storage_deadline() const {
-  TimePoint start_time = sign_in_attempt_time_.value_or(runtime::read_boot_clock());
-  if (!open_commands_.empty()) {
-    start_time = std::min(start_time, open_commands_.begin()->second.submission_time);
-  }
-  if (const std::scoped_lock lock(submission_mutex_); !queued_submission_times_.empty()) {
-    start_time = std::min(start_time, queued_submission_times_.front());
-  }
-  return std::min(start_time + storage_timeout, peer_.get_ring_expiry());
-}
-
 Status Client::Runner::get_status() const {
   Status status = peer_.get_status();
   status.local_address = to_string(transport_->get_local_address());
@@ -209,18 +185,12 @@ void Client::Runner::handle_reply(CommandId id, const Reply& reply) {
     return;
   }
   if (!reply.error) {
-    entry.mapped().callback(reply);
+    entry.mapped()(reply);
     return;
   }
   Reply refusal = reply;
-  if (reply.error->code == ErrorCode::outcome_unknown &&
-      transport_->count_routed_sends() == entry.mapped().routed_send_count) {
-    refusal.error =
-        make_error(ErrorCode::unavailable, "the request could not be sent", default_retry_after)
-            .value();
-  }
   explain_timeout(*refusal.error);
-  entry.mapped().callback(refusal);
+  entry.mapped()(refusal);
 }
 
 void Client::Runner::explain_timeout(Error& error) const {
@@ -234,9 +204,6 @@ void Client::Runner::explain_timeout(Error& error) const {
 
 void Client::Runner::handle_event(const Event& event) {
   track_call(event);
-  if (event.kind == EventKind::signed_in || event.kind == EventKind::sign_in_refused) {
-    sign_in_attempt_time_.reset();
-  }
   if (!options_.on_event) {
     return;
   }
@@ -279,9 +246,6 @@ void Client::Runner::handle_audio(CallId call_id, std::uint32_t sequence, ByteVi
 void Client::Runner::handle_trace(const overlay::Trace& trace) {
   if (const auto* path = std::get_if<overlay::MediaPathChanged>(&trace)) {
     media_path_ = *path;
-  } else if (const auto* attempt = std::get_if<overlay::DirectoryAttemptStarted>(&trace);
-             attempt != nullptr && attempt->kind != overlay::AttemptKind::reattach) {
-    sign_in_attempt_time_ = runtime::read_boot_clock();
   }
 }
 

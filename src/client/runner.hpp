@@ -3,15 +3,13 @@
 #include <atomic>
 #include <future>
 #include <map>
-#include <mutex>
-#include <queue>
 
 #include "audio/voice_engine.hpp"
 #include "cedarline/client.hpp"
 #include "client/network_watcher.hpp"
 #include "crypto/secure_random.hpp"
 #include "peer/peer.hpp"
-#include "runtime/file_state_store.hpp"
+#include "runtime/async_state_store.hpp"
 #include "runtime/loop_thread.hpp"
 #include "runtime/node_driver.hpp"
 #include "runtime/threaded_password_hasher.hpp"
@@ -37,13 +35,6 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
  private:
   enum class Phase : std::uint8_t { running, answering_commands, leaving_network, stopped };
 
-  struct OpenCommand {
-    ReplyCallback callback;
-    TimePoint submission_time;
-    /// The transport's count when the command started.
-    std::uint64_t routed_send_count = 0;
-  };
-
   void handle_reply(CommandId id, const Reply& reply) override;
   void handle_event(const Event& event) override;
   void handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) override;
@@ -51,10 +42,11 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   Duration read_wall_clock_offset() override { return runtime::read_wall_clock_offset(); }
   void handle_network_config() override { network_watcher_.handle_network_config(); }
   void handle_silent_directory() override { network_watcher_.handle_silent_directory(); }
+  std::optional<std::uint64_t> count_routed_sends() override {
+    return transport_->count_routed_sends();
+  }
 
   Status get_status() const;
-  TimePoint take_submission_time();
-  TimePoint get_storage_deadline() const;
   /// Adds the cause to the message of a timeout, if it is on this machine.
   void explain_timeout(Error& error) const;
   void track_call(const Event& event);
@@ -67,13 +59,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   /// It precedes `peer_`, whose construction can queue a warning.
   std::atomic<std::size_t> queued_handler_count_ = 0;
   runtime::EventLoop network_loop_;
-  /// These precede `state_store_`, which reads them through get_storage_deadline.
-  std::map<CommandId, OpenCommand> open_commands_;
-  std::optional<TimePoint> sign_in_attempt_time_;
-  mutable std::mutex submission_mutex_;
-  /// Of the commands that are posted to `network_loop_`, in the same order.
-  std::queue<TimePoint> queued_submission_times_;
-  runtime::FileStateStore state_store_;
+  runtime::AsyncStateStore state_store_;
   std::unique_ptr<runtime::SocketTransport> transport_;
   crypto::SecureRandom random_;
   runtime::ThreadedPasswordHasher password_hasher_;
@@ -81,6 +67,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   runtime::NodeDriver driver_;
   client::NetworkWatcher network_watcher_;
 
+  std::map<CommandId, ReplyCallback> open_commands_;
   std::uint64_t command_count_ = 0;
   std::optional<CallId> connected_call_;
   overlay::MediaPathChanged media_path_;

@@ -61,9 +61,10 @@ class StateStore {
   }
 
   /// Replaces the record durably, without blocking. `callback` is called once, by `deadline`:
-  /// from within this call, or as a later input of the peer. It succeeds once this record, or a
-  /// later one of `key`, is durable. After an error the record may still be written, except that
-  /// of StateKey::presence: that is never written, unless the error is outcome_unknown.
+  /// from within this call, or as a later input of the peer, if that still exists. It succeeds once
+  /// this record, or a later one of `key`, is durable. After an error the record may still be
+  /// written, except that of StateKey::presence: that is never written, unless the error is
+  /// outcome_unknown.
   virtual void commit_record(TimePoint now, StateKey key, ByteView record, TimePoint /*deadline*/,
                              const CommitCallback& callback) {
     callback(now, to_commit_result(store_record(key, record)));
@@ -95,6 +96,7 @@ class PasswordHasher {
 };
 
 /// Receives the peer's output. It must not call into the peer from these functions.
+/// peer::ForwardingObserver has to override each of them.
 class Observer {
  public:
   virtual ~Observer() = default;
@@ -130,10 +132,9 @@ struct Environment {
   /// Set by the simulator, whose supernodes share the memory of equal presence records.
   presence::RecordPool* record_pool = nullptr;
 
-  Environment replace_transport(Transport& replacement) const {
-    return {
-        replacement, random, suite, state_store, password_hasher, observer, drops_forwarded_traffic,
-        record_pool};
+  Environment replace_outputs(Transport& new_transport, Observer& new_observer) const {
+    return {new_transport,           random,     suite, state_store, password_hasher, new_observer,
+            drops_forwarded_traffic, record_pool};
   }
 };
 

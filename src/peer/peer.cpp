@@ -4,11 +4,12 @@
 
 #include <algorithm>
 
-#include "crypto/user_name.hpp"
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
 #include "peer/attachment/attachments.hpp"
 #include "peer/call/call_manager.hpp"
+#include "peer/command_queue.hpp"
+#include "peer/forwarding_observer.hpp"
 #include "peer/network/network_updater.hpp"
 #include "peer/presence/presence_client.hpp"
 #include "peer/session/session.hpp"
@@ -20,12 +21,6 @@
 namespace cedarline::peer {
 namespace {
 
-bool has_user_argument(CommandKind kind) {
-  using enum CommandKind;
-  return kind == create_account || kind == sign_in || kind == add_contact ||
-         kind == remove_contact || kind == block_user || kind == unblock_user || kind == call;
-}
-
 std::unique_ptr<link::UplinkScheduler> create_uplink(const overlay::PeerConfig& config,
                                                      Transport& transport) {
   if (config.supernode.mode == overlay::SupernodeMode::never) {
@@ -36,9 +31,13 @@ std::unique_ptr<link::UplinkScheduler> create_uplink(const overlay::PeerConfig& 
 
 }  // namespace
 
-struct Peer::Components final : overlay::Listener, TelemetryReporter::Source {
+struct Peer::Components final : overlay::Listener,
+                                TelemetryReporter::Source,
+                                ForwardingObserver,
+                                CommandQueue::Owner {
   Components(const overlay::PeerConfig& initial_config, const overlay::Environment& environment)
-      : own_config(load_updatable_config(initial_config, environment)),
+      : ForwardingObserver(environment.observer),
+        own_config(load_updatable_config(initial_config, environment)),
         config(own_config ? *own_config : initial_config),
         uplink(create_uplink(config, environment.transport)),
         keys(crypto::generate_session_keys(environment.suite, environment.random)),
@@ -49,7 +48,7 @@ struct Peer::Components final : overlay::Listener, TelemetryReporter::Source {
                .ticket_keys = config.network.ticket_keys,
                .drops = drops,
                .accepts_links = config.supernode.mode != overlay::SupernodeMode::never}),
-        context{uplink ? environment.replace_transport(*uplink) : environment,
+        context{environment.replace_outputs(uplink ? *uplink : environment.transport, *this),
                 config,
                 keys,
                 links,
@@ -63,7 +62,8 @@ struct Peer::Components final : overlay::Listener, TelemetryReporter::Source {
         calls(context, session, attachments, presence, presence),
         takeovers(context, session, presence,
                   [this](UserId user) { return supernode->find_client(user); }),
-        telemetry(context, session, *this) {
+        telemetry(context, session, *this),
+        commands(context, session, *this) {
     if (own_config) {
       network_updater = std::make_unique<NetworkUpdater>(context, own_config->network,
                                                          initial_config.network.signing_key);
@@ -85,6 +85,19 @@ struct Peer::Components final : overlay::Listener, TelemetryReporter::Source {
       visitor(*supernode);
     }
     visitor(telemetry);
+  }
+
+  void start_command(TimePoint now, CommandId id, Command command, Duration queue_delay) override;
+  void cancel_dial(TimePoint now) override { calls.cancel_dial(now); }
+
+  void handle_reply(CommandId id, const Reply& reply) override {
+    commands.handle_reply(id);
+    ForwardingObserver::handle_reply(id, reply);
+  }
+
+  void handle_event(const Event& event) override {
+    commands.handle_event(event);
+    ForwardingObserver::handle_event(event);
   }
 
   void handle_change(TimePoint now, overlay::Change change) override {
@@ -164,6 +177,7 @@ struct Peer::Components final : overlay::Listener, TelemetryReporter::Source {
   /// Null when the owner refuses the role.
   std::unique_ptr<supernode::Supernode> supernode;
   TelemetryReporter telemetry;
+  CommandQueue commands;
 };
 
 Peer::Peer(const overlay::PeerConfig& config, const overlay::Environment& environment)
@@ -176,20 +190,12 @@ void Peer::start(TimePoint now) {
   components_->handle_change(now, overlay::Change::started);
 }
 
-void Peer::handle_command(TimePoint now, CommandId id, Command command, Duration queue_delay) {
-  components_->advance_uplink(now);
-  components_->context.command_queue_delay = queue_delay;
-  const absl::Cleanup reset_delay = [this] { components_->context.command_queue_delay = {}; };
-  if (has_user_argument(command.kind)) {
-    auto user_name = crypto::normalize_user_name(command.user);
-    if (!user_name) {
-      components_->context.fail_command(id, user_name.error());
-      return;
-    }
-    command.user = std::move(*user_name);
-  }
-  if (command.kind == CommandKind::sign_in && components_->session.get_session() == nullptr) {
-    components_->telemetry.handle_sign_in_command(now - queue_delay);
+void Peer::Components::start_command(TimePoint now, CommandId id, Command command,
+                                     Duration queue_delay) {
+  context.command_queue_delay = queue_delay;
+  const absl::Cleanup reset_delay = [this] { context.command_queue_delay = {}; };
+  if (command.kind == CommandKind::sign_in && session.get_session() == nullptr) {
+    telemetry.handle_sign_in_command(now - queue_delay);
   }
   switch (command.kind) {
     using enum CommandKind;
@@ -199,27 +205,35 @@ void Peer::handle_command(TimePoint now, CommandId id, Command command, Duration
     case change_password:
     case update_profile:
     case get_profile:
-      components_->session.handle_command(now, id, command);
+      session.handle_command(now, id, command);
       break;
     case list_contacts:
-      command.user = components_->session.get_user_name();
+      command.user = session.get_user_name();
       [[fallthrough]];
     case add_contact:
     case remove_contact:
     case block_user:
     case unblock_user:
     case set_presence:
-      components_->presence.handle_command(now, id, command);
+      presence.handle_command(now, id, command);
       break;
     case call:
     case answer:
     case reject:
     case hang_up:
-      components_->calls.handle_command(now, id, command);
+      calls.handle_command(now, id, command);
       break;
-    case get_status:
-      components_->context.observer.handle_reply(id, Reply{.status = this->get_status()});
+    case get_status:  // Peer::handle_command answers it.
       break;
+  }
+}
+
+void Peer::handle_command(TimePoint now, CommandId id, Command command, Duration queue_delay) {
+  components_->advance_uplink(now);
+  if (command.kind == CommandKind::get_status) {
+    components_->context.observer.handle_reply(id, Reply{.status = get_status()});
+  } else {
+    components_->commands.add_command(now, id, std::move(command), now - queue_delay);
   }
 }
 
@@ -332,8 +346,6 @@ void Peer::handle_datagram(TimePoint now, const Endpoint& source, ByteView datag
   }
 }
 
-TimePoint Peer::get_ring_expiry() const { return components_->calls.get_ring_expiry(); }
-
 void Peer::handle_timeout(TimePoint now) {
   components_->advance_uplink(now);
   components_->links.handle_timeout(now);
@@ -342,13 +354,16 @@ void Peer::handle_timeout(TimePoint now) {
       component.handle_timeout(now);
     }
   });
+  if (components_->commands.poll_timeout() <= now) {
+    components_->commands.handle_timeout(now);
+  }
   components_->telemetry.update_reachability(now);
 }
 
 TimePoint Peer::poll_timeout() const {
   TimePoint timeout =
-      std::min(components_->links.poll_timeout(),
-               components_->uplink ? components_->uplink->poll_timeout() : no_deadline);
+      std::min({components_->links.poll_timeout(), components_->commands.poll_timeout(),
+                components_->uplink ? components_->uplink->poll_timeout() : no_deadline});
   components_->visit_components(
       [&](const auto& component) { timeout = std::min(timeout, component.poll_timeout()); });
   return timeout;

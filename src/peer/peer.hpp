@@ -40,10 +40,6 @@ class Peer final : public Node {
   /// for their timers. A retry time that the directory has assigned still holds.
   void handle_route_change(TimePoint now);
 
-  /// Returns when handle_timeout must end a ring whose permit is not renewed, or no_deadline. The
-  /// StateStore may call it.
-  TimePoint get_ring_expiry() const;
-
   /// For a runner of many peers: starts to load the state that the input of `datagram` will read,
   /// or a timeout if it is empty. Each `depth` follows the pointers that the last has loaded.
   void prefetch_state(int depth, ByteView datagram, PrefetchBatch& batch) const;

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/constants.hpp"
 #include "runtime/clock.hpp"
 
 namespace cedarline::runtime {
 namespace {
+
+using overlay::StateKey;
 
 constexpr auto file_names = std::to_array<std::string_view>(
     {"session", "contacts", "presence", "supernode-cache", "uptime-history", "network"});
@@ -20,31 +24,65 @@ crypto::Digest compute_digest(ByteView record) {
   return crypto::get_sodium_suite().compute_hash(record);
 }
 
-bool is_durable(overlay::StateKey key) {
-  return key == overlay::StateKey::session || key == overlay::StateKey::presence;
+/// A record that cannot be recomputed is always synced.
+bool is_essential(StateKey key) { return key == StateKey::session || key == StateKey::presence; }
+
+/// The essential records come first, so that a stream of other writes does not delay them.
+constexpr std::array<StateKey, overlay::state_key_count> write_order{
+    StateKey::session,         StateKey::presence,       StateKey::contacts,
+    StateKey::supernode_cache, StateKey::uptime_history, StateKey::network};
+
+/// Runs `operation` without `lock`, and returns whether it succeeded.
+bool try_unlocked(std::unique_lock<std::mutex>& lock, const auto& operation) {
+  lock.unlock();
+  const absl::Cleanup relock = [&] { lock.lock(); };
+  try {
+    operation();
+  } catch (const std::system_error&) {
+    return false;
+  }
+  return true;
 }
 
 }  // namespace
 
 FileStateStore::FileStateStore(const std::filesystem::path& directory, WarningCallback on_warning,
-                               DeadlineCallback get_deadline)
+                               std::function<void()> on_progress)
     : directory_(std::filesystem::absolute(directory)),
       lock_(directory),
       on_warning_(std::move(on_warning)),
-      get_deadline_(std::move(get_deadline)),
+      on_progress_(std::move(on_progress)),
       writer_([this](const std::stop_token& stop_token) { write_pending_records(stop_token); }) {}
 
-std::optional<Bytes> FileStateStore::load_record(overlay::StateKey key) {
-  if (const std::scoped_lock lock(mutex_); slots_[to_underlying(key)].is_pending()) {
-    return slots_[to_underlying(key)].record;
+std::filesystem::path FileStateStore::get_path(StateKey key) const {
+  return directory_ / file_names[to_underlying(key)];
+}
+
+void FileStateStore::report_warning(const std::string& message) const {
+  if (on_warning_) {
+    on_warning_(message);
   }
-  const std::filesystem::path path = directory_ / file_names[to_underlying(key)];
+}
+
+std::optional<Bytes> FileStateStore::load_record(StateKey key) {
+  {
+    const std::scoped_lock lock(mutex_);
+    const Slot& slot = slots_[to_underlying(key)];
+    if (slot.is_pending() &&
+        (key != StateKey::presence || slot.renamed_count == slot.requested_count)) {
+      return slot.record == Bytes() ? std::nullopt : slot.record;
+    }
+  }
+  const std::filesystem::path path = get_path(key);
   std::optional<std::string> contents;
   try {
     contents = read_file(path);
-  } catch (const std::system_error&) {
-    if (key != overlay::StateKey::presence) {
+  } catch (const std::system_error& error) {
+    if (key == StateKey::session || key == StateKey::network) {
       throw;
+    }
+    if (key != StateKey::presence) {
+      report_warning(std::string(error.what()) + "; the file counts as absent");
     }
     contents.emplace();
   }
@@ -53,57 +91,81 @@ std::optional<Bytes> FileStateStore::load_record(overlay::StateKey key) {
   }
   const ByteView bytes = as_byte_view(*contents);
   const ByteView record = bytes.first(bytes.size() - std::min(bytes.size(), digest_size));
-  if (!std::ranges::equal(compute_digest(record), bytes.subspan(record.size()))) {
-    if (key == overlay::StateKey::session && on_warning_) {
-      on_warning_(path.string() + " is corrupt, so the session cannot be resumed; sign in again");
-    }
-    if (key == overlay::StateKey::presence) {
-      if (on_warning_) {
-        on_warning_(path.string() + " is corrupt, so the presence is invisible until set_presence");
-      }
-      confirmed_presence_ = {invalid_format_version};
-      return confirmed_presence_;
-    }
-    return std::nullopt;
+  if (std::ranges::equal(compute_digest(record), bytes.subspan(record.size()))) {
+    return to_bytes(record);
   }
-  if (key == overlay::StateKey::presence) {
-    confirmed_presence_ = to_bytes(record);
+  if (key == StateKey::session) {
+    report_warning(path.string() + " is corrupt, so the session cannot be resumed; sign in again");
+  } else if (key == StateKey::presence) {
+    report_warning(path.string() + " is corrupt, so the presence is invisible until set_presence");
+    return Bytes{invalid_format_version};
   }
-  return to_bytes(record);
+  return std::nullopt;
 }
 
-bool FileStateStore::store_record(overlay::StateKey key, ByteView record) {
-  std::unique_lock lock(mutex_);
-  Slot& slot = slots_[to_underlying(key)];
-  queue_write(slot, record);
-  if (!is_durable(key)) {
+bool FileStateStore::store_record(StateKey key, ByteView record) {
+  const Slot& slot = slots_[to_underlying(key)];
+  if (!is_essential(key)) {
+    const std::scoped_lock lock(mutex_);
+    queue_write(key, record, false, no_deadline);
     return !slot.has_failed;
   }
-  const TimePoint now = read_boot_clock();
-  const TimePoint deadline =
-      std::min(now + command_timeout, get_deadline_ ? get_deadline_() : no_deadline);
-  const bool is_stored = slot_changed_.wait_for(lock, deadline - now, [&] {
-    return !slot.is_pending();
-  }) && !slot.has_failed;
-  if (key == overlay::StateKey::presence) {
-    if (is_stored) {
-      confirmed_presence_ = to_bytes(record);
-    } else {
-      // A refused change must not take effect at the next start.
-      queue_write(slot, confirmed_presence_);
-    }
-  }
-  return is_stored;
+  const Write write = start_write(key, record, read_boot_clock() + command_timeout);
+  std::unique_lock lock(mutex_);
+  slot_changed_.wait_for(lock, command_timeout, [&] { return !slot.is_pending(); });
+  lock.unlock();
+  return end_write(write).has_value();
 }
 
-void FileStateStore::queue_record(overlay::StateKey key, ByteView record) {
+void FileStateStore::queue_record(StateKey key, ByteView record) {
   const std::scoped_lock lock(mutex_);
-  queue_write(slots_[to_underlying(key)], record);
+  queue_write(key, record, is_essential(key), no_deadline);
 }
 
-void FileStateStore::queue_write(Slot& slot, ByteView record) {
-  if (!slot.record || !std::ranges::equal(*slot.record, record)) {
+FileStateStore::Write FileStateStore::start_write(StateKey key, ByteView record,
+                                                  TimePoint deadline) {
+  const std::scoped_lock lock(mutex_);
+  queue_write(key, record, true, deadline);
+  return {key, slots_[to_underlying(key)].requested_count};
+}
+
+std::optional<Result<>> FileStateStore::poll_write(const Write& write) {
+  const std::scoped_lock lock(mutex_);
+  return slots_[to_underlying(write.key)].finished_count >= write.number
+             ? std::optional(get_result(write))
+             : std::nullopt;
+}
+
+Result<> FileStateStore::end_write(const Write& write) {
+  const std::scoped_lock lock(mutex_);
+  if (Slot& slot = slots_[to_underlying(write.key)]; slot.requested_count == write.number) {
+    slot.deadline = TimePoint::min();
+  }
+  return get_result(write);
+}
+
+Result<> FileStateStore::get_result(const Write& write) const {
+  const Slot& slot = slots_[to_underlying(write.key)];
+  if (slot.finished_count >= write.number && !slot.has_failed) {
+    return {};
+  }
+  const std::string path = get_path(write.key).string();
+  if (write.key == StateKey::presence && slot.renamed_count >= write.number) {
+    return make_error(ErrorCode::outcome_unknown,
+                      path + " was written but not synced, so a power loss may undo the change");
+  }
+  return make_error(ErrorCode::storage_failure,
+                    path + " could not be written, or not before the deadline");
+}
+
+void FileStateStore::queue_write(StateKey key, ByteView record, bool is_durable,
+                                 TimePoint deadline) {
+  Slot& slot = slots_[to_underlying(key)];
+  slot.deadline = deadline;
+  if (!slot.record || !std::ranges::equal(*slot.record, record) ||
+      (is_durable && !slot.is_durable)) {
     slot.record = to_bytes(record);
+    slot.is_durable |= is_durable;
     ++slot.requested_count;
     slot_changed_.notify_all();
   }
@@ -113,34 +175,56 @@ void FileStateStore::write_pending_records(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (slot_changed_.wait(lock, stop_token,
                             [this] { return std::ranges::any_of(slots_, &Slot::is_pending); })) {
-    // The session is the first key, so it never waits for more than one other write.
-    Slot& slot = *std::ranges::find_if(slots_, &Slot::is_pending);
-    const Bytes record = *slot.record;
+    const StateKey key = *std::ranges::find_if(
+        write_order, [this](StateKey key) { return slots_[to_underlying(key)].is_pending(); });
+    Slot& slot = slots_[to_underlying(key)];
     const std::uint64_t count = slot.requested_count;
-    lock.unlock();
-    const bool is_written =
-        write_record(static_cast<overlay::StateKey>(&slot - slots_.data()), record);
-    lock.lock();
+    slot.has_failed = !write_record(key, lock);
     slot.finished_count = count;
-    slot.has_failed = !is_written;
-    if (!slot.is_pending() &&
-        (!is_written || &slot != &slots_[to_underlying(overlay::StateKey::session)])) {
+    if (!slot.is_pending() && (slot.has_failed || !is_essential(key))) {
       slot.record.reset();
     }
     slot_changed_.notify_all();
+    if (slot.is_durable && on_progress_) {
+      on_progress_();
+    }
   }
 }
 
-bool FileStateStore::write_record(overlay::StateKey key, ByteView record) const {
-  std::string contents(as_string_view(record));
-  contents += as_string_view(compute_digest(record));
-  try {
-    write_file_atomically(directory_ / file_names[to_underlying(key)], contents,
-                          {.is_durable = is_durable(key)});
-  } catch (const std::system_error&) {
+bool FileStateStore::write_record(StateKey key, std::unique_lock<std::mutex>& lock) {
+  Slot& slot = slots_[to_underlying(key)];
+  const Bytes record = slot.record.value();
+  const std::uint64_t count = slot.requested_count;
+  const bool is_durable = slot.is_durable;
+  const bool is_presence = key == StateKey::presence;
+  const bool is_staged = is_presence && std::exchange(staged_presence_, std::nullopt) == record;
+  const std::filesystem::path path = get_path(key);
+  const TimePoint start_time = read_boot_clock();
+  if (!record.empty() && !is_staged && !try_unlocked(lock, [&] {
+        std::string contents(as_string_view(record));
+        contents += as_string_view(compute_digest(record));
+        write_temporary_file(path, contents, {.is_durable = is_durable});
+      })) {
     return false;
   }
-  return true;
+  // A refused presence must not take effect, so the rename needs the time for a second sync.
+  if (const TimePoint now = read_boot_clock();
+      is_presence && (count != slot.requested_count || now + (now - start_time) >= slot.deadline)) {
+    staged_presence_ = record;
+    return false;
+  }
+  const std::uint64_t previous_count = std::exchange(slot.renamed_count, count);
+  if (!try_unlocked(lock, [&] {
+        if (record.empty()) {
+          std::filesystem::remove(path);
+        } else {
+          rename_temporary_file(path);
+        }
+      })) {
+    slot.renamed_count = previous_count;
+    return false;
+  }
+  return !is_durable || try_unlocked(lock, [&] { sync_directory(directory_); });
 }
 
 }  // namespace cedarline::runtime

@@ -18,43 +18,65 @@ namespace cedarline::runtime {
 class FileStateStore final : public overlay::StateStore {
  public:
   using WarningCallback = std::function<void(const std::string&)>;
-  using DeadlineCallback = std::function<TimePoint()>;
 
+  struct Write {
+    overlay::StateKey key{};
+    std::uint64_t number = 0;
+  };
+
+  /// The writer thread calls `on_progress` after each durable write.
   explicit FileStateStore(const std::filesystem::path& directory, WarningCallback on_warning = {},
-                          DeadlineCallback get_deadline = {});
+                          std::function<void()> on_progress = {});
 
-  /// A corrupt record is absent, with a warning if it is the session. A corrupt or unreadable
-  /// presence is returned as an invalid record, because an absent one means `online`. Throws
-  /// std::system_error if another file cannot be read.
+  /// A corrupt record is absent, with a warning if it is the session, and so is an unreadable
+  /// cache. A corrupt or unreadable presence is returned as an invalid record, because an absent
+  /// one means `online`. Throws std::system_error if the session or the network cannot be read.
   std::optional<Bytes> load_record(overlay::StateKey key) override;
 
-  /// Waits for a durable record until `get_deadline()`, and at most command_timeout. A session
-  /// record is still written after that, so that a retry succeeds however slow the disk is. For a
-  /// cache, returns at once, with the result of its previous write.
+  /// Blocks for a session or presence record, for at most command_timeout. For a cache, returns at
+  /// once, with the result of its previous write.
   bool store_record(overlay::StateKey key, ByteView record) override;
   void queue_record(overlay::StateKey key, ByteView record) override;
 
+  /// The steps of StateStore::commit_record. Repeating the latest record repeats only what its
+  /// write has left undone, so that a retry succeeds however slow the disk is.
+  Write start_write(overlay::StateKey key, ByteView record, TimePoint deadline);
+  /// Returns nothing while the write is in progress.
+  std::optional<Result<>> poll_write(const Write& write);
+  /// Returns the result that holds from now on, and withdraws a presence that is not yet renamed.
+  Result<> end_write(const Write& write);
+
  private:
   struct Slot {
-    /// Set from the request until the end of the write; of the session, until a write fails.
+    /// Set from the request until the end of the write; of the session and the presence, until a
+    /// write fails.
     std::optional<Bytes> record;
     std::uint64_t requested_count = 0;
+    std::uint64_t renamed_count = 0;
     std::uint64_t finished_count = 0;
+    /// Of the latest request. A presence is not renamed later.
+    TimePoint deadline = no_deadline;
+    bool is_durable = false;
     bool has_failed = false;
 
     bool is_pending() const { return finished_count < requested_count; }
   };
 
-  void queue_write(Slot& slot, ByteView record);
+  std::filesystem::path get_path(overlay::StateKey key) const;
+  void report_warning(const std::string& message) const;
+  void queue_write(overlay::StateKey key, ByteView record, bool is_durable, TimePoint deadline);
+  /// Requires `mutex_`.
+  Result<> get_result(const Write& write) const;
   void write_pending_records(const std::stop_token& stop_token);
-  bool write_record(overlay::StateKey key, ByteView record) const;
+  /// Releases `lock` for each file operation. Returns whether the record was written.
+  bool write_record(overlay::StateKey key, std::unique_lock<std::mutex>& lock);
 
   std::filesystem::path directory_;
   DirectoryLock lock_;
   WarningCallback on_warning_;
-  DeadlineCallback get_deadline_;
-  /// The last presence that was loaded or confirmed.
-  Bytes confirmed_presence_;
+  std::function<void()> on_progress_;
+  /// What the presence's temporary file holds durably. Only the writer uses it.
+  std::optional<Bytes> staged_presence_;
   std::mutex mutex_;
   std::condition_variable_any slot_changed_;
   std::array<Slot, overlay::state_key_count> slots_;

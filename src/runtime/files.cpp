@@ -22,6 +22,8 @@ std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
 }
 
+std::string get_temporary_path(const std::filesystem::path& path) { return path.string() + ".tmp"; }
+
 }  // namespace
 
 bool write_fully(int descriptor, std::string_view contents) {
@@ -59,20 +61,33 @@ std::optional<std::string> read_file(const std::filesystem::path& path, std::siz
   return contents;
 }
 
-void write_file_atomically(const std::filesystem::path& path, std::string_view contents,
-                           const WriteOptions& options) {
-  const std::string temporary_path = path.string() + ".tmp";
+void write_temporary_file(const std::filesystem::path& path, std::string_view contents,
+                          const WriteOptions& options) {
+  const std::string temporary_path = get_temporary_path(path);
   // A file left by a crash may have another mode.
   unlink(temporary_path.c_str());
   absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
   const Descriptor file(
       open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, options.mode));
   if (!file.is_open() || !write_fully(file.get(), contents) ||
-      (options.is_durable && fsync(file.get()) != 0) ||
-      rename(temporary_path.c_str(), path.c_str()) != 0) {
+      (options.is_durable && fsync(file.get()) != 0)) {
     throw_system_error("cannot write " + path.string());
   }
   std::move(remove_temporary_file).Cancel();
+}
+
+void rename_temporary_file(const std::filesystem::path& path) {
+  const std::string temporary_path = get_temporary_path(path);
+  if (rename(temporary_path.c_str(), path.c_str()) != 0) {
+    const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
+    throw_system_error("cannot write " + path.string());
+  }
+}
+
+void write_file_atomically(const std::filesystem::path& path, std::string_view contents,
+                           const WriteOptions& options) {
+  write_temporary_file(path, contents, options);
+  rename_temporary_file(path);
   if (options.is_durable) {
     sync_directory(get_parent_directory(path));
   }

@@ -32,6 +32,11 @@ struct WriteOptions {
 void write_file_atomically(const std::filesystem::path& path, std::string_view contents,
                            const WriteOptions& options = {});
 
+/// The two steps of write_file_atomically. The second does not sync the directory.
+void write_temporary_file(const std::filesystem::path& path, std::string_view contents,
+                          const WriteOptions& options);
+void rename_temporary_file(const std::filesystem::path& path);
+
 /// Makes the creation, renaming and removal of the directory's entries durable.
 void sync_directory(const std::filesystem::path& directory);
 

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from driver import (DEFAULT_TIMEOUT, PRESENCE_DEADLINE, REPLY_DEADLINE, Network, Peer, connect_call,
-                    make_password, wait_for_audio, wait_until)
+from driver import (DEFAULT_TIMEOUT, PRESENCE_DEADLINE, REPLY_DEADLINE, Argument, Network, Peer,
+                    connect_call, make_password, wait_for_audio, wait_until)
 
 HOUR = 3600
 # Above the lifetimes of a permit, a primary attachment and a role report.
@@ -144,9 +144,9 @@ def test_cloned_state_directory_leaves_one_live_session(network: Network) -> Non
     clone.run_command("add_contact", user="ann")
 
 
-def start_peer_on_slow_disk(network: Network, device: str) -> Peer:
+def start_peer_on_slow_disk(network: Network, device: str, *options: Argument) -> Peer:
     """Each durable write has two syncs, and so takes longer than the reply deadline."""
-    return network.start_peer(device, command_prefix=[
+    return network.start_peer(device, *options, command_prefix=[
         "strace", "--daemonize", "--follow-forks", "--output=/dev/null", "--trace=fsync",
         "--inject=fsync:delay_enter=3s"])
 

@@ -5,8 +5,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/clock.hpp"
-#include "runtime/file_state_store.hpp"
+#include "runtime/async_state_store.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace {
@@ -34,6 +33,32 @@ extern "C" int fsync(int fd) {
 namespace cedarline::runtime {
 namespace {
 
+using overlay::StateKey;
+
+struct AsyncStore {
+  /// Runs the loop until the commit ends, and returns its error.
+  std::optional<ErrorCode> commit_record(StateKey key, const Bytes& record, Duration timeout) {
+    std::optional<ErrorCode> error;
+    const TimePoint now = read_boot_clock();
+    store->commit_record(now, key, record, now + timeout, [&](TimePoint, const Result<>& result) {
+      error = result ? std::nullopt : std::optional(result.error().code);
+      loop.stop();
+    });
+    loop.run();
+    return error;
+  }
+
+  /// Waits for the outstanding writes, as the end of a process does.
+  void reopen_store() {
+    store.reset();
+    store.emplace(loop, root.get_path(), nullptr, [] {});
+  }
+
+  const test::TemporaryDirectory root;
+  EventLoop loop;
+  std::optional<AsyncStateStore> store{std::in_place, loop, root.get_path(), nullptr, [] {}};
+};
+
 TEST(StateSync, SessionAndPresenceSyncTheirFileAndDirectory) {
   const test::TemporaryDirectory root;
   FileStateStore store(root.get_path());
@@ -45,18 +70,52 @@ TEST(StateSync, SessionAndPresenceSyncTheirFileAndDirectory) {
 }
 
 TEST(StateSync, StalledSyncFailsAtTheDeadlineAndTheRetrySucceedsWithoutAnotherWrite) {
-  const test::TemporaryDirectory root;
-  TimePoint deadline = read_boot_clock() + 20ms;
-  FileStateStore store(root.get_path(), {}, [&] { return deadline; });
+  AsyncStore files;
   std::unique_lock stall(get_disk_mutex());
   get_sync_count() = 0;
-  EXPECT_FALSE(store.store_record(overlay::StateKey::session, Bytes{1}));
-  EXPECT_TRUE(store.store_record(overlay::StateKey::contacts, Bytes{2}));
-  EXPECT_EQ(store.load_record(overlay::StateKey::contacts), Bytes{2});
+  EXPECT_EQ(files.commit_record(StateKey::session, {1}, 20ms), ErrorCode::storage_failure);
+  EXPECT_TRUE(files.store->store_record(StateKey::contacts, Bytes{2}));
+  EXPECT_EQ(files.store->load_record(StateKey::contacts), Bytes{2});
   stall.unlock();
-  deadline = no_deadline;
-  EXPECT_TRUE(store.store_record(overlay::StateKey::session, Bytes{1}));
+  EXPECT_EQ(files.commit_record(StateKey::session, {1}, 1min), std::nullopt);
   EXPECT_EQ(get_sync_count(), 2);
+}
+
+TEST(StateSync, LoopRunsWhileACommitWaitsForTheDisk) {
+  AsyncStore files;
+  std::unique_lock stall(get_disk_mutex());
+  Timer timer(files.loop, [&](TimePoint) { stall.unlock(); });
+  timer.set_deadline(read_boot_clock() + 20ms);
+  EXPECT_EQ(files.commit_record(StateKey::presence, {1}, 1min), std::nullopt);
+}
+
+TEST(StateSync, PauseDuringACommitIsNoStorageFailure) {
+  AsyncStore files;
+  const std::scoped_lock stall(get_disk_mutex());
+  files.loop.post([] { std::this_thread::sleep_for(1600ms); });
+  EXPECT_EQ(files.commit_record(StateKey::session, {1}, 1s), ErrorCode::unavailable);
+}
+
+TEST(StateSync, EmptyRecordNeedsNoNewFile) {
+  AsyncStore files;
+  ASSERT_EQ(files.commit_record(StateKey::session, {1}, 1min), std::nullopt);
+  std::filesystem::create_directory(files.root.get_path() / "session.tmp");
+  EXPECT_EQ(files.commit_record(StateKey::session, {2}, 1min), ErrorCode::storage_failure);
+  EXPECT_EQ(files.commit_record(StateKey::session, {}, 1min), std::nullopt);
+  EXPECT_FALSE(std::filesystem::exists(files.root.get_path() / "session"));
+}
+
+TEST(StateSync, UnreadableCacheIsAbsent) {
+  const test::TemporaryDirectory root;
+  for (const char* name : {"contacts", "supernode-cache", "uptime-history"}) {
+    std::filesystem::create_directory(root.get_path() / name);
+  }
+  int warning_count = 0;
+  FileStateStore store(root.get_path(), [&](const std::string&) { ++warning_count; });
+  for (const auto key : {StateKey::contacts, StateKey::supernode_cache, StateKey::uptime_history}) {
+    EXPECT_EQ(store.load_record(key), std::nullopt);
+  }
+  EXPECT_EQ(warning_count, 3);
 }
 
 TEST(StateSync, DamagedOrUnreadablePresenceIsInvalidAndNotAbsent) {
@@ -72,16 +131,29 @@ TEST(StateSync, DamagedOrUnreadablePresenceIsInvalidAndNotAbsent) {
 }
 
 TEST(StateSync, PresenceThatWasRefusedIsNotKept) {
-  const test::TemporaryDirectory root;
+  AsyncStore files;
+  ASSERT_EQ(files.commit_record(StateKey::presence, {1}, 1min), std::nullopt);
   {
-    TimePoint deadline = no_deadline;
-    FileStateStore store(root.get_path(), {}, [&] { return deadline; });
-    ASSERT_TRUE(store.store_record(overlay::StateKey::presence, Bytes{1}));
     const std::scoped_lock stall(get_disk_mutex());
-    deadline = read_boot_clock() + 20ms;
-    EXPECT_FALSE(store.store_record(overlay::StateKey::presence, Bytes{2}));
+    EXPECT_EQ(files.commit_record(StateKey::presence, {2}, 20ms), ErrorCode::storage_failure);
+    EXPECT_EQ(files.store->load_record(StateKey::presence), Bytes{1});
   }
-  EXPECT_EQ(FileStateStore(root.get_path()).load_record(overlay::StateKey::presence), Bytes{1});
+  files.reopen_store();
+  EXPECT_EQ(files.store->load_record(StateKey::presence), Bytes{1});
+}
+
+TEST(StateSync, RetryOfARefusedPresenceNeedsOnlyTheSecondSync) {
+  AsyncStore files;
+  {
+    const std::scoped_lock stall(get_disk_mutex());
+    EXPECT_EQ(files.commit_record(StateKey::presence, {2}, 20ms), ErrorCode::storage_failure);
+  }
+  // The writer takes the presence first.
+  ASSERT_EQ(files.commit_record(StateKey::contacts, {1}, 1min), std::nullopt);
+  get_sync_count() = 0;
+  EXPECT_EQ(files.commit_record(StateKey::presence, {2}, 1min), std::nullopt);
+  EXPECT_EQ(get_sync_count(), 1);
+  EXPECT_EQ(files.store->load_record(StateKey::presence), Bytes{2});
 }
 
 }  // namespace

@@ -9,7 +9,11 @@
 
 namespace cedarline::test {
 
+/// A full disk can still erase a record.
+enum class DiskFault : std::uint8_t { none, full, read_only };
+
 class WholePeer final : public Node,
+                        private Transport,
                         private overlay::StateStore,
                         private overlay::PasswordHasher,
                         private overlay::Observer {
@@ -25,21 +29,35 @@ class WholePeer final : public Node,
   /// Only the records survive.
   void kill_process() {
     host.node = nullptr;
-    hashes_ = {};
+    timers_ = {};
+    latest_writes_.clear();
     peer_.reset();
   }
 
   void start_process() {
-    peer_.emplace(config, overlay::Environment{host, random_, cluster_.suite, *this, *this, *this});
+    peer_.emplace(config,
+                  overlay::Environment{*this, random_, cluster_.suite, *this, *this, *this});
     host.node = this;
     peer_->start(cluster_.network.now);
   }
 
-  Reply run_command(const Command& command) {
+  void request_shutdown() { peer_->request_shutdown(cluster_.network.now); }
+
+  void restore_route() {
+    has_route = true;
+    peer_->handle_route_change(cluster_.network.now);
+  }
+
+  CommandId submit_command(const Command& command) {
     const CommandId id{random_()};
     peer_->handle_command(cluster_.network.now, id, command);
-    cluster_.network.run_until([&] { return replies_.contains(id); }, reply_deadline);
-    return replies_.at(id);
+    return id;
+  }
+
+  Reply run_command(const Command& command) {
+    const CommandId id = submit_command(command);
+    cluster_.network.run_until([&] { return replies.contains(id); }, reply_deadline);
+    return replies.at(id);
   }
 
   Status get_status() const { return peer_->get_status(); }
@@ -51,14 +69,16 @@ class WholePeer final : public Node,
   }
 
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
-    peer_->handle_datagram(now, source, datagram);
+    if (has_route) {
+      peer_->handle_datagram(now, source, datagram);
+    }
   }
   void handle_timeout(TimePoint now) override {
-    hashes_.handle_timeout(now);
+    timers_.handle_timeout(now);
     peer_->handle_timeout(now);
   }
   TimePoint poll_timeout() const override {
-    return std::min(hashes_.poll_timeout(), peer_->poll_timeout());
+    return std::min(timers_.poll_timeout(), peer_->poll_timeout());
   }
 
   TestNetwork::Host& host;
@@ -66,31 +86,105 @@ class WholePeer final : public Node,
   overlay::PeerConfig config;
   std::map<overlay::StateKey, Bytes> records;
   std::vector<Event> events;
+  std::map<CommandId, Reply> replies;
+  std::map<CommandId, TimePoint> reply_times;
+  bool has_route = true;
+  Duration hashing_duration = 1ms;
+  DiskFault disk_fault = DiskFault::none;
+  Duration write_duration{};
 
  private:
+  struct Write {
+    Bytes record;
+    TimePoint end_time;
+  };
+
+  void send(const Endpoint& destination, ByteView datagram) override {
+    if (has_route) {
+      ++routed_send_count_;
+      host.send(destination, datagram);
+    }
+  }
+  std::optional<std::uint64_t> count_routed_sends() override { return routed_send_count_; }
+
+  bool can_write(ByteView record) const {
+    return disk_fault == DiskFault::none || (disk_fault == DiskFault::full && record.empty());
+  }
+
+  /// Returns when the record is durable. A key's writes end in order, and a repetition is free.
+  TimePoint start_write(overlay::StateKey key, ByteView record) {
+    const TimePoint now = cluster_.network.now;
+    const auto latest = latest_writes_.find(key);
+    const bool is_first = latest == latest_writes_.end();
+    if (!is_first && std::ranges::equal(latest->second.record, record)) {
+      return std::max(now, latest->second.end_time);
+    }
+    const Write write{to_bytes(record),
+                      std::max(now + write_duration, is_first ? now : latest->second.end_time)};
+    latest_writes_[key] = write;
+    if (write.end_time == now) {
+      records[key] = write.record;
+    } else {
+      timers_.schedule_callback(write.end_time,
+                                [=, this](TimePoint) { records[key] = write.record; });
+    }
+    return write.end_time;
+  }
+
+  void commit_record(TimePoint now, overlay::StateKey key, ByteView record, TimePoint deadline,
+                     const CommitCallback& callback) override {
+    if (!can_write(record)) {
+      callback(now, to_commit_result(false));
+      return;
+    }
+    const bool is_withdrawn = key == overlay::StateKey::presence && now + write_duration > deadline;
+    const TimePoint end_time = is_withdrawn ? no_deadline : start_write(key, record);
+    if (end_time == now) {
+      callback(now, {});
+      return;
+    }
+    timers_.schedule_callback(std::min(end_time, deadline), [=](TimePoint now) {
+      callback(now, to_commit_result(end_time <= deadline));
+    });
+  }
+  void commit_shared_record(TimePoint now, overlay::StateKey key,
+                            const std::shared_ptr<const overlay::EncodableRecord>& record,
+                            TimePoint deadline, const CommitCallback& callback) override {
+    commit_record(now, key, record->encode_record(), deadline, callback);
+  }
+  void queue_record(overlay::StateKey key, ByteView record) override {
+    if (can_write(record)) {
+      start_write(key, record);
+    }
+  }
+
   std::optional<Bytes> load_record(overlay::StateKey key) override {
     return records.contains(key) ? std::optional(records.at(key)) : std::nullopt;
   }
   bool store_record(overlay::StateKey key, ByteView record) override {
-    records[key] = to_bytes(record);
-    return true;
+    queue_record(key, record);
+    return can_write(record) && write_duration < command_timeout;
   }
   void hash_password(std::string password, const crypto::Salt& salt,
                      const crypto::PasswordCost& cost, Callback callback) override {
-    hashes_.schedule_callback(cluster_.network.now + 1ms, [=, this](TimePoint now) {
+    timers_.schedule_callback(cluster_.network.now + hashing_duration, [=, this](TimePoint now) {
       callback(now, cluster_.suite.hash_password(password, salt, cost));
     });
   }
-  void handle_reply(CommandId id, const Reply& reply) override { replies_.emplace(id, reply); }
+  void handle_reply(CommandId id, const Reply& reply) override {
+    CEDARLINE_CHECK(replies.emplace(id, reply).second);
+    reply_times[id] = cluster_.network.now;
+  }
   void handle_event(const Event& event) override { events.push_back(event); }
   void handle_audio(CallId /*call_id*/, std::uint32_t /*sequence*/, ByteView /*frame*/) override {}
   void handle_trace(const overlay::Trace& /*trace*/) override {}
 
   DirectoryCluster& cluster_;
   SeededRandom random_;
-  std::map<CommandId, Reply> replies_;
+  std::uint64_t routed_send_count_ = 0;
+  std::map<overlay::StateKey, Write> latest_writes_;
   std::optional<peer::Peer> peer_;
-  peer::TimerQueue hashes_;
+  peer::TimerQueue timers_;
 };
 
 }  // namespace cedarline::test

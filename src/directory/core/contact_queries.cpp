@@ -78,6 +78,8 @@ std::optional<proto::Response> ContactQueries::get_change_results(
   const Account& account = *stored;
   proto::Response response = create_response();
   *response.mutable_own_access() = evaluate_access(user_, account.summarize_for(user_), false);
+  response.set_contact_count(account.contacts.size());
+  response.set_blocked_count(account.blocked.size());
   for (int index = 0; index < changes.changes_size(); ++index) {
     const proto::ListChange& change = changes.changes(index);
     const UserId target = crypto::derive_user_id(change.user_name());

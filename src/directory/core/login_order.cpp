@@ -14,7 +14,12 @@ tl::expected<LogDate, ErrorCode> date_command(const LogDate& now, Duration log_d
                                               const proto::ChallengeRequest& request,
                                               const std::optional<StoredLogin>& stored) {
   const std::chrono::milliseconds age(std::min(request.command_age_ms(), command_age_ms_max));
-  LogDate date{now.era, now.time - log_delay - age};
+  // Only the device knows the order of two commands that it was given together. Dating the second
+  // just after the first adds no error.
+  const Duration time_min = request.preceding_clock_era() == now.era
+                                ? std::min(Duration(request.preceding_time_ns()), now.time) + 1ns
+                                : Duration::min();
+  LogDate date{now.era, std::max(now.time - log_delay - age, time_min)};
   const Duration earlier_time(request.command_time_ns());
   if (request.clock_era() == now.era) {
     date.time = std::min(date.time, earlier_time);
@@ -33,8 +38,9 @@ tl::expected<LogDate, ErrorCode> date_command(const LogDate& now, Duration log_d
   // For a first challenge, the log's delay covers the lag of this replica's clock, so a command
   // that follows a grant is never refused. A renewal loses a tie, or two logins could displace each
   // other for ever.
-  const bool is_newer = is_renewal ? date.time + missed_time > stored_time
-                                   : now.time - age + missed_time >= stored_time;
+  const bool is_newer = is_renewal
+                            ? date.time + missed_time > stored_time
+                            : std::max(now.time - age, time_min) + missed_time >= stored_time;
   const bool was_dated_newer = is_renewal && request.clock_era() >= stored_era &&
                                request.clock_era() < now.era && earlier_time > stored_time;
   if (is_newer || was_dated_newer) {

@@ -55,7 +55,7 @@ class ClientPool::Client final : private Transport, private peer::SignIn::Owner 
   bool is_finished() const { return !sign_in_.is_in_progress(); }
 
   void start_resume(TimePoint now, const peer::DeviceRecord& record) {
-    CEDARLINE_CHECK(device_store_.store_record(record));
+    device_store_.queue_record(record);
     // A device remembers its nearest replica. The shortest round trip gives the most
     // retransmissions.
     directory_client_.prefer_replica(

@@ -1,16 +1,16 @@
 #include "peer/session/device_store.hpp"
 
-#include <tuple>
-
 #include <fmt/core.h>
 
 #include "crypto/user_name.hpp"
 #include "link/link_table.hpp"
+#include "peer/session/errors.hpp"
 
 namespace cedarline::peer {
 namespace {
 
-constexpr std::uint8_t record_version = 2;
+constexpr std::uint8_t record_version = 3;
+constexpr Duration repeat_interval = 5s;
 
 }  // namespace
 
@@ -23,7 +23,7 @@ std::uint64_t DeviceRecord::derive_resume_token(const crypto::Suite& suite,
 DeviceStore::DeviceStore(overlay::Context& context)
     : context_(context), stored_protocol_(context.links.get_preferred_protocol()) {
   const auto bytes = context.state_store.load_record(overlay::StateKey::session);
-  if (!bytes) {
+  if (!bytes || bytes->empty()) {
     return;
   }
   wire::Reader reader(*bytes);
@@ -41,6 +41,9 @@ DeviceStore::DeviceStore(overlay::Context& context)
     record_.key_seed = reader.read<crypto::Key>();
     record_.key_id = reader.read<std::uint32_t>();
   }
+  if (version >= 3) {
+    record_.epoch = reader.read<Epoch>();
+  }
   if (version == 0 || version > record_version || stored_protocol_ > Protocol::tcp ||
       !reader.is_complete()) {
     throw InputError(
@@ -51,34 +54,83 @@ DeviceStore::DeviceStore(overlay::Context& context)
   context.links.get_protocol_selector().set_preferred_protocol(stored_protocol_);
 }
 
-wire::Writer DeviceStore::encode_record(const DeviceRecord& record) const {
+wire::Writer DeviceStore::encode_record() {
+  stored_protocol_ = context_.links.get_preferred_protocol();
   wire::Writer writer;
+  // An empty record needs no free space.
+  if (erasure_ != Erasure::none && !enrollment_) {
+    return writer;
+  }
+  const DeviceRecord& record = enrollment_ ? *enrollment_ : record_;
   writer.write(record_version, stored_protocol_, static_cast<std::uint8_t>(record.user_name.size()))
       .write_bytes(as_byte_view(record.user_name))
       .write(record.device, record.resume_counter, record.token_nonce, record.next_token_nonce)
-      .write(replica_choice_, record.key_seed, record.key_id);
+      .write(replica_choice_, record.key_seed, record.key_id, record.epoch);
   return writer;
 }
 
-bool DeviceStore::store_record(const DeviceRecord& record) {
-  stored_protocol_ = context_.links.get_preferred_protocol();
-  if (!context_.state_store.store_record(overlay::StateKey::session,
-                                         encode_record(record).get_view())) {
-    return false;
-  }
-  record_ = record;
-  return true;
-}
-
-void DeviceStore::erase_record() {
-  record_ = {};
-  std::ignore = store_record(record_);
-}
-
-// A wait for the disk would interrupt a call's audio, for values that can be measured again.
 void DeviceStore::queue_record() {
-  stored_protocol_ = context_.links.get_preferred_protocol();
-  context_.state_store.queue_record(overlay::StateKey::session, encode_record(record_).get_view());
+  context_.state_store.queue_record(overlay::StateKey::session, encode_record().get_view());
+}
+
+void DeviceStore::queue_record(const DeviceRecord& record) {
+  record_ = record;
+  queue_record();
+}
+
+void DeviceStore::commit_record(TimePoint now, const DeviceRecord& record, TimePoint deadline,
+                                const CommitCallback& callback) {
+  record_ = record;
+  if (enrollment_) {
+    callback(now, make_error(ErrorCode::unavailable, "a sign-in is replacing the session record",
+                             default_retry_after));
+    return;
+  }
+  context_.state_store.commit_record(now, overlay::StateKey::session, encode_record().get_view(),
+                                     deadline, callback);
+}
+
+void DeviceStore::commit_until_durable(TimePoint now, TimePoint deadline,
+                                       const CommitCallback& callback) {
+  repeat_time_ = no_deadline;
+  commit_record(now, record_, deadline, [this, callback](TimePoint now, const Result<>& result) {
+    if (!result) {
+      repeat_time_ = now + repeat_interval;
+    } else if (erasure_ == Erasure::pending) {
+      erasure_ = Erasure::durable;
+    }
+    callback(now, result);
+  });
+}
+
+void DeviceStore::repeat_write(TimePoint now) {
+  commit_until_durable(now, now + command_timeout,
+                       [](TimePoint /*now*/, const Result<>& /*result*/) {});
+}
+
+void DeviceStore::erase_record(TimePoint now, TimePoint deadline, const CommitCallback& callback) {
+  record_ = {};
+  erasure_ = Erasure::pending;
+  commit_until_durable(now, deadline, callback);
+}
+
+void DeviceStore::commit_enrollment(TimePoint now, const DeviceRecord& record, TimePoint deadline,
+                                    const CommitCallback& callback) {
+  enrollment_ = std::make_unique<DeviceRecord>(record);
+  context_.state_store.commit_record(now, overlay::StateKey::session, encode_record().get_view(),
+                                     deadline, callback);
+}
+
+void DeviceStore::confirm_enrollment() {
+  record_ = *std::exchange(enrollment_, nullptr);
+  erasure_ = Erasure::none;
+  repeat_time_ = no_deadline;
+}
+
+void DeviceStore::abandon_enrollment(TimePoint now) {
+  if (std::exchange(enrollment_, nullptr)) {
+    repeat_write(now);
+  }
 }
 
 void DeviceStore::store_replica_choice(const ReplicaChoice& choice) {

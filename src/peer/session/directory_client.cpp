@@ -1,6 +1,7 @@
 #include "peer/session/directory_client.hpp"
 
 #include "link/link_table.hpp"
+#include "link/uplink_scheduler.hpp"
 #include "peer/session/errors.hpp"
 
 namespace cedarline::peer {
@@ -42,6 +43,9 @@ std::uint64_t hash_replicas(const overlay::NetworkConfig& network) {
 }  // namespace
 
 tl::unexpected<Error> DirectoryAnswer::get_error() const {
+  if (is_unsent) {
+    return make_error(ErrorCode::unavailable, "the request could not be sent", default_retry_after);
+  }
   return make_directory_error(
       failure->is_outcome_unknown ? ErrorCode::outcome_unknown : failure->code,
       failure->retry_after);
@@ -106,6 +110,10 @@ DirectoryClient::RequestId DirectoryClient::send_request(TimePoint now, Director
   Exchange& exchange = exchanges_[++request_count_];
   exchange.request = std::move(request);
   exchange.callback = std::move(callback);
+  exchange.replica_rotation = exchange.request.replica_rotation.value_or(request_count_);
+  if (exchange.request.is_write) {
+    exchange.routed_send_count = context_.observer.count_routed_sends();
+  }
   run_step(now, exchange);
   update_timeout();
   return request_count_;
@@ -188,7 +196,12 @@ TransmissionSchedule DirectoryClient::get_schedule(const Exchange& exchange) con
 // The steps cycle through the first replica and then the others, the nearest first.
 std::uint8_t DirectoryClient::select_replica(const Exchange& exchange,
                                              std::size_t step_index) const {
-  const std::size_t rank = step_index % replica_rtts_.size();
+  std::size_t rank = step_index % replica_rtts_.size();
+  // The last step stands for all that a schedule lacks, so that retries reach every replica.
+  if (step_index + 1 == get_schedule(exchange).size() && step_index + 1 < replica_rtts_.size() &&
+      !exchange.request.first_replica_index) {
+    rank += exchange.replica_rotation % (replica_rtts_.size() - step_index);
+  }
   if (rank == 0) {
     return exchange.first_replica_index;
   }
@@ -254,8 +267,10 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
     }
   }
   if (step.uses_tunnel) {
+    const std::uint8_t tunnel_index = wrap_index(
+        exchange.first_replica_index + exchange.replica_rotation + exchange.tunnel_step_count++);
     for (const Address& supernode : sample_supernodes_(1)) {
-      transmit_request(now, exchange, {.replica_index = replica_index, .tunnel = supernode}, 0);
+      transmit_request(now, exchange, {.replica_index = tunnel_index, .tunnel = supernode}, 0);
     }
   } else if (preferred_tunnel_) {
     transmit_request(now, exchange, {.replica_index = replica_index, .tunnel = preferred_tunnel_},
@@ -286,7 +301,7 @@ void DirectoryClient::transmit_request(TimePoint now, Exchange& exchange, const 
     wire::Writer payload;
     payload.write(path.replica_index).write_bytes(datagram.get_view());
     port_.send_message(now, port_.connect(now, *path.tunnel), link::Channel::tunnel_server,
-                       payload.get_view());
+                       payload.get_view(), request.deadline);
   } else {
     context_.transport.send({context_.config.network.replicas[path.replica_index], path.protocol},
                             datagram.get_view());
@@ -303,6 +318,13 @@ Duration DirectoryClient::get_retransmit_timeout_max() const {
   return context_.links.get_typical_rtt().get_rtt() + commit_delay + batch_delay_max;
 }
 
+// A link drops its queued copies at the request's deadline, but the uplink's queue may hold one.
+bool DirectoryClient::is_provably_unsent(const Exchange& exchange) const {
+  return exchange.routed_send_count &&
+         exchange.routed_send_count == context_.observer.count_routed_sends() &&
+         (context_.uplink == nullptr || context_.uplink->is_idle());
+}
+
 void DirectoryClient::finish_exchange(TimePoint now, RequestId id, DirectoryAnswer answer) {
   const Exchange exchange = std::move(exchanges_.extract(id).mapped());
   if (answer.failure && exchange.request.is_write) {
@@ -311,6 +333,7 @@ void DirectoryClient::finish_exchange(TimePoint now, RequestId id, DirectoryAnsw
     answer.failure->is_outcome_unknown |=
         code == ErrorCode::unavailable || code == ErrorCode::overloaded ||
         (code == ErrorCode::upgrade_required && !exchange.transmissions.empty());
+    answer.is_unsent = now >= exchange.request.deadline && is_provably_unsent(exchange);
   }
   answer.token = exchange.request.token;
   exchange.callback(now, answer);

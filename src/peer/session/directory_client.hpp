@@ -27,6 +27,9 @@ struct DirectoryRequest {
   TransmissionSchedule schedule = urgent_schedule;
   /// How long the replicas have left earlier attempts unanswered.
   Duration unanswered_duration{};
+  /// Varies the replicas that the tunnelled steps and the last step ask. Successive values cover
+  /// all replicas. By default, the request's id.
+  std::optional<std::uint32_t> replica_rotation;
   /// By default, the replica that last answered.
   std::optional<std::uint8_t> first_replica_index;
   /// The replica has just answered, so its measured round trip includes its queue delay.
@@ -49,6 +52,8 @@ struct DirectoryAnswer {
   std::uint8_t replica_index = 0;
   /// Of the transmission that got a reply.
   Duration round_trip{};
+  /// No copy of the write has left the machine, and none will.
+  bool is_unsent = false;
 
   /// Requires `failure`.
   tl::unexpected<Error> get_error() const;
@@ -87,6 +92,7 @@ class DirectoryClient final : private link::Handler {
   /// Sets the replica that requests start with, until another answers one.
   void prefer_replica(const ReplicaChoice& choice);
   std::uint8_t get_preferred_replica_index() const { return preferred_replica_index_; }
+  bool is_tunnelled() const { return preferred_tunnel_.has_value(); }
   /// Returns when a replica last refused a request because of load.
   TimePoint get_refusal_time() const { return refusal_time_; }
   std::size_t get_replica_count() const { return replica_rtts_.size(); }
@@ -128,6 +134,10 @@ class DirectoryClient final : private link::Handler {
     std::uint8_t refusal_count = 0;
     bool is_redirected = false;
     bool is_key_rejected = false;
+    std::uint32_t replica_rotation = 0;
+    std::uint8_t tunnel_step_count = 0;
+    /// Observer::count_routed_sends before the first transmission of a write.
+    std::optional<std::uint64_t> routed_send_count;
     TimePoint unanswered_since;
     TimePoint next_step_time;
     /// Reported if the deadline passes.
@@ -149,6 +159,7 @@ class DirectoryClient final : private link::Handler {
   void transmit_request(TimePoint now, Exchange& exchange, const Path& path, std::uint64_t cookie);
   Duration get_retransmit_timeout(const Path& path) const;
   Duration get_retransmit_timeout_max() const;
+  bool is_provably_unsent(const Exchange& exchange) const;
   void finish_exchange(TimePoint now, RequestId id, DirectoryAnswer answer);
   void update_timeout();
 

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/constants.hpp"
-
 namespace cedarline::peer {
 namespace {
 
@@ -55,6 +53,19 @@ tl::unexpected<Error> make_directory_error(ErrorCode code, Duration retry_after)
 tl::unexpected<Error> make_hashing_timeout_error() {
   return make_error(ErrorCode::unavailable, "password hashing did not finish before the deadline",
                     default_retry_after);
+}
+
+tl::unexpected<Error> make_wait_timeout_error(std::string_view cause) {
+  return make_error(
+      ErrorCode::unavailable,
+      fmt::format("the command was not sent: it waited for {} until its deadline", cause),
+      default_retry_after);
+}
+
+tl::unexpected<Error> make_queue_full_error() {
+  return make_error(ErrorCode::limit_exceeded,
+                    fmt::format("{} commands are waiting for the directory, which is the limit",
+                                waiting_commands_max));
 }
 
 Result<> check_size_limit(std::string_view parameter, std::string_view value, std::size_t limit) {

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "base/constants.hpp"
 #include "base/result.hpp"
 #include "base/retry_after.hpp"
 
@@ -11,6 +12,11 @@ namespace cedarline::peer {
 tl::unexpected<Error> make_directory_error(ErrorCode code, Duration retry_after = {});
 
 tl::unexpected<Error> make_hashing_timeout_error();
+/// For a command that has waited for `cause` until its deadline.
+tl::unexpected<Error> make_wait_timeout_error(std::string_view cause);
+
+inline constexpr std::size_t waiting_commands_max = contacts_max + blocked_users_max;
+tl::unexpected<Error> make_queue_full_error();
 
 /// `parameter` names `value` in the error message.
 Result<> check_size_limit(std::string_view parameter, std::string_view value, std::size_t limit);

@@ -33,11 +33,29 @@ void KeyRenewal::handle_timeout(TimePoint now) {
     return;
   }
   const DeviceRecord record = device_store_.get_record();
-  // The request binds a new device key, so that must be durable first.
-  if (record.key_id == 0 && !device_store_.store_record(record)) {
-    schedule_retry(now, {});
+  if (record.key_id != 0) {
+    send_request(now);
     return;
   }
+  // The request binds a new device key, so that must be durable first.
+  open_commit_ = std::make_shared<std::monostate>();
+  device_store_.commit_record(
+      now, record, now + command_timeout,
+      [this, commit = std::weak_ptr(open_commit_)](TimePoint now, const Result<>& result) {
+        if (commit.expired()) {
+          return;
+        }
+        open_commit_.reset();
+        if (result) {
+          send_request(now);
+        } else {
+          schedule_retry(now, {});
+        }
+      });
+}
+
+void KeyRenewal::send_request(TimePoint now) {
+  const DeviceRecord& record = device_store_.get_record();
   const Bytes plaintext = encode_request(record);
   const std::uint32_t key_id = directory::get_key_prefix(context_.config.network.directory_key);
   request_ = client_.send_request(now,

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <memory>
+#include <variant>
 
 #include "peer/session/device_store.hpp"
 #include "peer/session/directory_client.hpp"
@@ -48,9 +50,12 @@ class KeyRenewal {
   void schedule_attempt(TimePoint time);
 
   void handle_timeout(TimePoint now);
-  TimePoint poll_timeout() const { return request_ == 0 ? attempt_time_ : no_deadline; }
+  TimePoint poll_timeout() const {
+    return request_ == 0 && !open_commit_ ? attempt_time_ : no_deadline;
+  }
 
  private:
+  void send_request(TimePoint now);
   Bytes encode_request(const DeviceRecord& record) const;
   void handle_answer(TimePoint now, const DirectoryAnswer& answer, std::uint32_t key_id,
                      const Bytes& request);
@@ -63,6 +68,8 @@ class KeyRenewal {
   std::optional<SessionCredentials> session_;
   Callback callback_;
   DirectoryClient::RequestId request_ = 0;
+  /// Set while the record is written. Its callback holds a weak pointer.
+  std::shared_ptr<std::monostate> open_commit_;
   TimePoint attempt_time_ = no_deadline;
   directory::AdmissionToken token_;
   std::uint32_t failure_count_ = 0;

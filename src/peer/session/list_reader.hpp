@@ -1,12 +1,42 @@
 #pragma once
 
-#include "peer/session/request_queue.hpp"
+#include <memory>
+
+#include "base/rate_limiter.hpp"
+#include "peer/session/session_channel.hpp"
+#include "peer/session/timer_queue.hpp"
 
 namespace cedarline::peer {
 
 /// Reads all pages of the contact and block lists at one list version, many at a time, and merges
-/// them in order into one response.
-void read_lists(TimePoint now, SessionChannel& channel, TimePoint deadline,
-                DirectoryResponseCallback callback);
+/// them in order into one response. A read continues with the pages of one that did not finish,
+/// if the lists have not changed since.
+class ListReader {
+ public:
+  ListReader(SessionChannel& channel, TimerQueue& timers) : channel_(channel), timers_(timers) {}
+
+  /// One read is open at a time. `callback` may destroy the reader.
+  void start_read(TimePoint now, TimePoint deadline, DirectoryResponseCallback callback);
+  /// Discards the callback, as the destructor does.
+  void cancel_read() { read_.reset(); }
+
+ private:
+  struct Read;
+  struct PageSet;
+
+  void request_pages(TimePoint now);
+  void request_page(TimePoint now, std::size_t index);
+  void schedule_requests(TimePoint time);
+  void handle_first_page(TimePoint now, directory::proto::Response response);
+  void handle_page(TimePoint now, std::size_t index, Result<directory::proto::Response> result);
+  void finish_read(TimePoint now, Result<directory::proto::Response> result);
+
+  SessionChannel& channel_;
+  TimerQueue& timers_;
+  /// Both are shared only so that a callback can detect their replacement.
+  std::shared_ptr<Read> read_;
+  std::shared_ptr<PageSet> page_set_;
+  RateLimiter tunnel_limiter_;
+};
 
 }  // namespace cedarline::peer

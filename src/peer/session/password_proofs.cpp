@@ -1,5 +1,7 @@
 #include "peer/session/password_proofs.hpp"
 
+#include "peer/session/errors.hpp"
+
 namespace cedarline::peer {
 
 void derive_password_proof(const overlay::Context& context, const std::string& user_name,
@@ -9,6 +11,22 @@ void derive_password_proof(const overlay::Context& context, const std::string& u
       directory::prepare_password(context.suite, user_name, password, network_salt);
   context.password_hasher.hash_password(std::move(input.password), input.salt,
                                         context.config.network.password_cost, std::move(callback));
+}
+
+void derive_proof_by_deadline(const overlay::Context& context, TimerQueue& timers,
+                              const std::string& user_name, const std::string& password,
+                              std::uint64_t network_salt, TimePoint deadline,
+                              overlay::Callback<crypto::Key> callback) {
+  const auto finish = [deadline,
+                       pending = std::make_shared<decltype(callback)>(std::move(callback))](
+                          TimePoint now, const Result<crypto::Key>& proof) {
+    if (const auto first = std::exchange(*pending, nullptr)) {
+      first(now, now < deadline ? proof : make_hashing_timeout_error());
+    }
+  };
+  timers.schedule_callback(deadline,
+                           [finish](TimePoint now) { finish(now, make_hashing_timeout_error()); });
+  derive_password_proof(context, user_name, password, network_salt, finish);
 }
 
 std::optional<directory::PasswordProof> PasswordProofs::request_proof(std::uint64_t network_salt) {

@@ -6,13 +6,19 @@
 
 #include "directory/protocol/messages.pb.h"
 #include "directory/protocol/password.hpp"
-#include "overlay/component.hpp"
+#include "peer/session/timer_queue.hpp"
 
 namespace cedarline::peer {
 
 void derive_password_proof(const overlay::Context& context, const std::string& user_name,
                            const std::string& password, std::uint64_t network_salt,
                            overlay::PasswordHasher::Callback callback);
+
+/// Fails with `unavailable` if the hash is not ready by `deadline`.
+void derive_proof_by_deadline(const overlay::Context& context, TimerQueue& timers,
+                              const std::string& user_name, const std::string& password,
+                              std::uint64_t network_salt, TimePoint deadline,
+                              overlay::Callback<crypto::Key> callback);
 
 /// The proofs of one password sign-in. Destroying it discards the hashes in progress.
 class PasswordProofs : public std::enable_shared_from_this<PasswordProofs> {

@@ -1,67 +1,77 @@
 #pragma once
 
 #include <list>
+#include <memory>
 
-#include "directory/protocol/messages.pb.h"
-#include "peer/session/timer_queue.hpp"
+#include "peer/session/list_reader.hpp"
 
 namespace cedarline::peer {
 
-using DirectoryResponseCallback = overlay::Callback<directory::proto::Response>;
-
-/// Sends requests under the current session.
-class SessionChannel {
- public:
-  virtual ~SessionChannel() = default;
-
-  /// Returns whether there is no session yet, but a sign-in is in progress.
-  virtual bool is_session_pending() const = 0;
-
-  /// Numbers the request if it is a write. `callback` is called once, by `deadline`, and not from
-  /// within this call.
-  virtual void send_request(TimePoint now, directory::proto::SessionRequest request,
-                            TimePoint deadline, DirectoryResponseCallback callback) = 0;
-};
-
 /// Runs the user's writes and reads of their account one after another, in the order given. With
 /// one write outstanding, the directory detects duplicates by one sequence number. Consecutive list
-/// changes share a request, and everything waits for a sign-in in progress.
+/// changes share a request. Everything waits for a sign-in in progress, and until an empty write
+/// has used up the number of a write whose outcome is unknown.
 class RequestQueue {
  public:
-  RequestQueue(SessionChannel& channel, TimerQueue& timers) : channel_(channel), timers_(timers) {}
+  /// Sends its requests itself, and ends with a later call of complete_request.
+  using Task = std::function<void(TimePoint now)>;
+
+  RequestQueue(SessionChannel& channel, TimerQueue& timers, Random& random)
+      : channel_(channel), timers_(timers), random_(random) {}
 
   /// A change_lists request has one change. A get_page request yields all pages of both lists,
-  /// merged. No callback is called from within this call.
+  /// merged; if it may outlast command_timeout, it lets later requests pass. No callback is called
+  /// from within these calls.
   void add_request(TimePoint now, directory::proto::SessionRequest request, TimePoint deadline,
                    DirectoryResponseCallback callback);
+  void add_task(TimePoint now, Task task, TimePoint deadline, DirectoryResponseCallback callback);
+  void complete_request(TimePoint now, const Result<directory::proto::Response>& result);
 
   /// Call when SessionChannel::is_session_pending has become false.
   void send_next_request(TimePoint now);
 
-  /// Fails the unsent requests, so that no other user's session gets them.
-  void discard_requests(TimePoint now);
+  /// Fails the unsent requests and an open list read, so that no other user's session gets them.
+  void discard_requests(TimePoint now, ErrorCode cause = ErrorCode::not_signed_in);
 
   void handle_timeout(TimePoint now);
-  TimePoint poll_timeout() const { return waiting_.empty() ? no_deadline : earliest_deadline_; }
+  TimePoint poll_timeout() const {
+    return waiting_.empty() ? settlement_time_
+                            : std::min({earliest_deadline_, settlement_time_, preemption_time_});
+  }
 
  private:
   struct Entry {
     directory::proto::SessionRequest request;
+    Task task;
     TimePoint deadline;
     DirectoryResponseCallback callback;
   };
 
-  /// Removes the entries that the next request carries.
-  std::list<Entry> take_batch(TimePoint now);
-  void complete_batch(TimePoint now, const std::list<Entry>& batch,
-                      const Result<directory::proto::Response>& result);
+  void add_entry(TimePoint now, Entry entry);
+  bool can_join_batch(const directory::proto::SessionRequest& request) const;
+  bool is_reading_list() const;
+  void send_batch(TimePoint now);
+  void send_empty_write(TimePoint now);
+  void expire_entries(TimePoint now);
 
   SessionChannel& channel_;
   TimerQueue& timers_;
+  Random& random_;
   std::list<Entry> waiting_;
+  /// The entries of the outstanding request.
+  std::list<Entry> batch_;
+  /// Null unless a read of the lists is open or has failed.
+  std::unique_ptr<ListReader> list_reader_;
   /// A lower bound.
   TimePoint earliest_deadline_ = no_deadline;
-  bool has_outstanding_request_ = false;
+  /// From this time, the open list read yields to a waiting entry.
+  TimePoint preemption_time_ = no_deadline;
+  /// Of the next empty write, after one has failed.
+  TimePoint settlement_time_ = no_deadline;
+  std::uint32_t settlement_failure_count_ = 0;
+  bool is_settling_ = false;
+  /// The latest list change has shown that no batch can reach the limit of a list.
+  bool has_free_list_slots_ = false;
 };
 
 }  // namespace cedarline::peer

@@ -14,6 +14,29 @@ constexpr double survey_repeat_probability = 1.0 / 32;
 /// The survey waits until the start's urgent requests are done.
 constexpr Duration survey_delay_min = 2s;
 constexpr Duration survey_delay_max = 20s;
+/// The notice of a takeover precedes its grant by up to permit_wait.
+constexpr Duration own_grant_wait = permit_wait + 1s;
+
+/// A sign-out has succeeded if the record is erased, or if the directory has revoked it.
+struct SignOut {
+  void try_reply() {
+    if (!erasure || !is_revoked || std::exchange(is_answered, true)) {
+      return;
+    }
+    Reply reply;
+    if (!*erasure && !*is_revoked) {
+      reply.error = erasure->error();
+      reply.error->message += "; repeat sign_out, or the next start may resume the session";
+    }
+    observer.handle_reply(id, reply);
+  }
+
+  overlay::Observer& observer;
+  CommandId id{};
+  std::optional<Result<>> erasure;
+  std::optional<bool> is_revoked;
+  bool is_answered = false;
+};
 
 }  // namespace
 
@@ -22,7 +45,7 @@ Session::Session(overlay::Context& context, DirectoryClient::SupernodeSampler sa
       device_store_(context),
       client_(context, std::move(sample_supernodes)),
       sign_in_(context, client_, device_store_, *this),
-      queue_(*this, timers_) {
+      queue_(*this, timers_, context.random) {
   client_.prefer_replica(device_store_.get_replica_choice());
 }
 
@@ -37,8 +60,8 @@ void Session::handle_command(TimePoint now, CommandId id, const Command& command
 
 AccountCommands& Session::get_account_commands() {
   if (!account_commands_) {
-    account_commands_ =
-        std::make_unique<AccountCommands>(context_, client_, device_store_, queue_, timers_);
+    account_commands_ = std::make_unique<AccountCommands>(
+        PasswordChange::Services{context_, device_store_, *this, queue_, timers_}, client_);
   }
   return *account_commands_;
 }
@@ -63,30 +86,40 @@ Result<> Session::start_command(TimePoint now, CommandId id, const Command& comm
       });
     default:
       CEDARLINE_CHECK(command.kind == CommandKind::sign_out);
-      if (get_user_name().empty() && !is_signing_in()) {
+      if (get_user_name().empty() && !is_signing_in() && !device_store_.is_erasure_pending()) {
         return make_directory_error(ErrorCode::not_signed_in);
       }
-      sign_in_.cancel_sign_in(now);
-      device_store_.erase_record();
       sign_out(now, id);
       return {};
   }
 }
 
-// Without its secrets the session cannot be live, so the sign-out succeeds even if the directory
-// never hears of it.
-void Session::sign_out(TimePoint now, std::optional<CommandId> id) {
+void Session::sign_out(TimePoint now, CommandId id) {
+  const auto state = std::make_shared<SignOut>(SignOut{context_.observer, id});
+  const TimePoint deadline = context_.get_command_deadline(now);
+  const auto handle_revocation = [state](bool is_revoked) {
+    state->is_revoked = state->is_revoked.value_or(false) || is_revoked;
+    state->try_reply();
+  };
+  sign_in_.cancel_sign_in(now);
+  device_store_.erase_record(now, deadline + overlay::storage_grace,
+                             [state](TimePoint /*now*/, const Result<>& result) {
+                               state->erasure = result;
+                               state->try_reply();
+                             });
+  revoke_session(
+      now, [=](TimePoint /*now*/, const auto& result) { handle_revocation(result.has_value()); });
+  timers_.schedule_callback(deadline, [=](TimePoint /*now*/) { handle_revocation(false); });
+}
+
+// The request has its whole timeout even if the command has spent its own waiting for others.
+void Session::revoke_session(TimePoint now, DirectoryResponseCallback callback) {
   if (active_) {
     context_.broadcast.handle_change(now, Change::session_ending);
   }
   directory::proto::SessionRequest request;
   request.mutable_sign_out();
-  send_request(now, std::move(request), context_.get_command_deadline(now),
-               [this, id](TimePoint /*now*/, const auto& /*result*/) {
-                 if (id) {
-                   context_.observer.handle_reply(*id, {});
-                 }
-               });
+  send_request(now, std::move(request), now + command_timeout, std::move(callback));
   end_session(now, Change::signed_out);
 }
 
@@ -97,7 +130,8 @@ void Session::end_session(TimePoint now, Change change) {
     context_.links.set_ticket(nullptr);
   }
   plan_renewal(now);
-  queue_.discard_requests(now);
+  queue_.discard_requests(
+      now, change == Change::superseded ? ErrorCode::superseded : ErrorCode::not_signed_in);
   context_.broadcast.handle_change(now, change);
   if (change == Change::superseded) {
     context_.links.set_ticket(nullptr);
@@ -111,23 +145,52 @@ void Session::restart_session(TimePoint now) {
   if (!is_signing_in()) {
     sign_in_.start_resume(now);
   }
+  replace_session(now);
+}
+
+void Session::replace_session(TimePoint now) {
+  context_.broadcast.handle_change(now, Change::session_replacing);
   end_session(now, Change::signed_out);
+}
+
+void Session::discard_record(TimePoint now) {
+  device_store_.erase_record(now, now + command_timeout,
+                             [](TimePoint /*now*/, const Result<>& /*result*/) {});
 }
 
 void Session::handle_superseded(TimePoint now) {
   const Event event{.kind = EventKind::superseded,
                     .user = get_user_name(),
-                    .epoch = active_ ? active_->info.ticket.claims.epoch : Epoch{}};
-  device_store_.erase_record();
+                    .epoch = device_store_.get_record().epoch};
+  discard_record(now);
   end_session(now, Change::superseded);
-  context_.emit_event(now, event);
+  const std::string* next_user = get_password_sign_in_user();
+  if (next_user == nullptr || *next_user != event.user) {
+    context_.emit_event(now, event);
+    return;
+  }
+  // The newer login may be this device's own, which its grant will show.
+  timers_.schedule_callback(now + own_grant_wait,
+                            [this](TimePoint now) { emit_deferred_event(now); });
+  deferred_event_ = std::make_unique<Event>(event);
+}
+
+void Session::emit_deferred_event(TimePoint now) {
+  if (const auto event = std::move(deferred_event_)) {
+    context_.emit_event(now, *event);
+  }
 }
 
 void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
+  if (deferred_event_ && deferred_event_->user == get_user_name() &&
+      to_underlying(deferred_event_->epoch) + 1 == to_underlying(grant.ticket.claims.epoch)) {
+    deferred_event_.reset();
+  }
+  emit_deferred_event(now);
   if (active_ && active_->info.user_name == get_user_name()) {
-    end_session(now, Change::signed_out);
+    replace_session(now);
   } else if (active_) {
-    sign_out(now, std::nullopt);
+    revoke_session(now, [](TimePoint /*now*/, const auto& /*result*/) {});
   }
   active_ = std::make_unique<ActiveSession>(
       ActiveSession{{grant.session, grant.key_id, device_store_.get_record().token_nonce},
@@ -162,8 +225,9 @@ void Session::choose_replica(TimePoint now) {
 }
 
 void Session::handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) {
+  emit_deferred_event(now);
   if (was_resume && code == ErrorCode::not_signed_in) {
-    device_store_.erase_record();
+    discard_record(now);
     end_session(now, Change::signed_out);
   } else if (was_resume) {
     handle_superseded(now);
@@ -182,6 +246,13 @@ void Session::handle_change(TimePoint now, Change change) {
   }
   if (change == Change::started || change == Change::network_changed) {
     plan_renewal(now);
+  }
+  // The next start must resume the user whom get_user_name names now.
+  if (change == Change::shutdown_requested && device_store_.is_enrolling_another_user()) {
+    sign_in_.cancel_sign_in(now);
+  }
+  if (change == Change::shutdown_requested && device_store_.get_repeat_time() != no_deadline) {
+    device_store_.repeat_write(now);
   }
   if (change == Change::route_changed) {
     client_.restart_requests(now);
@@ -242,7 +313,7 @@ void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) 
   } else if (outcome.failure && outcome.failure->code == ErrorCode::superseded && active_) {
     handle_superseded(now);
   } else if (outcome.failure && !active_) {
-    device_store_.erase_record();
+    discard_record(now);
   } else {
     restart_session(now);
   }
@@ -268,11 +339,15 @@ void Session::handle_timeout(TimePoint now) {
   }
   queue_.handle_timeout(now);
   timers_.handle_timeout(now);
+  if (device_store_.get_repeat_time() <= now) {
+    device_store_.repeat_write(now);
+  }
 }
 
 TimePoint Session::poll_timeout() const {
   return std::min({client_.poll_timeout(), sign_in_.poll_timeout(), queue_.poll_timeout(),
-                   timers_.poll_timeout(), renewal_ ? renewal_->poll_timeout() : no_deadline});
+                   timers_.poll_timeout(), device_store_.get_repeat_time(),
+                   renewal_ ? renewal_->poll_timeout() : no_deadline});
 }
 
 }  // namespace cedarline::peer

@@ -39,6 +39,12 @@ class Session final : public overlay::Component,
   /// Empty when the device has no session to use or resume.
   const std::string& get_user_name() const { return device_store_.get_record().user_name; }
 
+  /// Returns null unless a password sign-in is in progress.
+  const std::string* get_password_sign_in_user() const {
+    return sign_in_.get_password_sign_in_user();
+  }
+  bool is_resume_attempt_open() const { return sign_in_.is_resume_attempt_open(); }
+
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_session_seen(TimePoint now, const link::SessionId& session) override;
   void handle_network_serial(TimePoint now, std::uint32_t serial,
@@ -74,15 +80,24 @@ class Session final : public overlay::Component,
     std::uint32_t supernode_count = 0;
     std::uint32_t write_sequence = 0;
     std::uint32_t hint_sequence = 0;
+    bool has_unsettled_write = false;
   };
+
+  enum class RequestKind : std::uint8_t { read, write, sign_out };
 
   AccountCommands& get_account_commands();
   Result<> start_command(TimePoint now, CommandId id, const Command& command);
-  /// Ends the active session here at once, and replies to `id` when the directory has been told.
-  void sign_out(TimePoint now, std::optional<CommandId> id);
+  /// Replies when the record is erased and the directory has been told.
+  void sign_out(TimePoint now, CommandId id);
+  /// Ends the active session here at once. `callback` gets the directory's answer.
+  void revoke_session(TimePoint now, DirectoryResponseCallback callback);
+  /// For a record that the directory refuses, so that a failure does no harm.
+  void discard_record(TimePoint now);
+  void replace_session(TimePoint now);
   void end_session(TimePoint now, overlay::Change change);
   void choose_replica(TimePoint now);
   void handle_superseded(TimePoint now);
+  void emit_deferred_event(TimePoint now);
   /// Replaces `renewal_`, after a change of the session or of the network configuration.
   void plan_renewal(TimePoint now);
   void handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome);
@@ -90,10 +105,13 @@ class Session final : public overlay::Component,
   void handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) override;
 
   bool is_session_pending() const override { return !active_ && is_signing_in(); }
+  bool has_unsettled_write() const override { return active_ && active_->has_unsettled_write; }
+  bool is_tunnelled() const override { return client_.is_tunnelled(); }
   void send_request(TimePoint now, directory::proto::SessionRequest request, TimePoint deadline,
                     DirectoryResponseCallback callback) override;
   Result<directory::proto::Response> interpret_answer(TimePoint now, std::uint64_t session_id,
-                                                      bool is_write, const DirectoryAnswer& answer);
+                                                      RequestKind kind,
+                                                      const DirectoryAnswer& answer);
 
   overlay::Context& context_;
   DeviceStore device_store_;
@@ -107,6 +125,8 @@ class Session final : public overlay::Component,
   std::unique_ptr<ActiveSession> active_;
   /// Null while the secrets are of the current key generation.
   std::unique_ptr<KeyRenewal> renewal_;
+  /// A `superseded` event that waits for the end of a password sign-in of the same user.
+  std::unique_ptr<Event> deferred_event_;
 };
 
 }  // namespace cedarline::peer

@@ -103,9 +103,7 @@ directory::RequestKey Session::get_request_key() const {
 
 void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoint deadline,
                            DirectoryResponseCallback callback) {
-  // A password change that waited for a password sign-in names the device record before it.
-  if (!active_ || (request.has_change_password() &&
-                   request.change_password().device_id() != device_store_.get_record().device.id)) {
+  if (!active_) {
     timers_.schedule_failure(now, std::move(callback),
                              make_directory_error(ErrorCode::not_signed_in));
     return;
@@ -135,16 +133,25 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
     options.schedule = background_schedule;
   }
   options.plaintext = wire::serialize_message(request);
+  RequestKind kind = is_write ? RequestKind::write : RequestKind::read;
+  if (request.has_sign_out()) {
+    kind = RequestKind::sign_out;
+  }
   client_.send_request(
       now, std::move(options),
-      [this, session_id = active_->credential.id, is_write, callback = std::move(callback)](
+      [this, session_id = active_->credential.id, kind, callback = std::move(callback)](
           TimePoint now, const DirectoryAnswer& answer) {
-        callback(now, interpret_answer(now, session_id, is_write, answer));
+        const auto result = interpret_answer(now, session_id, kind, answer);
+        if (kind == RequestKind::write && active_ && active_->credential.id == session_id &&
+            (result || result.error().code == ErrorCode::outcome_unknown)) {
+          active_->has_unsettled_write = !result;
+        }
+        callback(now, result);
       });
 }
 
 Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t session_id,
-                                                  bool is_write, const DirectoryAnswer& answer) {
+                                                  RequestKind kind, const DirectoryAnswer& answer) {
   const bool is_session_active = active_ && active_->credential.id == session_id;
   if (answer.failure) {
     if (is_session_active && answer.failure->code == ErrorCode::superseded) {
@@ -155,17 +162,18 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t s
     return answer.get_error();
   }
   auto response = wire::parse_message<proto::Response>(answer.body);
-  if (response && is_session_active) {
-    if (const auto serial = response->pool().network_serial();
-        serial > context_.config.network.serial) {
-      context_.broadcast.handle_network_serial(now, serial, std::nullopt);
-    }
-    return std::move(*response);
+  if (!response) {
+    return make_directory_error(kind == RequestKind::write ? ErrorCode::outcome_unknown
+                                                           : ErrorCode::unavailable);
   }
-  if (is_write) {
-    return make_directory_error(ErrorCode::outcome_unknown);
+  if (!is_session_active && kind == RequestKind::read) {
+    return make_directory_error(ErrorCode::not_signed_in);
   }
-  return make_directory_error(response ? ErrorCode::not_signed_in : ErrorCode::unavailable);
+  if (const auto serial = response->pool().network_serial();
+      serial > context_.config.network.serial) {
+    context_.broadcast.handle_network_serial(now, serial, std::nullopt);
+  }
+  return std::move(*response);
 }
 
 void Session::request_permit(TimePoint now, const link::SessionId& caller,

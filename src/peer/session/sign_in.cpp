@@ -67,7 +67,12 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
       is_repetition ? progress_->key_seed : context_.random.draw_bytes<sizeof(crypto::Key)>();
   const directory::AdmissionToken token =
       is_repetition ? progress_->token : directory::AdmissionToken{};
-  cancel_sign_in(now);
+  // A repetition is granted the same record, whose write may be about to end.
+  if (is_repetition) {
+    end_progress(now);
+  } else {
+    cancel_sign_in(now);
+  }
   progress_ =
       std::make_shared<Progress>(Progress{.user_name = command.user,
                                           .key = derive_request_key(context_, key_seed),
@@ -75,8 +80,16 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
                                           .command = id,
                                           .token = token,
                                           .command_time = now - context_.command_queue_delay});
+  // A date precedes the proof that carries it.
+  sent_dates_.erase_if(
+      [&](const SentDate& date) { return date.send_time < progress_->command_time; });
+  if (const auto date = std::ranges::find(*sent_dates_, command.user, &SentDate::user_name);
+      date != sent_dates_->end()) {
+    progress_->challenge_request.set_preceding_clock_era(date->era_and_time_ns.first);
+    progress_->challenge_request.set_preceding_time_ns(date->era_and_time_ns.second);
+  }
   progress_->proofs = std::make_shared<PasswordProofs>(context_, command, [this](TimePoint now) {
-    if (progress_->is_attempt_open && progress_->request == 0) {
+    if (progress_->is_attempt_open && progress_->request == 0 && !progress_->is_committing) {
       send_password_step(now);
     }
   });
@@ -127,7 +140,7 @@ void SignIn::repeat_resume(TimePoint now) {
   if (progress_->request != 0) {
     client_.cancel_request(progress_->request);
     send_resume(now);
-  } else if (was_unanswered) {
+  } else if (was_unanswered && !progress_->is_attempt_open) {
     progress_->timer = now;
   }
 }
@@ -138,6 +151,11 @@ void SignIn::fail_resume(TimePoint now, const directory::Failure& failure) {
 }
 
 void SignIn::cancel_sign_in(TimePoint now) {
+  end_progress(now);
+  device_store_.abandon_enrollment(now);
+}
+
+void SignIn::end_progress(TimePoint now) {
   if (progress_ && progress_->is_attempt_open) {
     client_.cancel_request(progress_->request);
     report_refusal(now, make_directory_error(ErrorCode::cancelled, default_retry_after).value());
@@ -153,7 +171,8 @@ TimePoint SignIn::poll_timeout() const {
 
 TimePoint SignIn::get_attempt_timer() const {
   // An open request has the attempt's deadline, and reports why it failed.
-  return progress_ && progress_->request == 0 ? progress_->timer : no_deadline;
+  return progress_ && progress_->request == 0 && !progress_->is_committing ? progress_->timer
+                                                                           : no_deadline;
 }
 
 void SignIn::handle_timeout(TimePoint now) {
@@ -179,8 +198,10 @@ void SignIn::start_attempt(TimePoint now) {
   progress_->is_attempt_open = true;
   progress_->timer = context_.get_command_deadline(now);
   context_.observer.handle_trace(overlay::DirectoryAttemptStarted{progress_->get_kind()});
-  if (progress_->is_resume()) {
+  if (progress_->is_counter_stored) {
     send_resume(now);
+  } else if (progress_->is_resume()) {
+    commit_resume_counter(now);
   } else {
     send_password_step(now);
   }
@@ -212,16 +233,35 @@ void SignIn::handle_reconnection(TimePoint now) {
   }
 }
 
-void SignIn::send_resume(TimePoint now) {
-  DeviceRecord record = device_store_.get_record();
-  if (!progress_->is_counter_stored) {
-    ++record.resume_counter;
-    if (!device_store_.store_record(record)) {
-      fail_attempt(now, {ErrorCode::storage_failure});
+DeviceStore::CommitCallback SignIn::await_commit(std::function<void(TimePoint now)> next_step) {
+  progress_->is_committing = true;
+  return [this, progress = std::weak_ptr(progress_), next_step = std::move(next_step)](
+             TimePoint now, const Result<>& result) {
+    if (progress.expired()) {
       return;
     }
-    progress_->is_counter_stored = true;
+    progress_->is_committing = false;
+    if (result) {
+      next_step(now);
+    } else {
+      fail_attempt(now, {result.error().code});
+    }
+  };
+}
+
+void SignIn::commit_resume_counter(TimePoint now) {
+  DeviceRecord record = device_store_.get_record();
+  if (!std::exchange(progress_->is_counter_advanced, true)) {
+    ++record.resume_counter;
   }
+  device_store_.commit_record(now, record, progress_->timer, await_commit([this](TimePoint now) {
+                                progress_->is_counter_stored = true;
+                                send_resume(now);
+                              }));
+}
+
+void SignIn::send_resume(TimePoint now) {
+  const DeviceRecord& record = device_store_.get_record();
   std::array<std::uint64_t, attachments_max> proposed{};
   std::ranges::transform(progress_->proposed_supernodes, proposed.begin(), &Address::to_integer);
   wire::Writer plaintext;
@@ -257,6 +297,7 @@ void SignIn::send_password_step(TimePoint now) {
         create_device_record().derive_resume_token(context_.suite, 0));
     request.mutable_sign_in()->set_public_keys(&keys, sizeof(keys));
     *request.mutable_sign_in()->mutable_challenge() = *progress_->challenge;
+    record_sent_date(now);
     const auto nearest_index = std::exchange(progress_->nearest_replica_index, std::nullopt);
     send_request(now, {.plaintext = wire::serialize_message(request),
                        .reply_size_max = directory::grant_reply_size_max,
@@ -264,6 +305,16 @@ void SignIn::send_password_step(TimePoint now) {
                        .is_rtt_current =
                            nearest_index && now < progress_->command_time + probe_rtt_lifetime});
   }
+}
+
+void SignIn::record_sent_date(TimePoint now) {
+  std::vector<SentDate>& dates = sent_dates_.get_mutable();
+  const auto match = std::ranges::find(dates, progress_->user_name, &SentDate::user_name);
+  SentDate& date =
+      match != dates.end() ? *match : dates.emplace_back(SentDate{progress_->user_name});
+  date.era_and_time_ns = std::max(date.era_and_time_ns, {progress_->challenge->clock_era(),
+                                                         progress_->challenge->command_time_ns()});
+  date.send_time = now;
 }
 
 // The directory keeps the earlier of the two dates, and refuses if the stored login is later.
@@ -280,6 +331,7 @@ void SignIn::send_request(TimePoint now, DirectoryRequest request) {
   request.deadline = progress_->timer;
   request.attempt_kind = progress_->get_kind();
   request.token = progress_->token;
+  request.replica_rotation = progress_->unanswered_attempt_count;
   start_connectivity_probe(now);
   if (progress_->unanswered_attempt_count > 0 && now >= progress_->reconnection_expiry) {
     const auto& probe = progress_->connectivity_probe;
@@ -301,7 +353,7 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
     error = expects_grant ? accept_grant(now, answer.body) : accept_challenge(now, answer);
   } else if (is_ownership_error(answer.failure->code) && progress_->is_resume() &&
              device_store_.get_record().next_token_nonce != 0) {
-    error = resume_with_next_token(now);
+    resume_with_next_token(now);
   } else if (answer.failure->code == ErrorCode::superseded && progress_->challenge) {
     renew_challenge(now);
   } else {
@@ -343,33 +395,50 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, ByteView body) {
   if (!grant) {
     return ErrorCode::unavailable;
   }
-  if (grant->device) {
-    DeviceRecord record = create_device_record();
-    record.device = *grant->device;
-    record.key_id = grant->key_id;
-    if (!device_store_.store_record(record)) {
-      return ErrorCode::storage_failure;
-    }
+  if (!grant->device) {
+    finish_sign_in(now, *grant);
+    return std::nullopt;
   }
-  const std::optional<CommandId> command = progress_->command;
-  progress_.reset();
-  owner_.handle_grant(now, *grant);
-  if (command) {
-    context_.observer.handle_reply(*command, {.epoch = grant->ticket.claims.epoch});
-  }
+  DeviceRecord record = create_device_record();
+  record.device = *grant->device;
+  record.key_id = grant->key_id;
+  record.epoch = grant->ticket.claims.epoch;
+  device_store_.commit_enrollment(
+      now, record, progress_->timer + overlay::storage_grace,
+      await_commit([this, grant = *grant](TimePoint now) { finish_sign_in(now, grant); }));
   return std::nullopt;
 }
 
+void SignIn::finish_sign_in(TimePoint now, const directory::SignInGrant& grant) {
+  // After a suspend, a newer login may have replaced the session. The retry finds out.
+  if (now > progress_->timer + overlay::storage_grace) {
+    fail_attempt(now, {ErrorCode::unavailable, default_retry_after});
+    return;
+  }
+  if (grant.device) {
+    device_store_.confirm_enrollment();
+  } else {
+    DeviceRecord record = device_store_.get_record();
+    record.epoch = grant.ticket.claims.epoch;
+    // A password change of the previous session can no longer commit.
+    record.next_token_nonce = 0;
+    device_store_.queue_record(record);
+  }
+  const std::optional<CommandId> command = progress_->command;
+  progress_.reset();
+  owner_.handle_grant(now, grant);
+  if (command) {
+    context_.observer.handle_reply(*command, {.epoch = grant.ticket.claims.epoch});
+  }
+}
+
 // The old token is refused for good, so either the password change was applied or the device is
-// superseded.
-std::optional<ErrorCode> SignIn::resume_with_next_token(TimePoint now) {
+// superseded. Until the write ends, the disk holds both nonces.
+void SignIn::resume_with_next_token(TimePoint now) {
   DeviceRecord record = device_store_.get_record();
   record.token_nonce = std::exchange(record.next_token_nonce, 0);
-  if (!device_store_.store_record(record)) {
-    return ErrorCode::storage_failure;
-  }
+  device_store_.queue_record(record);
   send_resume(now);
-  return std::nullopt;
 }
 
 void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
@@ -381,7 +450,7 @@ void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
     }
     report_refusal(now, error);
     const bool was_resume = progress_->is_resume();
-    progress_.reset();
+    cancel_sign_in(now);
     owner_.handle_final_refusal(now, failure.code, was_resume);
     return;
   }

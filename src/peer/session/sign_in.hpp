@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/lazy.hpp"
 #include "directory/protocol/messages.pb.h"
 #include "peer/session/connectivity_probe.hpp"
 #include "peer/session/device_store.hpp"
@@ -36,6 +37,11 @@ class SignIn {
 
   bool is_in_progress() const { return progress_ != nullptr; }
   bool is_resuming() const { return progress_ && progress_->is_resume(); }
+  bool is_resume_attempt_open() const { return is_resuming() && progress_->is_attempt_open; }
+  /// Returns null unless a password sign-in is in progress.
+  const std::string* get_password_sign_in_user() const {
+    return progress_ && !progress_->is_resume() ? &progress_->user_name : nullptr;
+  }
 
   /// Both require is_resuming. The first is for a renewed device secret.
   void repeat_resume(TimePoint now);
@@ -62,6 +68,8 @@ class SignIn {
     directory::proto::ChallengeRequest challenge_request;
 
     bool is_attempt_open = false;
+    /// The open attempt waits for the disk, whose commit has the attempt's deadline.
+    bool is_committing = false;
     /// The open attempt's deadline, or the start of the next attempt.
     TimePoint timer;
     DirectoryClient::RequestId request = 0;
@@ -73,6 +81,7 @@ class SignIn {
 
     std::optional<std::uint8_t> nearest_replica_index;
     overlay::AddressList proposed_supernodes;
+    bool is_counter_advanced = false;
     bool is_counter_stored = false;
     std::shared_ptr<PasswordProofs> proofs;
     std::optional<directory::proto::Challenge> challenge;
@@ -83,6 +92,17 @@ class SignIn {
     }
   };
 
+  /// The latest date with which this device has sent a proof for one user.
+  struct SentDate {
+    std::string user_name;
+    std::pair<std::uint32_t, std::int64_t> era_and_time_ns;
+    TimePoint send_time;
+  };
+
+  void record_sent_date(TimePoint now);
+  void end_progress(TimePoint now);
+  /// Returns the callback of a commit of the open attempt. It calls `next_step` after a success.
+  DeviceStore::CommitCallback await_commit(std::function<void(TimePoint now)> next_step);
   void start_attempt(TimePoint now);
   TimePoint get_attempt_timer() const;
   void start_connectivity_probe(TimePoint now);
@@ -92,6 +112,7 @@ class SignIn {
   /// Returns the record that the grant of a password sign-in completes.
   DeviceRecord create_device_record() const;
   directory::RequestKey refresh_password_key();
+  void commit_resume_counter(TimePoint now);
   void send_resume(TimePoint now);
   /// Sends the next request of a password sign-in, unless it waits for the proof.
   void send_password_step(TimePoint now);
@@ -103,7 +124,8 @@ class SignIn {
   /// Each returns the cause of its failure, if any.
   std::optional<ErrorCode> accept_challenge(TimePoint now, const DirectoryAnswer& answer);
   std::optional<ErrorCode> accept_grant(TimePoint now, ByteView body);
-  std::optional<ErrorCode> resume_with_next_token(TimePoint now);
+  void finish_sign_in(TimePoint now, const directory::SignInGrant& grant);
+  void resume_with_next_token(TimePoint now);
 
   void fail_attempt(TimePoint now, const directory::Failure& failure);
   void report_refusal(TimePoint now, const Error& error);
@@ -115,6 +137,7 @@ class SignIn {
   Owner& owner_;
   /// Shared only so that a callback can detect a cancellation.
   std::shared_ptr<Progress> progress_;
+  Lazy<std::vector<SentDate>> sent_dates_;
 };
 
 }  // namespace cedarline::peer

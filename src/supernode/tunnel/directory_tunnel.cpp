@@ -1,5 +1,7 @@
 #include "supernode/tunnel/directory_tunnel.hpp"
 
+#include "directory/protocol/tunnel_rate.hpp"
+
 namespace cedarline::supernode {
 namespace {
 
@@ -8,7 +10,6 @@ static_assert(1 + directory::envelope_size_max <= link::payload_size_max);
 /// Limits on the bytes of requests. A reply is no larger, so the tunnel uses at most twice as much.
 constexpr double uplink_share = 0.05;
 constexpr double total_burst_size = 128'000;
-constexpr Rate link_rate{.units_per_second = 8000, .burst_units = 32'000};
 
 }  // namespace
 
@@ -40,7 +41,7 @@ void DirectoryTunnel::handle_message(TimePoint now, const link::Message& message
   RateLimiter& link_limiter =
       link_limiters_.get_mutable()[to_underlying(message.link) % link_limiters_->size()];
   if (!is_forwarding_ || context_.drops_forwarded_traffic ||
-      !link_limiter.try_consume(now, link_rate, size) ||
+      !link_limiter.try_consume(now, directory::tunnel_link_rate, size) ||
       !total_limiter_.try_consume(now, total_rate, size)) {
     return;
   }

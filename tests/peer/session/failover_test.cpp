@@ -96,6 +96,45 @@ TEST(FailoverTest, DeviceThatStartsCutOffSignsInSoonAfterTheHeal) {
   }
 }
 
+TEST(FailoverTest, RetriesThroughATunnelReachEveryReplica) {
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    DistantWorld world(seed);
+    SessionDevice& device = world.add_signed_in_device("ann");
+    add_cached_supernode(world, device);
+    bool is_directory_paused = true;
+    world.network.filter = [&](const Packet& packet) {
+      return !world.cluster.is_replica(packet.destination.address) ||
+             (!is_directory_paused && packet.source != device.host.address);
+    };
+    world.cluster.kill_replica(seed % world.cluster.replicas.size());
+    device.restart_process();
+    world.network.run_for(7s);
+    is_directory_paused = false;
+    EXPECT_TRUE(device.wait_until_signed_in(3min)) << "seed " << seed;
+  }
+}
+
+TEST(FailoverTest, RetriesReachTheOnlyLiveOneOfNineAddresses) {
+  DirectoryWorld world(9);
+  SessionDevice& device = world.add_signed_in_device("ann");
+  // It answers the connectivity probes, but reaches no replica.
+  SessionDevice& supernode = world.add_device();
+  supernode.start_tunnel();
+  device.cached_supernodes.push_back(supernode.host.address);
+  for (std::size_t index = 0; index < world.cluster.replicas.size(); ++index) {
+    bool is_live = false;
+    world.network.filter = [&](const Packet& packet) {
+      return !world.cluster.is_replica(packet.destination.address) ||
+             (is_live && packet.source == device.host.address &&
+              packet.destination.address == world.cluster.replicas[index].host.address);
+    };
+    device.restart_process();
+    world.network.run_for(5s);
+    is_live = true;
+    EXPECT_TRUE(device.wait_until_signed_in(10min)) << "replica " << index;
+  }
+}
+
 TEST(FailoverTest, DeviceThatBootsBeforeItsLinkSignsInSoonAfterIt) {
   for (std::uint64_t seed = 0; seed < 4 * seed_count; ++seed) {
     DistantWorld world(seed);

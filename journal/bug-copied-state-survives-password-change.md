@@ -1,0 +1,19 @@
+# A copy of the state directory survived a password change
+
+Found by a model, as a tester. After one mistyped `change_password`, a copy of the state directory signed in despite a
+later, successful change.
+
+**Cause.** A change revokes copies by a new resume token. Its nonce is stored first, and stayed on disk after a
+failure, so the copy already held the token of the next change.
+
+**Fix.** A definite refusal and a successful resume erase the nonce. After an unknown outcome it may be the valid one,
+so overwriting it could lock the device out; on a slow disk only a stored nonce can be used in time. In both cases the
+next change uses it, and then changes the new password to itself with a fresh nonce. Keeping a list of candidates was
+rejected: it has no bound, and does not help on a slow disk.
+
+**Test.** `WriteOutcomeTest.PasswordChangeRevokesACopyFromAfter*` and
+`RetriedPasswordChangeSucceedsOnASlowDiskAndRevokesACopy`.
+
+**Cost.** One more write after an unfinished change. If that write misses the command's deadline, the reply is `ok`,
+since the password has changed, and the write is repeated in the background. A restart before it succeeds leaves a
+copy valid that was made between the two changes: the repetition needs the password's proof, which is never stored.

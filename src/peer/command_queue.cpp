@@ -1,0 +1,197 @@
+#include "peer/command_queue.hpp"
+
+#include "crypto/user_name.hpp"
+#include "peer/session/errors.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+using enum CommandKind;
+
+/// An immediate refusal could precede the commands that were sent together with the sign_in.
+constexpr Duration invalid_sign_in_delay = 100ms;
+/// Only a session can revoke the device at the directory, so sign_out lets a resume finish.
+constexpr Duration resume_wait_max = 2s;
+
+bool has_user_argument(CommandKind kind) {
+  return kind == create_account || kind == sign_in || kind == add_contact ||
+         kind == remove_contact || kind == block_user || kind == unblock_user || kind == call;
+}
+
+bool is_session_change(CommandKind kind) { return kind == sign_in || kind == sign_out; }
+
+bool needs_session(CommandKind kind) { return !is_session_change(kind) && kind != create_account; }
+
+bool is_immediate(CommandKind kind) { return kind == answer || kind == reject || kind == hang_up; }
+
+Result<> normalize_arguments(Command& command) {
+  if (has_user_argument(command.kind)) {
+    auto user_name = crypto::normalize_user_name(command.user);
+    if (!user_name) {
+      return tl::unexpected(user_name.error());
+    }
+    command.user = std::move(*user_name);
+  }
+  return command.kind == sign_in ? check_password("password", command.password) : Result<>();
+}
+
+}  // namespace
+
+void CommandQueue::add_command(TimePoint now, CommandId id, Command command,
+                               TimePoint arrival_time) {
+  const Result<> validity = normalize_arguments(command);
+  if (!validity && command.kind != sign_in) {
+    context_.fail_command(id, validity.error());
+  } else if (command.kind == hang_up && try_cancel_call(command.call_id)) {
+    context_.observer.handle_reply(id, {});
+  } else if (is_immediate(command.kind)) {
+    owner_.start_command(now, id, std::move(command), now - arrival_time);
+  } else if (state_->waiting.size() >= waiting_commands_max && !is_session_change(command.kind)) {
+    context_.fail_command(id, make_queue_full_error().value());
+  } else {
+    state_.get_mutable().waiting.push_back(
+        {id, std::move(command), arrival_time,
+         validity ? std::nullopt
+                  : std::optional(add_missing_retry_after(sign_in, validity.error()))});
+    handle_timeout(now);
+  }
+}
+
+bool CommandQueue::try_cancel_call(CallId call_id) {
+  const auto match = std::ranges::find_if(state_->waiting, [&](const WaitingCommand& entry) {
+    return entry.command.kind == call && entry.command.call_id == call_id;
+  });
+  if (call_id == CallId{} || match == state_->waiting.end()) {
+    return false;
+  }
+  const CommandId id = match->id;
+  state_.get_mutable().waiting.erase(match);
+  context_.fail_command(id, {ErrorCode::cancelled, "hang_up cancelled the call before it rang"});
+  return true;
+}
+
+void CommandQueue::handle_reply(CommandId id) {
+  if (const auto match = state_->open.find(id); match != state_->open.end()) {
+    State& state = state_.get_mutable();
+    --state.open_counts.at(to_underlying(match->second.kind));
+    state.open.erase(match);
+  }
+  schedule_update();
+  state_.reset_if_empty();
+}
+
+void CommandQueue::handle_event(const Event& event) {
+  if (event.kind == EventKind::signed_in) {
+    refusal_time_ = TimePoint::min();
+  } else if (event.kind == EventKind::sign_in_refused && event.user != session_.get_user_name()) {
+    refusal_time_ = TimePoint(event.time);
+  }
+  schedule_update();
+}
+
+void CommandQueue::schedule_update() {
+  timeout_ = state_->waiting.empty() ? no_deadline : state_->waiting.front().arrival_time;
+}
+
+bool CommandQueue::has_open_command(CommandKind kind) const {
+  return state_->open_counts.at(to_underlying(kind)) > 0;
+}
+
+// The RequestQueue orders the requests of one session among themselves.
+bool CommandQueue::has_conflict(const Command& command) const {
+  const CommandKind kind = command.kind;
+  if (is_session_change(kind)) {
+    // A dial is cancelled instead: its callee may take the whole timeout.
+    return state_->open.size() > state_->open_counts.at(to_underlying(call));
+  }
+  if (has_open_command(sign_in) || has_open_command(sign_out)) {
+    return true;
+  }
+  // In each of these orders, an overtaking command would show a presence to the wrong user.
+  if ((kind == set_presence &&
+       (has_open_command(block_user) || has_open_command(remove_contact))) ||
+      ((kind == add_contact || kind == unblock_user) && has_open_command(set_presence))) {
+    return true;
+  }
+  return has_user_argument(kind) && (kind == create_account || has_open_command(create_account)) &&
+         std::ranges::any_of(state_->open, [&](const auto& entry) {
+           return entry.second.user == command.user &&
+                  (kind == create_account || entry.second.kind == create_account);
+         });
+}
+
+// A resume keeps the user, so the components wait for it themselves.
+bool CommandQueue::is_waiting_for_sign_in(CommandKind kind) const {
+  return needs_session(kind) && (session_.get_password_sign_in_user() != nullptr ||
+                                 (kind == set_presence && session_.is_signing_in()));
+}
+
+TimePoint CommandQueue::get_wait_end(const WaitingCommand& entry) const {
+  const CommandKind kind = entry.command.kind;
+  if (has_conflict(entry.command) || is_waiting_for_sign_in(kind)) {
+    return entry.arrival_time + command_timeout +
+           (is_session_change(kind) ? overlay::storage_grace : Duration{});
+  }
+  if (entry.refusal && (!session_.get_user_name().empty() || session_.is_signing_in())) {
+    return entry.arrival_time + invalid_sign_in_delay;
+  }
+  return kind == sign_out && session_.is_resume_attempt_open()
+             ? entry.arrival_time + resume_wait_max
+             : TimePoint::min();
+}
+
+Result<> CommandQueue::check_start(TimePoint now, const WaitingCommand& entry) const {
+  const CommandKind kind = entry.command.kind;
+  if (entry.refusal) {
+    return tl::unexpected(*entry.refusal);
+  }
+  const std::string* next_user = session_.get_password_sign_in_user();
+  if (needs_session(kind) && next_user == nullptr && entry.arrival_time < refusal_time_) {
+    return make_error(ErrorCode::not_signed_in,
+                      "the sign_in that precedes this command was refused");
+  }
+  // A late sign_in retries by itself, and a late list_contacts is answered from the user's cache.
+  if (now < entry.arrival_time + command_timeout || is_session_change(kind) ||
+      (kind == list_contacts && (next_user == nullptr || *next_user == session_.get_user_name()))) {
+    return {};
+  }
+  return make_wait_timeout_error(session_.is_signing_in() ? "the sign-in" : "earlier commands");
+}
+
+void CommandQueue::start_command(TimePoint now, WaitingCommand entry) {
+  const CommandKind kind = entry.command.kind;
+  if (const Result<> result = check_start(now, entry); !result) {
+    if (kind == sign_in && entry.command.user != session_.get_user_name()) {
+      refusal_time_ = now;
+    }
+    context_.fail_command(entry.id, result.error());
+    return;
+  }
+  if (is_session_change(kind)) {
+    owner_.cancel_dial(now);
+  }
+  State& state = state_.get_mutable();
+  state.open.emplace(entry.id, OpenCommand{kind, entry.command.user});
+  ++state.open_counts.at(to_underlying(kind));
+  owner_.start_command(now, entry.id, std::move(entry.command), now - entry.arrival_time);
+  if (is_session_change(kind)) {
+    refusal_time_ = TimePoint::min();
+  }
+}
+
+void CommandQueue::handle_timeout(TimePoint now) {
+  while (!state_->waiting.empty()) {
+    timeout_ = get_wait_end(state_->waiting.front());
+    if (timeout_ > now) {
+      return;
+    }
+    std::list<WaitingCommand>& waiting = state_.get_mutable().waiting;
+    WaitingCommand entry = std::move(waiting.front());
+    waiting.pop_front();
+    start_command(now, std::move(entry));
+  }
+  timeout_ = no_deadline;
+  state_.reset_if_empty();
+}
+
+}  // namespace cedarline::peer

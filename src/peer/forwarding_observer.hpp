@@ -1,0 +1,28 @@
+#pragma once
+
+#include "overlay/environment.hpp"
+
+namespace cedarline::peer {
+
+/// Passes every call on to `target`. A subclass overrides what it needs to see.
+class ForwardingObserver : public overlay::Observer {
+ public:
+  explicit ForwardingObserver(overlay::Observer& target) : target_(target) {}
+
+  void handle_reply(CommandId id, const Reply& reply) override { target_.handle_reply(id, reply); }
+  void handle_event(const Event& event) override { target_.handle_event(event); }
+  void handle_audio(CallId call_id, std::uint32_t sequence, ByteView frame) override {
+    target_.handle_audio(call_id, sequence, frame);
+  }
+  void handle_trace(const overlay::Trace& trace) override { target_.handle_trace(trace); }
+  void handle_network_config() override { target_.handle_network_config(); }
+  void handle_silent_directory() override { target_.handle_silent_directory(); }
+  std::optional<std::uint64_t> count_routed_sends() override {
+    return target_.count_routed_sends();
+  }
+
+ private:
+  overlay::Observer& target_;
+};
+
+}  // namespace cedarline::peer

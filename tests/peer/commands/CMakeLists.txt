@@ -1,0 +1,1 @@
+cedarline_add_test(command_test cedarline_directory_core cedarline_peer)

@@ -1,0 +1,173 @@
+#include <gmock/gmock.h>
+
+#include "command_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using enum CommandKind;
+using testing::Each;
+using testing::ElementsAre;
+
+class CommandOrderTest : public testing::Test, public CommandWorld {
+ protected:
+  static std::vector<std::string> list_callers(const WholePeer& callee) {
+    std::vector<std::string> callers;
+    for (const Event& event : callee.events) {
+      if (event.kind == EventKind::ringing) {
+        callers.push_back(event.user);
+      }
+    }
+    return callers;
+  }
+};
+
+TEST_F(CommandOrderTest, CommandsAfterASignInBelongToItsUser) {
+  WholePeer& device = add_user("ann");
+  EXPECT_THAT(run_together(device, {make_update("Ann"),
+                                    make_sign_in("bob"),
+                                    make_update("Bob"),
+                                    {add_contact, "ann"},
+                                    {.kind = set_presence, .presence = Presence::invisible},
+                                    make_password_change(password, "second")}),
+              Each(ok));
+  EXPECT_EQ(device.get_status().presence, Presence::invisible);
+  EXPECT_EQ(get_account("ann").display_name, "Ann");
+  EXPECT_EQ(get_account("bob").display_name, "Bob");
+  EXPECT_THAT(get_account("bob").contacts, ElementsAre(crypto::derive_user_id("ann")));
+  EXPECT_THAT(run_together(device, {make_sign_in("ann"), make_sign_in("bob", "second")}), Each(ok));
+}
+
+TEST_F(CommandOrderTest, CommandsAfterARefusedSignInDoNotReachThePreviousUser) {
+  WholePeer& device = add_user("ann");
+  for (const auto& [command, code] :
+       {std::pair(make_sign_in("bob", "wrong"), ErrorCode::wrong_password),
+        std::pair(make_sign_in("bob", ""), ErrorCode::invalid_argument),
+        std::pair(make_sign_in("b o b"), ErrorCode::invalid_argument)}) {
+    EXPECT_THAT(run_together(device, {command, make_update("Bob")}),
+                ElementsAre(code, ErrorCode::not_signed_in));
+  }
+  EXPECT_EQ(get_account("ann").display_name, "");
+  EXPECT_FALSE(device.run_command(make_update("Ann")).error);
+  EXPECT_THAT(run_together(device, {make_sign_in("ann", "wrong"), make_update("Anna")}),
+              ElementsAre(ErrorCode::wrong_password, ok));
+}
+
+TEST_F(CommandOrderTest, CommandWaitsForTheRetriesOfASignIn) {
+  WholePeer& device = add_user("ann");
+  device.hashing_duration = 7s;
+  EXPECT_EQ(get_outcome(device.run_command(make_sign_in("bob"))), ErrorCode::unavailable);
+  EXPECT_FALSE(device.run_command(make_update("Bob")).error);
+  EXPECT_EQ(get_account("ann").display_name, "");
+  EXPECT_EQ(get_account("bob").display_name, "Bob");
+}
+
+TEST_F(CommandOrderTest, SignInIsNotRefusedAsOlderThanTheOneGivenJustBeforeIt) {
+  WholePeer& device = add_peer();
+  // The first command's date is the latest, because its request takes the longest.
+  network.filter = [&](Packet& packet) {
+    packet.extra_delay = device.replies.empty() ? 100ms : 0ms;
+    return true;
+  };
+  EXPECT_THAT(run_together(device, {make_sign_in("ann"), make_sign_in("bob"), make_sign_in("ann")}),
+              Each(ok));
+}
+
+TEST_F(CommandOrderTest, CommandsThatHashAPasswordKeepTheirOrder) {
+  EXPECT_THAT(run_together(add_peer(), {{create_account, "eve", "a"},
+                                        make_sign_in("eve", "a"),
+                                        make_password_change("a", "b"),
+                                        make_password_change("b", "c"),
+                                        make_password_change("wrong", "c"),
+                                        make_sign_in("eve", "c"),
+                                        {create_account, "fay", "a"},
+                                        {add_contact, "fay"}}),
+              ElementsAre(ok, ok, ok, ok, ErrorCode::wrong_password, ok, ok, ok));
+}
+
+TEST_F(CommandOrderTest, SignOutFollowsTheEarlierWrites) {
+  EXPECT_THAT(run_together(add_user("ann"), {make_update("Ann"),
+                                             {block_user, "bob"},
+                                             make_password_change(password, "second"),
+                                             {sign_out},
+                                             {get_profile}}),
+              ElementsAre(ok, ok, ok, ok, ErrorCode::not_signed_in));
+}
+
+TEST_F(CommandOrderTest, SignOutBehindUnansweredWritesErasesTheSessionInTime) {
+  WholePeer& device = add_user("ann");
+  cut_off_peer(device);
+  EXPECT_THAT(run_together(device, {make_update("Ann"), {block_user, "bob"}, {sign_out}}),
+              ElementsAre(ErrorCode::outcome_unknown, ErrorCode::unavailable, ok));
+  restart_peer(device);
+  EXPECT_EQ(device.get_status().user, "");
+}
+
+TEST_F(CommandOrderTest, SignOutDuringAResumeRevokesCopiesOfTheState) {
+  WholePeer& device = add_user("ann");
+  restart_peer(device);
+  WholePeer& copy = add_peer();
+  copy.records = device.records;
+  EXPECT_FALSE(device.run_command({sign_out}).error);
+  restart_peer(copy);
+  EXPECT_FALSE(wait_until_signed_in(copy));
+}
+
+TEST_F(CommandOrderTest, OwnNameFailsOnlyItsOwnChange) {
+  EXPECT_THAT(run_together(add_peer(), {make_sign_in("ann"),
+                                        {add_contact, "bob"},
+                                        {add_contact, "ann"},
+                                        {add_contact, "carl"},
+                                        {call, "ann"}}),
+              ElementsAre(ok, ok, ErrorCode::invalid_argument, ok, ErrorCode::invalid_argument));
+}
+
+TEST_F(CommandOrderTest, AdditionToAFullListFailsAlthoughTheUserIsRemovedNext) {
+  directory::ImportedAccount account{.name = "eve"};
+  for (std::uint64_t index = 1; index <= contacts_max; ++index) {
+    account.contacts.push_back(UserId{index});
+  }
+  cluster.import_account(account, password);
+  EXPECT_THAT(
+      run_together(add_user("eve"), {{get_profile}, {add_contact, "bob"}, {remove_contact, "bob"}}),
+      ElementsAre(ok, ErrorCode::limit_exceeded, ok));
+}
+
+TEST_F(CommandOrderTest, CallIsNotDialledAsTheNextUser) {
+  add_supernode();
+  WholePeer& carl = add_user("carl");
+  ASSERT_TRUE(carl.wait_until_attached(2s));
+  WholePeer& device = add_peer();
+  EXPECT_THAT(
+      run_together(device, {make_sign_in("ann"), {call, "carl"}, {sign_out}, make_sign_in("ann")}),
+      ElementsAre(ok, ErrorCode::cancelled, ok, ok));
+  restart_peer(device);
+  EXPECT_THAT(run_together(device, {{call, "carl"}, make_sign_in("dora")}),
+              ElementsAre(ErrorCode::cancelled, ok));
+  network.run_for(10s);
+  EXPECT_THAT(list_callers(carl), testing::IsEmpty());
+  EXPECT_THAT(run_together(device, {make_sign_in("bob"), {call, "carl"}}), Each(ok));
+  EXPECT_THAT(list_callers(carl), ElementsAre("bob"));
+}
+
+// A process that does not run cannot reply: journal/bug-K22.md.
+TEST_F(CommandOrderTest, ExpectedFailureReplyIsInTimeAlthoughTheProcessGetsNoCpuTime) {
+  WholePeer& device = add_user("ann");
+  const TimePoint deadline = network.now + reply_deadline;
+  const CommandId id = device.submit_command({get_profile});
+  device.host.node = nullptr;
+  network.run_for(reply_deadline + 1s);
+  device.host.node = &device;
+  network.run_for(1s);
+  EXPECT_LE(device.reply_times.at(id), deadline);
+}
+
+TEST_F(CommandOrderTest, HangUpCancelsACallThatWaitsForASignIn) {
+  EXPECT_THAT(run_together(add_peer(), {make_sign_in("ann"),
+                                        {.kind = call, .user = "carl", .call_id = CallId{7}},
+                                        {.kind = hang_up, .call_id = CallId{7}}}),
+              ElementsAre(ok, ErrorCode::cancelled, ok));
+}
+
+}  // namespace
+}  // namespace cedarline::test

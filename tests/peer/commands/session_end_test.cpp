@@ -1,0 +1,162 @@
+#include <gmock/gmock.h>
+
+#include "command_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using enum CommandKind;
+
+class SessionEndTest : public testing::Test, public CommandWorld {
+ protected:
+  static Event find_event(const WholePeer& peer, EventKind kind) {
+    const auto match = std::ranges::find(peer.events, kind, &Event::kind);
+    CEDARLINE_CHECK(match != peer.events.end());
+    return *match;
+  }
+};
+
+TEST_F(SessionEndTest, DeviceThatWasReplacedWhileOffReportsItsLastEpoch) {
+  WholePeer& device = add_user("ann");
+  restart_peer(device);
+  ASSERT_TRUE(wait_until_signed_in(device));
+  device.kill_process();
+  add_user("ann");
+  device.start_process();
+  network.run_for(reply_deadline);
+  EXPECT_EQ(find_event(device, EventKind::superseded).epoch, Epoch{2});
+}
+
+TEST_F(SessionEndTest, GrantThatArrivesDuringASuspendIsNotUsed) {
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  network.filter = [&](Packet& packet) {
+    packet.extra_delay = packet.destination.address == device.host.address ? 10s : 0s;
+    return true;
+  };
+  restart_peer(device);
+  // After a suspend, the socket may be read before the timers run.
+  struct SuspendedNode final : Node {
+    void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) override {
+      peer->handle_datagram(now, source, datagram);
+    }
+    void handle_timeout(TimePoint /*now*/) override {}
+    TimePoint poll_timeout() const override { return no_deadline; }
+    WholePeer* peer = nullptr;
+  } suspended;
+  suspended.peer = &device;
+  device.host.node = &suspended;
+  network.run_for(1s);
+  add_user("ann");
+  EXPECT_FALSE(wait_until_signed_in(device, 15s));
+  network.filter = nullptr;
+  device.host.node = &device;
+  network.run_for(reply_deadline);
+  EXPECT_EQ(device.count_events(EventKind::superseded), 1);
+}
+
+class RepeatedSignInTest : public SessionEndTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RepeatedSignInTest, EndsTheCallAsSupersededAndReportsNoOtherDevice) {
+  add_supernode();
+  WholePeer& ann = add_user("ann");
+  WholePeer& bob = add_user("bob");
+  ASSERT_TRUE(bob.wait_until_attached(2s));
+  const CallId call_id = ann.run_command({call, "bob"}).call_id;
+  ASSERT_FALSE(bob.run_command({.kind = answer, .call_id = call_id}).error);
+  network.run_for(3s);
+  // The grant races with the notice, which comes through the supernode.
+  network.filter = [&, is_grant_first = GetParam()](Packet& packet) {
+    if (packet.destination.address == ann.host.address &&
+        cluster.is_replica(packet.source) != is_grant_first) {
+      packet.extra_delay = 500ms;
+    }
+    return true;
+  };
+  ASSERT_FALSE(ann.run_command(make_sign_in("ann")).error);
+  network.run_for(10s);
+  EXPECT_EQ(find_event(ann, EventKind::call_ended).reason, CallEndReason::superseded);
+  EXPECT_EQ(find_event(bob, EventKind::call_ended).reason, CallEndReason::superseded);
+  EXPECT_EQ(ann.count_events(EventKind::superseded), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsGrantFirst, RepeatedSignInTest, testing::Bool());
+
+TEST_F(SessionEndTest, TakeoverDuringARefusedSignInIsReported) {
+  add_supernode();
+  WholePeer& device = add_user("ann");
+  ASSERT_TRUE(device.wait_until_attached(2s));
+  device.hashing_duration = 20s;
+  device.submit_command(make_sign_in("ann", "wrong"));
+  add_user("ann");
+  EXPECT_TRUE(network.run_until([&] { return device.count_events(EventKind::superseded) == 1; },
+                                reply_deadline));
+}
+
+TEST_F(SessionEndTest, SignOutOnAFullDiskLasts) {
+  WholePeer& device = add_user("ann");
+  device.disk_fault = DiskFault::full;
+  restart_peer(device);
+  EXPECT_FALSE(device.run_command({sign_out}).error);
+  restart_peer(device);
+  EXPECT_EQ(device.get_status().user, "");
+}
+
+TEST_F(SessionEndTest, SignOutThatNeitherDiskNorDirectoryConfirmsFailsAndCanBeRepeated) {
+  WholePeer& device = add_user("ann");
+  device.disk_fault = DiskFault::read_only;
+  cut_off_peer(device);
+  EXPECT_EQ(get_outcome(device.run_command({sign_out})), ErrorCode::storage_failure);
+  device.disk_fault = DiskFault::none;
+  EXPECT_FALSE(device.run_command({sign_out}).error);
+  restart_peer(device);
+  EXPECT_EQ(device.get_status().user, "");
+}
+
+TEST_F(SessionEndTest, SignOutThatOnlyTheDirectoryConfirmsSucceeds) {
+  WholePeer& device = add_user("ann");
+  device.disk_fault = DiskFault::read_only;
+  EXPECT_FALSE(device.run_command({sign_out}).error);
+  device.disk_fault = DiskFault::none;
+  restart_peer(device);
+  EXPECT_FALSE(wait_until_signed_in(device));
+}
+
+TEST_F(SessionEndTest, RefusedSignInDoesNotReplaceTheStoredSession) {
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  device.write_duration = 6s;
+  EXPECT_EQ(get_outcome(device.run_command(make_sign_in("bob"))), ErrorCode::storage_failure);
+  EXPECT_EQ(get_outcome(device.run_command(make_sign_in("bob", "wrong"))),
+            ErrorCode::wrong_password);
+  network.run_for(20s);
+  restart_peer(device);
+  EXPECT_EQ(device.get_status().user, "ann");
+}
+
+TEST_F(SessionEndTest, StoredSessionIsRestoredOnceTheDiskHasSpace) {
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  device.write_duration = 6s;
+  ASSERT_EQ(get_outcome(device.run_command(make_sign_in("bob"))), ErrorCode::storage_failure);
+  device.disk_fault = DiskFault::full;
+  ASSERT_TRUE(device.run_command(make_sign_in("bob", "wrong")).error);
+  device.disk_fault = DiskFault::none;
+  network.run_for(20s);
+  restart_peer(device);
+  EXPECT_EQ(device.get_status().user, "ann");
+}
+
+TEST_F(SessionEndTest, ShutdownKeepsTheSessionThatAnUnfinishedSignInWouldReplace) {
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  device.write_duration = 6s;
+  EXPECT_EQ(get_outcome(device.run_command(make_sign_in("bob"))), ErrorCode::storage_failure);
+  device.request_shutdown();
+  network.run_for(20s);
+  restart_peer(device);
+  EXPECT_EQ(device.get_status().user, "ann");
+}
+
+}  // namespace
+}  // namespace cedarline::test
