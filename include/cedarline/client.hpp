@@ -31,7 +31,8 @@ struct ClientOptions {
   std::string listen_address;
   /// Lets the machine's owner refuse the supernode role or cap its bandwidth.
   SupernodeConfig supernode;
-  /// Off: every call is relayed, and this end does not offer its address to the other.
+  /// Off: every call is relayed, and this end does not offer its address to the other. It is
+  /// then no supernode, and SupernodeMode::always is refused.
   bool allows_direct_media = true;
   /// Off: the directory gets no report of this client's call outcomes, state or version.
   bool sends_telemetry = true;

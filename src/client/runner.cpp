@@ -41,8 +41,14 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
   check_range("the supernode capacity", options.supernode.capacity, 1, supernode_capacity_max);
   check_range("the supernode uplink in kbit/s", options.supernode.uplink_kbps,
               supernode_uplink_kbps_min, supernode_uplink_kbps_max);
+  // A supernode publishes its address, and would relay its own calls.
+  SupernodeConfig supernode = options.supernode;
+  if (!options.allows_direct_media &&
+      std::exchange(supernode.mode, SupernodeMode::never) == SupernodeMode::always) {
+    throw InputError("a relay-only peer hides its address, so its supernode mode cannot be always");
+  }
   return {.network = config::load_unresolved_network_file(options.network_file),
-          .supernode = options.supernode,
+          .supernode = supernode,
           .allows_direct_media = options.allows_direct_media,
           .sends_telemetry = options.sends_telemetry};
 }
