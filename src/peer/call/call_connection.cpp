@@ -263,7 +263,8 @@ void CallConnection::send_due_states(Schedule& schedule) {
     return;
   }
   if (allows_direct_path()) {
-    for (const Address& target : puncher_.poll_targets(schedule)) {
+    const bool has_audio = audio_.is_streaming(schedule.now) || selector_.is_remote_streaming();
+    for (const Address& target : puncher_.poll_targets(schedule, has_audio)) {
       sender_.send_probe(schedule.now, *paths_.find_path(PathId::direct), {target, Protocol::udp});
     }
   }

@@ -11,6 +11,16 @@ constexpr Duration confirmation_lifetime = 10s;
 /// The other end chooses the addresses, so this bounds what it can aim at a third party.
 constexpr Rate probe_rate{.units_per_second = 0.5, .burst_units = 40};
 
+/// A punch that has failed is repeated at doubling delays from its start. Both ends share that time
+/// to within a round trip, so each probes while its NAT is open to the other.
+TimePoint get_retry_time(TimePoint start_time, TimePoint probe_time) {
+  Duration delay = idle_probe_interval;
+  while (start_time + delay <= probe_time) {
+    delay *= 2;
+  }
+  return start_time + delay;
+}
+
 }  // namespace
 
 void HolePuncher::set_advertised_address(TimePoint now, const Address& address) {
@@ -25,7 +35,7 @@ void HolePuncher::set_source_address(TimePoint now, const Address& address) {
   }
 }
 
-HolePuncher::TargetList HolePuncher::poll_targets(Schedule& schedule) {
+HolePuncher::TargetList HolePuncher::poll_targets(Schedule& schedule, bool has_audio) {
   const TimePoint now = schedule.now;
   if (path_.receive_time + confirmation_lifetime <= now) {
     path_.confirm_time = never;
@@ -33,12 +43,18 @@ HolePuncher::TargetList HolePuncher::poll_targets(Schedule& schedule) {
   // One timeout for the other end to learn this end's address, and one for the punch itself.
   const Duration punch_duration = 2 * get_loss_timeout(relayed_rtt_);
   const bool is_punching = path_.confirm_time < start_time_ && now < start_time_ + punch_duration;
-  if (!is_punching && path_.receive_time == never) {
+  if (!is_punching && path_.receive_time == never && !has_audio) {
     return {};
   }
-  const Duration interval = is_punching ? get_hedge_interval(relayed_rtt_) : idle_probe_interval;
-  if (!schedule.is_due(std::max(probe_time_, is_punching ? never : path_.receive_time) +
-                       interval)) {
+  const auto get_probe_time = [&] {
+    if (is_punching) {
+      return probe_time_ + get_hedge_interval(relayed_rtt_);
+    }
+    return path_.receive_time != never
+               ? std::max(probe_time_, path_.receive_time) + idle_probe_interval
+               : get_retry_time(start_time_, probe_time_);
+  };
+  if (!schedule.is_due(get_probe_time())) {
     return {};
   }
   TargetList targets;
@@ -51,7 +67,7 @@ HolePuncher::TargetList HolePuncher::poll_targets(Schedule& schedule) {
     return {};
   }
   probe_time_ = now;
-  schedule.add_deadline(now + interval);
+  schedule.add_deadline(get_probe_time());
   return limiter_.try_consume(now, probe_rate) ? targets : TargetList{};
 }
 

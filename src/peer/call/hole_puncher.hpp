@@ -22,8 +22,9 @@ class HolePuncher {
   /// Sets the source of an authenticated direct packet. Behind a symmetric NAT it differs.
   void set_source_address(TimePoint now, const Address& address);
 
-  /// Returns the addresses to probe now.
-  TargetList poll_targets(Schedule& schedule);
+  /// Returns the addresses to probe now. A failed punch is repeated only while the call
+  /// `has_audio`.
+  TargetList poll_targets(Schedule& schedule, bool has_audio);
 
  private:
   Path& path_;

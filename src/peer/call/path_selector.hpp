@@ -34,6 +34,7 @@ class PathSelector {
 
   /// Returns whether a search has had the time to find a path, and has found none.
   bool is_isolated() const { return search_ && search_->is_isolated; }
+  bool is_remote_streaming() const { return is_remote_streaming_; }
 
  private:
   struct Search {

@@ -40,6 +40,17 @@ TEST_F(MediaTest, PunchesDuringRingingAndFallsBackToARelay) {
   expect_gaps_below(200ms);
 }
 
+TEST_F(MediaTest, PunchThatWasLostIsRepeated) {
+  connect_call();
+  stream_audio(10s);
+  can_punch = true;
+  nat_permissions.clear();
+  stream_audio(10s);
+  EXPECT_TRUE(caller.path.is_direct);
+  EXPECT_TRUE(callee.path.is_direct);
+  expect_gaps_below(50ms);
+}
+
 TEST_F(MediaTest, RelayOnlyPeerSendsNothingDirectly) {
   world.config.allows_direct_media = false;
   connect_call();
