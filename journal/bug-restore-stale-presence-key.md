@@ -9,6 +9,9 @@ wins. So does a record whose list version has fallen. A reply with [another floo
 makes the client read its own key. That is how a client that kept running learns of the restore: from the first
 contact that publishes under a new key.
 
+A key [from its owner](bug-presence-frozen-without-quorum.md) carries the floor too. The first version lacked that, and
+the tester's script still failed: the owner answered before the restarted directory did.
+
 **Test.** `RestoredDirectoryTest.RestartedClientsSeeEachOther` and `RestartedClientSeesOneThatKeptRunning`.
 
 **Cost.** After a loss every online client reads its list once, as the news spreads from contact to contact.

@@ -56,6 +56,12 @@ struct PresenceKey {
   crypto::ShortKey key{};
 };
 
+/// A key as its owner passes it to a contact.
+struct OwnerKey {
+  PresenceKey key;
+  std::uint32_t epoch_floor = 0;
+};
+
 /// What the signed-in user may know about one contact.
 struct ContactAccess {
   UserId user{};
@@ -165,9 +171,9 @@ class ContactService {
 
   /// Returns this user's key if `watcher` is the latest known session of a contact that is not
   /// blocked.
-  virtual std::optional<PresenceKey> get_key_for(const link::SessionId& watcher) const = 0;
+  virtual std::optional<OwnerKey> get_key_for(const link::SessionId& watcher) const = 0;
   /// `key` is not authenticated. It counts only if it decrypts the contact's signed record.
-  virtual void handle_contact_key(TimePoint now, UserId contact, const PresenceKey& key) = 0;
+  virtual void handle_contact_key(TimePoint now, UserId contact, const OwnerKey& key) = 0;
 };
 
 class LocationService {

@@ -274,10 +274,8 @@ struct CallClient final : CallNode,
 
   // Calls use none of these.
   void restart_session(TimePoint) override {}
-  std::optional<overlay::PresenceKey> get_key_for(const link::SessionId&) const override {
-    return {};
-  }
-  void handle_contact_key(TimePoint, UserId, const overlay::PresenceKey&) override {}
+  std::optional<overlay::OwnerKey> get_key_for(const link::SessionId&) const override { return {}; }
+  void handle_contact_key(TimePoint, UserId, const overlay::OwnerKey&) override {}
   void fetch_supernodes(TimePoint, const overlay::AddressList&,
                         overlay::Callback<overlay::PoolSample>) override {}
   void report_role(TimePoint, const overlay::RoleReport&,

@@ -61,7 +61,7 @@ bool PresenceKeyExchange::handle_datagram(TimePoint now, const Endpoint& source,
   if (const auto plaintext =
           call::decrypt_key_reply(context_.peer.suite, request->ephemeral_keys, datagram.payload)) {
     context_.contacts.handle_contact_key(now, request->owner,
-                                         wire::Reader(*plaintext).read<overlay::PresenceKey>());
+                                         wire::Reader(*plaintext).read<overlay::OwnerKey>());
     requests_.erase(request);
   }
   return true;

@@ -191,6 +191,12 @@ void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
   cache_.schedule_store(now);
 }
 
+void ListSynchronizer::handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor) {
+  if (epoch_floor != book_.get_header().epoch_floor) {
+    schedule_list_read(now);
+  }
+}
+
 void ListSynchronizer::handle_timeout(TimePoint now) {
   if (now >= book_.poll_timeout()) {
     const ContactBook::DueContacts due = book_.handle_timeout(now);
@@ -253,10 +259,7 @@ void ListSynchronizer::read_access(TimePoint now, const std::vector<UserId>& use
           if (!access || generation != generation_) {
             return;
           }
-          // After a loss every key has changed, this user's included.
-          if (access->epoch_floor != book_.get_header().epoch_floor) {
-            schedule_list_read(time);
-          }
+          handle_epoch_floor(time, access->epoch_floor);
           book_.apply_access(time, read, *access);
           cache_.schedule_store(time);
         });

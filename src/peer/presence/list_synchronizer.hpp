@@ -31,6 +31,9 @@ class ListSynchronizer {
   void list_contacts(TimePoint now, CommandId id, const std::string& owner_name);
   void change_list(TimePoint now, CommandId id, CommandKind kind, const std::string& user_name);
 
+  /// Takes the floor of a contact's key. After a loss every key has changed, this user's included.
+  void handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor);
+
   /// Returns the latest that the directory has reported, or nothing before the first.
   const std::optional<OwnAccess>& get_own_access() const { return own_access_; }
   /// Returns whether the book holds the lists of get_own_access.

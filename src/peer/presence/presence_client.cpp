@@ -62,17 +62,18 @@ bool PresenceClient::may_be_blocked(UserId user) const {
 }
 
 // A contact's replaced session has no record, or an outdated one, once its successor has published.
-std::optional<overlay::PresenceKey> PresenceClient::get_key_for(
-    const link::SessionId& watcher) const {
+std::optional<overlay::OwnerKey> PresenceClient::get_key_for(const link::SessionId& watcher) const {
   const bool has_access =
       synchronizer_.is_book_current() && !book_.is_blocked(watcher.user) &&
       book_.get_held_version(watcher.user).value_or(presence::Version{}).epoch == watcher.epoch;
-  return has_access ? std::optional(synchronizer_.get_own_access()->key) : std::nullopt;
+  const auto& own = synchronizer_.get_own_access();
+  return has_access ? std::optional(overlay::OwnerKey{own->key, own->epoch_floor}) : std::nullopt;
 }
 
 void PresenceClient::handle_contact_key(TimePoint now, UserId contact,
-                                        const overlay::PresenceKey& key) {
-  book_.apply_contact_key(now, contact, key);
+                                        const overlay::OwnerKey& key) {
+  synchronizer_.handle_epoch_floor(now, key.epoch_floor);
+  book_.apply_contact_key(now, contact, key.key);
   cache_.schedule_store(now);
 }
 

@@ -34,8 +34,8 @@ class PresenceClient final : public overlay::Component,
   void set_call_party(TimePoint now, std::optional<UserId> user) override;
 
   bool may_be_blocked(UserId user) const override;
-  std::optional<overlay::PresenceKey> get_key_for(const link::SessionId& watcher) const override;
-  void handle_contact_key(TimePoint now, UserId contact, const overlay::PresenceKey& key) override;
+  std::optional<overlay::OwnerKey> get_key_for(const link::SessionId& watcher) const override;
+  void handle_contact_key(TimePoint now, UserId contact, const overlay::OwnerKey& key) override;
 
   void handle_change(TimePoint now, overlay::Change change) override;
   void handle_timeout(TimePoint now) override;
