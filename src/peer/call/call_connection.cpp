@@ -76,6 +76,7 @@ void CallConnection::reveal_address(TimePoint now) {
   if (!state_.local.owns_all_relays) {
     state_.accept_remote_relays(now, paths_);
     router_.get_signals().set_address_hidden(false);
+    punches_before_ring_ = get_typical_rtt().get_rtt() > prompt_rtt_max;
   }
 }
 
@@ -245,7 +246,8 @@ void CallConnection::update_connection(Schedule& schedule) {
 }
 
 bool CallConnection::may_send(Schedule& schedule) const {
-  return paths_.is_caller() || state_.local.phase != call::EndState::CONFIRMED ||
+  return paths_.is_caller() || punches_before_ring_ ||
+         state_.local.phase != call::EndState::CONFIRMED ||
          (is_confirmed() &&
           (state_.is_closing() || schedule.is_due(start_time_ + first_echo_delay_max)));
 }
@@ -378,10 +380,12 @@ bool CallConnection::is_isolated(Schedule& schedule) const {
            schedule.is_due(start_time_ + get_hedge_interval(paths_.get_typical_rtt()))));
 }
 
-// Until the callee rings, the caller may be blocked, and must not learn the callee's address.
+// Until the callee has a permit, the caller may be blocked, and must not learn the callee's
+// address.
 bool CallConnection::allows_direct_path() const {
   return context_.peer.config.allows_direct_media &&
-         (paths_.is_caller() || state_.local.phase >= call::EndState::RINGING);
+         (paths_.is_caller() || punches_before_ring_ ||
+          state_.local.phase >= call::EndState::RINGING);
 }
 
 std::optional<overlay::MediaPathChanged> CallConnection::describe_path() {

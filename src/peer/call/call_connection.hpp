@@ -29,8 +29,8 @@ struct Handshake {
 
 class CallConnection {
  public:
-  /// The callee reserves the first relay, and sends the caller nothing until it rings or hears from
-  /// the caller.
+  /// The callee reserves the first relay, and sends the caller nothing until it rings, punches or
+  /// hears from the caller.
   CallConnection(CallContext& context, TimePoint now, UserId remote_user,
                  const Handshake& handshake, AudioStream::Callback audio_callback);
 
@@ -117,6 +117,8 @@ class CallConnection {
   bool has_second_relay_demand_ = false;
   /// The first relay carried the invite reply, and has not denied the reservation.
   bool is_first_relay_trusted_;
+  /// A distant call has prompt audio only on the direct path, so its punch starts at the permit.
+  bool punches_before_ring_ = false;
   bool remote_uses_tcp_ = false;
 };
 

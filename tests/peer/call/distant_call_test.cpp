@@ -49,6 +49,32 @@ TEST_F(CallTest, DistantCallerRelaysThroughItsNearestAttachment) {
   EXPECT_EQ(std::ranges::count(caller.path.relays, nearest), 1);
 }
 
+struct EarlyAnswerTest : CallTest {
+  /// Returns whether a callee who answers 0.6 s after the ring has two-way audio within 1 s.
+  bool has_prompt_audio(Duration rtt) {
+    network.one_way_delay = rtt / 2;
+    can_punch = true;
+    sign_in_both();
+    network.run_for(3s);
+    dial_callee(caller);
+    EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 3s));
+    network.run_for(600ms);
+    run_command(callee, CommandKind::answer);
+    stream_audio(1s);
+    return !caller.audio_frames.empty() && !callee.audio_frames.empty();
+  }
+};
+
+TEST_F(EarlyAnswerTest, ContactFindsTheDirectPathReady) {
+  caller.cached_attachments = list_supernodes(3);
+  EXPECT_TRUE(has_prompt_audio(800ms));
+}
+
+// The direct path could carry it, but the permit takes three round trips, and the punch two more.
+TEST_F(EarlyAnswerTest, ExpectedFailureStrangerFindsTheDirectPathReady) {
+  EXPECT_TRUE(has_prompt_audio(800ms));
+}
+
 TEST_P(DistantCallTest, HoleIsPunched) {
   can_punch = true;
   connect_distant_call();
