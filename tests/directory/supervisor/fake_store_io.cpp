@@ -39,6 +39,9 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
 
   void download_store(std::uint32_t source_index, bool archives_store,
                       const std::stop_token&) override {
+    if (machine_.download_duration > Duration()) {
+      environment_.scheduler.sleep_for(machine_.download_duration);
+    }
     const StoreFiles checkpoint = query_replica(
         environment_, index_, source_index,
         [&source = environment_.machines[source_index]](auto& state, const auto&) {
@@ -48,9 +51,6 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
         export_timeout);
     ++machine_.download_count;
     environment_.wait_for_disk(index_);
-    if (machine_.download_duration > Duration()) {
-      environment_.scheduler.sleep_for(machine_.download_duration);
-    }
     if (checkpoint.is_corrupt) {
       throw CorruptStoreError("the checkpoint has a wrong checksum");
     }

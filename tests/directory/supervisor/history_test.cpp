@@ -257,6 +257,21 @@ TEST_F(ExclusionTest, ExpectedFailureIsolatedExcludedReplicasDoNotServe) {
   expect_wait({0, 1}, "");
 }
 
+// Replica 1 does not know of the return, so with a rolled-back replica 0 it would form again.
+TEST_F(HistoryOfThreeTest, ExpectedFailureReturnedReplicaFormsWithTheLastParticipant) {
+  run_service({0, 1, 2});
+  remove_absent_replica(2);
+  tier.kill_replica(1);
+  run_service({0, 2});
+}
+
+// A write may be only on the missing disk, and on the restarted one before a rollback.
+TEST_F(HistoryOfThreeTest, ExpectedFailureMajorityFormsRightAfterTheLossOfAReplica) {
+  run_service({0, 1, 2});
+  kill_replicas({1, 2});
+  run_service({0, 1});
+}
+
 TEST_F(HistoryOfThreeTest, RepeatedFormationUnderOneOverrideAddsOneLossMarker) {
   run_service({0, 1, 2});
   kill_replicas({0, 1, 2});
@@ -407,6 +422,25 @@ TEST_F(HistoryOfThreeTest, ManyFormationsWithoutALeaderLeaveEveryStoreUsable) {
     tier.run_for(1s);
   }
   expect_service_with({2, 0, 1}, written);
+}
+
+TEST_F(HistoryOfThreeTest, StoresThatAnEarlierVersionDroppedFromTheAncestorsAreRecovered) {
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  for (Machine& machine : tier.machines) {
+    recovery::Generation& generation = *machine.disk.generation;
+    generation.set_id(100);
+    generation.set_number(20);
+    generation.clear_ancestors();
+    for (std::uint64_t id = 1; id <= 16; ++id) {
+      recovery::StorePosition& ancestor = *generation.add_ancestors();
+      ancestor.set_generation_id(id);
+      ancestor.set_revision(written.position.revision() + 10);
+    }
+  }
+  expect_wait({0, 1, 2}, "waiting for `cedarline recover`");
+  commands.force_recovery();
+  expect_service_with({0, 1, 2}, written);
 }
 
 TEST_F(HistoryOfThreeTest, FullDiskWithTheLongestLogProvidesTheSeed) {

@@ -1,0 +1,17 @@
+# Excluded replicas that nobody reaches form a second directory
+
+**Found by.** A model that read the journal; a model, as a tester, then reproduced it.
+
+**Symptom.** Replicas that `recover` excluded return with their `data_dir`, and serve.
+
+**Cause.** They were all the participants, and were down when they were excluded.
+
+**Result.** Partly fixed: [the recovered history prevails on contact](bug-excluded-replicas-erase-recovered-writes.md),
+and their stores are kept in `replaced-N`. The rest has no fix. While the recovered replica is down or cut off, they see
+exactly what two participants see that restart after the third was removed, and those must serve. Only the operator
+knows the difference, so `recover` says to delete their `data_dir`. Writes that they acknowledge meanwhile leave the
+directory.
+
+**Test.** `ExpectedFailureIsolatedExcludedReplicasDoNotServe`.
+
+**Cost.** See that entry.
