@@ -411,7 +411,7 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, ByteView body) {
 
 void SignIn::finish_sign_in(TimePoint now, const directory::SignInGrant& grant) {
   // After a suspend, a newer login may have replaced the session. The retry finds out.
-  if (now > progress_->timer + overlay::storage_grace) {
+  if (now - overlay::storage_grace > progress_->timer) {
     fail_attempt(now, {ErrorCode::unavailable, default_retry_after});
     return;
   }
