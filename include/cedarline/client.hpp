@@ -91,7 +91,8 @@ class Client {
 
   /// The general form of the functions above.
   Reply execute_command(Command command);
-  /// Returns at once, and calls `on_reply` exactly once.
+  /// Returns at once, and calls `on_reply` exactly once. The exception is a handler that keeps
+  /// submitting commands during the destructor: after a few refusals, it is not called again.
   void submit_command(Command command, std::function<void(const Reply&)> on_reply);
 
   /// Sends 20 ms of a connected call; the built-in voice expects mono Opus. A frame for any other

@@ -18,6 +18,10 @@ constexpr std::uint32_t supernode_uplink_kbps_max = 100'000'000;
 
 /// Bounds a handover that finds no other supernode.
 constexpr Duration leave_timeout = 10s;
+/// From the start of the shutdown. Later events are dropped.
+constexpr Duration shutdown_event_timeout = 14s;
+/// A handler may answer each refusal with another command.
+constexpr int shutdown_handler_rounds_max = 4;
 constexpr Duration shutdown_poll_interval = 5ms;
 
 /// These bound the memory behind a handler that has stopped returning.
@@ -93,6 +97,7 @@ void Client::Runner::start_threads() {
 
 void Client::Runner::shut_down() {
   is_refusing_commands_ = true;
+  event_deadline_ = runtime::read_boot_clock() + shutdown_event_timeout;
   const std::future<void> stop_future = stop_promise_.get_future();
   network_loop_.post([this] {
     phase_ = Phase::answering_commands;
@@ -103,7 +108,7 @@ void Client::Runner::shut_down() {
   handler_thread_.reset();
   network_thread_.reset();
   // The last handlers may have submitted commands, whose refusals are still due.
-  while (queued_handler_count_ > 0) {
+  for (int round = 0; round < shutdown_handler_rounds_max && queued_handler_count_ > 0; ++round) {
     const runtime::LoopThread thread(handler_loop_);
   }
 }
@@ -217,7 +222,11 @@ void Client::Runner::handle_event(const Event& event) {
     is_dropping_events_ = false;
     Event explained = event;
     explain_timeout(explained.error);
-    post_handler([this, explained = std::move(explained)] { options_.on_event(explained); });
+    post_handler([this, explained = std::move(explained)] {
+      if (runtime::read_boot_clock() < event_deadline_.load()) {
+        options_.on_event(explained);
+      }
+    });
   } else if (!std::exchange(is_dropping_events_, true)) {
     report_warning(
         fmt::format("events were dropped because {} were unread", queued_handlers_for_event_max));
@@ -244,7 +253,9 @@ void Client::Runner::handle_audio(CallId call_id, std::uint32_t sequence, ByteVi
     voice_->receive_frame(call_id, sequence, to_bytes(frame));
   } else if (queued_handler_count_ < queued_handlers_for_audio_max) {
     post_handler([this, call_id, sequence, bytes = to_bytes(frame)] {
-      options_.on_audio_frame(call_id, sequence, bytes);
+      if (!is_refusing_commands_) {
+        options_.on_audio_frame(call_id, sequence, bytes);
+      }
     });
   }
 }

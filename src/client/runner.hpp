@@ -76,6 +76,7 @@ class [[gnu::visibility("hidden")]] Client::Runner final : private overlay::Obse
   bool is_dropping_events_ = false;
 
   std::atomic<bool> is_refusing_commands_ = false;
+  std::atomic<TimePoint> event_deadline_ = no_deadline;
   Phase phase_ = Phase::running;
   TimePoint leave_deadline_;
   runtime::Timer shutdown_timer_;

@@ -86,7 +86,7 @@ class StateStore {
 /// Runs Argon2id off the peer's thread.
 class PasswordHasher {
  public:
-  using Callback = std::function<void(TimePoint now, const crypto::Key& hash)>;
+  using Callback = std::function<void(TimePoint now, const Result<crypto::Key>& hash)>;
 
   virtual ~PasswordHasher() = default;
 

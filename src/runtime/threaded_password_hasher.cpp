@@ -4,9 +4,12 @@
 #include <utility>
 #include <vector>
 
+#include <fmt/format.h>
 #include <sodium.h>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
+
+#include "base/retry_after.hpp"
 
 namespace cedarline::runtime {
 
@@ -41,19 +44,36 @@ ThreadedPasswordHasher::~ThreadedPasswordHasher() = default;
 
 void ThreadedPasswordHasher::hash_password(std::string password, const crypto::Salt& salt,
                                            const crypto::PasswordCost& cost, Callback callback) {
-  if (!worker_) {
-    worker_ = std::make_unique<Worker>();
-  }
-  worker_->add_job([this, password = std::move(password), salt, cost,
-                    callback = std::move(callback)]() mutable {
-    const crypto::Key hash = suite_.hash_password(password, salt, cost);
-    sodium_memzero(password.data(), password.size());
-    loop_.post([hash, callback = std::move(callback), liveness = std::weak_ptr(after_callback_)] {
+  const auto deliver_hash = [this,
+                             callback = std::move(callback)](const Result<crypto::Key>& hash) {
+    loop_.post([hash, callback, liveness = std::weak_ptr(after_callback_)] {
       if (const auto after_callback = liveness.lock()) {
         callback(read_boot_clock(), hash);
         (*after_callback)();
       }
     });
+  };
+  const auto refuse_hash = [deliver_hash, cost] {
+    deliver_hash(make_error(
+        ErrorCode::unavailable,
+        fmt::format("cannot allocate a thread and {} KiB to hash the password", cost.memory_kib),
+        default_retry_after));
+  };
+  try {
+    if (!worker_) {
+      worker_ = std::make_unique<Worker>();
+    }
+  } catch (const std::exception&) {
+    refuse_hash();
+    return;
+  }
+  worker_->add_job([=, this, password = std::move(password)]() mutable {
+    try {
+      deliver_hash(suite_.hash_password(password, salt, cost));
+    } catch (const std::bad_alloc&) {
+      refuse_hash();
+    }
+    sodium_memzero(password.data(), password.size());
   });
 }
 

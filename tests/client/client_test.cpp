@@ -72,6 +72,24 @@ TEST_F(ClientTest, DestructorAnswersOpenCommandsAndThoseOfTheLastHandler) {
   EXPECT_EQ(errors, (std::vector{ErrorCode::unavailable, ErrorCode::cancelled}));
 }
 
+TEST_F(ClientTest, DestructorReturnsAlthoughAHandlerAlwaysSubmitsAgain) {
+  std::atomic<int> refusal_count = 0;
+  constexpr int refusal_count_max = 1000;
+  std::function<void(const Reply&)> submit_again;
+  {
+    Client client(options);
+    submit_again = [&](const Reply& reply) {
+      std::this_thread::sleep_for(10ms);
+      if (!reply.error || ++refusal_count < refusal_count_max) {
+        client.submit_command({.kind = CommandKind::get_status}, submit_again);
+      }
+    };
+    submit_again({});
+  }
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_LT(refusal_count, refusal_count_max);
+}
+
 TEST_F(ClientTest, KeepsItsPortUnlessAnotherProgramHasTakenIt) {
   const auto get_address = [&] { return Client(options).get_status().status.local_address; };
   const std::string first_address = get_address();

@@ -2,11 +2,13 @@
 
 import json
 import os
+import resource
 import signal
 import subprocess
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 
 from cluster import Cluster
@@ -93,3 +95,19 @@ def test_up_refuses_a_path_that_json_cannot_hold(tmp_path: Path) -> None:
                             timeout=DEFAULT_TIMEOUT, check=False)
     assert result.returncode == 2 and directory in result.stderr
     assert not os.path.exists(directory)
+
+
+def test_password_hash_without_memory_is_refused_and_retried(network: Network) -> None:
+    network.start_user("ann").stop_process()
+    peer = network.start_peer("small")
+    peer.get_status()
+    process = psutil.Process(peer.process.pid)
+    original_limit = process.rlimit(resource.RLIMIT_DATA)
+    process.rlimit(resource.RLIMIT_DATA,
+                   (process.memory_info().data + (32 << 20), original_limit[1]))
+    for command in ("create_account", "sign_in"):
+        reply = peer.try_command(command, user="ann", password=make_password("ann"))
+        assert reply["error"] == "unavailable" and reply["retry_after_ms"] > 0
+        assert "65536 KiB" in reply["message"]
+    process.rlimit(resource.RLIMIT_DATA, original_limit)
+    peer.wait_for_event("signed_in")

@@ -92,7 +92,9 @@ TEST(ThreadedPasswordHasher, DeliversOnTheLoopUnlessDestroyed) {
   const crypto::PasswordCost cost{1, 8};
   EventLoop loop;
   std::vector<crypto::Key> hashes;
-  const auto record_hash = [&](TimePoint, const crypto::Key& hash) { hashes.push_back(hash); };
+  const auto record_hash = [&](TimePoint, const Result<crypto::Key>& hash) {
+    hashes.push_back(hash.value());
+  };
   ThreadedPasswordHasher(loop, suite, [] {}).hash_password("abandoned", {}, cost, record_hash);
   ThreadedPasswordHasher hasher(loop, suite, [&] { loop.stop(); });
   hasher.hash_password("secret", {}, cost, record_hash);

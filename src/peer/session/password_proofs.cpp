@@ -32,14 +32,19 @@ void derive_proof_by_deadline(const overlay::Context& context, TimerQueue& timer
 std::optional<directory::PasswordProof> PasswordProofs::request_proof(std::uint64_t network_salt) {
   const auto [entry, is_new] = proofs_.try_emplace(network_salt);
   if (is_new) {
-    derive_password_proof(
-        context_, user_name_, password_, network_salt,
-        [weak_self = weak_from_this(), network_salt](TimePoint now, const crypto::Key& proof) {
-          if (const auto self = weak_self.lock()) {
-            self->proofs_[network_salt] = proof;
-            self->handle_proof_(now);
-          }
-        });
+    derive_password_proof(context_, user_name_, password_, network_salt,
+                          [weak_self = weak_from_this(), network_salt](
+                              TimePoint now, const Result<crypto::Key>& proof) {
+                            if (const auto self = weak_self.lock()) {
+                              if (proof) {
+                                self->proofs_[network_salt] = *proof;
+                              } else {
+                                self->proofs_.erase(network_salt);
+                                self->failure_ = proof.error();
+                              }
+                              self->handle_proof_(now);
+                            }
+                          });
   }
   return entry->second;
 }

@@ -38,12 +38,16 @@ class PasswordProofs : public std::enable_shared_from_this<PasswordProofs> {
   /// salt is another. Returns false until they are ready.
   bool try_add_proofs(std::uint64_t account_salt, directory::proto::PasswordSignIn& request);
 
+  /// Returns the error of a hash that has failed since the last call. The next request repeats it.
+  std::optional<Error> take_failure() { return std::exchange(failure_, std::nullopt); }
+
  private:
   const overlay::Context& context_;
   std::string user_name_;
   std::string password_;
   std::function<void(TimePoint now)> handle_proof_;
   std::map<std::uint64_t, std::optional<directory::PasswordProof>> proofs_;
+  std::optional<Error> failure_;
 };
 
 }  // namespace cedarline::peer

@@ -289,6 +289,9 @@ void SignIn::send_password_step(TimePoint now) {
     };
     send_request(now, {.encode_plaintext = std::move(encode_plaintext),
                        .reply_size_max = directory::challenge_reply_size_max});
+  } else if (const std::optional<Error> failure = progress_->proofs->take_failure()) {
+    progress_->timer = now + failure->retry_after;
+    report_refusal(now, *failure);
   } else if (progress_->proofs->try_add_proofs(progress_->challenge->password_salt(),
                                                *request.mutable_sign_in())) {
     const directory::SessionPublicKeys keys{context_.keys.exchange.public_key,
