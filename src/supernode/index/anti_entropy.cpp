@@ -58,6 +58,7 @@ void AntiEntropy::send_comparison(TimePoint now) {
     if (partner.delay >= loading_delay && membership_.is_joining(now)) {
       return;
     }
+    has_loaded_source_ |= membership_.is_joining(now);
     partner_ = partner.lease;
   }
   comparison_time_ = now + comparison_interval;

@@ -24,6 +24,11 @@ class AntiEntropy {
   Duration get_staleness() const { return staleness_; }
   /// The same for the bucket of `user`.
   Duration get_staleness(UserId user) const;
+  /// Returns whether this member has started without a loaded partner, so recently that clients may
+  /// not have published again.
+  bool is_cold_start() const {
+    return !has_loaded_source_ && membership_.is_handover_open(maintenance_time_);
+  }
 
  private:
   struct Bucket {
@@ -52,6 +57,7 @@ class AntiEntropy {
   std::array<Bucket, bucket_count> buckets_{};
   Range range_;
   Lease partner_{};
+  bool has_loaded_source_ = false;
   /// The answered comparisons with partner_.
   int comparison_count_ = 0;
   TimePoint comparison_time_ = TimePoint::min();

@@ -312,12 +312,13 @@ void GroupSessions::request_publications(TimePoint now, Session& session) {
   request.mutable_publications()->set_last(range.last);
   session.publication_comparison_time = now + sweep_interval;
   send_request(now, session, std::move(request),
-               [this, range](TimePoint, Session& current, const pb::Response& response) {
+               [this, range](TimePoint time, Session& current, const pb::Response& response) {
                  if (response.is_refused() || !range.contains(response.last())) {
                    return;
                  }
                  publications_.queue_differences({range.first, response.last()},
-                                                 read_versions(response.versions()));
+                                                 read_versions(response.versions()),
+                                                 !membership_.is_handover_open(time));
                  if (response.last() < range.last) {
                    current.list_position = response.last() + 1;
                  }

@@ -52,6 +52,9 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const A
     case pb::Request::kPublications:
       return list_publications(now, sender,
                                {request.publications().first(), request.publications().last()});
+    case pb::Request::kConfirmedLease:
+      membership_.handle_confirmation(now, sender, Lease{request.confirmed_lease()});
+      return std::nullopt;
     case pb::Request::kLookup:
       return handle_lookup(UserId{request.lookup()});
     default:
@@ -60,6 +63,10 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const A
   // The rest is for members of the group: the detached bit is unsigned.
   if (!membership_.accept_member_message(now, sender, request)) {
     return make_refusal();
+  }
+  if (request.has_indirect_ping()) {
+    membership_.handle_indirect_ping(now, sender, get_address(Lease{request.indirect_ping()}));
+    return std::nullopt;
   }
   if (request.has_comparison()) {
     return anti_entropy_.handle_comparison(request.comparison());
@@ -85,7 +92,7 @@ bool MemberService::is_absence_known(UserId user) const {
 }
 
 bool MemberService::is_settled(Position position) const {
-  return store_.get_range().contains(position) &&
+  return !anti_entropy_.is_cold_start() && store_.get_range().contains(position) &&
          std::ranges::all_of(recent_ranges_,
                              [position](Range range) { return range.contains(position); });
 }

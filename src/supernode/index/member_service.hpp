@@ -39,8 +39,8 @@ class MemberService final : private Feed::Owner {
   void send_newer_ticket(TimePoint now, const Address& supernode, const crypto::Ticket& ticket);
   pb::Response list_publications(TimePoint now, const Address& sender, Range range);
   pb::Response handle_lookup(UserId user);
-  /// Returns false until servers have had time to publish the records of a group that has merged
-  /// with this one, or fallen to it.
+  /// Returns false until servers have had time to publish the records of a group that has started
+  /// empty, merged with this one, or fallen to it.
   bool is_settled(Position position) const;
   bool is_backlogged() const;
   /// A member with a backlog sends one copy to a member without, which broadcasts it.

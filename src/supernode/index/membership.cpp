@@ -11,6 +11,8 @@ constexpr std::size_t roster_size_max = batch_size_max / sizeof(Lease);
 constexpr Rate candidate_rate{.units_per_second = 20, .burst_units = 100};
 /// Of the pool gossip, and of another group's roster.
 constexpr std::size_t sample_size = 4;
+/// Of a member that does not answer. One that reaches it is enough.
+constexpr std::size_t witness_count = 3;
 constexpr Duration exclusion_duration = 30s;
 constexpr std::size_t roster_changes_max = 16;
 /// Outlasts a short partition, which would otherwise merge groups only to split them again, and the
@@ -74,6 +76,7 @@ void Membership::run_maintenance(TimePoint now, Duration own_delay) {
       send_ping(now, get_address(member), get_own_group());
     }
   }
+  send_indirect_pings(now);
   if (now >= discovery_time_) {
     discovery_time_ = now + (is_joining(now) ? ping_interval / 8 : ping_interval / 2);
     discover_members(now);
@@ -116,10 +119,13 @@ std::size_t Membership::probe_group(TimePoint now, Group group, std::size_t coun
 
 void Membership::send_ping(TimePoint now, const Address& address, Group group,
                            ProbeCallback callback) {
-  if (!callback && (address == get_address(own_lease_) ||
-                    !open_pings_.emplace(address, group.get_first()).second)) {
+  if (!callback &&
+      (address == get_address(own_lease_) || open_pings_.contains({address, group.get_first()}))) {
     return;
   }
+  // The witnesses' two round trips end before the timeout, so they delay no removal.
+  open_pings_.try_emplace({address, group.get_first()},
+                          OpenPing{now + messenger_.get_request_timeout() / 4});
   pb::Request request;
   request.set_delay_ms(own_delay_ms_);
   pb::Ping& ping = *request.mutable_ping();
@@ -129,24 +135,84 @@ void Membership::send_ping(TimePoint now, const Address& address, Group group,
   ping.set_incarnation(get_incarnation(own_lease_));
   messenger_.send_to_supernode(
       now, address, std::move(request),
-      [this, address, group, callback = std::move(callback)](TimePoint time,
-                                                             const pb::Response* response) {
-        open_pings_.erase({address, group.get_first()});
+      [this, now, address, group, callback = std::move(callback)](TimePoint time,
+                                                                  const pb::Response* response) {
+        const auto open_ping = open_pings_.extract({address, group.get_first()});
         Candidate candidate;
         if (response != nullptr) {
           candidate = {make_lease(address, response->incarnation()), response->delay_ms() * 1ms};
+          if (open_ping) {
+            pb::Request confirmation;
+            confirmation.set_confirmed_lease(to_underlying(candidate.lease));
+            for (const Address& requester : open_ping.mapped().requesters) {
+              messenger_.send_to_supernode(time, requester, confirmation);
+            }
+          }
           if (const Lease next = handle_ping_response(time, candidate.lease, group, *response);
               next != Lease{}) {
             send_ping(time, get_address(next), group, callback);
             return;
           }
         } else if (time < discovery_time_ + ping_interval / 2) {  // Or this process was suspended.
-          set_lease(time, address, {});
+          handle_ping_timeout(time, address, now);
         }
         if (callback) {
           callback(time, candidate);
         }
       });
+}
+
+void Membership::handle_ping_timeout(TimePoint now, const Address& address, TimePoint send_time) {
+  const auto peer = peers_.find(view_.find_lease(address));
+  if (peer == peers_.end() || peer->second.confirmation_time < send_time) {
+    set_lease(now, address, {});
+    return;
+  }
+  // Only the path has failed: the member's clients are online, but it is no partner or witness.
+  exclusion_end_times_[peer->first] = now + exclusion_duration;
+  peer->second.ping_time = std::min(peer->second.ping_time, now + maintenance_interval);
+}
+
+void Membership::send_indirect_pings(TimePoint now) {
+  for (auto& [key, ping] : open_pings_) {
+    const Address& address = key.first;
+    if (ping.witness_time > now || !get_own_group().contains(get_position(address))) {
+      continue;
+    }
+    ping.witness_time = no_deadline;
+    pb::Request request;
+    request.set_indirect_ping(to_underlying(make_lease(address, 0)));
+    request.set_delay_ms(own_delay_ms_);
+    for (const Lease lease : list_selectable(now, get_own_group())) {
+      if (lease != own_lease_ && get_address(lease) != address &&
+          ping.witnesses.size() < witness_count) {
+        messenger_.send_to_supernode(now, ping.witnesses.emplace_back(get_address(lease)), request);
+      }
+    }
+  }
+}
+
+void Membership::handle_indirect_ping(TimePoint now, const Address& sender, const Address& member) {
+  if (!is_member(member) || !get_own_group().contains(get_position(member))) {
+    return;
+  }
+  send_ping(now, member, get_own_group());
+  if (const auto ping = open_pings_.find({member, get_own_group().get_first()});
+      ping != open_pings_.end() && std::ranges::count(ping->second.requesters, sender) == 0) {
+    ping->second.requesters.push_back(sender);
+  }
+}
+
+void Membership::handle_confirmation(TimePoint now, const Address& sender, Lease member) {
+  const Address address = get_address(member);
+  // Otherwise any one member could keep the clients of a dead supernode online.
+  const bool is_witness = std::any_of(
+      open_pings_.lower_bound({address, 0}), open_pings_.upper_bound({address, UINT64_MAX}),
+      [&](const auto& ping) { return std::ranges::count(ping.second.witnesses, sender) > 0; });
+  if (is_witness) {
+    set_lease(now, address, member);
+    peers_.try_emplace(member, Peer{now}).first->second.confirmation_time = now;
+  }
 }
 
 pb::Response Membership::handle_ping(TimePoint now, const Address& sender,
@@ -185,7 +251,9 @@ bool Membership::accept_member_message(TimePoint now, const Address& sender,
   if (lease == Lease{} || !get_own_group().contains(get_position(sender))) {
     return false;
   }
-  peers_[lease] = {now + ping_interval, request.delay_ms() * 1ms, request.is_backlogged()};
+  Peer& peer = peers_[lease];
+  peer = {now + ping_interval, request.delay_ms() * 1ms, request.is_backlogged(),
+          peer.confirmation_time};
   return true;
 }
 

@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "base/rate_limiter.hpp"
 #include "overlay/supernode_services.hpp"
@@ -17,6 +17,7 @@ inline constexpr Duration loading_delay = 10min;
 
 /// This supernode's view of the live leases, and the depth that follows from it. It pings the
 /// members of its own group, and copies the roster of each other group from a member of that group.
+/// A member of the own group that does not answer stays in the view while it answers a witness.
 class Membership {
  public:
   struct Candidate {
@@ -33,6 +34,9 @@ class Membership {
   pb::Response handle_ping(TimePoint now, const Address& sender, const pb::Request& request);
   /// Counts a message from a member of the own group as a ping. Returns false for any other sender.
   bool accept_member_message(TimePoint now, const Address& sender, const pb::Request& request);
+  /// Pings `member` for `sender`, and confirms its lease if it answers.
+  void handle_indirect_ping(TimePoint now, const Address& sender, const Address& member);
+  void handle_confirmation(TimePoint now, const Address& sender, Lease member);
 
   /// Adds the depth, the digest of the own group's roster, and its recent changes.
   void write_summary(TimePoint now, pb::Check& check) const;
@@ -61,6 +65,8 @@ class Membership {
   bool is_joining(TimePoint now) const {
     return now < start_time_ + 2 * messenger_.get_request_timeout();
   }
+  /// Returns whether the clients of a previous run at this address may still publish again.
+  bool is_handover_open(TimePoint now) const { return now < start_time_ + handover_duration; }
   bool is_live(Lease lease) const { return view_.contains(lease); }
   bool is_member(const Address& address) const { return view_.find_lease(address) != Lease{}; }
   /// Returns false for a lease in a part of the view that has not been loaded yet.
@@ -82,12 +88,24 @@ class Membership {
     TimePoint ping_time;
     Duration delay = loading_delay;
     bool is_backlogged = false;
+    /// When a witness last confirmed the lease.
+    TimePoint confirmation_time = TimePoint::min();
+  };
+
+  struct OpenPing {
+    /// When witnesses are asked; no_deadline once they have been.
+    TimePoint witness_time;
+    std::vector<Address> witnesses;
+    /// The members for which this supernode is a witness.
+    std::vector<Address> requesters;
   };
 
   void send_ping(TimePoint now, const Address& address, Group group, ProbeCallback callback = {});
   /// Returns a member of `group` to ping next, if the sender is not one and knows one.
   Lease handle_ping_response(TimePoint now, Lease sender, Group group,
                              const pb::Response& response);
+  void handle_ping_timeout(TimePoint now, const Address& address, TimePoint send_time);
+  void send_indirect_pings(TimePoint now);
   void ping_candidate(TimePoint now, const Address& address);
   void discover_members(TimePoint now);
   /// Replaces the lease of `address` by `lease`, or erases it if that is 0.
@@ -114,8 +132,8 @@ class Membership {
   /// The leases that last joined or left the own group, newest first.
   std::vector<std::pair<TimePoint, Lease>> roster_changes_;
   std::vector<Lease> ended_leases_;
-  /// The destination and the first position of the group of each open ping.
-  absl::flat_hash_set<std::pair<Address, Position>> open_pings_;
+  /// By the destination and the first position of the group.
+  absl::btree_map<std::pair<Address, Position>, OpenPing> open_pings_;
   RateLimiter candidate_limiter_;
   TimePoint discovery_time_;
   /// When the view was last large enough for the depth.

@@ -18,7 +18,8 @@ void Messenger::send_to_supernode(TimePoint now, const Address& address, pb::Req
   request.set_is_backlogged(budget_.get_delay() > queue_deadline);
   const link::LinkId link =
       address == own_address_ ? loopback_link : supernode_receiver_.port.connect(now, address);
-  const bool has_priority = request.has_lookup() || request.has_ping();
+  const bool has_priority = request.has_lookup() || request.has_ping() ||
+                            request.has_indirect_ping() || request.has_confirmed_lease();
   send_on_link(now, link,
                has_priority ? link::Channel::presence_priority : link::Channel::presence_index,
                request, std::move(callback));

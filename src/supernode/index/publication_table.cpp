@@ -77,9 +77,10 @@ Digest PublicationTable::compute_range_digest(Range range) const {
   return digest;
 }
 
-void PublicationTable::queue_differences(Range range, const std::vector<UserVersion>& listed) {
+void PublicationTable::queue_differences(Range range, const std::vector<UserVersion>& listed,
+                                         bool may_detach) {
   for (const auto& [user, version] : listed) {
-    if (range.contains(get_position(user)) && records_.find_entry(user) == nullptr &&
+    if (may_detach && range.contains(get_position(user)) && records_.find_entry(user) == nullptr &&
         !scheduled_reports_.contains(user)) {
       queued_users_[user] = version.to_detached();
     }

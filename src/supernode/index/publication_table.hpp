@@ -30,7 +30,8 @@ class PublicationTable {
   Bytes take_batch(Range range);
   Digest compute_range_digest(Range range) const;
   /// Queues what differs from `listed`, a member's live records of `range` that name this server.
-  void queue_differences(Range range, const std::vector<UserVersion>& listed);
+  /// A listed record that this table lacks is reported only if `may_detach`.
+  void queue_differences(Range range, const std::vector<UserVersion>& listed, bool may_detach);
 
  private:
   struct Report {

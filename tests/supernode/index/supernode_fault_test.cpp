@@ -1,0 +1,146 @@
+// A fault among supernodes must not show a signed-in user as offline.
+#include <gtest/gtest.h>
+
+#include "protocol/presence/lag_bound.hpp"
+#include "support/presence_network.hpp"
+
+namespace cedarline::test {
+namespace {
+
+struct SupernodeFaultTest : testing::TestWithParam<std::size_t>, PresenceNetwork {
+  SupernodeFaultTest() {
+    add_supernodes(GetParam());
+    network.run_for(20s);
+  }
+
+  /// Adds a mutual contact of every other device, whose only attachment is supernodes[index].
+  PresenceDevice& add_contact_at(std::size_t index) {
+    const std::string name = "user" + std::to_string(devices.size());
+    for (int other = 0; other < user_count_max; ++other) {
+      if (const std::string contact = "user" + std::to_string(other); contact != name) {
+        link_accounts(name, contact);
+      }
+    }
+    return add_device(name, {index});
+  }
+
+  void expect_everyone_stayed_online() {
+    for (PresenceDevice& device : devices) {
+      for (const PresenceDevice& contact : devices) {
+        if (&device != &contact) {
+          ASSERT_EQ(device.event_counts[contact.name], 1) << device.name << ", " << contact.name;
+          ASSERT_EQ(device.shown_presence[contact.name], Presence::online);
+        }
+      }
+    }
+  }
+
+  void restart_supernode(std::size_t index) {
+    supernodes[index].crash_process();
+    supernodes.emplace_back(*this, supernodes[index].host.address);
+  }
+
+  /// As a client does once a keepalive has shown it that its supernode has restarted.
+  void attach_again(PresenceDevice& device) {
+    const Address address = device.attachments.front();
+    device.attachments.clear();
+    device.client.handle_change(network.now, overlay::Change::attachments_changed);
+    device.attach_to(address);
+  }
+
+  static constexpr int user_count_max = 12;
+};
+
+/// Cuts the paths from supernodes[0] to supernodes 1 to 3.
+struct CutPathTest : SupernodeFaultTest {
+  CutPathTest() {
+    for (int index = 0; index < user_count_max; ++index) {
+      add_contact_at(index % 4);
+    }
+    network.run_for(10s);
+  }
+
+  void cut_paths(bool is_symmetric) {
+    network.filter = [is_symmetric](Packet& packet) {
+      const auto is_cut = [](const Address& source, const Address& destination) {
+        return source.ip == 1 && destination.ip <= 4;
+      };
+      return !is_cut(packet.source, packet.destination.address) &&
+             !(is_symmetric && is_cut(packet.destination.address, packet.source));
+    };
+  }
+};
+
+TEST_P(CutPathTest, NobodyGoesOfflineAndChangesArrive) {
+  cut_paths(/*is_symmetric=*/true);
+  network.run_for(3min);
+  expect_everyone_stayed_online();
+  devices[1].run_command({.kind = CommandKind::set_presence, .presence = Presence::busy});
+  EXPECT_TRUE(devices[0].wait_until_shown("user1", Presence::busy, 20s));
+}
+
+TEST_P(CutPathTest, NobodyGoesOfflineAfterAOneWayCutAtLongRoundTrips) {
+  network.one_way_delay = presence::bound::round_trip / 2;
+  network.run_for(30s);
+  cut_paths(/*is_symmetric=*/false);
+  network.run_for(3min);
+  expect_everyone_stayed_online();
+}
+
+TEST_P(CutPathTest, CrashBehindTheCutIsShownWithinTheBound) {
+  cut_paths(/*is_symmetric=*/true);
+  network.run_for(30s);
+  ASSERT_EQ(devices[0].shown_presence["user1"], Presence::online);
+  supernodes[1].crash_process();
+  devices[1].host.node = nullptr;
+  EXPECT_TRUE(devices[0].wait_until_shown("user1", Presence::offline, presence::bound::lapse));
+}
+
+TEST_P(CutPathTest, SupernodeThatStartsBehindACutLearnsOfTheOtherEnd) {
+  cut_paths(/*is_symmetric=*/true);
+  restart_supernode(0);
+  network.run_for(1s);
+  for (int index = 0; index < user_count_max; index += 4) {
+    attach_again(devices[index]);
+  }
+  network.run_for(2min);
+  expect_everyone_stayed_online();
+}
+
+using RestartTest = SupernodeFaultTest;
+
+TEST_P(RestartTest, ClientsOfARestartedSupernodeStayOnline) {
+  for (int index = 0; index < user_count_max; ++index) {
+    add_contact_at(index % 2);
+  }
+  network.run_for(10s);
+  restart_supernode(0);
+  network.run_for(10s);
+  for (int index = 0; index < user_count_max; index += 2) {
+    attach_again(devices[index]);
+  }
+  network.run_for(1min);
+  expect_everyone_stayed_online();
+}
+
+TEST_P(RestartTest, ClientsStayOnlineWhileTheWholePoolRestarts) {
+  for (int index = 0; index < user_count_max; ++index) {
+    add_contact_at(index % 2);
+  }
+  network.run_for(10s);
+  for (std::size_t index = 0; index < GetParam(); ++index) {
+    restart_supernode(index);
+  }
+  for (PresenceDevice& device : devices) {
+    network.run_for(900ms);
+    attach_again(device);
+  }
+  network.run_for(1min);
+  expect_everyone_stayed_online();
+}
+
+INSTANTIATE_TEST_SUITE_P(PoolSizes, CutPathTest, testing::Values(6, 24));
+INSTANTIATE_TEST_SUITE_P(PoolSizes, RestartTest, testing::Values(2, 6, 24));
+
+}  // namespace
+}  // namespace cedarline::test
