@@ -20,15 +20,20 @@ groups:
             If that cannot be repaired, make sure that unreachable replicas are stopped, and run
             `{{ $labels.command }}` in a running replica's directory. {{ $labels.loss_condition }}
       - alert: NoSupernodes
-        expr: max(cedarline_directory_supernodes) == 0 and max(cedarline_directory_serving) == 1
+        # A replica that does not serve exports the pool and the count that it saw last.
+        expr: max(cedarline_directory_supernodes and cedarline_directory_serving == 1) == 0
         for: 15s
         labels: {severity: critical}
         annotations: {summary: No supernode serves. New calls fail.}
       - alert: ReplicaNotServing
-        expr: sum(cedarline_directory_serving) < max(cedarline_directory_replicas)
+        expr: >-
+          sum(cedarline_directory_serving)
+          < max(cedarline_directory_replicas and cedarline_directory_serving == 1)
+          or sum(cedarline_directory_serving)
+          < max(cedarline_directory_target_replicas and cedarline_directory_serving == 1)
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: A replica has not returned. Another failure may stop the directory.}
+        annotations: {summary: A replica has not returned or joined. Another failure may stop the directory.}
       - alert: ReplicaDiskLow
         expr: cedarline_directory_free_disk_bytes < 10 * 2^30
         for: 5m
@@ -66,7 +71,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: Clients wait more than 10 s for a sign-in slot.}
       - alert: SupernodePoolFull
-        expr: cedarline_directory_free_slots < 0.05 * cedarline_directory_primary_clients
+        expr: >-
+          cedarline_directory_free_slots < 0.05 * cedarline_directory_primary_clients
+          and cedarline_directory_serving == 1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: Supernodes have less than 5% spare capacity.}
@@ -98,7 +105,7 @@ groups:
       - alert: ClientReportsMissing
         expr: >-
           sum(rate(cedarline_client_reports_total[2m])) == 0
-          and max(cedarline_directory_primary_clients) > 0
+          and max(cedarline_directory_primary_clients and cedarline_directory_serving == 1) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: No client report is accepted. The call alerts cannot fire.}

@@ -5,11 +5,14 @@
 #include "base/constants.hpp"
 #include "config/toml_reader.hpp"
 #include "config/values.hpp"
+#include "runtime/descriptor_limit.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::client {
 namespace {
 
+/// For the state files, the audio files and the connections that the peer opens itself.
+constexpr std::size_t reserved_descriptor_count = 128;
 /// The previous run has released the directory lock, so it is about to release its sockets.
 constexpr Duration stored_port_timeout = 100ms;
 
@@ -49,7 +52,9 @@ std::unique_ptr<runtime::SocketTransport> open_transport(runtime::EventLoop& loo
                                         .uses_kernel_timestamps = true,
                                         .socket_buffer_size = runtime::peer_socket_buffer_size,
                                         .bind_timeout = timeout};
-    transport.tcp_connections_max += attachments_max * options.supernode.capacity;
+    transport.tcp_connections_max = runtime::fit_connection_count(
+        transport.tcp_connections_max + attachments_max * options.supernode.capacity,
+        reserved_descriptor_count);
     return std::make_unique<runtime::SocketTransport>(loop, transport);
   };
   if (address->port != 0) {

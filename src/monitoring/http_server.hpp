@@ -4,13 +4,8 @@
 #include <map>
 #include <memory>
 #include <string>
-#include <thread>
 
 #include "base/address.hpp"
-
-namespace httplib {
-class Server;
-}
 
 namespace cedarline::monitoring {
 
@@ -21,7 +16,8 @@ struct Page {
   int status = 200;
 };
 
-/// Serves GET requests, without authentication, on threads of its own.
+/// Serves GET and HEAD requests, without authentication, on a thread of its own. It reads only a
+/// request's head, of limited size, and closes each connection after one response or a timeout.
 class HttpServer {
  public:
   using HandlersByPath = std::map<std::string, std::function<Page()>>;
@@ -32,8 +28,8 @@ class HttpServer {
   ~HttpServer();
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread thread_;
+  class Worker;
+  std::unique_ptr<Worker> worker_;
 };
 
 }  // namespace cedarline::monitoring

@@ -42,8 +42,26 @@ Json compute_share(std::uint64_t part, std::uint64_t total) {
   return total == 0 ? Json() : Json(static_cast<double>(part) / static_cast<double>(total));
 }
 
+/// A caller cannot tell an orphaned callee from a stopped one, but orphans report their time
+/// without a supernode. A call to a running client finds it orphaned with the probability of that
+/// share.
+std::uint64_t estimate_calls_to_orphans(const directory::RecentTelemetry& telemetry) {
+  // In so short a time, the share is that of a few clients' first attachment.
+  if (std::cmp_less(telemetry.client_time_ms, directory::telemetry_window / 1ms)) {
+    return 0;
+  }
+  if (telemetry.unattached_time_ms >= telemetry.client_time_ms) {
+    return telemetry.unanswered_count;
+  }
+  return std::min<std::uint64_t>(telemetry.unanswered_count,
+                                 telemetry.success_count * telemetry.unattached_time_ms /
+                                     (telemetry.client_time_ms - telemetry.unattached_time_ms));
+}
+
 Json compute_failure_rate(const directory::RecentTelemetry& telemetry) {
-  return compute_share(telemetry.failure_count, telemetry.success_count + telemetry.failure_count);
+  const std::uint64_t failure_count =
+      telemetry.failure_count + estimate_calls_to_orphans(telemetry);
+  return compute_share(failure_count, failure_count + telemetry.success_count);
 }
 
 Json compute_unattached_share(const directory::RecentTelemetry& telemetry) {

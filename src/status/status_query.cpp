@@ -1,7 +1,6 @@
 #include "status/status_query.hpp"
 
 #include <bit>
-#include <future>
 
 #include "crypto/secure_random.hpp"
 #include "runtime/host_resolver.hpp"
@@ -47,78 +46,90 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
   return summary;
 }
 
-ReplicaReport resolve_replica(ReplicaReport report) {
-  if (report.host.empty()) {
-    return report;
+/// Each replica is asked as soon as it has an address and a route, so DNS delays no other one.
+class StatusQuery {
+ public:
+  explicit StatusQuery(const overlay::NetworkConfig& network) {
+    std::vector<std::string> hosts;
+    for (const Address& address : network.replicas) {
+      hosts.emplace_back(network.get_replica_host(hosts.size()));
+      reports_.push_back({.address = address, .host = hosts.back()});
+    }
+    resolver_.set_hosts(hosts);
+    transport_.set_receiver(
+        [this](TimePoint, const runtime::ReceivedDatagram& datagram) { handle_reply(datagram); });
   }
-  if (const auto ip = runtime::look_up_ip(report.host)) {
-    report.address.ip = *ip;
-  } else {
-    report.local_error = ip.error().message;
-  }
-  return report;
-}
 
-std::vector<ReplicaReport> resolve_replicas(const overlay::NetworkConfig& network) {
-  std::vector<std::future<ReplicaReport>> lookups(network.replicas.size());
-  for (std::size_t index = 0; index < lookups.size(); ++index) {
-    lookups[index] =
-        std::async(std::launch::async, resolve_replica,
-                   ReplicaReport{.address = network.replicas[index],
-                                 .host = std::string(network.get_replica_host(index))});
+  std::vector<ReplicaReport> collect_reports(Duration timeout) {
+    send_requests(Protocol::udp);
+    retransmit_timer_.set_deadline(runtime::read_boot_clock() + retransmit_interval);
+    loop_.run_for(timeout);
+    for (ReplicaReport& report : reports_) {
+      if (report.address.ip == 0) {
+        report.local_error = resolver_.describe_failure(report.host);
+      } else if (!report.status && !transport_.has_route(report.address)) {
+        report.local_error = "this machine has no route to it, by IPv4 or by NAT64";
+      }
+    }
+    return reports_;
   }
-  std::vector<ReplicaReport> reports(lookups.size());
-  std::ranges::transform(lookups, reports.begin(), [](auto& lookup) { return lookup.get(); });
-  return reports;
-}
+
+ private:
+  void send_requests(Protocol protocol) {
+    for (ReplicaReport& report : reports_) {
+      if (report.status) {
+        continue;
+      }
+      if (!report.host.empty()) {
+        report.address.ip = resolver_.get_ip(report.host);
+      }
+      if (report.address.ip == 0) {
+        continue;
+      }
+      if (!transport_.has_route(report.address)) {
+        nat64_resolver_.set_hosts(std::array{std::string(runtime::nat64_discovery_host)});
+      }
+      transport_.send({report.address, protocol}, directory::encode_status_request(nonce_));
+    }
+  }
+
+  void handle_reply(const runtime::ReceivedDatagram& datagram) {
+    const auto report =
+        std::ranges::find(reports_, datagram.source.address, &ReplicaReport::address);
+    if (report != reports_.end() && !report->status) {
+      report->status = directory::parse_status_reply(datagram.bytes, nonce_);
+    }
+    if (std::ranges::all_of(reports_,
+                            [](const ReplicaReport& entry) { return entry.status.has_value(); })) {
+      loop_.stop();
+    }
+  }
+
+  void apply_nat64_prefix() {
+    transport_.set_nat64_prefix(runtime::Nat64Prefix::find_prefix(
+        nat64_resolver_.get_addresses(runtime::nat64_discovery_host)));
+    send_requests(Protocol::udp);
+  }
+
+  void repeat_requests(TimePoint now) {
+    send_requests(Protocol::udp);
+    send_requests(Protocol::tcp);
+    retransmit_timer_.set_deadline(now + retransmit_interval);
+  }
+
+  const std::uint64_t nonce_ = crypto::SecureRandom()();
+  std::vector<ReplicaReport> reports_;
+  runtime::EventLoop loop_;
+  runtime::SocketTransport transport_{loop_, {.accepts_tcp = false}};
+  runtime::HostResolver resolver_{loop_, AF_INET, [this] { send_requests(Protocol::udp); }};
+  runtime::HostResolver nat64_resolver_{loop_, AF_INET6, [this] { apply_nat64_prefix(); }};
+  runtime::Timer retransmit_timer_{loop_, [this](TimePoint now) { repeat_requests(now); }};
+};
 
 }  // namespace
 
 NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout) {
-  std::vector<ReplicaReport> reports = resolve_replicas(network);
-  const std::uint64_t nonce = crypto::SecureRandom()();
-  runtime::EventLoop loop;
-  runtime::SocketTransport transport(loop, {.accepts_tcp = false});
-  const auto lacks_route = [&](const ReplicaReport& report) {
-    return report.address.ip != 0 && !transport.has_route(report.address);
-  };
-  if (std::ranges::any_of(reports, lacks_route)) {
-    if (const auto addresses = runtime::look_up_host(runtime::nat64_discovery_host, AF_INET6)) {
-      transport.set_nat64_prefix(runtime::Nat64Prefix::find_prefix(*addresses));
-    }
-    for (ReplicaReport& report : reports) {
-      if (lacks_route(report)) {
-        report.local_error = "this machine has no route to it, by IPv4 or by NAT64";
-      }
-    }
-  }
-  transport.set_receiver([&](TimePoint, const runtime::ReceivedDatagram& datagram) {
-    const auto report =
-        std::ranges::find(reports, datagram.source.address, &ReplicaReport::address);
-    if (report != reports.end() && !report->status) {
-      report->status = directory::parse_status_reply(datagram.bytes, nonce);
-    }
-    if (std::ranges::all_of(reports,
-                            [](const ReplicaReport& entry) { return entry.status.has_value(); })) {
-      loop.stop();
-    }
-  });
-  const auto send_requests = [&](Protocol protocol) {
-    for (const ReplicaReport& report : reports) {
-      if (!report.status) {
-        transport.send({report.address, protocol}, directory::encode_status_request(nonce));
-      }
-    }
-  };
-  runtime::Timer retransmit_timer(loop, [&](TimePoint now) {
-    send_requests(Protocol::udp);
-    send_requests(Protocol::tcp);
-    retransmit_timer.set_deadline(now + retransmit_interval);
-  });
-  send_requests(Protocol::udp);
-  retransmit_timer.set_deadline(runtime::read_boot_clock() + retransmit_interval);
-  loop.run_for(timeout);
-  return summarize_reports(reports);
+  return summarize_reports(StatusQuery(network).collect_reports(timeout));
 }
 
 }  // namespace cedarline::status

@@ -23,7 +23,7 @@ struct NetworkStatus {
 };
 
 /// Resolves host names, asks every replica, and blocks until all have answered or `timeout` has
-/// passed since.
+/// passed, the lookups included.
 NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout = 1s);
 
 }  // namespace cedarline::status

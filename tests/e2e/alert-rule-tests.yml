@@ -117,3 +117,45 @@ tests:
         eval_time: 18m
         exp_samples:
           - {labels: '{alertname="ClientReportsMissing"}', value: 1}
+  - name: a replica that is cut off exports its last pool, and a removed one its last count
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving{instance="serving"}'
+        values: 1x99
+      - series: 'cedarline_directory_replicas{instance="serving"}'
+        values: 1x99
+      - series: 'cedarline_directory_supernodes{instance="serving"}'
+        values: 2x40 0x59
+      - series: 'cedarline_directory_primary_clients{instance="serving"}'
+        values: 0x99
+      - series: 'cedarline_directory_serving{instance="removed"}'
+        values: 0x99
+      - series: 'cedarline_directory_replicas{instance="removed"}'
+        values: 3x99
+      - series: 'cedarline_directory_supernodes{instance="removed"}'
+        values: 2x99
+      - series: 'cedarline_directory_primary_clients{instance="removed"}'
+        values: 400x99
+      - series: 'cedarline_directory_free_slots{instance="removed"}'
+        values: 0x99
+      - series: 'cedarline_client_reports_total'
+        values: 0x99
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="NoSupernodes"}', value: 1}
+  - name: an addition stays pending
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 1x99
+      - series: 'cedarline_directory_replicas'
+        values: 1x99
+      - series: 'cedarline_directory_target_replicas'
+        values: 3x99
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="ReplicaNotServing"}', value: 1}

@@ -71,7 +71,7 @@ class Replica:
         """Signal only the supervisor, and wait until its children have exited too."""
         if not self.process:
             return None
-        child_pids = self.list_child_pids()
+        child_pids = self.list_child_pids() if self.process.poll() is None else []
         self.process.send_signal(signal_number)
         status = self.process.wait(RECOVERY_TIMEOUT)
         # A child that was stopped before it set its parent-death signal exits once it runs.
@@ -152,7 +152,7 @@ def start_replicas(replicas: list[Replica]) -> None:
 def kill_replicas(replicas: list[Replica]) -> None:
     """Kill them at one instant, as a power loss does."""
     for replica in replicas:
-        if replica.process:
+        if replica.process and replica.process.poll() is None:
             replica.signal_group(signal.SIGSTOP)
     for replica in replicas:
         replica.stop_process()

@@ -116,3 +116,14 @@ def test_follower_with_a_cut_link_keeps_its_vote(cluster: Cluster) -> None:
     leader.stop_process()
     cluster.check_durability()
     assert follower.count_events("member_started") == 1
+
+
+def test_status_names_the_replica_that_empty_ones_wait_for(cluster: Cluster) -> None:
+    kill_replicas(cluster.replicas)
+    for replica in cluster.replicas[:2]:
+        replica.wipe_disk()
+        replica.start_process()
+    wait_until(lambda: (query_status(cluster)["recovery"] or {}).get("missing_replicas") == [2])
+    wait_until(lambda: [replica["state"] for replica in query_status(cluster)["replicas"]]
+               == ["not_serving", "not_serving", "unreachable"])
+    assert "only the missing replicas hold" in query_status(cluster)["recovery"]["loss_condition"]

@@ -105,6 +105,7 @@ def test_lagging_replica_redirects_its_clients_until_it_has_caught_up(cluster: C
     [etcd_pid] = follower.list_child_pids()
     os.kill(etcd_pid, signal.SIGSTOP)
     wait_until(lambda: follower.get_metric("lagging") == 1)
+    assert "lagging" in follower.get_health()["state"] and follower.get_metric("serving") == 0
     datagram_count = follower.get_metric("datagrams_total")
     measured = generator.read_events()["measured"]
     assert all(measured[kind]["answered_within_5s"] == 1 for kind in KINDS)

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from cluster import RECOVERY_TIMEOUT, Cluster, Replica, kill_replicas, start_replicas
-from driver import REPOSITORY, run_cedarline, run_successfully, wait_until
+from driver import CEDARLINE, REPOSITORY, run_cedarline, run_successfully, wait_until
 from mock_disk import TEST_PROGRAMS, MockDisk, cut_power
 
 ETCD_DATABASE = "log/member/snap/db"
@@ -213,6 +213,28 @@ def test_recover_replaces_no_store(cluster: Cluster) -> None:
     run_successfully("recover", "--config", newer.config_file, "--without", 2, "--accept-data-loss")
     cluster.check_durability()
     assert not any(replica.count_events("transfer_started") for replica in (newer, lagging))
+
+
+def test_etcd_whose_mapped_database_cannot_be_read_is_replaced(cluster: Cluster) -> None:
+    """A read of a mapped page raises SIGBUS after a truncation, as it does after EIO."""
+    leader, follower, _ = cluster.list_leader_first()
+    cluster.write_contacts(follower)
+    os.truncate(leader.data_directory / ETCD_DATABASE, 0)
+    wait_until(lambda: leader.count_events("member_started") == 2, RECOVERY_TIMEOUT)
+    assert "SIGBUS" in leader.log_file.read_text()
+    cluster.check_durability()
+
+
+@pytest.mark.xfail(reason="the files outside data_dir are not replicated", strict=True)
+def test_replica_with_a_damaged_network_file_needs_no_operator(cluster: Cluster) -> None:
+    replica = cluster.replicas[0]
+    replica.stop_process()
+    (replica.directory / "network.toml").write_bytes(bytes(512))
+    process = cluster.enter_context(
+        subprocess.Popen([CEDARLINE, "directory", "--config", replica.config_file]))
+    cluster.callback(process.kill)
+    wait_until(lambda: process.poll() is not None or replica.get_health().get("is_serving"))
+    assert process.poll() is None
 
 
 def test_replica_refuses_a_damaged_root_secret(stopped_cluster: Cluster) -> None:

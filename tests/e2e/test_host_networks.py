@@ -5,6 +5,7 @@ test_host_networks.py CHECK_NAME DIRECTORY
 """
 
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -13,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from driver import (CEDARLINE, PRESENCE_DEADLINE, Peer, connect_call, make_password, read_clock,
-                    wait_for_audio, wait_until)
+                    run_cedarline, wait_for_audio, wait_until)
 from namespaces import run_in_namespaces
 from nat_network import (SERVER_ADDRESS, NatNetwork, add_namespace, configure_root_namespace,
                          make_command_prefix, measure_paths, run_command)
@@ -267,9 +268,19 @@ def check_named_replicas_behind_nat(network: NatNetwork) -> None:
     print(f"a write succeeded {read_clock() - start_time:.3f} s after every replica moved")
 
 
+def check_status_with_silent_dns(network: NatNetwork) -> None:
+    network.create_files("directory.test:7000")
+    with socket.socket(type=socket.SOCK_DGRAM) as silent_server:
+        silent_server.bind((DNS_ADDRESS, 53))
+        start_time = read_clock()
+        result = run_cedarline("status", "--network", network.network_file)
+    # The resolver's first timeout is 5 s.
+    assert read_clock() - start_time < 4 and "DNS has not answered" in result.stdout
+
+
 CHECKS = {check.__name__.removeprefix("check_"): check for check in (
     check_boot_before_link_and_dns, check_default_route_change, check_small_path_mtu, check_nat64,
-    check_named_replicas_behind_nat)}
+    check_named_replicas_behind_nat, check_status_with_silent_dns)}
 
 
 @pytest.mark.parametrize("check_name", CHECKS)

@@ -1,7 +1,9 @@
 """Replicas are added and removed while the directory serves."""
 
+import contextlib
 import itertools
 import signal
+import socket
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -16,6 +18,7 @@ from test_absent_replicas import query_status
 
 # Keeps each user below the directory's rate limits.
 OPERATION_INTERVAL = 0.5
+WIRE_VERSION = 2
 
 
 def request_addition(cluster: Cluster, replica_count: int) -> list[Replica]:
@@ -177,6 +180,37 @@ def test_addition_is_repeated_after_each_of_its_steps(cluster: Cluster) -> None:
         first.stop_process()
         start_replicas([first])
     add_replicas(cluster, 3)
+
+
+def test_removed_replica_redirects_a_tunnelled_request(cluster: Cluster) -> None:
+    removed = remove_replicas(cluster, 1)[0]
+    nonce, route = b"12345678", b"tunnel-route"
+    probe_request = bytes([WIRE_VERSION, 0, 3]) + nonce + bytes(24)
+    with socket.socket(type=socket.SOCK_DGRAM) as supernode:
+        supernode.settimeout(0.2)
+
+        def is_redirected() -> bool:
+            supernode.sendto(bytes([WIRE_VERSION, 1, 0]) + route + probe_request,
+                             (removed.host, CLIENT_PORT))
+            with contextlib.suppress(TimeoutError):
+                return supernode.recv(1500) == (bytes([WIRE_VERSION, 1, 1]) + route +
+                                                bytes([WIRE_VERSION, 0, 9]) + nonce + bytes([0]))
+            return False
+
+        wait_until(is_redirected)
+
+
+def test_replica_whose_file_predates_an_addition_gets_the_added_addresses(cluster: Cluster) -> None:
+    replaced = cluster.replicas[0]
+    old_text = replaced.config_file.read_text()
+    add_replicas(cluster, 5)
+    new_text = replaced.config_file.read_text()
+    replaced.wipe_disk()
+    replaced.config_file.write_text(old_text)
+    start_replicas([replaced])
+    kill_replicas(cluster.replicas)
+    start_replicas(cluster.replicas)
+    assert replaced.config_file.read_text() == new_text
 
 
 def test_unsafe_changes_are_refused(cluster: Cluster, tmp_path: Path) -> None:

@@ -46,5 +46,18 @@ TEST(StatusQuery, CombinesReplicasAndFallsBackToTcp) {
   }
 }
 
+TEST(StatusOutput, FailureRateIncludesTheCallsToOrphanedClients) {
+  const auto format_calls = [](const directory::RecentTelemetry& telemetry) {
+    return format_status_text({.totals = {.is_serving = true, .telemetry = telemetry}});
+  };
+  // 40% of the clients are orphans. Of 100 calls to running clients 40 are unanswered, as are 50
+  // to stopped ones.
+  EXPECT_THAT(format_calls({60, 0, 90, 1'000'000, 400'000}),
+              ::testing::HasSubstr("failure rate 40.00%"));
+  EXPECT_THAT(format_calls({60, 0, 90, 1'000'000, 0}), ::testing::HasSubstr("failure rate 0.00%"));
+  EXPECT_THAT(format_calls({0, 0, 90, 1'000'000, 1'000'000}),
+              ::testing::HasSubstr("failure rate 100.00%"));
+}
+
 }  // namespace
 }  // namespace cedarline::status

@@ -180,6 +180,29 @@ std::optional<recovery::LogSummary> read_log(const fs::path& data_directory,
   return replay.replay_wal(wal);
 }
 
+void verify_pending_snapshots(const fs::path& data_directory) {
+  const RecordVisitor no_visitor;
+  for (const fs::path& path : fs::directory_iterator(data_directory / "member/snap")) {
+    if (path.string().ends_with(".snap.db")) {
+      const OpenDatabase database(path);
+      LogReplay replay(database.metadata, no_visitor);
+      scan_database_records(database.reader, std::bind_front(&LogReplay::add_record, &replay));
+    }
+  }
+}
+
+std::uintmax_t measure_pending_snapshots(const fs::path& data_directory) {
+  std::uintmax_t total_size = 0;
+  std::error_code error;
+  for (const fs::path& path : fs::directory_iterator(data_directory / "member/snap", error)) {
+    if (path.filename().string().starts_with("tmp") || path.string().ends_with(".snap.db")) {
+      const std::uintmax_t size = fs::file_size(path, error);
+      total_size += error ? 0 : size;
+    }
+  }
+  return total_size;
+}
+
 std::uintmax_t read_database_size(const fs::path& data_directory) {
   std::ifstream file = open_log_file(data_directory / "member/snap/db");
   const bolt::Meta meta = read_newest_meta(file);

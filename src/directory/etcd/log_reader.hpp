@@ -21,6 +21,12 @@ struct ReadOptions {
 std::optional<recovery::LogSummary> read_log(const std::filesystem::path& data_directory,
                                              const ReadOptions& options = {});
 
+/// Verifies each snapshot that the member has received and not installed. Throws DamagedLogError.
+void verify_pending_snapshots(const std::filesystem::path& data_directory);
+
+/// Returns the size of the snapshots that the member is receiving, or has not installed.
+std::uintmax_t measure_pending_snapshots(const std::filesystem::path& data_directory);
+
 /// Reads only the meta pages, so the member may be running. Throws DamagedLogError.
 std::uintmax_t read_database_size(const std::filesystem::path& data_directory);
 

@@ -9,6 +9,7 @@
 #include <fmt/format.h>
 
 #include "directory/etcd/peer_url.hpp"
+#include "directory/recovery/election_timeout.hpp"
 #include "runtime/clock.hpp"
 
 namespace cedarline::directory::etcd {
@@ -16,11 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// A follower campaigns after one to two election timeouts. With a round trip added, that outlasts
-/// one TCP retransmission.
-constexpr Duration election_timeout_min = 300ms;
-/// A candidate needs one round trip for each of its two rounds of votes.
-constexpr int round_trips_per_election_timeout = 3;
 constexpr int heartbeats_per_election_timeout = 10;
 /// etcd keeps this many entries in memory, plus 5,000 for slow followers.
 constexpr int snapshot_interval_entries = 2000;
@@ -29,7 +25,7 @@ constexpr auto backend_commit_interval = 500ms;
 /// How late the kernel may end etcd's sleeps. Go's monitor thread asks to wake every 20 us while
 /// the process is busy, which takes a fifth of etcd's CPU time (journal/log-cost.md).
 constexpr Duration timer_slack = 2ms;
-static_assert(10 * timer_slack < election_timeout_min / heartbeats_per_election_timeout);
+static_assert(10 * timer_slack < recovery::election_timeout_min / heartbeats_per_election_timeout);
 /// Each thread adds wake-ups, but with only one, entries wait for Go's garbage collector.
 constexpr std::uint32_t thread_count_max = 4;
 constexpr Duration socket_creation_timeout = 1s;
@@ -113,8 +109,7 @@ std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
     const Host& host, const fs::path& data_directory, std::uint32_t slot,
     std::span<const recovery::MemberAddress> members, Duration rtt_max) {
   std::vector<std::string> flags = make_identity_flags({host.get_replica_index(), slot}, members);
-  const Duration election_timeout =
-      std::max(election_timeout_min + rtt_max, round_trips_per_election_timeout * rtt_max);
+  const Duration election_timeout = recovery::compute_election_timeout(rtt_max);
   flags.push_back(fmt::format("--election-timeout={}", election_timeout / 1ms));
   flags.push_back(fmt::format("--heartbeat-interval={}",
                               election_timeout / heartbeats_per_election_timeout / 1ms));

@@ -1,6 +1,7 @@
 #include "directory/recovery/member_watchdog.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "directory/recovery/configuration.hpp"
 
@@ -90,6 +91,10 @@ std::optional<std::string_view> MemberWatchdog::find_stop_reason(
       return "too few voters remain for a quorum";
     }
     is_stalled = can_form && participants.are_all_connected;
+  }
+  if (std::exchange(incoming_snapshot_size_, own.incoming_snapshot_size()) <
+      own.incoming_snapshot_size()) {
+    stall_deadline_ = no_deadline;
   }
   stall_deadline_ =
       is_stalled ? std::min(stall_deadline_, now + member_stall_timeout) : no_deadline;

@@ -7,8 +7,8 @@
 
 namespace cedarline::directory::recovery {
 
-/// How long a member may lack a leader for no visible reason. It covers the transfer of the
-/// largest log to a learner.
+/// How long a member may lack a leader for no visible reason. A snapshot that is still
+/// arriving is such a reason.
 inline constexpr Duration member_stall_timeout = 60s;
 
 /// Decides when a running member stops. Stopping is always safe, but it is final: the member's
@@ -20,6 +20,7 @@ class MemberWatchdog {
 
  private:
   TimePoint stall_deadline_ = no_deadline;
+  std::uint64_t incoming_snapshot_size_ = 0;
 };
 
 }  // namespace cedarline::directory::recovery

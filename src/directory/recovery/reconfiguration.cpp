@@ -75,6 +75,11 @@ std::optional<MembershipStep> plan_member_removal(const Membership& membership,
       return AddPlaceholder{};
     }
   }
+  // After `recover`, the voters grow from a minority.
+  if (!summary.has_placeholder && summary.with_running_voter.count() >= majority_size &&
+      membership.count_voters() + 1 < membership.configuration.replica_count()) {
+    return AddPlaceholder{};
+  }
   if (summary.has_placeholder && may_remove_voter(membership, view)) {
     return claim_removal(
         membership,
@@ -215,6 +220,20 @@ std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
     return std::nullopt;
   }
   return PromoteLearner{learner.id};
+}
+
+std::vector<std::string> list_missing_peer_addresses(const ClusterView& view) {
+  const ReplicaSet participants(find_newest_configuration(view).participants());
+  if ((participants >> view.get_replica_count()).none()) {
+    return {};
+  }
+  for (const auto& status : view.statuses) {
+    if (status && (participants >> status->peer_addresses_size()).none()) {
+      return {status->peer_addresses().begin() + view.get_replica_count(),
+              status->peer_addresses().end()};
+    }
+  }
+  return {};
 }
 
 }  // namespace cedarline::directory::recovery

@@ -48,4 +48,8 @@ std::optional<MembershipStep> plan_reconfiguration_step(const Membership& member
 std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
                                                   const ClusterView& view, const Member& learner);
 
+/// If the own replica.toml predates an addition, so that it lacks the address of a participant,
+/// returns the further addresses that another replica lists.
+std::vector<std::string> list_missing_peer_addresses(const ClusterView& view);
+
 }  // namespace cedarline::directory::recovery

@@ -42,7 +42,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
         report_timer_(loop_, [this](TimePoint now) { exchange_state(now); }) {
     const QueueLayout layout = prepare_receive_queues(initial_config_);
     while (front_ends_.size() < initial_config_.thread_count) {
-      front_ends_.emplace_back(core_, front_ends_.size(), initial_config_, layout, state_,
+      front_ends_.emplace_back(core_, front_ends_.size(), initial_config_, layout, state_, service_,
                                is_up_to_date_);
     }
   }

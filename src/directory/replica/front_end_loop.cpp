@@ -7,18 +7,25 @@
 
 #include "base/result.hpp"
 #include "directory/supervisor/event_log.hpp"
+#include "runtime/descriptor_limit.hpp"
 #include "runtime/files.hpp"
 
 namespace cedarline::directory {
 namespace {
 
-/// For the whole replica. Leaves descriptors for the store under a limit of 20,000.
+/// For the whole replica. It needs a descriptor limit of 20,000.
 constexpr std::size_t tcp_connections_max = 16'000;
+/// For the peer and health ports at their limits, the connections to other replicas, and etcd.
+constexpr std::size_t reserved_descriptor_count = 512;
 /// A wake-up costs as much CPU time as several requests, and a request waits for its batch anyway.
 /// So while datagrams arrive closer together than this, they are read only this often.
 constexpr Duration receive_interval = 2ms;
 /// About what a sign-in takes of the size that is set with SO_RCVBUF. It depends on the driver.
 constexpr double buffer_size_per_sign_in = 640;
+
+std::size_t get_connection_limit() {
+  return runtime::fit_connection_count(tcp_connections_max, reserved_descriptor_count);
+}
 
 runtime::SocketTransport bind_transport(runtime::EventLoop& loop, const ReplicaConfig& config,
                                         const std::optional<QueueLayout>& layout = std::nullopt) {
@@ -31,7 +38,7 @@ runtime::SocketTransport bind_transport(runtime::EventLoop& loop, const ReplicaC
              .batches_sends = true,
              .uses_kernel_timestamps = true,
              .socket_buffer_size = QueueLayout::buffer_size,
-             .tcp_connections_max = tcp_connections_max / config.thread_count,
+             .tcp_connections_max = get_connection_limit() / config.thread_count,
              .bind_timeout = runtime::process_exit_timeout}};
   } catch (const std::system_error& error) {
     throw InputError(error.what());
@@ -54,18 +61,21 @@ QueueLayout prepare_receive_queues(const ReplicaConfig& config) {
   // The sockets of a predecessor that is still exiting would shift the indexes in the group.
   runtime::EventLoop loop;
   bind_transport(loop, config);
+  if (const std::size_t limit = get_connection_limit(); limit < tcp_connections_max) {
+    log_event("open_file_limit_small", {{"tcp_connections_max", limit}});
+  }
   check_buffer_size(SO_SNDBUF, "net.core.wmem_max");
   return plan_queues(config.thread_count, check_buffer_size(SO_RCVBUF, "net.core.rmem_max"));
 }
 
 FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const ReplicaConfig& config,
                            const QueueLayout& layout, const SupervisorState& state,
-                           const std::atomic<bool>& is_up_to_date)
+                           const ServiceState& service, const std::atomic<bool>& is_up_to_date)
     : admission_(core.admission),
       layout_(layout),
       policy_(config.policy),
       transport_(bind_transport(loop_, config, layout)),
-      redirector_(state, transport_),
+      redirector_(state, service, transport_),
       front_end_(core, index, policy_, transport_, random_),
       driver_(loop_, front_end_) {
   std::vector<sock_filter> program = build_steering_program(layout);
@@ -165,8 +175,9 @@ void FrontEndLoop::post_refresh(const Policy& policy) {
   });
 }
 
-RedirectLoop::RedirectLoop(const ReplicaConfig& config, const SupervisorState& state)
-    : transport_(bind_transport(loop_, config)), redirector_(state, transport_) {
+RedirectLoop::RedirectLoop(const SupervisorState& state, const ServiceState& service)
+    : transport_(bind_transport(loop_, service.config.load())),
+      redirector_(state, service, transport_) {
   transport_.set_receiver([this](TimePoint now, const runtime::ReceivedDatagram& datagram) {
     redirector_.handle_datagram(now, datagram.source, datagram.bytes);
   });

@@ -14,8 +14,8 @@
 
 namespace cedarline::directory {
 
-/// Waits until no other socket has the replica's address, and warns if the kernel's buffers are
-/// small. Throws InputError if the address cannot be bound.
+/// Waits until no other socket has the replica's address, and warns if the kernel's buffers or
+/// the descriptor limit are small. Throws InputError if the address cannot be bound.
 QueueLayout prepare_receive_queues(const ReplicaConfig& config);
 
 /// One FrontEnd with its own event loop and sockets. The kernel divides the clients among the loops
@@ -25,7 +25,7 @@ class FrontEndLoop {
   /// Clients are redirected unless `is_up_to_date`. Throws InputError if the address cannot be
   /// bound. The loops are constructed in the order of `index`.
   FrontEndLoop(DirectoryCore& core, std::uint32_t index, const ReplicaConfig& config,
-               const QueueLayout& layout, const SupervisorState& state,
+               const QueueLayout& layout, const SupervisorState& state, const ServiceState& service,
                const std::atomic<bool>& is_up_to_date);
 
   void run_until_stopped(const std::stop_token& stop_token);
@@ -63,7 +63,7 @@ class FrontEndLoop {
 class RedirectLoop {
  public:
   /// Throws InputError if the address cannot be bound.
-  RedirectLoop(const ReplicaConfig& config, const SupervisorState& state);
+  RedirectLoop(const SupervisorState& state, const ServiceState& service);
 
  private:
   runtime::EventLoop loop_;

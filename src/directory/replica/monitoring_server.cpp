@@ -145,6 +145,8 @@ ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& servi
     health.state = member.activity().empty() ? "inspecting the disk" : member.activity();
   } else if (!recovery::can_follow_log(store, member)) {
     health.state = "no usable store";
+  } else if (store.is_lagging()) {
+    health.state = "lagging behind a majority: redirecting its clients";
   } else {
     health.is_serving = store.is_caught_up() && status.is_serving;
     health.state = health.is_serving ? "serving" : "applying the log";

@@ -20,6 +20,9 @@ std::vector<Address> list_dialled_addresses(std::span<const config::NamedAddress
 
 void PeerResolver::set_addresses(std::vector<config::NamedAddress> addresses) {
   const std::scoped_lock lock(mutex_);
+  std::vector<std::string> texts(addresses.size());
+  std::ranges::transform(addresses, texts.begin(), config::format_named_address);
+  state_.peer_address_texts.store(std::move(texts));
   addresses.at(state_.options.replica_index) = {};
   for (config::NamedAddress& address : addresses) {
     const auto known = std::ranges::find(addresses_, address.host, &config::NamedAddress::host);

@@ -1,6 +1,7 @@
 #include "directory/replica/redirector.hpp"
 
-#include "directory/protocol/envelope.hpp"
+#include "directory/protocol/network_request.hpp"
+#include "directory/protocol/tunnel.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/recovery_report.hpp"
 
@@ -17,9 +18,22 @@ void Redirector::handle_datagram(TimePoint now, const Endpoint& source, ByteView
     transport_.send(source, encode_status_reply(*nonce, status_));
     return;
   }
+  if (const auto request = parse_network_datagram(DatagramType::network_request, datagram)) {
+    const wire::Writer reply = encode_network_datagram(
+        DatagramType::network_reply, {request->nonce, service_.keys.load()->signed_network});
+    if (reply.size() <= datagram.size()) {
+      transport_.send(source, reply.get_view());
+    }
+    return;
+  }
+  const auto tunnelled = parse_tunnelled_datagram(datagram, TunnelDirection::to_replica);
   // Every request is larger than a redirect, so a forged source gains no amplification.
-  if (const auto request = parse_request(datagram); request && !targets_.empty()) {
+  if (const auto request = parse_request(tunnelled ? tunnelled->datagram : datagram);
+      request && !targets_.empty()) {
     wire::Writer redirect;
+    if (tunnelled) {
+      write_tunnel_prefix(redirect, TunnelDirection::to_client, tunnelled->route);
+    }
     write_redirect(redirect, request->header.nonce, targets_[redirect_count_++ % targets_.size()]);
     transport_.send(source, redirect.get_view());
   }

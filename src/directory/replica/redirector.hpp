@@ -4,16 +4,18 @@
 
 #include "base/node.hpp"
 #include "directory/protocol/status.hpp"
+#include "directory/replica/service_state.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
 
 namespace cedarline::directory {
 
 /// Answers the clients of a replica that is not serving with the index of one that is, which saves
-/// them a retransmission timeout. If no replica serves, it answers only status requests.
+/// them a retransmission timeout. If no replica serves, it answers only requests for its status or
+/// the signed network configuration.
 class Redirector {
  public:
-  Redirector(const SupervisorState& state, Transport& transport)
-      : state_(state), transport_(transport) {}
+  Redirector(const SupervisorState& state, const ServiceState& service, Transport& transport)
+      : state_(state), service_(service), transport_(transport) {}
 
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
   /// Whether `datagram` is a status request, and its reply would carry a RecoveryAdvice.
@@ -23,6 +25,7 @@ class Redirector {
   void refresh_view(TimePoint now);
 
   const SupervisorState& state_;
+  const ServiceState& service_;
   Transport& transport_;
   std::vector<std::uint8_t> targets_;
   ReplicaStatus status_;

@@ -6,6 +6,7 @@
 
 #include "base/result.hpp"
 #include "directory/disk/media_error.hpp"
+#include "directory/recovery/reconfiguration.hpp"
 #include "directory/replica/key_file.hpp"
 #include "directory/replica/monitoring_server.hpp"
 #include "directory/replica/origin.hpp"
@@ -28,6 +29,7 @@ static_assert(replica_count_max == peer_address_count_max);
 
 constexpr Duration maintenance_interval = 100ms;
 constexpr Duration runtime_check_interval = 1s;
+constexpr Duration address_repair_interval = 10s;
 
 SupervisorOptions make_supervisor_options(const ReplicaConfig& config,
                                           const RuntimeDirectory& runtime_directory) {
@@ -83,6 +85,7 @@ class Replica {
     runtime_check_thread_ =
         start_repeating_thread("runtime_dir_failed", [this](const std::stop_token& stop_token) {
           runtime_directory_.check_intact();
+          state_.store_round_trips();
           state_.sleep_unless_stopped(stop_token, runtime_check_interval);
         });
   }
@@ -130,6 +133,22 @@ class Replica {
     log_event("resize_requested", {{"replica_count", request.replica_count()}});
   }
 
+  /// A machine may be set up from a replica.toml that predates `add-replicas`.
+  void add_missing_peer_addresses(TimePoint now) try {
+    const recovery::ClusterView view = state_.get_view();
+    const std::vector<std::string> addresses = recovery::list_missing_peer_addresses(view);
+    if (addresses.empty() || now < next_address_repair_time_) {
+      return;
+    }
+    next_address_repair_time_ = now + address_repair_interval;
+    const std::scoped_lock lock(config_mutex_);
+    rewrite_peer_addresses(config_file_, view.get_replica_count(), addresses);
+    apply_config_file();
+    log_event("peer_addresses_added", {{"addresses", addresses}});
+  } catch (const std::exception& error) {
+    log_failure("peer_addresses_outdated", error.what());
+  }
+
   void check_address_count(std::uint32_t address_count) const {
     recovery::ReplicaSet needed(
         state_.member_status.load().generation().configuration().participants());
@@ -172,6 +191,7 @@ class Replica {
 
   void run_maintenance(TimePoint now) try {
     maintenance_timer_.set_deadline(now + maintenance_interval);
+    add_missing_peer_addresses(now);
     peer_resolver_.resolve_addresses();
     const ReplicaHealth health = assess_health(state_, service_);
     if (health.state != logged_health_.state || health.is_leader != logged_health_.is_leader) {
@@ -198,6 +218,7 @@ class Replica {
   SystemStoreIo store_io_;
   StoreSupervisor store_supervisor_;
   ReplicaHealth logged_health_;
+  TimePoint next_address_repair_time_ = TimePoint::min();
   runtime::Timer maintenance_timer_;
   std::optional<ControlServer> control_server_;
   std::jthread store_thread_;

@@ -3,7 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "directory/replica/client_service.hpp"
-#include "directory/replica/front_end_loop.hpp"
 
 namespace cedarline::directory {
 
@@ -23,12 +22,18 @@ void SystemStoreIo::serve_from_store(const OpenCallback& report_open,
                                    std::size_t{config.cache_mib} << 20, config.thread_count);
   state_.store.store(store);
   report_open(store->sync_position());
+  redirect_loop_.reset();
   serve_clients(state_, service_, *store, stop_token);
+}
+
+void SystemStoreIo::redirect_clients() {
+  if (!redirect_loop_) {
+    redirect_loop_.emplace(state_, service_);
+  }
 }
 
 void SystemStoreIo::download_store(std::uint32_t source_index, bool archives_store,
                                    const std::stop_token& stop_token) {
-  const RedirectLoop redirect_loop(service_.config.load(), state_);
   const DataDirectory& data_directory = state_.data_directory;
   const fs::path download_path = data_directory.reset_scratch_path("store");
   const absl::Cleanup remove_download = [&] {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "directory/replica/front_end_loop.hpp"
 #include "directory/replica/service_state.hpp"
 #include "directory/supervisor/replica_state.hpp"
 #include "directory/supervisor/store_supervisor.hpp"
@@ -14,12 +15,14 @@ class SystemStoreIo final : public StoreIo {
   bool has_store() override;
   void serve_from_store(const OpenCallback& report_open,
                         const std::stop_token& stop_token) override;
+  void redirect_clients() override;
   void download_store(std::uint32_t source_index, bool archives_store,
                       const std::stop_token& stop_token) override;
 
  private:
   ReplicaState& state_;
   ServiceState& service_;
+  std::optional<RedirectLoop> redirect_loop_;
 };
 
 }  // namespace cedarline::directory

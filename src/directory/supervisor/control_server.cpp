@@ -1,7 +1,5 @@
 #include "directory/supervisor/control_server.hpp"
 
-#include <grpcpp/server_builder.h>
-
 #include "base/result.hpp"
 #include "directory/recovery/history.hpp"
 #include "directory/supervisor/checkpoint_export.hpp"
@@ -16,6 +14,9 @@ namespace {
 using grpc::ServerContext;
 using grpc::Status;
 using rpc::require_condition;
+
+/// Each other replica, and each operator's command, opens one.
+constexpr std::size_t connections_max = 64;
 
 template <typename Handler>
 Status run_handler(const Handler& handler) {
@@ -113,18 +114,33 @@ class ControlService final : public rpc::ControlV1::Service {
 
 ControlServer::ControlServer(ReplicaState& state, ResizeHandler handle_resize)
     : service_(std::make_unique<ControlService>(state, std::move(handle_resize))) {
-  const std::string address = to_string(state.options.peer_listen_address);
   grpc::ServerBuilder builder;
-  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
-  builder.AddListeningPort(address, rpc::create_server_credentials(state.host.get_tls_files()));
+  acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
+      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
+      rpc::create_server_credentials(state.host.get_tls_files()));
   builder.RegisterService(service_.get());
   server_ = builder.BuildAndStart();
   if (!server_) {
-    throw InputError("cannot listen on the peer address " + address);
+    throw InputError("cannot use the certificate in " + state.options.key_directory.string());
   }
+  const Address& address = state.options.peer_listen_address;
+  try {
+    listener_.emplace(loop_, address, connections_max, [this](runtime::Descriptor socket) {
+      grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
+      parameters.fd = socket.release();
+      acceptor_->HandleNewConnection(&parameters);
+    });
+  } catch (const std::system_error&) {
+    throw InputError("cannot listen on the peer address " + to_string(address));
+  }
+  thread_.emplace(loop_);
 }
 
-// A deadline of now cancels the calls in progress.
-ControlServer::~ControlServer() { server_->Shutdown(gpr_now(GPR_CLOCK_MONOTONIC)); }
+ControlServer::~ControlServer() {
+  thread_.reset();
+  listener_.reset();
+  // A deadline of now cancels the calls in progress.
+  server_->Shutdown(gpr_now(GPR_CLOCK_MONOTONIC));
+}
 
 }  // namespace cedarline::directory

@@ -3,8 +3,11 @@
 #include <memory>
 
 #include <grpcpp/server.h>
+#include <grpcpp/server_builder.h>
 
 #include "directory/supervisor/replica_state.hpp"
+#include "runtime/bounded_listener.hpp"
+#include "runtime/loop_thread.hpp"
 
 namespace cedarline::directory {
 
@@ -20,7 +23,12 @@ class ControlServer {
 
  private:
   std::unique_ptr<rpc::ControlV1::Service> service_;
+  /// gRPC 1.51's own listener has no limit, and stops for good after one EMFILE.
+  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
   std::unique_ptr<grpc::Server> server_;
+  runtime::EventLoop loop_;
+  std::optional<runtime::BoundedListener> listener_;
+  std::optional<runtime::LoopThread> thread_;
 };
 
 }  // namespace cedarline::directory

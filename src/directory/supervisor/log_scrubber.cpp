@@ -39,8 +39,12 @@ void verify_files(const fs::path& log_path, const etcd::ReadOptions& options) {
 }  // namespace
 
 void verify_paused_member(etcd::MemberProcess& process, const fs::path& log_path) {
+  // The scrub and the member's thread would otherwise resume the process for each other.
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
   process.pause_process();
   const absl::Cleanup resume_process = [&] { process.resume_process(); };
+  etcd::verify_pending_snapshots(log_path);
   verify_files(log_path, {});
 }
 

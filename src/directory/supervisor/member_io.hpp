@@ -24,6 +24,11 @@ class RunningMember {
   /// Verifies the files of a learner that has caught up, which include a copy of the leader's
   /// database. Until then they count as no log. Throws etcd::DamagedLogError.
   virtual void verify_received_log() = 0;
+  /// Called periodically. Verifies a snapshot that has arrived since the member started as a voter,
+  /// or since verify_received_log. Until then the member is mute. Throws etcd::DamagedLogError.
+  virtual void verify_received_snapshot() = 0;
+  /// Returns how much of a snapshot has arrived, or 0 if none is on its way.
+  virtual std::uint64_t measure_incoming_snapshot() const = 0;
   /// Whether a scrub has found damage. The member may work nevertheless.
   virtual bool has_damaged_files() const = 0;
 };

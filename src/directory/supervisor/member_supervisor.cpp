@@ -5,6 +5,7 @@
 
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/data_watchdog.hpp"
+#include "directory/recovery/election_timeout.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/recovery/leader_transfer.hpp"
 #include "directory/recovery/member_watchdog.hpp"
@@ -83,6 +84,8 @@ bool is_active_voter(const std::optional<etcd::Status>& status) {
 }  // namespace
 
 struct MemberSupervisor::TaskState {
+  recovery::ElectionTimeoutPolicy timeout_policy;
+  recovery::ElectionTimeoutPolicy::Action timeout_action{};
   recovery::AbsenceDetector absence_detector;
   recovery::RemovalArbiter removal_arbiter;
   recovery::LeaderTransferPolicy transfer_policy;
@@ -112,6 +115,7 @@ void MemberSupervisor::run_member(const std::stop_token& stop_token) {
   log_event("member_started", {{"generation", start->generation.number()},
                                {"is_learner", start->learner_id.has_value()},
                                {"rtt_max_ms", state_.get_view().rtt_max / 1ms}});
+  initial_rtt_max_ = state_.get_view().rtt_max;
   auto process = io_.start_member(*start);
   if (start->learner_id && has_missed_own_proposal(state_, io_, *process)) {
     // Its promotion has not been requested, so no vote or commit depends on its disk.
@@ -128,7 +132,8 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
   recovery::DataWatchdog data_watchdog;
-  TaskState tasks{.is_newly_promoted = start.learner_id.has_value()};
+  TaskState tasks{.timeout_policy = recovery::ElectionTimeoutPolicy(initial_rtt_max_),
+                  .is_newly_promoted = start.learner_id.has_value()};
   TimePoint status_expiry_time{};
   bool is_unresponsive = false;
   while (!stop_token.stop_requested()) {
@@ -146,7 +151,11 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
       is_unresponsive = !status;
     }
     const recovery::ClusterView view = state_.get_view();
+    const std::uint64_t snapshot_size =
+        view.get_own_status().member().has_leader() ? 0 : process.measure_incoming_snapshot();
     state_.member_status.modify([&](recovery::MemberStatus& own) {
+      own.set_incoming_snapshot_size(snapshot_size);
+      own.set_has_short_election_timeout(tasks.timeout_policy.is_timeout_short(view));
       own.set_stall_share(tasks.transfer_policy.record_status_request(request_time, now));
       own.set_reachable_replicas(view.get_reachable_replicas().to_ulong());
     });
@@ -163,6 +172,11 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
         (process.has_damaged_files() && (is_unresponsive || has_quorum_without_own_member(view)))) {
       return "its log is damaged";
     }
+    tasks.timeout_action = tasks.timeout_policy.choose_action(now, view);
+    if (tasks.timeout_action == recovery::ElectionTimeoutPolicy::Action::stop_member) {
+      return "its election timeout is too short for the round trips";
+    }
+    process.verify_received_snapshot();
     run_due_task(process, *member, status, now, view, tasks);
     if (const auto exit_status = process.wait_for_exit(
             is_active_voter(status) ? status_interval : state_poll_interval)) {
@@ -185,6 +199,8 @@ void MemberSupervisor::run_due_task(RunningMember& process, const VotingMember& 
   } else if (const auto successor_id = tasks.transfer_policy.choose_successor(now, view)) {
     log_event("leader_transfer_started");
     member.client->transfer_leadership(*successor_id);
+  } else if (tasks.timeout_action == recovery::ElectionTimeoutPolicy::Action::transfer_leadership) {
+    transfer_leadership_at_random(*member.client, view, io_.draw_nonce());
   } else if (is_active_voter(status) && now >= tasks.next_maintenance_time) {
     tasks.next_maintenance_time = now + maintenance_interval;
     if (process.has_damaged_files()) {

@@ -35,6 +35,8 @@ class MemberSupervisor {
   MemberIo& io_;
   std::uint64_t log_retention_size_;
   StartGuard guard_;
+  /// At the start of the running member.
+  Duration initial_rtt_max_{};
 };
 
 }  // namespace cedarline::directory

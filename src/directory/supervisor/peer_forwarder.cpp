@@ -16,7 +16,10 @@
 #include "base/result.hpp"
 #include "directory/etcd/peer_url.hpp"
 #include "directory/recovery/reconfiguration.hpp"
+#include "runtime/bounded_listener.hpp"
 #include "runtime/clock.hpp"
+#include "runtime/loop_thread.hpp"
+#include "runtime/sockets.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -35,16 +38,23 @@ constexpr Duration silence_check_interval = 200ms;
 /// own timeouts takes up to 10 s, and meanwhile the leader commits nothing.
 constexpr Duration acknowledgement_timeout = 3s;
 static_assert(2 * acknowledgement_timeout < recovery::absence_timeout);
+/// For each slot. Another replica's etcd opens about ten.
+constexpr std::size_t inbound_connections_max = 64;
+constexpr Duration gate_poll_interval = 10ms;
 
 struct Connection {
-  Connection(UnixProtocol::socket socket, const PeerMonitor& remote_peer)
-      : local_socket(std::move(socket)),
+  Connection(SnapshotGate& snapshot_gate, UnixProtocol::socket socket,
+             const PeerMonitor& remote_peer)
+      : gate(snapshot_gate),
+        local_socket(std::move(socket)),
         remote_socket(local_socket.get_executor()),
         peer(&remote_peer),
         remote_address(peer->get_address()) {}
 
-  explicit Connection(asio::ip::tcp::socket accepted_socket)
-      : local_socket(accepted_socket.get_executor()), remote_socket(std::move(accepted_socket)) {}
+  Connection(SnapshotGate& snapshot_gate, asio::ip::tcp::socket accepted_socket)
+      : gate(snapshot_gate),
+        local_socket(accepted_socket.get_executor()),
+        remote_socket(std::move(accepted_socket)) {}
 
   void close_sockets() {
     std::error_code ignored;
@@ -52,8 +62,10 @@ struct Connection {
     std::ignore = remote_socket.close(ignored);
   }
 
+  SnapshotGate& gate;
   UnixProtocol::socket local_socket;
   asio::ip::tcp::socket remote_socket;
+  asio::steady_timer gate_timer{local_socket.get_executor()};
   /// Null if the other replica has opened the connection.
   const PeerMonitor* peer = nullptr;
   Address remote_address;
@@ -62,20 +74,38 @@ struct Connection {
   CopyBuffer incoming_buffer;
 };
 
+/// The output is held, not dropped: without the reply to its snapshot, the leader would repeat it.
+template <typename Callback>
+void wait_for_open_gate(const std::shared_ptr<Connection>& connection, const Callback& callback) {
+  if (!connection->local_socket.is_open() || !connection->gate.is_closed()) {
+    callback();
+    return;
+  }
+  connection->gate_timer.expires_after(gate_poll_interval);
+  connection->gate_timer.async_wait(
+      [=](std::error_code) { wait_for_open_gate(connection, callback); });
+}
+
 template <typename Input, typename Output>
 void copy_stream(const std::shared_ptr<Connection>& connection, Input& input, Output& output,
                  CopyBuffer& buffer) {
   const auto handle_write = [&, connection](std::error_code error, std::size_t) {
     error ? connection->close_sockets() : copy_stream(connection, input, output, buffer);
   };
-  input.async_read_some(
-      asio::buffer(buffer), [&, connection, handle_write](std::error_code error, std::size_t size) {
-        if (&buffer == &connection->incoming_buffer) {
-          connection->last_input_time = runtime::read_boot_clock();
-        }
-        error ? connection->close_sockets()
-              : asio::async_write(output, asio::buffer(buffer, size), handle_write);
-      });
+  input.async_read_some(asio::buffer(buffer),
+                        [&, connection, handle_write](std::error_code error, std::size_t size) {
+                          const auto write_output = [&, size, handle_write] {
+                            asio::async_write(output, asio::buffer(buffer, size), handle_write);
+                          };
+                          if (error) {
+                            connection->close_sockets();
+                          } else if (&buffer == &connection->incoming_buffer) {
+                            connection->last_input_time = runtime::read_boot_clock();
+                            write_output();
+                          } else {
+                            wait_for_open_gate(connection, write_output);
+                          }
+                        });
 }
 
 void copy_streams(const std::shared_ptr<Connection>& connection, std::error_code connect_error) {
@@ -96,47 +126,24 @@ void start_connection(const std::shared_ptr<Connection>& connection, std::uint32
                                           std::bind_front(copy_streams, connection));
 }
 
-/// Forwards the connections of other replicas to the local member of one slot.
-class InboundListener {
- public:
-  InboundListener(asio::io_context& io_context, const Address& address, std::string socket_path)
-      : acceptor_(io_context), retry_timer_(io_context), socket_path_(std::move(socket_path)) {
-    try {
-      acceptor_ = {io_context, {asio::ip::address_v4(address.ip), address.port}};
-    } catch (const std::system_error& error) {
-      throw InputError("cannot listen on " + to_string(address) + ": " + error.code().message());
-    }
-    accept_connection();
+/// A long upload has no input, but its acknowledgements show that the other end is there.
+Duration measure_silence(Connection& connection, TimePoint now) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  const Duration input_silence = now - connection.last_input_time;
+  if (getsockopt(connection.remote_socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) !=
+          0 ||
+      info.tcpi_state != TCP_ESTABLISHED) {
+    return input_silence;
   }
-
- private:
-  void accept_connection() {
-    acceptor_.async_accept([this](std::error_code error, asio::ip::tcp::socket socket) {
-      if (error) {
-        retry_timer_.expires_after(accept_retry_interval);
-        retry_timer_.async_wait([this](std::error_code) { accept_connection(); });
-        return;
-      }
-      const unsigned timeout_ms = acknowledgement_timeout / 1ms;
-      setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms,
-                 sizeof(timeout_ms));
-      const auto connection = std::make_shared<Connection>(std::move(socket));
-      connection->local_socket.async_connect(socket_path_,
-                                             std::bind_front(copy_streams, connection));
-      accept_connection();
-    });
-  }
-
-  asio::ip::tcp::acceptor acceptor_;
-  asio::steady_timer retry_timer_;
-  std::string socket_path_;
-};
+  return std::min<Duration>(input_silence, std::chrono::milliseconds(info.tcpi_last_ack_recv));
+}
 
 }  // namespace
 
 class PeerForwarder::Worker {
  public:
-  explicit Worker(ReplicaState& state) {
+  explicit Worker(ReplicaState& state) : gate_(state.snapshot_gate) {
     for (std::uint32_t index = 0; index < peer_address_count_max; ++index) {
       if (index == state.options.replica_index) {
         continue;
@@ -151,13 +158,13 @@ class PeerForwarder::Worker {
       }
     }
     for (std::uint32_t slot = 0; slot < recovery::member_slot_count; ++slot) {
-      inbound_listeners_.emplace_back(
-          io_context_, etcd::get_member_address(state.options.peer_listen_address, slot),
-          state.host.get_socket_path(
-              etcd::get_peer_socket_name({state.options.replica_index, slot})));
+      add_inbound_listener(etcd::get_member_address(state.options.peer_listen_address, slot),
+                           state.host.get_socket_path(
+                               etcd::get_peer_socket_name({state.options.replica_index, slot})));
     }
     close_silent_connections();
     thread_ = std::jthread([this] { io_context_.run(); });
+    accept_thread_.emplace(accept_loop_);
   }
 
   ~Worker() { io_context_.stop(); }
@@ -181,11 +188,34 @@ class PeerForwarder::Worker {
     std::uint32_t slot;
   };
 
+  /// Forwards the connections of other replicas to the local member of one slot.
+  void add_inbound_listener(const Address& address, const std::string& socket_path) try {
+    inbound_listeners_.emplace_back(accept_loop_, address, inbound_connections_max,
+                                    std::bind_front(&Worker::forward_inbound, this, socket_path));
+  } catch (const std::system_error& error) {
+    throw InputError("cannot listen on " + to_string(address) + ": " + error.code().message());
+  }
+
+  void forward_inbound(const std::string& socket_path, runtime::Descriptor accepted) {
+    runtime::set_socket_option(accepted, IPPROTO_TCP, TCP_USER_TIMEOUT,
+                               acknowledgement_timeout / 1ms);
+    asio::post(io_context_, [this, socket_path, accepted = std::move(accepted)]() mutable {
+      asio::ip::tcp::socket socket(io_context_);
+      if (std::error_code error; socket.assign(asio::ip::tcp::v4(), accepted.get(), error)) {
+        return;
+      }
+      accepted.release();
+      const auto connection = std::make_shared<Connection>(gate_, std::move(socket));
+      connection->local_socket.async_connect(socket_path,
+                                             std::bind_front(copy_streams, connection));
+    });
+  }
+
   void close_silent_connections() {
     const TimePoint now = runtime::read_boot_clock();
     for (const auto& reference : connections_) {
       const auto connection = reference.lock();
-      if (connection && now - connection->last_input_time > silence_timeout &&
+      if (connection && measure_silence(*connection, now) > silence_timeout &&
           !connection->peer->get_status()) {
         connection->close_sockets();
       }
@@ -202,7 +232,8 @@ class PeerForwarder::Worker {
         return;
       }
       if (listener.peer.get_status()) {
-        const auto connection = std::make_shared<Connection>(std::move(socket), listener.peer);
+        const auto connection =
+            std::make_shared<Connection>(gate_, std::move(socket), listener.peer);
         std::erase_if(connections_, [](const auto& reference) { return reference.expired(); });
         connections_.push_back(connection);
         start_connection(connection, listener.slot);
@@ -211,12 +242,15 @@ class PeerForwarder::Worker {
     });
   }
 
+  SnapshotGate& gate_;
   asio::io_context io_context_{1};
   asio::steady_timer silence_timer_{io_context_};
   std::list<Listener> listeners_;
-  std::list<InboundListener> inbound_listeners_;
+  runtime::EventLoop accept_loop_;
+  std::list<runtime::BoundedListener> inbound_listeners_;
   std::vector<std::weak_ptr<Connection>> connections_;
   std::jthread thread_;
+  std::optional<runtime::LoopThread> accept_thread_;
 };
 
 PeerForwarder::PeerForwarder(ReplicaState& state) : worker_(std::make_unique<Worker>(state)) {}

@@ -56,6 +56,14 @@ void ReplicaState::store_used_address_count(std::uint32_t count) {
   used_address_count = count;
 }
 
+void ReplicaState::store_round_trips() {
+  for (const auto& [index, peer] : peers_) {
+    if (const Duration rtt = peer->get_rtt(); rtt > 0s) {
+      stored_round_trips_.update_rtt(index, rtt);
+    }
+  }
+}
+
 TimePoint ReplicaState::read_clock() const { return runtime::read_boot_clock(); }
 
 bool ReplicaState::sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
@@ -68,7 +76,8 @@ recovery::ClusterView ReplicaState::get_peer_view() const {
   for (const auto& [index, peer] : peers_) {
     if (index < view.statuses.size()) {
       view.statuses[index] = peer->get_status();
-      view.rtt_max = std::max(view.rtt_max, peer->get_rtt());
+      const Duration rtt = peer->get_rtt();
+      view.rtt_max = std::max(view.rtt_max, rtt > 0s ? rtt : stored_round_trips_.get_rtt(index));
     }
   }
   return view;

@@ -6,6 +6,8 @@
 #include "directory/supervisor/batch_combiner.hpp"
 #include "directory/supervisor/disk_probe.hpp"
 #include "directory/supervisor/peer_monitor.hpp"
+#include "directory/supervisor/snapshot_gate.hpp"
+#include "directory/supervisor/stored_round_trips.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
 #include "directory/transfer/export_table.hpp"
 
@@ -41,6 +43,9 @@ class ReplicaState final : public SupervisorState {
   /// Another number of addresses also becomes the target_replica_count.
   void set_peer_addresses(const std::vector<Address>& addresses);
 
+  /// Called periodically, by one thread.
+  void store_round_trips();
+
   /// `replica_index` is not the own index.
   PeerMonitor& get_peer(std::uint32_t replica_index) const { return *peers_.at(replica_index); }
 
@@ -51,6 +56,7 @@ class ReplicaState final : public SupervisorState {
   const DataDirectory data_directory;
   const etcd::Host host;
   const DiskProbe disk_probe;
+  SnapshotGate snapshot_gate;
   ExportTable exports;
 
   /// Written by the owner of the store.
@@ -66,6 +72,7 @@ class ReplicaState final : public SupervisorState {
   std::map<std::uint32_t, std::unique_ptr<PeerMonitor>> peers_;
   std::atomic<std::uint32_t> address_count_ = 0;
   std::mutex used_address_mutex_;
+  StoredRoundTrips stored_round_trips_{options.runtime_directory / "round-trips"};
 };
 
 }  // namespace cedarline::directory

@@ -45,6 +45,7 @@ void StoreSupervisor::run_store(const std::stop_token& stop_token) {
   }
   report_no_store();
   if (!stop_token.stop_requested()) {
+    io_.redirect_clients();
     replace_store(stop_token);
   }
 }

@@ -30,6 +30,8 @@ recovery::ReplicaStatus SupervisorState::get_own_status() const {
   *status.mutable_store() = store_status.load();
   status.set_target_replica_count(target_replica_count);
   status.set_used_address_count(used_address_count);
+  const std::vector<std::string> addresses = peer_address_texts.load();
+  status.mutable_peer_addresses()->Add(addresses.begin(), addresses.end());
   return status;
 }
 

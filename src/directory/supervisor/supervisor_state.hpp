@@ -78,6 +78,8 @@ class SupervisorState {
   Guarded<std::optional<recovery::Override>> operator_override;
   /// The number of peer addresses, or less while the operator removes replicas.
   std::atomic<std::uint32_t> target_replica_count = 0;
+  /// As replica.toml spells them.
+  Guarded<std::vector<std::string>> peer_address_texts;
   /// Written by store_used_address_count.
   std::atomic<std::uint32_t> used_address_count = 0;
 

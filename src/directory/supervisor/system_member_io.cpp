@@ -6,6 +6,7 @@
 #include "directory/etcd/log_reader.hpp"
 #include "directory/etcd/seed.hpp"
 #include "directory/recovery/log_comparison.hpp"
+#include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/log_scrubber.hpp"
 #include "runtime/files.hpp"
 
@@ -19,11 +20,15 @@ constexpr const char* seed_file_name = "seed.db";
 constexpr Duration log_summary_timeout = 10s;
 /// An empty file beside a learner's files, until RunningMember::verify_received_log.
 constexpr const char* unverified_marker_name = "unverified";
+/// Only an installed snapshot can be compared with the WAL, but etcd never installs an outdated
+/// one.
+constexpr Duration snapshot_installation_timeout = 2s;
 
 class SystemMember final : public RunningMember {
  public:
   SystemMember(ReplicaState& state, std::unique_ptr<etcd::MemberProcess> process)
-      : log_path_(state.data_directory.get_log_path()),
+      : state_(state),
+        log_path_(state.data_directory.get_log_path()),
         process_(std::move(process)),
         scrubber_(state, *process_) {}
 
@@ -33,16 +38,39 @@ class SystemMember final : public RunningMember {
   }
 
   void verify_received_log() override {
+    state_.snapshot_gate.watch_log(log_path_);
     // A learner refuses to copy its database.
     verify_paused_member(*process_, log_path_);
     fs::remove(log_path_ / unverified_marker_name);
     runtime::sync_directory(log_path_);
   }
 
+  void verify_received_snapshot() override {
+    if (!state_.snapshot_gate.is_closed()) {
+      return;
+    }
+    const SnapshotGate::Databases databases = state_.snapshot_gate.list_databases();
+    installation_deadline_ =
+        std::min(installation_deadline_, state_.read_clock() + snapshot_installation_timeout);
+    if (databases.size() > 1 && state_.read_clock() < installation_deadline_) {
+      return;
+    }
+    verify_paused_member(*process_, log_path_);
+    state_.snapshot_gate.accept_databases(databases);
+    installation_deadline_ = no_deadline;
+    log_event("snapshot_verified");
+  }
+
+  std::uint64_t measure_incoming_snapshot() const override {
+    return etcd::measure_pending_snapshots(log_path_);
+  }
+
   bool has_damaged_files() const override { return scrubber_.has_found_damage(); }
 
  private:
+  ReplicaState& state_;
   const fs::path log_path_;
+  TimePoint installation_deadline_ = no_deadline;
   std::unique_ptr<etcd::MemberProcess> process_;
   LogScrubber scrubber_;
 };
@@ -55,6 +83,8 @@ class SystemMemberIo final : public MemberIo {
   std::uint64_t draw_nonce() override { return crypto::SecureRandom()(); }
 
   std::unique_ptr<RunningMember> start_member(const MemberStart& start) override {
+    start.learner_id ? state_.snapshot_gate.stop_watching()
+                     : state_.snapshot_gate.watch_log(log_path_);
     return std::make_unique<SystemMember>(
         state_, etcd::MemberProcess::start_clustered(state_.host, log_path_, start.slot,
                                                      start.members, state_.get_view().rtt_max));
@@ -82,9 +112,16 @@ class SystemMemberIo final : public MemberIo {
     return etcd::read_last_position(log_path_);
   }
 
-  std::optional<recovery::LogSummary> read_log_summary() override {
+  std::optional<recovery::LogSummary> read_log_summary() override try {
     return fs::exists(log_path_ / unverified_marker_name) ? std::nullopt
                                                           : etcd::read_log(log_path_);
+  } catch (const etcd::DamagedLogError&) {
+    // A snapshot follows entries that a majority of the other disks committed, so as for a learner,
+    // the log is redundant and this disk is not faulty.
+    if (!SnapshotGate::is_marked(log_path_)) {
+      throw;
+    }
+    return std::nullopt;
   }
 
   void install_empty_log(const recovery::Generation& generation) override {

@@ -4,6 +4,7 @@
 
 #include "directory/disk/checksum.hpp"
 #include "directory/rpc/channel.hpp"
+#include "directory/transfer/export_table.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/files.hpp"
 #include "runtime/thread_sleep.hpp"
@@ -12,26 +13,60 @@ namespace cedarline::directory {
 namespace {
 
 constexpr Duration retry_interval = 50ms;
+/// A link must deliver this much within the timeout of a call.
+constexpr std::uint32_t chunk_size_min = 16 << 10;
+/// What a chunk may add to the round trip. The status polls share the connection.
+constexpr Duration chunk_duration_max = 400ms;
 
-rpc::Chunk read_valid_chunk(const ChunkReader& read_chunk, const rpc::ChunkRequest& request,
-                            std::uint64_t remaining_size, const DownloadOptions& options) {
-  const TimePoint deadline = runtime::read_boot_clock() + options.resume_timeout;
-  while (true) {
-    try {
-      rpc::Chunk chunk = read_chunk(request);
-      if (chunk.data().empty() || chunk.data().size() > remaining_size ||
-          compute_crc32c(chunk.data()) != chunk.crc32c()) {
-        throw rpc::RpcError({grpc::DATA_LOSS, "a chunk has the wrong size or checksum"});
-      }
-      return chunk;
-    } catch (const rpc::RpcError& error) {
-      if (error.get_code() == grpc::NOT_FOUND || runtime::read_boot_clock() >= deadline ||
-          !runtime::sleep_unless_stopped(options.stop_token, retry_interval)) {
-        throw;
+/// Reads chunks of a size that follows the link's rate.
+class ChunkFetcher {
+ public:
+  ChunkFetcher(const ChunkReader& read_chunk, const DownloadOptions& options)
+      : read_chunk_(read_chunk), options_(options) {}
+
+  rpc::Chunk read_valid_chunk(rpc::ChunkRequest request, std::uint64_t remaining_size) {
+    const TimePoint deadline = runtime::read_boot_clock() + options_.resume_timeout;
+    while (true) {
+      request.set_size_max(chunk_size_);
+      try {
+        const TimePoint start_time = runtime::read_boot_clock();
+        rpc::Chunk chunk = read_chunk_(request);
+        if (chunk.data().empty() || chunk.data().size() > remaining_size ||
+            compute_crc32c(chunk.data()) != chunk.crc32c()) {
+          throw rpc::RpcError({grpc::DATA_LOSS, "a chunk has the wrong size or checksum"});
+        }
+        adapt_size(chunk.data().size(), runtime::read_boot_clock() - start_time);
+        return chunk;
+      } catch (const rpc::RpcError& error) {
+        const bool may_be_too_large = error.get_code() == grpc::DEADLINE_EXCEEDED &&
+                                      std::exchange(chunk_size_, chunk_size_min) > chunk_size_min;
+        if (error.get_code() == grpc::NOT_FOUND ||
+            (!may_be_too_large && runtime::read_boot_clock() >= deadline) ||
+            !runtime::sleep_unless_stopped(options_.stop_token, retry_interval)) {
+          throw;
+        }
       }
     }
   }
-}
+
+ private:
+  void adapt_size(std::size_t received_size, Duration duration) {
+    if (chunk_size_ == chunk_size_min) {
+      rtt_ = duration;
+    }
+    if (duration > rtt_ + chunk_duration_max) {
+      chunk_size_ = std::max(chunk_size_ / 2, chunk_size_min);
+    } else if (received_size == chunk_size_ && duration < rtt_ + chunk_duration_max / 2) {
+      chunk_size_ = std::min<std::uint32_t>(2 * chunk_size_, chunk_size_max);
+    }
+  }
+
+  const ChunkReader& read_chunk_;
+  const DownloadOptions& options_;
+  std::uint32_t chunk_size_ = chunk_size_max;
+  /// The duration of the last chunk of chunk_size_min.
+  Duration rtt_{};
+};
 
 // Left to the final sync, the write-back of a whole store would stall every log on the same disk.
 void append_chunk(const runtime::Descriptor& output, const std::filesystem::path& path,
@@ -48,6 +83,7 @@ void append_chunk(const runtime::Descriptor& output, const std::filesystem::path
 void download_files(const rpc::Manifest& manifest, const ChunkReader& read_chunk,
                     const std::filesystem::path& output_directory, const DownloadOptions& options) {
   runtime::create_private_directory(output_directory);
+  ChunkFetcher fetcher(read_chunk, options);
   rpc::ChunkRequest request;
   request.set_export_id(manifest.export_id());
   for (const rpc::Manifest::File& file : manifest.files()) {
@@ -62,8 +98,7 @@ void download_files(const rpc::Manifest& manifest, const ChunkReader& read_chunk
     }
     for (request.set_offset(0); request.offset() < file.size();) {
       TimePoint next_time = runtime::read_boot_clock();
-      const rpc::Chunk chunk =
-          read_valid_chunk(read_chunk, request, file.size() - request.offset(), options);
+      const rpc::Chunk chunk = fetcher.read_valid_chunk(request, file.size() - request.offset());
       append_chunk(output, path, chunk);
       request.set_offset(request.offset() + chunk.data().size());
       if (options.bytes_per_second > 0) {

@@ -94,5 +94,15 @@ TEST_F(MemberWatchdogTest, StopsForANewerGenerationEvenWithALeader) {
   EXPECT_TRUE(should_stop_after(0s));
 }
 
+TEST_F(MemberWatchdogTest, KeepsALearnerWhileItsSnapshotGrows) {
+  get_member(view, 0).set_role(ROLE_LEARNER);
+  get_member(view, 1).set_has_leader(true);
+  for (std::uint64_t size = 1; size < 10; ++size) {
+    get_member(view, 0).set_incoming_snapshot_size(size);
+    EXPECT_FALSE(should_stop_after(member_stall_timeout - 1s));
+  }
+  EXPECT_TRUE(should_stop_after(1s));
+}
+
 }  // namespace
 }  // namespace cedarline::directory::recovery

@@ -51,6 +51,8 @@ class FakeProcess final : public RunningMember {
   }
 
   void verify_received_log() override {}
+  void verify_received_snapshot() override {}
+  std::uint64_t measure_incoming_snapshot() const override { return 0; }
   bool has_damaged_files() const override { return false; }
 
  private:

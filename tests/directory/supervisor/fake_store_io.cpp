@@ -37,6 +37,8 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
     }
   }
 
+  void redirect_clients() override {}
+
   void download_store(std::uint32_t source_index, bool archives_store,
                       const std::stop_token&) override {
     if (machine_.download_duration > Duration()) {

@@ -289,6 +289,15 @@ TEST_F(ResizeOfOneTest, CrashOfTheFirstAddedReplicaStopsNoWrite) {
   resize_tier(3);
 }
 
+// etcd 3.4 removes one voter at a time, and the last two need each other.
+TEST_F(AbsenceOfThreeTest, ExpectedFailureCrashOfTheLastLeavingReplicaStopsNoWrite) {
+  set_target(1);
+  const FakeDatabase& database = tier.machines[0].member->get_database();
+  tier.scheduler.run_until([&] { return database.members.size() == 2; }, service_timeout);
+  kill_replicas({1, 2});
+  expect_service();
+}
+
 TEST_F(AbsenceOfThreeTest, OtherProcessWithTheIndexOfAVoterIsNotAdmitted) {
   const std::uint64_t member_id = tier.get_member_status(2).member_id();
   // An earlier version sends no nonce.

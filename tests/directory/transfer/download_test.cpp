@@ -54,6 +54,19 @@ TEST_F(DownloadTest, RequestsACorruptChunkAgain) {
   EXPECT_TRUE(runtime::read_file(output / "large") == contents);
 }
 
+TEST_F(DownloadTest, FinishesOnALinkThatIsTooSlowForTheLargestChunk) {
+  const auto read_chunk = [&](const rpc::ChunkRequest& request) {
+    rpc::Chunk chunk = exports.read_chunk({}, request);
+    if (chunk.data().size() > chunk_size_max / 8) {
+      throw rpc::RpcError({grpc::DEADLINE_EXCEEDED, "the call timed out"});
+    }
+    return chunk;
+  };
+  // A call that times out takes the whole resume_timeout.
+  download_files(manifest, read_chunk, output, {.resume_timeout = 0s});
+  EXPECT_TRUE(runtime::read_file(output / "large") == contents);
+}
+
 TEST_F(DownloadTest, FailsWhenTheExportExpires) {
   const auto expire_export = [&](rpc::Chunk&) {
     exports.remove_idle_exports(TimePoint(export_idle_timeout + 1s));

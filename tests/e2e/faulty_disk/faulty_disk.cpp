@@ -6,6 +6,7 @@
 // Each sync of a file appends "PATH SIZE" to SYNC_RECORD_FILE. If RULE_FILE exists at the start, it
 // may at any time hold "read|write|sync OFFSET PATH". That operation then fails with EIO: on every
 // file in PATH if it is a directory, or else on PATH's inode where it covers OFFSET (-1 for any).
+// With "hang OFFSET PATH", no sync of the directory PATH or of anything in it ever returns.
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -90,11 +91,27 @@ int handle_request(const seccomp_notif& request, const fs::path& rule_file,
   return 0;
 }
 
+bool is_hanging(const seccomp_notif& request, const fs::path& rule_file) {
+  std::string operation;
+  std::int64_t offset = 0;
+  std::string hung_path;
+  std::ifstream rule(rule_file);
+  std::error_code ignored;
+  return (request.data.nr == SYS_fsync || request.data.nr == SYS_fdatasync) &&
+         std::getline(rule >> operation >> offset >> std::ws, hung_path) && operation == "hang" &&
+         fs::read_symlink(fs::path("/proc") / std::to_string(request.pid) / "fd" /
+                              std::to_string(request.data.args[0]),
+                          ignored)
+             .string()
+             .starts_with(hung_path);
+}
+
 /// Returns when every filtered process has exited.
 void serve_requests(int listener, const fs::path& sync_record_file, const fs::path& rule_file) {
   std::ofstream sync_record(sync_record_file, std::ios::app);
   for (pollfd event{listener, POLLIN}; poll(&event, 1, -1) > 0 && (event.revents & POLLHUP) == 0;) {
-    if (seccomp_notif request{}; ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &request) == 0) {
+    if (seccomp_notif request{}; ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &request) == 0 &&
+                                 !is_hanging(request, rule_file)) {
       seccomp_notif_resp response{.id = request.id,
                                   .error = -handle_request(request, rule_file, sync_record)};
       response.flags = response.error == 0 ? SECCOMP_USER_NOTIF_FLAG_CONTINUE : 0;

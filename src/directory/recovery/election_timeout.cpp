@@ -1,0 +1,62 @@
+#include "directory/recovery/election_timeout.hpp"
+
+#include "directory/recovery/configuration.hpp"
+
+namespace cedarline::directory::recovery {
+namespace {
+
+/// Whether a formation could follow.
+bool are_participants_connected(const ClusterView& view, ReplicaSet participants) {
+  return std::ranges::all_of(list_indexes(participants), [&](std::uint32_t index) {
+    const ReplicaStatus* const status = view.find_status(index);
+    return status != nullptr &&
+           (status->member().role() != ROLE_VOTER ||
+            (participants & ~ReplicaSet(status->member().reachable_replicas())).none());
+  });
+}
+
+/// One member is replaced at a time, by index and the leader last, while a voter is spare.
+bool is_next_to_replace(const ClusterView& view, const Configuration& configuration) {
+  std::vector<std::uint32_t> voters = list_active_voters(view);
+  std::erase_if(voters, [&](auto index) { return !view.statuses[index]->store().is_caught_up(); });
+  if (voters.size() <= get_majority_size(configuration)) {
+    return false;
+  }
+  return view.own_index == std::ranges::min(voters, {}, [&](std::uint32_t index) {
+           const MemberStatus& member = view.statuses[index]->member();
+           return std::tuple(!member.has_short_election_timeout(), member.is_leader(), index);
+         });
+}
+
+}  // namespace
+
+ElectionTimeoutPolicy::Action ElectionTimeoutPolicy::choose_action(TimePoint now,
+                                                                   const ClusterView& view) {
+  const MemberStatus& own = view.get_own_status().member();
+  confirmation_time_ = own.has_short_election_timeout()
+                           ? std::min(confirmation_time_, now + confirmation_duration)
+                           : no_deadline;
+  stability_time_ =
+      own.has_leader() ? std::min(stability_time_, now + confirmation_duration) : no_deadline;
+  const bool is_stable = now >= stability_time_;
+  election_deadline_ =
+      is_stable ? no_deadline : std::min(election_deadline_, now + election_duration_max);
+  if (now < confirmation_time_ || own.role() != ROLE_VOTER) {
+    return Action::none;
+  }
+  const Configuration configuration = find_newest_configuration(view);
+  if (!are_participants_connected(view, configuration.participants())) {
+    election_deadline_ = no_deadline;
+    return Action::none;
+  }
+  if (is_stable && is_next_to_replace(view, configuration)) {
+    if (!own.is_leader()) {
+      return Action::stop_member;
+    }
+    stability_time_ = no_deadline;
+    return Action::transfer_leadership;
+  }
+  return now >= election_deadline_ && !own.has_leader() ? Action::stop_member : Action::none;
+}
+
+}  // namespace cedarline::directory::recovery

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.hpp"
+#include "directory/recovery/cluster_view.hpp"
+
+namespace cedarline::directory::recovery {
+
+/// A follower campaigns after one to two election timeouts. With a round trip added, that outlasts
+/// one TCP retransmission.
+inline constexpr Duration election_timeout_min = 300ms;
+
+/// A candidate needs one round trip for each of its two rounds of votes.
+inline Duration compute_election_timeout(Duration rtt_max) {
+  return std::max(election_timeout_min + rtt_max, 3 * rtt_max);
+}
+
+/// etcd fixes a member's election timeout at its start. Once the round trip has grown past it, the
+/// member wins elections first, but resigns before the first acknowledgement reaches it. This
+/// decides when such a member stops, so that one with a longer timeout replaces it.
+class ElectionTimeoutPolicy {
+ public:
+  enum class Action : std::uint8_t { none, transfer_leadership, stop_member };
+
+  /// Longer than a status lasts, so that members which act have seen each other's flag.
+  static constexpr Duration confirmation_duration = 5s;
+  /// Leaders that each last less than confirmation_duration are tolerated for this long.
+  static constexpr Duration election_duration_max = 10s;
+
+  explicit ElectionTimeoutPolicy(Duration initial_rtt_max)
+      : election_timeout_(compute_election_timeout(initial_rtt_max)) {}
+
+  /// Returns MemberStatus::has_short_election_timeout.
+  bool is_timeout_short(const ClusterView& view) const {
+    return 3 * view.rtt_max > 2 * election_timeout_;
+  }
+
+  /// Called periodically.
+  Action choose_action(TimePoint now, const ClusterView& view);
+
+ private:
+  Duration election_timeout_;
+  TimePoint confirmation_time_ = no_deadline;
+  /// When the present leader will count as lasting.
+  TimePoint stability_time_ = no_deadline;
+  TimePoint election_deadline_ = no_deadline;
+};
+
+}  // namespace cedarline::directory::recovery

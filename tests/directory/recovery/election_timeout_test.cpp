@@ -1,0 +1,51 @@
+#include "directory/recovery/election_timeout.hpp"
+
+#include <gtest/gtest.h>
+
+#include "directory/recovery/test_views.hpp"
+
+namespace cedarline::directory::recovery {
+namespace {
+
+using Action = ElectionTimeoutPolicy::Action;
+
+class ElectionTimeoutTest : public testing::Test {
+ protected:
+  ElectionTimeoutTest() {
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      get_store(view, index).set_is_caught_up(true);
+      get_member(view, index).set_has_short_election_timeout(true);
+    }
+  }
+
+  Action choose_action_after(Duration duration) {
+    policy.choose_action(now, view);
+    return policy.choose_action(now += duration, view);
+  }
+
+  ClusterView view = make_healthy_view(3);
+  ElectionTimeoutPolicy policy{0ms};
+  TimePoint now;
+};
+
+TEST_F(ElectionTimeoutTest, OneMemberIsReplacedAtATimeAndTheLeaderLast) {
+  get_member(view, 0).set_is_leader(true);
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+  get_member(view, 1).set_has_short_election_timeout(false);
+  get_member(view, 2).Clear();
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+  view.statuses[2] = view.statuses[1];
+  EXPECT_EQ(policy.choose_action(now, view), Action::transfer_leadership);
+  get_member(view, 0).set_is_leader(false);
+  EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::confirmation_duration), Action::stop_member);
+}
+
+TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteWhileAParticipantIsMissing) {
+  view.statuses[2].reset();
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+  get_member(view, 0).set_has_leader(false);
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+}
+
+}  // namespace
+}  // namespace cedarline::directory::recovery

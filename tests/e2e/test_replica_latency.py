@@ -1,0 +1,119 @@
+"""The directory's service when the round trip between its replicas is long."""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+import signal
+import threading
+import time
+from pathlib import Path
+
+from cluster import PEER_PORT, UNUSED_PORT, Cluster, Replica, start_replicas, wait_until_serving
+from driver import Peer, wait_until
+
+PEER_PORT_COUNT = 3
+CONSECUTIVE_WRITE_COUNT = 10
+
+
+class DelayProxy(contextlib.ExitStack):
+    """Carries the connections between the replicas. Those with an end in `distant` take
+    `round_trip` seconds, half in each direction. Nothing is lost or reordered.
+    """
+
+    def __init__(self, cluster: Cluster, distant: list[Replica], round_trip: float) -> None:
+        super().__init__()
+        self.round_trip = round_trip
+        self._replicas = cluster.replicas
+        self._distant = distant
+        self._is_stopping = False
+        for source in self._replicas:
+            source.set_config_value("peer_addresses", [
+                f"{target.host}:{self._get_first_port(source)}" for target in self._replicas])
+        thread = threading.Thread(target=asyncio.run, args=[self._serve_connections()])
+        thread.start()
+        self.callback(thread.join)
+        self.callback(setattr, self, "_is_stopping", True)
+
+    def _get_first_port(self, source: Replica) -> int:
+        return UNUSED_PORT + PEER_PORT_COUNT * self._replicas.index(source)
+
+    async def _serve_connections(self) -> None:
+        with contextlib.ExitStack() as servers:
+            for source, target, offset in itertools.product(self._replicas, self._replicas,
+                                                            range(PEER_PORT_COUNT)):
+                handler = functools.partial(self._forward_connection, target.host,
+                                            PEER_PORT + offset,
+                                            source in self._distant or target in self._distant)
+                server = await asyncio.start_server(handler, target.host,
+                                                    self._get_first_port(source) + offset)
+                servers.callback(server.close)
+            while not self._is_stopping:
+                await asyncio.sleep(0.05)
+
+    async def _forward_connection(self, host: str, port: int, is_delayed: bool,
+                                  reader: asyncio.StreamReader,
+                                  writer: asyncio.StreamWriter) -> None:
+        with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
+            remote_reader, remote_writer = await asyncio.open_connection(host, port)
+            with contextlib.closing(remote_writer):
+                await asyncio.gather(self._copy_stream(reader, remote_writer, is_delayed),
+                                     self._copy_stream(remote_reader, writer, is_delayed))
+
+    async def _copy_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter,
+                           is_delayed: bool) -> None:
+        def write_data(data: bytes) -> None:
+            if not writer.is_closing():
+                writer.write(data)
+
+        def get_delay() -> float:
+            return self.round_trip / 2 if is_delayed else 0
+
+        while data := await reader.read(65536):
+            asyncio.get_running_loop().call_later(get_delay(), write_data, data)
+        await asyncio.sleep(get_delay())
+        writer.close()
+
+
+def wait_for_consecutive_writes(writer: Peer, timeout: float) -> None:
+    deadline = time.monotonic() + timeout
+    outcomes: list[bool] = []
+    while outcomes[-CONSECUTIVE_WRITE_COUNT:] != [True] * CONSECUTIVE_WRITE_COUNT:
+        outcomes.append(writer.try_command("update_profile", display_name="Ann")["ok"])
+        assert outcomes[-1] or time.monotonic() < deadline, (
+            f"{outcomes.count(False)} of {len(outcomes)} writes failed in {timeout} s")
+
+
+def test_near_and_distant_replica_serve_without_the_third(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster, DelayProxy(cluster, cluster.replicas[2:], 0.4):
+        *near, distant = cluster.replicas
+        cluster.import_accounts(1)
+        start_replicas(cluster.replicas)
+        distant.stop_process()
+        wait_until(lambda: any(event["participants"] == [0, 1]
+                               for event in near[0].list_events("configuration_stored")))
+        for replica in near:
+            replica.stop_process(signal.SIGTERM)
+            replica.start_process()
+            wait_until_serving(near)
+        start_replicas([distant])
+        leader = cluster.list_leader_first()[0]
+        writer = cluster.start_writer(distant)
+        wait_for_consecutive_writes(writer, 10)
+        leader.stop_process()
+        wait_for_consecutive_writes(writer, 20)
+
+
+def test_directory_serves_after_the_round_trip_has_grown(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster, DelayProxy(cluster, cluster.replicas, 0) as proxy:
+        cluster.import_accounts(1)
+        start_replicas(cluster.replicas)
+        writer = cluster.start_writer(cluster.replicas[0])
+        leader = cluster.list_leader_first()[0]
+        proxy.round_trip = 0.54
+        # The longer round trip alone starts an election only in some runs.
+        leader.signal_group(signal.SIGSTOP)
+        time.sleep(1)
+        leader.signal_group(signal.SIGCONT)
+        # A member that has had no leader for 60 s restarts.
+        wait_for_consecutive_writes(writer, 90)

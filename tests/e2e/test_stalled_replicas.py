@@ -1,0 +1,104 @@
+"""A replica whose disk, log output or etcd stalls stops no other, and takes no damage from one."""
+
+import contextlib
+import fcntl
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from cluster import RECOVERY_TIMEOUT, Cluster, kill_replicas, start_replicas
+from driver import CEDARLINE, run_successfully, wait_until
+from mock_disk import MockDisk
+from test_absent_replicas import wait_for_removal
+from test_disk_faults import ETCD_DATABASE, flip_bit_after
+
+# etcd keeps between 5,000 and 7,000 entries in memory, and then sends its database.
+LAG_ENTRY_COUNT = 8000
+LAG_TIMEOUT = 240.0
+ACCOUNTS_OPTION = "--accounts=2000"
+# A log revision is this plus etcd's revision.
+IMPORTED_REVISION = 1
+VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
+
+
+def test_replica_whose_syncs_hang_is_removed(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        _, restarted, hung = cluster.replicas
+        disk = MockDisk(hung)
+        start_replicas(cluster.replicas)
+        disk.hang_syncs()
+        wait_for_removal(cluster, 2)
+        hung.wait_for_state("the disk does not respond")
+        restarted.stop_process()
+        start_replicas([restarted])
+
+
+def test_replica_whose_standard_error_is_full_blocks_no_formation(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        *others, blocked = cluster.replicas
+        os.mkfifo(blocked.log_file)
+        pipe = os.open(blocked.log_file, os.O_RDWR)
+        cluster.callback(os.close, pipe)
+        os.write(pipe, bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))
+        blocked.start_process()
+        start_replicas(others)
+
+
+def flip_bit_of_entry(database_file: Path, etcd_revision: int) -> bytes:
+    """Return the start of the damaged record."""
+    varint = bytes(etcd_revision >> shift & 0x7f | (0x80 if etcd_revision >> shift + 7 else 0)
+                   for shift in range(0, etcd_revision.bit_length(), 7))
+    # etcd's KeyValue message: key, create_revision, mod_revision, version and the value's size.
+    pattern = rb"log/entry(\x10%b)?\x18%b\x20%b\x2a%b" % (VARINT, re.escape(varint), VARINT, VARINT)
+    flip_bit_after(database_file, pattern)
+    match = re.search(pattern + b".", database_file.read_bytes(), re.DOTALL)
+    assert match
+    return match[0]
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_voter_verifies_the_database_that_the_leader_sends(tmp_path: Path,
+                                                           is_damaged: bool) -> None:
+    with Cluster(tmp_path) as cluster:
+        run_successfully("load-import", ACCOUNTS_OPTION,
+                         *(f"--config={replica.config_file}" for replica in cluster.replicas))
+        for replica in cluster.replicas:
+            replica.set_config_value("batch_interval_ms", 1)
+        start_replicas(cluster.replicas)
+        load = cluster.enter_context(subprocess.Popen(
+            [CEDARLINE, "load", f"--network={tmp_path / 'network.toml'}", ACCOUNTS_OPTION,
+             "--users=1000", "--sign-ins=2000", f"--seconds={LAG_TIMEOUT:.0f}"],
+            stdout=subprocess.DEVNULL))
+        cluster.callback(load.kill)
+        wait_until(lambda: cluster.replicas[0].get_metric("applied_revision") > 100, LAG_TIMEOUT)
+        leader, follower, _ = cluster.list_leader_first()
+        etcd_pid, = follower.list_child_pids()
+
+        def pause_follower_and_get_lag() -> float:
+            os.kill(etcd_pid, signal.SIGSTOP)  # The scrub resumes it.
+            return leader.get_metric("applied_revision") - start_revision
+
+        start_revision = leader.get_metric("applied_revision")
+        wait_until(lambda: pause_follower_and_get_lag() > LAG_ENTRY_COUNT, LAG_TIMEOUT)
+        load.kill()
+        if not is_damaged:
+            os.kill(etcd_pid, signal.SIGCONT)
+            wait_until(lambda: follower.count_events("snapshot_verified"), RECOVERY_TIMEOUT)
+            wait_until(lambda: follower.get_metric("applied_revision")
+                       > start_revision + LAG_ENTRY_COUNT, RECOVERY_TIMEOUT)
+            assert follower.count_events("member_started") == 1
+            return
+        # The log is kept from the follower's last entry, which it will not read again.
+        record = flip_bit_of_entry(leader.data_directory / ETCD_DATABASE,
+                                   follower.get_health()["applied_revision"] - IMPORTED_REVISION)
+        os.kill(etcd_pid, signal.SIGCONT)
+        with contextlib.suppress(FileNotFoundError):
+            wait_until(lambda: follower.count_events("member_failed") or
+                       record in (follower.data_directory / ETCD_DATABASE).read_bytes(),
+                       RECOVERY_TIMEOUT)
+        kill_replicas(cluster.replicas)
+        start_replicas(cluster.replicas)
