@@ -1,11 +1,17 @@
 // Gives a replica, a session and a tunnel arbitrary datagrams, and arbitrary plaintexts under valid
-// keys. The input is a sequence of (target, size, bytes).
+// keys. The replica applies what it commits, and arbitrary entries too, and must then start from
+// its store. The input is a sequence of (target, size, bytes).
 #include "directory/core/authority.hpp"
+#include "directory/core/log_entry.hpp"
+#include "directory/core/store_format.hpp"
 #include "harness/engine/model_suite.hpp"
 #include "support/directory_world.hpp"
 
 namespace cedarline::test {
 namespace {
+
+/// The lower targets are datagrams.
+enum class EntryTarget : std::uint8_t { entry = 252, batch, commands, session_command };
 
 struct RecordedRequest {
   directory::RequestKey key;
@@ -30,10 +36,52 @@ class DirectoryFuzzer : private DirectoryWorld {
     device_.restart_process();
     device_.start_tunnel();
     CEDARLINE_CHECK(device_.wait_until_signed_in(1s) && report_role(device_, Role::supernode));
+    session_key_ = requests_.back().key;
     open_requests();
   }
 
   void run_step(std::uint8_t target, ByteView bytes) {
+    if (target >= to_underlying(EntryTarget::entry)) {
+      cluster.replicas[0].append_entry(build_entry(EntryTarget{target}, bytes));
+    } else {
+      send_datagram(target, bytes);
+    }
+    network.run_for(4 * network.one_way_delay);
+  }
+
+  void restart_replica() {
+    cluster.restart_replica(0);
+    network.run_for(4 * network.one_way_delay);
+  }
+
+ private:
+  Bytes build_entry(EntryTarget target, ByteView bytes) const {
+    wire::Writer entry;
+    if (target == EntryTarget::entry) {
+      return to_bytes(bytes);
+    }
+    if (target == EntryTarget::batch) {
+      return to_bytes(entry.write(directory::format_version).write_bytes(bytes).get_view());
+    }
+    wire::Writer commands;
+    if (target == EntryTarget::session_command) {
+      // A parser merges concatenated messages.
+      const auto& session = std::get<directory::CredentialId>(session_key_.id);
+      directory::proto::Command prefix;
+      prefix.set_user(to_underlying(session.user));
+      prefix.set_session_id(session.id);
+      prefix.set_sequence(1);
+      commands.write(directory::CommandType::protobuf,
+                     static_cast<std::uint16_t>(prefix.ByteSizeLong() + bytes.size()));
+      wire::write_message(commands, prefix);
+    }
+    commands.write_bytes(bytes);
+    entry.write(directory::format_version, directory::BatchHeader{},
+                static_cast<std::uint32_t>(commands.size()));
+    return to_bytes(entry.write_bytes(commands.get_view()).get_view());
+  }
+
+  void send_datagram(std::uint8_t target, ByteView bytes) {
     const RecordedRequest request = requests_[target / 4 % requests_.size()];
     const Address device_address = device_.host.address;
     const Address replica_address = cluster.replicas[0].host.address;
@@ -50,10 +98,8 @@ class DirectoryFuzzer : private DirectoryWorld {
     network.send_packet({is_to_replica ? device_address : replica_address,
                          {is_to_replica ? replica_address : device_address},
                          to_bytes(datagram.get_view())});
-    network.run_for(4 * network.one_way_delay);
   }
 
- private:
   /// Leaves one request of each kind waiting for its reply.
   void open_requests() {
     is_device_connected_ = false;
@@ -71,6 +117,7 @@ class DirectoryFuzzer : private DirectoryWorld {
   directory::Authority authority_{cluster.suite, cluster.keys};
   SessionDevice& device_ = add_device();
   std::vector<RecordedRequest> requests_;
+  directory::RequestKey session_key_;
   bool is_device_connected_ = true;
 };
 
@@ -79,10 +126,17 @@ class DirectoryFuzzer : private DirectoryWorld {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   cedarline::test::DirectoryFuzzer fuzzer;
-  for (cedarline::wire::Reader reader({data, size}); reader.get_remaining_size() > 0;) {
-    const auto target = reader.read<std::uint8_t>();
-    const std::size_t step_size = reader.read<std::uint8_t>();
-    fuzzer.run_step(target, reader.read_bytes(std::min(step_size, reader.get_remaining_size())));
+  try {
+    for (cedarline::wire::Reader reader({data, size}); reader.get_remaining_size() > 0;) {
+      const auto target = reader.read<std::uint8_t>();
+      const std::size_t step_size = reader.read<std::uint8_t>();
+      fuzzer.run_step(target, reader.read_bytes(std::min(step_size, reader.get_remaining_size())));
+    }
+  } catch (const cedarline::InputError& error) {
+    // An entry of a later format version is for a newer program.
+    CEDARLINE_CHECK(std::string_view(error.what()).starts_with("a log entry has format version"));
+    return 0;
   }
+  fuzzer.restart_replica();
   return 0;
 }
