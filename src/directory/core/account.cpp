@@ -24,6 +24,9 @@ Account decode_account(ByteView value) {
   if (reader.get_remaining_size() > 0) {
     account.password_salt = reader.read<std::uint64_t>();
   }
+  if (reader.get_remaining_size() > 0) {
+    account.presence_salt = reader.read<std::uint64_t>();
+  }
   check_stored_value(reader.is_complete(), "an account");
   return account;
 }
@@ -43,13 +46,15 @@ Bytes encode_account(const Account& account) {
                account.presence_key_version, static_cast<std::uint16_t>(account.contacts.size()),
                static_cast<std::uint16_t>(account.blocked.size()));
   Bytes value;
-  value.reserve(header.size() + sizeof(account.password_salt) +
+  value.reserve(header.size() + sizeof(account.password_salt) + sizeof(account.presence_salt) +
                 (account.contacts.size() + account.blocked.size()) * sizeof(UserId));
   append_elements(value, header.get_view());
   append_elements(value, account.contacts);
   append_elements(value, account.blocked);
-  if (account.password_salt != 0) {
-    append_elements(value, std::span(&account.password_salt, 1));
+  if (account.presence_salt != 0) {
+    append_values(value, account.password_salt, account.presence_salt);
+  } else if (account.password_salt != 0) {
+    append_values(value, account.password_salt);
   }
   return value;
 }

@@ -23,6 +23,7 @@ struct AccountSummary {
   std::uint32_t presence_key_version = 0;
   /// The account lists the reader as a contact, and has not blocked it.
   bool grants_access = false;
+  std::uint64_t presence_salt = 0;
 
   bool operator==(const AccountSummary&) const = default;
 };
@@ -77,13 +78,16 @@ struct Account {
   std::uint64_t creation_id = 0;
   std::uint32_t list_version = initial_list_version;
   std::uint32_t presence_key_version = 1;
+  /// See Authority::derive_presence_salt. 0 until the account's first.
+  std::uint64_t presence_salt = 0;
   std::vector<UserId> contacts;  ///< Sorted.
   std::vector<UserId> blocked;   ///< Sorted.
 
   bool has_contact(UserId user) const { return std::ranges::binary_search(contacts, user); }
   bool has_blocked(UserId user) const { return std::ranges::binary_search(blocked, user); }
   AccountSummary summarize_for(UserId reader) const {
-    return {name, list_version, presence_key_version, has_contact(reader) && !has_blocked(reader)};
+    return {name, list_version, presence_key_version, has_contact(reader) && !has_blocked(reader),
+            presence_salt};
   }
 };
 

@@ -70,8 +70,17 @@ crypto::Key Authority::derive_session_secret(const KeyGeneration& generation,
   return derive_secret<crypto::Key>(suite_, generation.secret, "session secret", session);
 }
 
-crypto::ShortKey Authority::derive_presence_key(UserId user, std::uint32_t version) const {
-  return derive_secret<crypto::ShortKey>(suite_, root_secret_, "presence key", user, version);
+crypto::ShortKey Authority::derive_presence_key(UserId user, std::uint32_t version,
+                                                std::uint64_t salt) const {
+  constexpr std::string_view label = "presence key";
+  // Clients have stored the keys of earlier releases, which had no salt.
+  return salt == 0
+             ? derive_secret<crypto::ShortKey>(suite_, root_secret_, label, user, version)
+             : derive_secret<crypto::ShortKey>(suite_, root_secret_, label, user, version, salt);
+}
+
+std::uint64_t Authority::derive_presence_salt(const KeyGeneration& generation, UserId user) const {
+  return derive_secret<std::uint64_t>(suite_, generation.secret, "presence salt", user) | 1;
 }
 
 ChallengeTag Authority::derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,

@@ -34,7 +34,11 @@ class Authority {
   crypto::Key derive_session_secret(const KeyGeneration& generation,
                                     const CredentialId& session) const;
   /// `version` includes the epoch floor, so a restore issues no key a second time.
-  crypto::ShortKey derive_presence_key(UserId user, std::uint32_t version) const;
+  crypto::ShortKey derive_presence_key(UserId user, std::uint32_t version,
+                                       std::uint64_t salt) const;
+  /// Never 0. An account stores it, so its presence key outlasts `generation` until its device
+  /// learns the next, and no other generation's key file derives that key.
+  std::uint64_t derive_presence_salt(const KeyGeneration& generation, UserId user) const;
   ChallengeTag derive_challenge_tag(const KeyGeneration& keys, const CredentialId& device,
                                     std::uint32_t epoch_floor, std::uint32_t generation,
                                     const LogDate& date, const PasswordVerifier& verifier,

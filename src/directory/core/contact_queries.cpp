@@ -21,7 +21,8 @@ proto::Access ContactQueries::evaluate_access(UserId other_user, const AccountSu
     const std::uint32_t current_version = epoch_floor_ + summary.presence_key_version;
     const std::uint32_t version =
         key_version != 0 ? std::min(key_version, current_version) : current_version;
-    const crypto::ShortKey key = authority_.derive_presence_key(other_user, version);
+    const crypto::ShortKey key =
+        authority_.derive_presence_key(other_user, version, summary.presence_salt);
     access.set_presence_key_version(version);
     access.set_presence_key(key.data(), key.size());
   }

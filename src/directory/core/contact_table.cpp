@@ -18,6 +18,7 @@ constexpr std::size_t allocation_overhead_percent = 10;
 constexpr std::size_t search_margin_max = 106;
 
 struct RecordHeader {
+  std::uint64_t presence_salt;
   std::uint32_t list_version;
   std::uint32_t presence_key_version;
   std::uint16_t contact_count;
@@ -62,7 +63,8 @@ class RecordView {
             .list_version = header_.list_version,
             .presence_key_version = header_.presence_key_version,
             .grants_access = contains_row(get_contacts(), reader, reader_index) &&
-                             !contains_row(get_blocked(), reader, reader_index)};
+                             !contains_row(get_blocked(), reader, reader_index),
+            .presence_salt = header_.presence_salt};
   }
 
  private:
@@ -91,7 +93,8 @@ void ContactTable::store_account(UserId user, const Account& account, bool repla
 }
 
 ContactTable::Record ContactTable::encode_record(const Account& account) {
-  const RecordHeader header{.list_version = account.list_version,
+  const RecordHeader header{.presence_salt = account.presence_salt,
+                            .list_version = account.list_version,
                             .presence_key_version = account.presence_key_version,
                             .contact_count = static_cast<std::uint16_t>(account.contacts.size()),
                             .blocked_count = static_cast<std::uint16_t>(account.blocked.size()),

@@ -20,7 +20,7 @@ struct KeyGeneration {
 
 /// The secret keys that all replicas share, and the configuration that publishes them.
 struct DirectoryKeys {
-  /// Stored identifiers and presence keys derive from it, so no rotation replaces it.
+  /// Stored identifiers derive from it, so no rotation replaces it.
   crypto::Key root_secret{};
   /// Those that are accepted: the current one, and during a rotation the next or the previous.
   std::vector<KeyGeneration> generations;

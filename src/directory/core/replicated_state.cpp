@@ -243,6 +243,9 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
         row.hint = read_field<LocationHint>(command.update_hint());
       }
       break;
+    case proto::Command::kSetPresenceSalt:
+      apply_presence_salt(row, command.set_presence_salt());
+      break;
     default:
       apply_write(row, command);
   }
@@ -282,6 +285,16 @@ void ReplicatedState::apply_owner_change(UserId user, const proto::OwnerChange& 
     SessionRow row = *stored;
     row.owner_id = change.new_owner_ids().at(row.owner_id);
     sessions_.put_row(row);
+  }
+}
+
+// To clients, it is a list change that has rotated the presence key.
+void ReplicatedState::apply_presence_salt(SessionRow& row, std::uint64_t salt) {
+  if (auto account = accounts_.find_account(row.user); account && account->presence_salt != salt) {
+    account->presence_salt = salt;
+    ++account->presence_key_version;
+    row.list_version = ++account->list_version;
+    accounts_.put_account(row.user, *account);
   }
 }
 

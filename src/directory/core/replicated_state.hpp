@@ -73,6 +73,7 @@ class ReplicatedState {
   void apply_account_creation(UserId user, const proto::AccountCreation& creation);
   void apply_verifier_migration(UserId user, const proto::VerifierChange& change);
   void apply_owner_change(UserId user, const proto::OwnerChange& change);
+  void apply_presence_salt(SessionRow& row, std::uint64_t salt);
   void apply_write(SessionRow& row, const proto::Command& command);
   void apply_list_change(Account& account, const proto::ListChange& change) const;
 

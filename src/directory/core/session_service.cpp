@@ -174,6 +174,14 @@ proto::Command SessionService::build_command(const PendingSessionRequest& pendin
                                                ? proto::VerifierChange()
                                                : build_verifier_change(request.change_password());
       break;
+    case Request::kGetPage:
+      // Only the owner's read replaces the key, because its device must learn the new one.
+      if (request.get_page().offset() == 0 && !request.get_page().is_block_list()) {
+        if (const auto salt = find_new_presence_salt(pending.session.user)) {
+          command.set_set_presence_salt(*salt);
+        }
+      }
+      break;
     case Request::kSignOut:
       command.mutable_sign_out();
       break;
@@ -209,6 +217,19 @@ proto::Command SessionService::build_command(const PendingSessionRequest& pendin
       break;
   }
   return command;
+}
+
+std::optional<std::uint64_t> SessionService::find_new_presence_salt(UserId user) const {
+  const DirectoryKeys& keys = context_.authority.get_keys();
+  // No key has been retired yet, or the holder of an old one could still fetch the new presence
+  // key.
+  if (keys.network_serial == 0 || keys.generations.size() > 1) {
+    return std::nullopt;
+  }
+  const std::uint64_t salt = context_.authority.derive_presence_salt(keys.generations[0], user);
+  const auto lock = context_.state.lock_for_reading();
+  const auto lists = context_.state.get_accounts().find_page(user, {});
+  return lists && lists->owner.presence_salt != salt ? std::optional(salt) : std::nullopt;
 }
 
 proto::VerifierChange SessionService::build_verifier_change(

@@ -31,6 +31,8 @@ class SessionService {
   GuessStatus charge_guess(TimePoint now, const PendingSessionRequest& pending);
   /// The operation is not set for a read.
   proto::Command build_command(const PendingSessionRequest& pending) const;
+  /// Returns the salt that the account should have instead of its own, if any.
+  std::optional<std::uint64_t> find_new_presence_salt(UserId user) const;
   proto::VerifierChange build_verifier_change(const proto::PasswordChange& change) const;
 
   /// `row` is the requester's, whose session is current.

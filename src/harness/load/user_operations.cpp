@@ -303,8 +303,13 @@ void UserOperations::read_page(const Operation& operation, std::uint32_t offset,
                                std::uint8_t found_contacts) {
   proto::SessionRequest request;
   request.mutable_get_page()->set_offset(offset);
+  if (options_.network.serial != 0 && !operation.user->has_read_list) {
+    // The first read after a key rotation replaces the presence key.
+    ++operation.user->list_version_uncertainty;
+  }
   send_session_request(operation, request, [=, this](const proto::Response& response) {
-    const LoadUser& user = *operation.user;
+    LoadUser& user = *operation.user;
+    user.has_read_list = true;
     check_list_version(user, response.own_access().list_version());
     const std::uint32_t end =
         std::min<std::uint32_t>(offset + directory::contacts_per_page, response.contact_count());

@@ -24,6 +24,7 @@ struct LoadUser {
   /// By how much unacknowledged operations may have raised `epoch` and `list_version`.
   std::uint32_t epoch_uncertainty = 0;
   std::uint32_t list_version_uncertainty = 0;
+  bool has_read_list = false;
   /// One bit for each contact that the user adds and removes.
   std::uint8_t known_contacts = 0;
   std::uint8_t listed_contacts = 0;

@@ -18,6 +18,8 @@ constexpr Duration read_delay_during_changes = 2s;
 /// Of all open list_contacts commands together. Offline they expire at once, and their replies must
 /// be built between command_timeout and reply_deadline.
 constexpr std::size_t listed_contacts_max = 16 * contacts_max;
+/// Each replaced key makes the user's contacts read theirs, so a rotation is spread over this time.
+constexpr Duration key_check_interval_max = 24h;
 
 void sort_by_name(std::vector<overlay::ContactEntry>& contacts) {
   std::ranges::sort(contacts, {}, &overlay::ContactEntry::user_name);
@@ -59,7 +61,15 @@ void ListSynchronizer::end_session(TimePoint now) {
   ++generation_;
   read_failure_count_ = 0;
   is_reading_list_ = false;
-  list_read_time_ = check_time_ = no_deadline;
+  list_read_time_ = check_time_ = key_check_time_ = no_deadline;
+}
+
+// It repeats, so the device need not store whether it has missed a rotation.
+void ListSynchronizer::schedule_key_check(TimePoint now) {
+  if (context_.config.network.serial != 0 && book_.get_owner() != UserId{} &&
+      key_check_time_ == no_deadline) {
+    key_check_time_ = now + context_.random.draw_duration({}, key_check_interval_max);
+  }
 }
 
 bool ListSynchronizer::is_book_current() const {
@@ -207,6 +217,11 @@ void ListSynchronizer::handle_timeout(TimePoint now) {
   }
   if (std::exchange(check_time_, no_deadline) != no_deadline && !is_book_current()) {
     schedule_list_read(open_change_count_ > 0 ? now + read_delay_during_changes : now);
+  }
+  if (now >= key_check_time_) {
+    key_check_time_ = no_deadline;
+    schedule_key_check(now);
+    schedule_list_read(now);
   }
   if (now >= list_read_time_) {
     list_read_time_ = is_reading_list_ ? now + read_backoff_base : no_deadline;

@@ -26,6 +26,8 @@ class ListSynchronizer {
 
   void start_session(TimePoint now, const overlay::SessionInfo& session);
   void end_session(TimePoint now);
+  /// After a rotation of the directory's keys, only a read of the list replaces the presence key.
+  void schedule_key_check(TimePoint now);
 
   /// If the directory is unreachable, replies from the cache of `owner_name`.
   void list_contacts(TimePoint now, CommandId id, const std::string& owner_name);
@@ -45,7 +47,7 @@ class ListSynchronizer {
 
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const {
-    return std::min({list_read_time_, check_time_, book_.poll_timeout()});
+    return std::min({list_read_time_, check_time_, key_check_time_, book_.poll_timeout()});
   }
 
  private:
@@ -78,6 +80,7 @@ class ListSynchronizer {
   TimePoint list_read_time_ = no_deadline;
   /// When the book is compared with own_access_: after all results of a batch.
   TimePoint check_time_ = no_deadline;
+  TimePoint key_check_time_ = no_deadline;
   RateLimiter access_limiter_;
   /// Shared by the open list_contacts commands.
   std::weak_ptr<CachedList> cached_list_;

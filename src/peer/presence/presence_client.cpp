@@ -103,12 +103,15 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
   if (const overlay::SessionInfo* session = directory_.get_session();
       change == signed_in && session != nullptr) {
     synchronizer_.start_session(now, *session);
+    synchronizer_.schedule_key_check(now);
     chosen_presence_.start_session(session->ticket.claims.user,
                                    book_.get_header().is_owner_invisible != 0);
     connection_.start_session(now);
     handle_presence_changed(now);
   } else if (change == attachments_changed) {
     connection_.handle_attachments_changed(now);
+  } else if (change == network_changed) {
+    synchronizer_.schedule_key_check(now);
   } else if (change == ticket_renewed) {
     connection_.mark_record_changed(now, presence::Granularity::ticket);
   } else if (change == session_ending) {

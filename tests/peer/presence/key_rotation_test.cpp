@@ -1,0 +1,72 @@
+// A rotation of the directory's keys replaces the presence keys, which a leaked key file derives.
+#include "directory/core/account.hpp"
+#include "directory/core/authority.hpp"
+#include "peer/presence/whole_peer_fixture.hpp"
+
+namespace cedarline::test {
+namespace {
+
+void set_generations(DirectoryCluster& cluster, std::vector<directory::KeyGeneration> generations) {
+  cluster.keys.generations = std::move(generations);
+  ++cluster.keys.network_serial;
+  for (DirectoryCluster::Replica& replica : cluster.replicas) {
+    replica.directory->set_keys(cluster.keys);
+  }
+}
+
+TEST(PresenceKeyRotationTest, OwnersNextReadReplacesTheKeyOnceTheOldKeysAreRetired) {
+  DirectoryWorld world;
+  DirectoryCluster& cluster = world.cluster;
+  const directory::Authority leaked(cluster.suite, cluster.keys);
+  const auto fetch_key = [&] {
+    return DirectoryWorld::fetch_list(world.add_signed_in_device("ann")).value().own_presence_key;
+  };
+  const std::uint32_t old_version = fetch_key().version;
+  const auto next_generation = directory::derive_key_generation(cluster.suite, {2});
+  set_generations(cluster, {cluster.keys.generations[0], next_generation});
+  EXPECT_EQ(fetch_key().version, old_version);
+
+  set_generations(cluster, {next_generation});
+  cluster.config.network.directory_key = next_generation.exchange_keys.public_key;
+  const overlay::PresenceKey key = fetch_key();
+  EXPECT_EQ(key.version, old_version + 1);
+  const UserId user = crypto::derive_user_id("ann");
+  EXPECT_NE(key.key, leaked.derive_presence_key(user, key.version, 0));
+  EXPECT_NE(key.key, leaked.derive_presence_key(
+                         user, key.version,
+                         leaked.derive_presence_salt(leaked.get_keys().generations[0], user)));
+  cluster.restart_replicas();
+  EXPECT_EQ(fetch_key().key, key.key);
+}
+
+TEST(PresenceKeyRotationTest, IdleDeviceReplacesItsKeyWithinADay) {
+  DirectoryWorld world(1);
+  DirectoryCluster& cluster = world.cluster;
+  cluster.config.network.serial = 1;
+  PeerDevice device(cluster, {0x0c000001, 5000}, SupernodeMode::never);
+  ASSERT_FALSE(device.run_command(DirectoryWorld::make_sign_in("ann")).error);
+  world.network.run_for(1min);
+  const directory::AccountStore accounts(cluster.replicas[0].store);
+  const auto get_key_version = [&] {
+    return accounts.find_account("ann").value().presence_key_version;
+  };
+  const std::uint32_t old_version = get_key_version();
+  set_generations(cluster, cluster.keys.generations);
+  for (int hour = 0; hour < 24 && get_key_version() == old_version; ++hour) {
+    world.network.run_for(1h);
+  }
+  EXPECT_EQ(get_key_version(), old_version + 1);
+}
+
+TEST_F(WholePeerTest, ContactsFollowAPresenceKeyThatARotationHasReplaced) {
+  set_generations(cluster, cluster.keys.generations);
+  ASSERT_FALSE(ann->run_command({CommandKind::list_contacts}).error);
+  ASSERT_NE(
+      directory::AccountStore(cluster.replicas[0].store).find_account("ann").value().presence_salt,
+      0);
+  choose_presence(Presence::busy);
+  EXPECT_EQ(get_shown_presence(*bob), Presence::busy);
+}
+
+}  // namespace
+}  // namespace cedarline::test
