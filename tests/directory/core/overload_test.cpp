@@ -163,6 +163,12 @@ TEST_F(OverloadTest, FloodThatCannotBeRefusedLeavesTheCapacityToGrants) {
   EXPECT_GT(grant_count, 10 * capacity);
 }
 
+TEST_F(OverloadTest, ExpectedFailureFloodDelaysNoTcpConnection) {
+  is_open_loop = true;
+  measure_goodput(10, 10s);
+  EXPECT_EQ(core.admission.get_receive_limits(now).accept_interval, 0s);
+}
+
 TEST_F(OverloadTest, ExcessThatCanBeRefusedIsAnsweredWhateverTheBufferSize) {
   is_open_loop = true;
   for (const double size : {6500, 10}) {

@@ -70,6 +70,7 @@ class KeyRenewalTest : public testing::Test, public DirectoryWorld {
         {static_cast<directory::ClockEra>(challenge.clock_era()),
          Duration(challenge.command_time_ns())},
         directory::derive_password_verifier(cluster.suite, {}), false));
+    sign_in.set_resume_token(forged_resume_token_);
     sign_in.mutable_proof()->resize(sizeof(directory::PasswordProof));
     sign_in.mutable_public_keys()->resize(sizeof(directory::SessionPublicKeys));
     return try_request(request);
@@ -78,12 +79,27 @@ class KeyRenewalTest : public testing::Test, public DirectoryWorld {
   const directory::Authority old_authority_{cluster.suite, cluster.keys};
   SessionDevice& ann_ = add_signed_in_device("ann");
   crypto::Key key_seed_{9};
+  std::uint64_t forged_resume_token_ = 0;
 };
 
 TEST_F(KeyRenewalTest, KeyFileSignsInWithoutAPasswordOnlyUntilItIsRetired) {
   EXPECT_EQ(try_sign_in_without_password("bob"), std::nullopt);
   retire_keys();
   EXPECT_EQ(try_sign_in_without_password("eve"), ErrorCode::wrong_password);
+}
+
+TEST_F(KeyRenewalTest, ExpectedFailureRotationRevokesADeviceThatTheKeyFileHasEnrolled) {
+  forged_resume_token_ =
+      directory::derive_resume_token(cluster.suite, crypto::derive_user_id("bob"),
+                                     cluster.suite.derive_exchange_keys(key_seed_).public_key, 0);
+  try_sign_in_without_password("bob");
+  retire_keys();
+  proto::PasswordRequest request;
+  request.set_user_name("bob");
+  request.mutable_renew()->set_device_id(
+      old_authority_.derive_device_id({cluster.suite.derive_exchange_keys(key_seed_).public_key}));
+  request.mutable_renew()->add_token_nonces(0);
+  EXPECT_NE(try_request(request), std::nullopt);
 }
 
 TEST_F(KeyRenewalTest, SignInWhoseGrantWasLostIsNotRefusedByItsOwnCommit) {

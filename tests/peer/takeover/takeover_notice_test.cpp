@@ -362,6 +362,20 @@ TEST_F(TakeoverNoticeTest, UnansweredValidationEndsNothing) {
   EXPECT_TRUE(old_device->get_status().is_signed_in);
 }
 
+// Without the sign-in the ends would receive the same messages, and the call would have to
+// continue.
+TEST_F(TakeoverNoticeTest, ExpectedFailureCallEndsAlthoughNeitherEndReachesAServer) {
+  connect_call();
+  const auto is_call_end = [this](const Address& address) {
+    return address == old_device->host.address || address == party->host.address;
+  };
+  network.filter = [=](const Packet& packet) {
+    return is_call_end(packet.source) == is_call_end(packet.destination.address);
+  };
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_for_event(*party, EventKind::call_ended, 1min));
+}
+
 TEST_F(TakeoverNoticeTest, DeviceThatOutsleepsTheNoticeValidatesItsSession) {
   old_device->host.node = nullptr;
   network.run_for(30s);
