@@ -65,8 +65,8 @@ struct Peer::Components final : overlay::Listener,
         telemetry(context, session, *this),
         commands(context, session, *this) {
     if (own_config) {
-      network_updater = std::make_unique<NetworkUpdater>(context, own_config->network,
-                                                         initial_config.network.signing_key);
+      network_updater = std::make_unique<NetworkUpdater>(
+          context, session, attachments, own_config->network, initial_config.network.signing_key);
     }
     if (config.supernode.mode != overlay::SupernodeMode::never) {
       supernode = std::make_unique<supernode::Supernode>(context, session, attachments);
@@ -81,6 +81,9 @@ struct Peer::Components final : overlay::Listener,
     visitor(presence);
     visitor(calls);
     visitor(takeovers);
+    if (network_updater) {
+      visitor(*network_updater);
+    }
     if (supernode) {
       visitor(*supernode);
     }

@@ -11,9 +11,14 @@ using directory::DatagramType;
 
 constexpr std::uint8_t record_version = 1;
 constexpr Rate request_rate{.units_per_second = 2, .burst_units = 3};
+/// A poll tries each replica in turn, and a few replicas repeatedly, until one answers.
+constexpr Duration poll_interval_max = 40s;
+constexpr Duration poll_attempt_interval = 2s;
+constexpr int poll_attempts_max = overlay::replicas_max;
 /// No answer is larger than its request, so requests cannot multiply the load on an uplink.
 constexpr ByteArray<network::signed_form_size_max> padding{};
 
+static_assert(poll_interval_max + poll_attempts_max * poll_attempt_interval < 1min);
 static_assert(network::signed_form_size_max <= link::payload_size_max);
 
 }  // namespace
@@ -27,11 +32,12 @@ std::unique_ptr<overlay::PeerConfig> load_updatable_config(
   const Bytes record =
       environment.state_store.load_record(overlay::StateKey::network).value_or(Bytes());
   wire::Reader reader(record);
-  // A file with another signing key overrides what was learned under the previous file.
-  if (reader.read<std::uint8_t>() == record_version &&
-      reader.read<crypto::PublicKey>() == config.network.signing_key) {
+  if (reader.read<std::uint8_t>() == record_version) {
+    const auto pinned_key = reader.read<crypto::PublicKey>();
+    const auto stored_key = reader.read<crypto::PublicKey>();
+    // What was learned under a file with another signing key must verify under this file's.
     overlay::NetworkConfig trusted = config.network;
-    trusted.signing_key = reader.read<crypto::PublicKey>();
+    trusted.signing_key = pinned_key == trusted.signing_key ? stored_key : trusted.signing_key;
     auto stored = network::verify_config(environment.suite, trusted, reader.read_remaining());
     if (stored && stored->serial > config.network.serial) {
       copy->network = std::move(*stored);
@@ -40,12 +46,50 @@ std::unique_ptr<overlay::PeerConfig> load_updatable_config(
   return copy;
 }
 
-NetworkUpdater::NetworkUpdater(overlay::Context& context, overlay::NetworkConfig& network,
-                               const crypto::PublicKey& pinned_key)
+NetworkUpdater::NetworkUpdater(overlay::Context& context,
+                               const overlay::DirectoryService& directory,
+                               overlay::AttachmentService& attachments,
+                               overlay::NetworkConfig& network, const crypto::PublicKey& pinned_key)
     : context_(context),
+      directory_(directory),
+      attachments_(attachments),
       network_(network),
       pinned_key_(pinned_key),
       port_(context.links, link::Channel::network_update, *this) {}
+
+void NetworkUpdater::handle_change(TimePoint now, overlay::Change change) {
+  using enum overlay::Change;
+  if (change == signed_in) {
+    poll_time_ = no_deadline;
+    poll_attempt_count_ = 0;
+  } else if ((change == started || change == signed_out || change == superseded) &&
+             network_.signing_key != crypto::PublicKey{}) {
+    poll_replica_index_ = context_.random.draw_below(network_.replicas.size());
+    schedule_poll(now);
+  }
+}
+
+void NetworkUpdater::schedule_poll(TimePoint now) {
+  poll_attempt_count_ = 0;
+  nonce_ = 0;
+  poll_time_ = now + context_.random.draw_duration(poll_interval_max / 2, poll_interval_max);
+}
+
+void NetworkUpdater::handle_timeout(TimePoint now) {
+  // Clients that wait for a sign-in slot must add nothing to the directory's load.
+  if (directory_.is_signing_in() || poll_attempt_count_ == poll_attempts_max) {
+    schedule_poll(now);
+    return;
+  }
+  poll_replica_index_ = (poll_replica_index_ + 1) % network_.replicas.size();
+  request_from_replicas(now, {&network_.replicas[poll_replica_index_], 1});
+  if (poll_attempt_count_++ > 0) {
+    for (const Address& supernode : attachments_.sample_supernodes(1)) {
+      request_from_supernode(now, supernode);
+    }
+  }
+  poll_time_ = now + poll_attempt_interval;
+}
 
 void NetworkUpdater::handle_network_serial(TimePoint now, std::uint32_t serial,
                                            std::optional<Address> supernode) {
@@ -53,11 +97,16 @@ void NetworkUpdater::handle_network_serial(TimePoint now, std::uint32_t serial,
   if (serial <= network_.serial || !limiter.try_consume(now, request_rate)) {
     return;
   }
-  if (!supernode) {
-    request_from_replicas(now);
-    return;
+  if (supernode) {
+    request_from_supernode(now, *supernode);
+  } else {
+    // All of them, because some may not have been given the new configuration yet.
+    request_from_replicas(now, network_.replicas);
   }
-  port_.send_request(now, port_.connect(now, *supernode), link::Channel::network_update, padding,
+}
+
+void NetworkUpdater::request_from_supernode(TimePoint now, const Address& supernode) {
+  port_.send_request(now, port_.connect(now, supernode), link::Channel::network_update, padding,
                      command_timeout, [this](TimePoint now, std::optional<ByteView> response) {
                        if (response) {
                          adopt_config(now, *response);
@@ -65,8 +114,7 @@ void NetworkUpdater::handle_network_serial(TimePoint now, std::uint32_t serial,
                      });
 }
 
-// All of them, because some may not have been given the new configuration yet.
-void NetworkUpdater::request_from_replicas(TimePoint now) {
+void NetworkUpdater::request_from_replicas(TimePoint now, std::span<const Address> replicas) {
   if (nonce_ == 0) {
     nonce_ = context_.random() | 1;
     first_request_time_ = now;
@@ -76,7 +124,7 @@ void NetworkUpdater::request_from_replicas(TimePoint now) {
   for (const Protocol protocol : context_.links.get_protocol_selector().select_protocols(
            now, link::ServerKind::replica, context_.links.get_preferred_protocol(),
            now - first_request_time_)) {
-    for (const Address& replica : network_.replicas) {
+    for (const Address& replica : replicas) {
       context_.transport.send({replica, protocol}, request.get_view());
     }
   }
@@ -86,6 +134,9 @@ bool NetworkUpdater::try_handle_reply(TimePoint now, ByteView datagram) {
   const auto reply = directory::parse_network_datagram(DatagramType::network_reply, datagram);
   if (reply && nonce_ != 0 && reply->nonce == nonce_) {
     adopt_config(now, reply->body);
+    if (poll_attempt_count_ > 0 && std::ranges::equal(reply->body, network_.signed_form)) {
+      schedule_poll(now);
+    }
   }
   return reply.has_value();
 }
@@ -97,6 +148,9 @@ void NetworkUpdater::handle_message(TimePoint now, const link::Message& message)
 }
 
 void NetworkUpdater::adopt_config(TimePoint now, ByteView signed_form) {
+  if (std::ranges::equal(signed_form, network_.signed_form)) {
+    return;
+  }
   auto config = network::verify_config(context_.suite, network_, signed_form);
   if (!config || config->serial <= network_.serial) {
     return;

@@ -227,6 +227,64 @@ TEST_F(NetworkUpdateTest, LearnedConfigurationSurvivesARestartUntilTheFileHasAno
   }
 }
 
+TEST_F(NetworkUpdateTest, StoredConfigurationOverridesAnOlderFileWithAReplacedSigningKey) {
+  WholePeer& ann = add_user("ann");
+  const crypto::SigningKeyPair new_keys = cluster_.suite.derive_signing_keys({8});
+  network::sign_config(cluster_.suite, std::exchange(signing_keys_, new_keys), new_keys,
+                       published_);
+  publish_config();
+  const overlay::NetworkConfig released_file = published_;
+  move_replicas();
+  for (WholePeer& peer : peers_) {
+    peer.kill_process();
+  }
+  ann.config.network = released_file;
+  ann.start_process();
+  network_.run_for(reply_deadline);
+  EXPECT_TRUE(ann.get_status().is_signed_in);
+}
+
+TEST_F(NetworkUpdateTest, PeersWithoutASessionFollowAMove) {
+  WholePeer& signed_out = add_user("ann");
+  signed_out.run_command({sign_out});
+  WholePeer& replaced = add_user("bob");
+  add_peer().run_command({sign_in, "bob", password});
+  WholePeer& never_signed_in = add_peer();
+  move_replicas();
+  for (int index = 0; index < 3; ++index) {
+    peers_[index].kill_process();
+  }
+  for (WholePeer* peer : {&signed_out, &replaced, &never_signed_in}) {
+    EXPECT_FALSE(peer->run_command({sign_in, "ann", password}).error);
+  }
+}
+
+TEST_F(NetworkUpdateTest, SignedOutPeerThatWasOffDuringAMoveLearnsFromASupernode) {
+  WholePeer& ann = add_user("ann");
+  network_.run_for(step_interval);
+  ann.run_command({sign_out});
+  ann.kill_process();
+  move_replicas();
+  ann.start_process();
+  network_.run_for(step_interval);
+  for (int index = 0; index < 3; ++index) {
+    peers_[index].kill_process();
+  }
+  EXPECT_FALSE(ann.run_command({sign_in, "ann", password}).error);
+}
+
+TEST_F(NetworkUpdateTest, PeerWithoutASessionSendsAtMostThreeDatagramsAMinute) {
+  const WholePeer& peer = add_peer();
+  network_.run_for(step_interval);
+  int datagram_count = 0;
+  network_.filter = [&](const Packet& packet) {
+    datagram_count += packet.source == peer.host.address ? 1 : 0;
+    return true;
+  };
+  network_.run_for(10min);
+  EXPECT_LE(datagram_count, 30);
+}
+
 TEST_F(NetworkUpdateTest, ReplicaListGrowsAndShrinksUnderLoad) {
   WholePeer& ann = add_user("ann");
   WholePeer& bob = add_user("bob");
