@@ -25,7 +25,7 @@ enum class Change : std::uint8_t {
   superseded,           ///< The session has been replaced.
   attachments_changed,  ///< The set of attachments, or its primary, has changed.
   shutdown_requested,   ///< The process exits once every component is ready to.
-  attachments_silent,   ///< All attachments are silent, or a lost primary finds no replacement.
+  attachments_silent,   ///< All are silent or leaving, or a lost primary finds no replacement.
   network_changed,      ///< PeerConfig::network has been replaced by a newer configuration.
   ticket_renewed,       ///< The session has a new ticket, with the same claims.
   route_changed,        ///< The machine's routes, or the IP of a replica's host name, have changed.

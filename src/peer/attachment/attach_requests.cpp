@@ -111,7 +111,8 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     return;
   }
   if (!response) {
-    handle_loss(now, *entry, unanswered_retry_delay);
+    handle_loss(now, *entry, payload ? unanswered_retry_delay : Duration{});
+    cache_.deprioritize_supernode(address, now + unanswered_retry_delay);
     return;
   }
   if (response->network_serial() > context_.config.network.serial) {
@@ -178,6 +179,7 @@ void Attachments::handle_admission(TimePoint now, Attachment& entry,
   entry.keepalive_time = get_next_keepalive_time(now, entry);
   if (is_new) {
     entry.attach_time = now;
+    cache_.erase_deferral(entry.address);
   }
   if (is_new || is_new_primary) {
     forwarding_check_.schedule_check(now, entry);

@@ -22,6 +22,9 @@ constexpr Duration search_delay_max = 32s;
 /// pool is short. The broadcast repeats once the supernodes that it promoted have had time to fill.
 constexpr Duration shortage_delay = 2s;
 constexpr Duration shortage_interval = 4s;
+/// The same after the last attachment has asked the client to leave: a handshake and an attach
+/// request. It leaves most of a handover for the promotions.
+constexpr Duration drain_shortage_delay = 500ms;
 /// After this many unanswered attempts in a row, the client's own network is the likely cause. Its
 /// attempts then load nobody, and the back-off stops early.
 constexpr std::uint8_t disconnected_attempt_count = 12;
@@ -32,8 +35,11 @@ constexpr int overdue_timeout_count = 3;
 constexpr Duration ping_interval = 1500ms;
 /// Probes load the other supernodes, which may make their answers overdue in turn.
 constexpr Rate probe_rate{.units_per_second = 0.25, .burst_units = 3};
+/// For this long, a supernode that the client has left is used only if it has no other.
 constexpr Duration leaving_retry_delay = 30s;
 constexpr Duration dropping_retry_delay = 30min;
+/// Paces a client that alternates between supernodes that all forward nothing.
+constexpr Duration dropping_retry_delay_min = 3s;
 
 }  // namespace
 
@@ -80,6 +86,9 @@ void Attachments::start_session(TimePoint now) {
   search_attempt_count_ = 0;
   next_search_time_ = next_referral_time_ = waiting_report_time_ = now;
   keepalives_.start_session(now, context_.random);
+  if (context_.config.policy.ticket_reattach) {
+    cache_.cancel_short_deferrals(now);  // A refusal may have concerned only the previous session.
+  }
   cache_.add_supernodes(now, previous);
   cache_.add_supernodes(now, session->supernodes);
   directory_fallback_.start_session(session->supernodes);
@@ -155,10 +164,7 @@ void Attachments::update_attachments(TimePoint now) {
   forwarding_check_.handle_timeout(now);
   deadline_ = upgrade_standby(now);
   while (const Attachment* surplus = entries_.select_surplus(now, get_target_count(), published_)) {
-    const Duration retry_delay = surplus->is_asked_to_leave ? leaving_retry_delay : Duration{};
-    send_detach(now, surplus->address, false);
-    remove_entry(now, surplus->address,
-                 surplus->is_dropping_traffic ? dropping_retry_delay : retry_delay);
+    leave_supernode(now, *surplus);
   }
   deadline_ = std::min({deadline_, search_supernodes(now), ping_primary(now)});
   for (Attachment& entry : entries_) {
@@ -174,6 +180,17 @@ void Attachments::update_attachments(TimePoint now) {
   publish_silence(now);
 }
 
+void Attachments::leave_supernode(TimePoint now, Attachment entry) {
+  send_detach(now, entry.address, false);
+  remove_entry(now, entry.address,
+               entry.is_dropping_traffic ? dropping_retry_delay_min : Duration{});
+  if (entry.is_leaving()) {
+    cache_.deprioritize_supernode(
+        entry.address,
+        now + (entry.is_dropping_traffic ? dropping_retry_delay : leaving_retry_delay));
+  }
+}
+
 void Attachments::publish_silence(TimePoint now) {
   const auto is_silent = [](const Attachment& entry) {
     return entry.is_confirmed() && entry.is_overdue;
@@ -184,6 +201,9 @@ void Attachments::publish_silence(TimePoint now) {
     shortage_time_ = has_primary_ ? no_deadline : shortage_time_;
   } else if (entries_.count_entries(is_silent) > 1 && !std::exchange(is_silent_, true)) {
     shortage_time_ = now;
+  } else if (shortage_time_ == no_deadline &&
+             entries_.count_entries(&Attachment::is_asked_to_leave) > 0) {
+    shortage_time_ = now + drain_shortage_delay;
   }
   if (shortage_time_ <= now) {
     shortage_time_ = now + shortage_interval;
@@ -321,6 +341,7 @@ TimePoint Attachments::search_supernodes(TimePoint now) {
   if (!context_.config.policy.ticket_reattach && entries_.count_entries(is_failing_primary) > 0) {
     return no_deadline;  // Its replacement needs a sign-in.
   }
+  cache_.set_fallback_allowed(entries_.count_entries(&Attachment::is_healthy) == 0);
   while (!entries_.is_full()) {
     // The first set attaches as standbys, so that the primary is chosen among those that answer.
     const bool is_for_primary =

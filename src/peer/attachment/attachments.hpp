@@ -72,6 +72,7 @@ class Attachments final : public overlay::Component,
                         const attachment::AttachResponse& response);
   void handle_loss(TimePoint now, const Attachment& entry, Duration retry_delay);
   void remove_overdue_attachments(TimePoint now);
+  void leave_supernode(TimePoint now, Attachment entry);
   void remove_entry(TimePoint now, Address address, Duration retry_delay);
   void add_referrals(TimePoint now, const attachment::AttachResponse& response);
   void probe_attachments(TimePoint now);

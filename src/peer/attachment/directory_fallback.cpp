@@ -10,6 +10,10 @@ namespace {
 /// Long enough to try the whole cache, and for a cold start to elect its first supernodes.
 constexpr Duration first_fetch_delay = 3s;
 constexpr Backoff fetch_backoff{2 * first_fetch_delay, 48s};
+/// A lost pool is replaced within this time, by supernodes that only the directory knows of.
+constexpr Duration pool_replacement_timeout = 1min;
+/// Meanwhile, this limit of the back-off keeps all clients below 1,400 requests a second.
+constexpr Duration fetch_delay_per_supernode = 200ms;
 /// Bounds how long useless referrals can keep a client from the directory.
 constexpr Duration fetch_postponement_max = 30s;
 /// Lets attaches that began together finish, so that one update names them all.
@@ -32,6 +36,7 @@ void DirectoryFallback::start_session(std::span<const Address> supernodes) {
   ++session_count_;
   fetch_time_ = hint_update_time_ = no_deadline;
   earliest_request_time_ = TimePoint::min();
+  replacement_deadline_ = TimePoint::min();
   fetch_count_ = 0;
   is_request_open_ = false;
   set_location_hint({}, supernodes);
@@ -47,11 +52,16 @@ void DirectoryFallback::set_location_hint(overlay::AddressList held,
   attachments_.location_hint = std::move(held);
 }
 
-Duration DirectoryFallback::draw_fetch_delay() const {
+Duration DirectoryFallback::draw_fetch_delay(TimePoint now) const {
   if (!context_.config.policy.jittered_backoff) {
     return first_fetch_delay;
   }
-  return fetch_backoff.draw_delay(context_.random, fetch_count_, 0.5);
+  Backoff backoff = fetch_backoff;
+  if (now < replacement_deadline_ && supernode_count_ > 0) {
+    backoff.maximum = std::clamp<Duration>(supernode_count_ * fetch_delay_per_supernode,
+                                           first_fetch_delay, fetch_backoff.maximum);
+  }
+  return backoff.draw_delay(context_.random, fetch_count_, 0.5);
 }
 
 void DirectoryFallback::handle_overlay_response(TimePoint now) {
@@ -65,8 +75,10 @@ void DirectoryFallback::update_requests(TimePoint now) {
   if (is_attached) {
     fetch_time_ = no_deadline;
     fetch_count_ = 0;
+    supernode_count_ = 0;
+    replacement_deadline_ = now + pool_replacement_timeout;
   } else if (fetch_time_ == no_deadline && !is_request_open_) {
-    fetch_time_ = now + draw_fetch_delay();
+    fetch_time_ = now + draw_fetch_delay(now);
     fetch_time_limit_ = fetch_time_ + fetch_postponement_max;
   }
   const bool is_hint_stale = is_attached && context_.config.policy.location_hints &&
@@ -105,10 +117,12 @@ void DirectoryFallback::send_request(TimePoint now) {
         if (!sample) {
           earliest_request_time_ =
               now + std::max<Duration>(sample.error().retry_after, failed_request_delay);
+          replacement_deadline_ = TimePoint::min();  // The directory may be overloaded.
           handle_result_(now, {});
           return;
         }
         earliest_request_time_ = held.empty() ? now : now + hint_update_interval;
+        supernode_count_ = std::max(supernode_count_, sample->supernode_count);
         set_location_hint(held, sample->supernodes);
         handle_result_(now, sample->supernodes);
       });

@@ -33,7 +33,7 @@ class DirectoryFallback {
  private:
   void send_request(TimePoint now);
   void set_location_hint(overlay::AddressList held, std::span<const Address> sample);
-  Duration draw_fetch_delay() const;
+  Duration draw_fetch_delay(TimePoint now) const;
 
   overlay::Context& context_;
   overlay::DirectoryService& directory_;
@@ -44,6 +44,10 @@ class DirectoryFallback {
   TimePoint fetch_time_limit_ = no_deadline;
   TimePoint hint_update_time_ = no_deadline;
   TimePoint earliest_request_time_ = TimePoint::min();
+  /// Until then, the pool's size bounds the back-off.
+  TimePoint replacement_deadline_ = TimePoint::min();
+  /// The largest that the directory has reported since the client last had a healthy attachment.
+  std::uint32_t supernode_count_ = 0;
   std::uint32_t session_count_ = 0;
   std::uint8_t fetch_count_ = 0;
   bool is_request_open_ = false;

@@ -93,8 +93,11 @@ Address ForwardingCheck::select_second_hop(const Attachment& target) const {
       second_hops.push_back(entry.address);
     }
   }
-  return second_hops.empty() ? Address{}
-                             : second_hops[target.failed_check_count % second_hops.size()];
+  // Failures through one second hop may be the fault of that hop, or of the path to it.
+  if (second_hops.size() < 2) {
+    second_hops.emplace_back();
+  }
+  return second_hops[target.failed_check_count % second_hops.size()];
 }
 
 void ForwardingCheck::send_probe(TimePoint now, const Attachment& target,

@@ -9,8 +9,9 @@
 namespace cedarline::peer {
 
 /// Tests that supernodes forward: a probe goes to one attachment, from there to a second, and back
-/// to the client. Its return verifies both. Repeated failures through different second hops set
-/// Attachment::is_dropping_traffic on the first. Normally one probe is open at a time.
+/// to the client. Its return verifies both. Repeated failures through different second hops, or
+/// without one, set Attachment::is_dropping_traffic on the first. Normally one probe is open at a
+/// time.
 ///
 /// A client is callable only if a locatable attachment forwards. While none is known to, those are
 /// checked at once with loopback probes, which have no second hop.

@@ -28,9 +28,14 @@ SupernodeCache::SupernodeCache(overlay::StateStore& store) : store_(store) {
   }
 }
 
-TimePoint SupernodeCache::get_retry_time(const Address& address) const {
+SupernodeCache::Deferral SupernodeCache::get_deferral(const Address& address) const {
   const auto deferral = std::ranges::find(*deferrals_, address, &Deferral::address);
-  return deferral == deferrals_->end() ? TimePoint::min() : deferral->retry_time;
+  return deferral == deferrals_->end() ? Deferral{address} : *deferral;
+}
+
+TimePoint SupernodeCache::get_due_time(const Address& address) const {
+  const Deferral deferral = get_deferral(address);
+  return is_fallback_allowed_ ? deferral.earliest_time : deferral.retry_time;
 }
 
 void SupernodeCache::erase_deferral(const Address& address) {
@@ -72,12 +77,22 @@ void SupernodeCache::evict_entry(TimePoint now) {
 }
 
 void SupernodeCache::defer_supernode(const Address& address, TimePoint retry_time) {
-  if (auto* entry = std::ranges::find(entries_, address, &Entry::address);
+  extend_deferral({.address = address, .earliest_time = retry_time, .retry_time = retry_time});
+}
+
+void SupernodeCache::deprioritize_supernode(const Address& address, TimePoint end_time) {
+  extend_deferral({.address = address, .retry_time = end_time});
+}
+
+void SupernodeCache::extend_deferral(const Deferral& deferral) {
+  if (auto* entry = std::ranges::find(entries_, deferral.address, &Entry::address);
       entry != entries_.end()) {
     entry->is_deferred = true;
-    const Deferral deferral{address, std::max(get_retry_time(address), retry_time)};
-    erase_deferral(address);
-    deferrals_.get_mutable().push_back(deferral);
+    const Deferral previous = get_deferral(deferral.address);
+    erase_deferral(deferral.address);
+    deferrals_.get_mutable().push_back({deferral.address,
+                                        std::max(previous.earliest_time, deferral.earliest_time),
+                                        std::max(previous.retry_time, deferral.retry_time)});
     std::rotate(entry, std::next(entry), entries_.end());
   }
 }
@@ -94,17 +109,21 @@ void SupernodeCache::cancel_short_deferrals(TimePoint now) {
 std::optional<Address> SupernodeCache::select_supernode(TimePoint now,
                                                         std::span<const Address> held,
                                                         bool prefers_new_domain) const {
+  std::optional<Address> in_held_domain;
   std::optional<Address> fallback;
   for (const Entry& entry : entries_) {
-    if (get_retry_time(entry.address) > now || contains_address(held, entry.address)) {
+    if (get_due_time(entry.address) > now || contains_address(held, entry.address)) {
       continue;
     }
-    if (!prefers_new_domain || !shares_failure_domain(held, entry.address)) {
+    if (get_retry_time(entry.address) > now) {
+      fallback = fallback.value_or(entry.address);
+    } else if (prefers_new_domain && shares_failure_domain(held, entry.address)) {
+      in_held_domain = in_held_domain.value_or(entry.address);
+    } else {
       return entry.address;
     }
-    fallback = fallback.value_or(entry.address);
   }
-  return fallback;
+  return in_held_domain ? in_held_domain : fallback;
 }
 
 overlay::AddressList SupernodeCache::get_first_supernodes() const {
@@ -121,7 +140,7 @@ TimePoint SupernodeCache::get_next_retry_time(std::span<const Address> held) con
   TimePoint retry_time = no_deadline;
   for (const Entry& entry : entries_) {
     if (!contains_address(held, entry.address)) {
-      retry_time = std::min(retry_time, get_retry_time(entry.address));
+      retry_time = std::min(retry_time, get_due_time(entry.address));
     }
   }
   return retry_time;

@@ -28,11 +28,20 @@ class SupernodeCache {
   /// Keeps select_supernode from returning `address` before `retry_time`.
   void defer_supernode(const Address& address, TimePoint retry_time);
 
-  /// Makes every entry due, except those that are excluded for dropping traffic.
+  /// Until `end_time`, select_supernode returns `address` only as a fallback.
+  void deprioritize_supernode(const Address& address, TimePoint end_time);
+
+  /// Allows fallbacks, for a client that has no healthy attachment.
+  void set_fallback_allowed(bool is_allowed) { is_fallback_allowed_ = is_allowed; }
+
+  /// Ends the deferral and the deprioritization of `address`.
+  void erase_deferral(const Address& address);
+
+  /// Makes every entry due, except those that are deprioritized for dropping traffic.
   void cancel_short_deferrals(TimePoint now);
 
   /// Returns the first entry that is due and not in `held`. With `prefers_new_domain`, one outside
-  /// the failure domains of `held` takes precedence.
+  /// the failure domains of `held` takes precedence. Fallbacks come last.
   std::optional<Address> select_supernode(TimePoint now, std::span<const Address> held,
                                           bool prefers_new_domain) const;
 
@@ -57,11 +66,18 @@ class SupernodeCache {
 
   struct Deferral {
     Address address;
-    TimePoint retry_time;
+    /// As a fallback.
+    TimePoint earliest_time = TimePoint::min();
+    /// Never before earliest_time.
+    TimePoint retry_time = TimePoint::min();
   };
 
-  TimePoint get_retry_time(const Address& address) const;
-  void erase_deferral(const Address& address);
+  Deferral get_deferral(const Address& address) const;
+  TimePoint get_retry_time(const Address& address) const {
+    return get_deferral(address).retry_time;
+  }
+  TimePoint get_due_time(const Address& address) const;
+  void extend_deferral(const Deferral& deferral);
   void erase_deferrals_until(TimePoint time);
   void evict_entry(TimePoint now);
 
@@ -71,6 +87,7 @@ class SupernodeCache {
   Lazy<std::vector<Deferral>> deferrals_;
   TimePoint next_store_time_ = TimePoint::min();
   bool is_modified_ = false;
+  bool is_fallback_allowed_ = false;
 };
 
 }  // namespace cedarline::peer

@@ -1,0 +1,58 @@
+// Clients whose supernodes have all gone, and whose cache therefore names no live one.
+#include <gmock/gmock.h>
+
+#include "support/attachment_network.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+using test::Machine;
+
+struct PoolLossTest : testing::Test, test::AttachmentNetwork {
+  /// Returns the clients.
+  Machines start_and_kill_pool() {
+    const Machines supernodes = add_supernodes(4);
+    const Machines clients = add_clients(20);
+    network.run_for(20s);
+    for (Machine* supernode : supernodes) {
+      supernode->peer.reset();
+    }
+    return clients;
+  }
+};
+
+struct ReplacedPoolTest : PoolLossTest, testing::WithParamInterface<int> {};
+
+TEST_P(ReplacedPoolTest, ClientsOfASmallPoolFindANewSupernodeWithin5Seconds) {
+  const Machines clients = start_and_kill_pool();
+  network.run_for(GetParam() * 1s);
+  const Machine& replacement = *add_machines(1, overlay::SupernodeMode::always).front();
+  network.run_for(5s);
+  EXPECT_EQ(get_clients_of(replacement).size(), clients.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(OutageSeconds, ReplacedPoolTest, testing::Values(5, 15, 25, 45));
+
+TEST_F(PoolLossTest, ClientsBackOffFromTheDirectoryInALongOutage) {
+  const Machines clients = start_and_kill_pool();
+  network.run_for(3min);
+  fetch_count = 0;
+  network.run_for(4min);
+  EXPECT_LE(fetch_count, 8 * std::ssize(clients));
+}
+
+TEST_F(PoolLossTest, CandidatesServeBeforeADrainingPoolHasExited) {
+  const Machines supernodes = add_supernodes(4);
+  add_stable_peers(40);
+  network.run_for(3min);
+  ASSERT_EQ(get_supernodes(), supernodes);
+  for (Machine* supernode : supernodes) {
+    supernode->peer->handle_change(network.now, overlay::Change::shutdown_requested);
+    network.run_for(200ms);
+  }
+  network.run_for(1500ms);
+  EXPECT_THAT(get_supernodes(), testing::Not(testing::IsEmpty()));
+}
+
+}  // namespace
+}  // namespace cedarline::peer
