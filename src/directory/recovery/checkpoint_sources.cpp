@@ -43,7 +43,8 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view) {
                             !contains_entries(member->generation(), own.store().closed_position())};
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     const auto& status = view.statuses[index];
-    if (status && status->store().is_verified() && can_follow_log(status->store(), *member)) {
+    if (status && !view.relay_indexes.contains(index) && status->store().is_verified() &&
+        can_follow_log(status->store(), *member)) {
       sources.indexes.push_back(index);
     }
   }

@@ -35,6 +35,8 @@ struct ClusterView {
   bool is_polled = true;
   /// What the replicas that peer_addresses lacks have last sent with their status requests.
   std::map<std::uint32_t, ReplicaStatus> unlisted_statuses;
+  /// For each status that is known only through another replica, the index of that replica.
+  std::map<std::uint32_t, std::uint32_t> relay_indexes;
 
   const ReplicaStatus& get_own_status() const { return *statuses[own_index]; }
   std::uint32_t get_replica_count() const { return static_cast<std::uint32_t>(statuses.size()); }

@@ -47,7 +47,11 @@ Participants summarize_participants(const ClusterView& view, const Configuration
     }
     const MemberStatus& member = status->member();
     const bool is_initial_voter = ReplicaSet(configuration.initial_voters())[index];
-    participants.voter_count += may_vote(member, is_initial_voter, generation_id) ? 1 : 0;
+    // A voter that only a third replica reaches cannot vote for this one.
+    participants.voter_count +=
+        may_vote(member, is_initial_voter, generation_id) && !view.relay_indexes.contains(index)
+            ? 1
+            : 0;
     participants.is_any_forming |= member.role() == ROLE_FORMING;
     participants.are_all_connected &=
         member.role() != ROLE_VOTER || (indexes & ~ReplicaSet(member.reachable_replicas())).none();

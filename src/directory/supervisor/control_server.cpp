@@ -51,9 +51,22 @@ class ControlService final : public rpc::ControlV1::Service {
     return run_handler([&] { promote_learner(state_, *request); });
   }
 
-  Status GetLogSummary(ServerContext*, const rpc::Empty*, recovery::LogSummary* response) override {
-    *response = state_.log_summary.load();
-    return Status::OK;
+  Status GetLogSummary(ServerContext*, const rpc::LogSummaryRequest* request,
+                       recovery::LogSummary* response) override {
+    return run_handler([&] {
+      if (!request->is_relayed()) {
+        *response = state_.log_summary.load();
+        return;
+      }
+      const std::uint32_t index = request->replica_index();
+      require_condition(
+          index != state_.options.replica_index && state_.get_view().find_status(index) != nullptr,
+          "replica_index names no other replica that answers");
+      const auto client = state_.get_peer(index).get_client();
+      require_condition(client != nullptr, "the replica's address is not resolved");
+      *response = client->call_method(&ControlClient::Stub::GetLogSummary, rpc::LogSummaryRequest(),
+                                      ControlClient::log_summary_timeout);
+    });
   }
 
   Status ExportCheckpoint(ServerContext*, const rpc::CheckpointRequest* request,

@@ -67,7 +67,8 @@ class MemberIo {
   virtual void discard_seed() noexcept = 0;
 
   // Calls to another replica's control service.
-  virtual recovery::LogSummary request_log_summary(std::uint32_t source_index) = 0;
+  virtual recovery::LogSummary request_log_summary(std::uint32_t server_index,
+                                                   const rpc::LogSummaryRequest& request) = 0;
   virtual rpc::Manifest request_seed(std::uint32_t source_index,
                                      const rpc::SeedRequest& request) = 0;
   virtual rpc::AdmitResponse request_admission(std::uint32_t voter_index,

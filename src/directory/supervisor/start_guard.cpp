@@ -29,6 +29,8 @@ constexpr Duration override_timeout = 10s;
 constexpr Duration contact_delay = 1s;
 /// At most two disks are faulty, so one of three participants knows the present replicas.
 constexpr std::size_t informed_participant_count = 3;
+/// Longer than an election, or a formation in which every replica reaches every other.
+constexpr Duration relay_delay = 5s;
 
 bool is_override_contradicted(const recovery::ClusterView& view) {
   const recovery::Offer& own_offer = view.get_own_status().member().offer();
@@ -52,6 +54,7 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
   reinspection_time_ = no_deadline;
   contact_deadline_ = contact_deadline_.value_or(state_.read_clock() + contact_delay);
   inspect_disk();
+  TimePoint relay_time = state_.read_clock() + relay_delay;
   do {
     if (!state_.store_status.load().is_inspected()) {
       continue;
@@ -65,6 +68,9 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
     const recovery::ClusterView view = state_.get_view();
     const std::vector<std::uint32_t> voters = recovery::list_active_voters(view);
     state_.set_polling_urgent(voters.empty());
+    const TimePoint now = state_.read_clock();
+    relay_time = voters.empty() ? relay_time : now + relay_delay;
+    state_.member_status.modify([&](auto& status) { status.set_is_relaying(now >= relay_time); });
     if (is_withheld && !voters.empty()) {
       continue;
     }
@@ -75,7 +81,10 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
       admission_failure_count_ = 0;
       damage_report_count_ = 0;
       is_log_outdated_ = false;
-      state_.member_status.modify([](auto& status) { status.clear_committed_position(); });
+      state_.member_status.modify([](recovery::MemberStatus& status) {
+        status.clear_committed_position();
+        status.clear_is_relaying();
+      });
       return start;
     }
   } while (state_.sleep_unless_stopped(stop_token, state_poll_interval));
@@ -202,17 +211,27 @@ void StartGuard::mark_origin(const recovery::FormationPlan& plan) {
   }
 }
 
+recovery::LogSummary StartGuard::request_log_summary(std::uint32_t source_index,
+                                                     const recovery::ClusterView& view) {
+  const auto relay = view.relay_indexes.find(source_index);
+  rpc::LogSummaryRequest request;
+  request.set_is_relayed(relay != view.relay_indexes.end());
+  request.set_replica_index(source_index);
+  return io_.request_log_summary(request.is_relayed() ? relay->second : source_index, request);
+}
+
 // No replica acts before all have accepted, so each has checked the seed's entries by then.
 void StartGuard::accept_plan_if_safe(recovery::FormationPlan plan,
-                                     const recovery::Offer& own_offer) {
+                                     const recovery::ClusterView& view) {
+  const recovery::Offer& own_offer = view.get_own_status().member().offer();
   const recovery::Offer& source = plan.source_offer;
   const std::uint64_t source_nonce = source.nonce();
   const recovery::LogSummary own_log = state_.log_summary.load();
   recovery::LogSummary source_log;
   if (source.has_log()) {
     try {
-      source_log =
-          source_nonce == own_offer.nonce() ? own_log : io_.request_log_summary(plan.source_index);
+      source_log = source_nonce == own_offer.nonce() ? own_log
+                                                     : request_log_summary(plan.source_index, view);
     } catch (const rpc::RpcError& error) {
       log_failure("log_comparison_failed", error.what());
     }
@@ -254,7 +273,7 @@ void StartGuard::update_accepted_plan(const recovery::ClusterView& view) {
     set_activity("waiting for calls from other replicas");
   } else if (!accepted_plan_ || accepted_plan_->id != plan->id) {
     mark_origin(*plan);
-    accept_plan_if_safe(std::move(*plan), view.get_own_status().member().offer());
+    accept_plan_if_safe(std::move(*plan), view);
   }
 }
 
@@ -270,7 +289,9 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
     set_activity(disk_full_activity);
   }
   // A full disk may hold the only copy of a write, so it still provides the seed if that fits.
-  const bool is_voter = !offer_.is_disk_full() && std::ranges::count(plan.voters, own_index) > 0;
+  // A seed is not relayed.
+  const bool is_voter = !offer_.is_disk_full() && !view.relay_indexes.contains(plan.source_index) &&
+                        std::ranges::count(plan.voters, own_index) > 0;
   // Any other participant keeps its log and its offer, and later joins as a learner.
   if (is_voter) {
     state_.member_status.modify([](recovery::MemberStatus& status) {

@@ -23,7 +23,9 @@ class StartGuard {
   void refresh_offer();
   void mark_origin(const recovery::FormationPlan& plan);
   void update_accepted_plan(const recovery::ClusterView& view);
-  void accept_plan_if_safe(recovery::FormationPlan plan, const recovery::Offer& own_offer);
+  void accept_plan_if_safe(recovery::FormationPlan plan, const recovery::ClusterView& view);
+  recovery::LogSummary request_log_summary(std::uint32_t source_index,
+                                           const recovery::ClusterView& view);
   void withdraw_log(std::string_view cause);
   std::optional<MemberStart> try_formation(const std::stop_token& stop_token);
   std::optional<MemberStart> try_admission(const recovery::ClusterView& view,

@@ -18,6 +18,19 @@ constexpr Duration member_check_interval_max = 30s;
 /// Longer than a status request that times out, and a new connection.
 constexpr Duration status_request_lifetime = 5s;
 
+void add_relayed_statuses(recovery::ClusterView& view) {
+  for (const std::uint32_t relay_index : recovery::list_indexes(view.get_reachable_replicas())) {
+    auto& relayed_statuses = *view.statuses[relay_index]->mutable_relayed_statuses();
+    for (auto& [index, status] : relayed_statuses) {
+      if (index < view.get_replica_count() && !view.statuses[index]) {
+        view.statuses[index] = std::move(status);
+        view.relay_indexes[index] = relay_index;
+      }
+    }
+    relayed_statuses.clear();
+  }
+}
+
 }  // namespace
 
 recovery::ReplicaStatus SupervisorState::get_own_status() const {
@@ -38,6 +51,7 @@ recovery::ReplicaStatus SupervisorState::get_own_status() const {
 recovery::ClusterView SupervisorState::get_view() const {
   recovery::ClusterView view = get_peer_view();
   view.statuses[view.own_index] = get_own_status();
+  add_relayed_statuses(view);
   view.network_id = network_id;
   view.is_polled = read_clock() < request_expiry_time_.load();
   view.unlisted_statuses = unlisted_statuses_.load();
@@ -68,7 +82,18 @@ recovery::ReplicaStatus SupervisorState::answer_status_request(const rpc::Status
       throw rpc::RpcError({grpc::FAILED_PRECONDITION, recovery::describe_unlisted_member(index)});
     }
   }
-  return get_own_status();
+  recovery::ReplicaStatus status = get_own_status();
+  if (status.member().is_relaying() && request.has_status()) {
+    // Only what this replica has heard itself, or a status could circulate after its sender's end.
+    recovery::ClusterView view = get_peer_view();
+    for (const std::uint32_t other_index : recovery::list_indexes(view.get_reachable_replicas())) {
+      if (other_index != index && other_index != view.own_index) {
+        view.statuses[other_index]->clear_relayed_statuses();
+        (*status.mutable_relayed_statuses())[other_index] = std::move(*view.statuses[other_index]);
+      }
+    }
+  }
+  return status;
 }
 
 void SupervisorState::report_log_damage(std::string_view cause) {

@@ -16,8 +16,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* seed_file_name = "seed.db";
-/// A summary has 4 bytes for each entry.
-constexpr Duration log_summary_timeout = 10s;
 /// An empty file beside a learner's files, until RunningMember::verify_received_log.
 constexpr const char* unverified_marker_name = "unverified";
 /// Only an installed snapshot can be compared with the WAL, but etcd never installs an outdated
@@ -172,9 +170,11 @@ class SystemMemberIo final : public MemberIo {
     fs::remove_all(work_directory_, ignored);
   }
 
-  recovery::LogSummary request_log_summary(std::uint32_t source_index) override {
-    return get_client(source_index)
-        ->call_method(&ControlClient::Stub::GetLogSummary, rpc::Empty(), log_summary_timeout);
+  recovery::LogSummary request_log_summary(std::uint32_t server_index,
+                                           const rpc::LogSummaryRequest& request) override {
+    return get_client(server_index)
+        ->call_method(&ControlClient::Stub::GetLogSummary, request,
+                      ControlClient::log_summary_timeout);
   }
 
   rpc::Manifest request_seed(std::uint32_t source_index, const rpc::SeedRequest& request) override {

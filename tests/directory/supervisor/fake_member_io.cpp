@@ -149,9 +149,16 @@ class FakeMemberIo final : public MemberIo {
 
   void discard_seed() noexcept override { seed_.reset(); }
 
-  recovery::LogSummary request_log_summary(std::uint32_t source_index) override {
-    return query_replica(environment_, index_, source_index,
-                         [](auto& state, const auto&) { return state.log_summary.load(); });
+  recovery::LogSummary request_log_summary(std::uint32_t server_index,
+                                           const rpc::LogSummaryRequest& request) override {
+    const auto get_summary = [](auto& state, const auto&) { return state.log_summary.load(); };
+    if (!request.is_relayed()) {
+      return query_replica(environment_, index_, server_index, get_summary);
+    }
+    return query_replica(
+        environment_, index_, server_index, [=, &environment = environment_](auto&, const auto&) {
+          return query_replica(environment, server_index, request.replica_index(), get_summary);
+        });
   }
 
   rpc::Manifest request_seed(std::uint32_t source_index, const rpc::SeedRequest& request) override {
