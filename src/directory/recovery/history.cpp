@@ -63,6 +63,16 @@ bool has_run_later_history(const ReplicaStatus& status, std::uint64_t network_id
   });
 }
 
+/// A store that was downloaded ahead of its disk's generation says nothing about that generation.
+bool has_entries_missing_from(const ReplicaStatus& status, const Generation& own_generation,
+                              const Generation& generation) {
+  return std::ranges::any_of(list_applied_positions(status), [&](const StorePosition* position) {
+    return get_history_number(*position) == get_history_number(generation) &&
+           contains_entries(own_generation, *position) &&
+           !contains_entries(generation, *position) && !precedes_ancestors(*position, generation);
+  });
+}
+
 // A minority can form a generation only with the smaller count of an earlier time.
 bool has_entries_of_larger_directory(const ReplicaStatus& status, std::uint64_t network_id,
                                      const Generation& generation) {
@@ -70,11 +80,7 @@ bool has_entries_of_larger_directory(const ReplicaStatus& status, std::uint64_t 
   return other.network_id() == network_id && generation.has_configuration() &&
          other.configuration().replica_count() > generation.configuration().replica_count() &&
          get_history_number(other) == get_history_number(generation) &&
-         std::ranges::any_of(list_applied_positions(status), [&](const StorePosition* position) {
-           return get_history_number(*position) == get_history_number(generation) &&
-                  !contains_entries(generation, *position) &&
-                  !precedes_ancestors(*position, generation);
-         });
+         has_entries_missing_from(status, other, generation);
 }
 
 template <typename Predicate>
@@ -196,8 +202,9 @@ std::optional<std::string> find_withholding_reason(const ClusterView& view,
              position->generation_number() < generation.number() &&
              precedes_ancestors(*position, generation);
     };
-    if (has_entries_of_larger_directory(status, view.network_id, own_generation) ||
-        std::ranges::any_of(positions, is_outdated)) {
+    const bool is_fork = has_entries_of_larger_directory(status, view.network_id, own_generation) &&
+                         has_entries_missing_from(own, own_generation, generation);
+    if (is_fork || std::ranges::any_of(positions, is_outdated)) {
       reason = find_replacement_objection(own, generation);
     }
     return reason.has_value();

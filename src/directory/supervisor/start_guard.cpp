@@ -145,13 +145,16 @@ void StartGuard::expire_override() {
   }
 }
 
-// The reason outlasts the generation that gave it, unless an operator may have chosen this disk.
+// The reason outlasts the generation that gave it, unless the newest one may replace the data, or
+// an operator may have chosen this disk.
 bool StartGuard::update_withholding() {
-  if (withholding_reason_ && !state_.operator_override.load()) {
+  const recovery::ClusterView view = state_.get_view();
+  const recovery::Generation* const newest = recovery::find_newest_generation(view);
+  if (withholding_reason_ && !state_.operator_override.load() &&
+      (newest == nullptr || recovery::find_replacement_objection(view.get_own_status(), *newest))) {
     return true;
   }
-  const auto reason =
-      recovery::find_withholding_reason(state_.get_view(), inspection_.offer.generation());
+  const auto reason = recovery::find_withholding_reason(view, inspection_.offer.generation());
   if (reason && !withholding_reason_) {
     log_failure("data_withheld", *reason);
   }

@@ -92,6 +92,16 @@ TEST_F(ReplacementTest, DiskThatPrecedesEveryListedAncestorIsWithheld) {
   EXPECT_THAT(find_withholding_reason(view, own), Optional(HasSubstr("may lack")));
 }
 
+TEST_F(ReplacementTest, StoresThatWereDownloadedAheadOfTheirLogsAreNoFork) {
+  // Both replicas were removed, at different counts, and are being added again.
+  own.mutable_configuration()->set_replica_count(1);
+  get_position() = make_position(replacement, 2 * store_revision);
+  ClusterView view{.statuses = {disk, disk}, .network_id = network_id};
+  Generation& other = *get_member(view, 1).mutable_generation() = own;
+  other.mutable_configuration()->set_replica_count(5);
+  EXPECT_EQ(find_withholding_reason(view, own), std::nullopt);
+}
+
 TEST(DataWatchdogTest, StopsAQuorumThatHasHadNoStoreForStoreWaitTimeout) {
   ClusterView view = make_healthy_view(3);
   get_member(view, 0).mutable_generation()->mutable_configuration()->set_participants(0b111);
