@@ -45,8 +45,8 @@ class MockDisk:
             path = link
         self._rule_file.write_text(f"{operation} {offset} {path}\n")
 
-    def hang_syncs(self) -> None:
-        self._rule_file.write_text(f"hang -1 {self.data_directory}\n")
+    def hang_operations(self, path: Path) -> None:
+        self._rule_file.write_text(f"hang -1 {path.resolve()}\n")
 
     def clear_fault(self) -> None:
         self._rule_file.write_text("")

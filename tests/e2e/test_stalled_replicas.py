@@ -25,16 +25,24 @@ IMPORTED_REVISION = 1
 VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 
 
-def test_replica_whose_syncs_hang_is_removed(tmp_path: Path) -> None:
+def test_replica_whose_disk_hangs_is_removed(tmp_path: Path) -> None:
     with Cluster(tmp_path) as cluster:
         _, restarted, hung = cluster.replicas
         disk = MockDisk(hung)
         start_replicas(cluster.replicas)
-        disk.hang_syncs()
+        disk.hang_operations(hung.data_directory)
         wait_for_removal(cluster, 2)
         hung.wait_for_state("the disk does not respond")
         restarted.stop_process()
         start_replicas([restarted])
+
+
+def test_replica_whose_log_file_hangs_is_removed(cluster: Cluster) -> None:
+    hung = cluster.replicas[2]
+    hung.stop_process()
+    MockDisk(hung).hang_operations(hung.log_file)
+    hung.start_process()
+    wait_for_removal(cluster, 2)
 
 
 def test_replica_whose_standard_error_is_full_blocks_no_formation(tmp_path: Path) -> None:

@@ -1,20 +1,26 @@
 #include "directory/supervisor/event_log.hpp"
 
+#include <atomic>
 #include <mutex>
 
 #include <spdlog/logger.h>
 #include <spdlog/sinks/base_sink.h>
 
+#include "runtime/clock.hpp"
 #include "runtime/log_output.hpp"
 
 namespace cedarline::directory {
 namespace {
 
+std::atomic<TimePoint> write_start_time = no_deadline;
+
 class LogSink final : public spdlog::sinks::base_sink<std::mutex> {
   void sink_it_(const spdlog::details::log_msg& message) override {
     spdlog::memory_buf_t line;
     formatter_->format(message, line);
+    write_start_time = runtime::read_boot_clock();
     runtime::write_log({line.data(), line.size()});
+    write_start_time = no_deadline;
   }
   void flush_() override {}
 };
@@ -44,6 +50,11 @@ spdlog::logger& get_event_logger() {
     return result;
   }();
   return logger;
+}
+
+Duration get_log_wait_duration() {
+  const TimePoint now = runtime::read_boot_clock();
+  return now - std::min(now, write_start_time.load());
 }
 
 void log_event(std::string_view event, const nlohmann::ordered_json& fields) {

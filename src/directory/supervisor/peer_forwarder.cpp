@@ -143,7 +143,7 @@ Duration measure_silence(Connection& connection, TimePoint now) {
 
 class PeerForwarder::Worker {
  public:
-  explicit Worker(ReplicaState& state) : gate_(state.snapshot_gate) {
+  explicit Worker(ReplicaState& state) : state_(state) {
     for (std::uint32_t index = 0; index < peer_address_count_max; ++index) {
       if (index == state.options.replica_index) {
         continue;
@@ -153,7 +153,9 @@ class PeerForwarder::Worker {
             state.host.get_socket_path(etcd::get_peer_socket_name({index, slot}));
         std::filesystem::remove(path);
         listeners_.push_back({UnixProtocol::acceptor(io_context_, path),
-                              asio::steady_timer(io_context_), state.get_peer(index), slot});
+                              asio::steady_timer(io_context_),
+                              state.get_peer(index),
+                              {index, slot}});
         accept_connection(listeners_.back());
       }
     }
@@ -185,7 +187,7 @@ class PeerForwarder::Worker {
     UnixProtocol::acceptor acceptor;
     asio::steady_timer retry_timer;
     const PeerMonitor& peer;
-    std::uint32_t slot;
+    recovery::MemberAddress address;
   };
 
   /// Forwards the connections of other replicas to the local member of one slot.
@@ -205,7 +207,7 @@ class PeerForwarder::Worker {
         return;
       }
       accepted.release();
-      const auto connection = std::make_shared<Connection>(gate_, std::move(socket));
+      const auto connection = std::make_shared<Connection>(state_.snapshot_gate, std::move(socket));
       connection->local_socket.async_connect(socket_path,
                                              std::bind_front(copy_streams, connection));
     });
@@ -231,18 +233,19 @@ class PeerForwarder::Worker {
         listener.retry_timer.async_wait([&](std::error_code) { accept_connection(listener); });
         return;
       }
-      if (listener.peer.get_status()) {
+      const std::uint32_t index = listener.address.replica_index;
+      if (listener.peer.get_status() && state_.only_dialled_index.load().value_or(index) == index) {
         const auto connection =
-            std::make_shared<Connection>(gate_, std::move(socket), listener.peer);
+            std::make_shared<Connection>(state_.snapshot_gate, std::move(socket), listener.peer);
         std::erase_if(connections_, [](const auto& reference) { return reference.expired(); });
         connections_.push_back(connection);
-        start_connection(connection, listener.slot);
+        start_connection(connection, listener.address.slot);
       }
       accept_connection(listener);
     });
   }
 
-  SnapshotGate& gate_;
+  ReplicaState& state_;
   asio::io_context io_context_{1};
   asio::steady_timer silence_timer_{io_context_};
   std::list<Listener> listeners_;

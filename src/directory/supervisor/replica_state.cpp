@@ -1,5 +1,6 @@
 #include "directory/supervisor/replica_state.hpp"
 
+#include "directory/supervisor/event_log.hpp"
 #include "runtime/clock.hpp"
 #include "runtime/files.hpp"
 #include "runtime/thread_sleep.hpp"
@@ -68,6 +69,10 @@ TimePoint ReplicaState::read_clock() const { return runtime::read_boot_clock(); 
 
 bool ReplicaState::sleep_unless_stopped(const std::stop_token& stop_token, Duration duration) {
   return runtime::sleep_unless_stopped(stop_token, duration);
+}
+
+Duration ReplicaState::get_disk_wait_duration() const {
+  return std::max(disk_probe.get_wait_duration(), get_log_wait_duration());
 }
 
 recovery::ClusterView ReplicaState::get_peer_view() const {

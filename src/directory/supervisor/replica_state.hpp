@@ -59,6 +59,9 @@ class ReplicaState final : public SupervisorState {
   SnapshotGate snapshot_gate;
   ExportTable exports;
 
+  /// While it is set, the local member may connect only to this replica.
+  Guarded<std::optional<std::uint32_t>> only_dialled_index;
+
   /// Written by the owner of the store.
   Guarded<std::weak_ptr<RocksStore>> store;
 
@@ -66,7 +69,7 @@ class ReplicaState final : public SupervisorState {
                                [this](ByteView entry) { append_entry(entry); }};
 
  private:
-  Duration get_disk_wait_duration() const override { return disk_probe.get_wait_duration(); }
+  Duration get_disk_wait_duration() const override;
   recovery::ClusterView get_peer_view() const override;
 
   std::map<std::uint32_t, std::unique_ptr<PeerMonitor>> peers_;

@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 constexpr const char* seed_file_name = "seed.db";
 /// An empty file beside a learner's files, until RunningMember::verify_received_log.
 constexpr const char* unverified_marker_name = "unverified";
+/// For a learner to get the member list, after which it creates its WAL.
+constexpr Duration member_list_timeout = 10s;
 /// Only an installed snapshot can be compared with the WAL, but etcd never installs an outdated
 /// one.
 constexpr Duration snapshot_installation_timeout = 2s;
@@ -83,9 +85,17 @@ class SystemMemberIo final : public MemberIo {
   std::unique_ptr<RunningMember> start_member(const MemberStart& start) override {
     start.learner_id ? state_.snapshot_gate.stop_watching()
                      : state_.snapshot_gate.watch_log(log_path_);
-    return std::make_unique<SystemMember>(
-        state_, etcd::MemberProcess::start_clustered(state_.host, log_path_, start.slot,
-                                                     start.members, state_.get_view().rtt_max));
+    // A learner takes its id from the first member that answers. Only the one that admitted it has
+    // surely applied that: any other may still list the predecessor at this address.
+    state_.only_dialled_index.store(start.learner_id ? admitting_index_ : std::nullopt);
+    auto process = etcd::MemberProcess::start_clustered(state_.host, log_path_, start.slot,
+                                                        start.members, state_.get_view().rtt_max);
+    const TimePoint deadline = state_.read_clock() + member_list_timeout;
+    while (!fs::exists(log_path_ / "member/wal") && state_.read_clock() < deadline &&
+           !process->wait_for_exit(state_poll_interval)) {
+    }
+    state_.only_dialled_index.store(std::nullopt);
+    return std::make_unique<SystemMember>(state_, std::move(process));
   }
 
   bool is_disk_full() override {
@@ -183,6 +193,7 @@ class SystemMemberIo final : public MemberIo {
 
   rpc::AdmitResponse request_admission(std::uint32_t voter_index, const rpc::AdmitRequest& request,
                                        Duration timeout) override {
+    admitting_index_ = voter_index;
     return get_client(voter_index)
         ->call_method(&ControlClient::Stub::AdmitLearner, request, timeout);
   }
@@ -208,6 +219,8 @@ class SystemMemberIo final : public MemberIo {
 
   ReplicaState& state_;
   const fs::path log_path_;
+  /// Of the last request_admission.
+  std::optional<std::uint32_t> admitting_index_;
   /// Holds the seed. Empty before the first formation.
   fs::path work_directory_;
 };

@@ -6,7 +6,7 @@
 // Each sync of a file appends "PATH SIZE" to SYNC_RECORD_FILE. If RULE_FILE exists at the start, it
 // may at any time hold "read|write|sync OFFSET PATH". That operation then fails with EIO: on every
 // file in PATH if it is a directory, or else on PATH's inode where it covers OFFSET (-1 for any).
-// With "hang OFFSET PATH", no sync of the directory PATH or of anything in it ever returns.
+// With "hang OFFSET PATH", none of them ever returns for PATH or anything in it.
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -97,8 +97,7 @@ bool is_hanging(const seccomp_notif& request, const fs::path& rule_file) {
   std::string hung_path;
   std::ifstream rule(rule_file);
   std::error_code ignored;
-  return (request.data.nr == SYS_fsync || request.data.nr == SYS_fdatasync) &&
-         std::getline(rule >> operation >> offset >> std::ws, hung_path) && operation == "hang" &&
+  return std::getline(rule >> operation >> offset >> std::ws, hung_path) && operation == "hang" &&
          fs::read_symlink(fs::path("/proc") / std::to_string(request.pid) / "fd" /
                               std::to_string(request.data.args[0]),
                           ignored)
