@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import CLIENT_PORT, PEER_PORT, Cluster, Replica, replace_toml_value, start_replicas
-from driver import CEDARLINE, Argument, run_cedarline, run_successfully, wait_until
+from driver import CEDARLINE, Argument, make_password, run_cedarline, run_successfully, wait_until
 from test_directory_operations import check_refusal
 
 KEY_FILE = "keys/directory.toml"
@@ -159,3 +159,31 @@ def test_list_without_a_running_replica_is_not_signed(cluster: Cluster) -> None:
     network_file.write_text(
         replace_toml_value(network_file.read_text(), "replicas", [mistyped_address]))
     check_refusal("no replica answers", "rotate-keys", "begin", config)
+
+
+@pytest.mark.parametrize("received_step_count", [0, 2])
+def test_replica_that_missed_a_step_refuses_the_retired_keys(cluster: Cluster,
+                                                             received_step_count: int) -> None:
+    first, second, outdated = cluster.replicas
+
+    def publish_files(replicas: list[Replica]) -> None:
+        for replica in replicas:
+            for name in (KEY_FILE, "network.toml"):
+                shutil.copy(first.directory / name, replica.directory / name)
+        assert all(map(is_reload_accepted, [first, *replicas]))
+
+    rotate_keys(first, *STEPS[:received_step_count])
+    publish_files([second, outdated])
+    outdated.stop_process()
+    rotate_keys(first, *STEPS[received_step_count:])
+    publish_files([second])
+    outdated.start_process()
+    wait_until(lambda: outdated.get_health().get("state", "").startswith(("serving", "retired")))
+
+    # The device has the first network.toml, so it must fetch a newer one to sign in.
+    reply = cluster.start_peer(outdated).try_command("sign_in", user="user1",
+                                                     password=make_password("user1"))
+    assert reply["ok"] == (received_step_count > 0)
+    assert not reply["ok"] or list(cluster.directory.glob("device-*/network"))
+    publish_files([outdated])
+    cluster.write_contacts(outdated)

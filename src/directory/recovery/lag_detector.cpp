@@ -18,7 +18,10 @@ std::vector<const ReplicaStatus*> list_up_to_date_peers(const ClusterView& view)
   return peers;
 }
 
-bool is_up_to_date(const StoreStatus& store) { return store.is_caught_up() && !store.is_lagging(); }
+bool is_up_to_date(const StoreStatus& store) {
+  return store.is_caught_up() && !store.is_lagging() && !store.is_comparison_pending() &&
+         !store.keys().is_retired();
+}
 
 bool LagDetector::detect_lag(TimePoint now, const ClusterView& view) {
   const StoreStatus& store = view.get_own_status().store();

@@ -6,6 +6,7 @@
 #include "directory/recovery/history.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/front_end_loop.hpp"
+#include "directory/replica/retired_key_filter.hpp"
 #include "directory/supervisor/batch_router.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/log_follower.hpp"
@@ -28,12 +29,11 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
         service_(service),
         store_(store),
         initial_config_(service.config.load()),
-        keys_(service.keys.load()),
         core_(runtime::read_boot_clock(),
               {.policy = initial_config_.policy,
                .replica_index = initial_config_.index,
                .replica_count = static_cast<std::uint32_t>(initial_config_.peer_addresses.size()),
-               .keys = *keys_,
+               .keys = *service.keys.load(),
                .batch_interval = std::chrono::milliseconds(initial_config_.batch_interval_ms),
                .front_end_count = initial_config_.thread_count,
                .contact_table_size_max = std::size_t{initial_config_.contact_table_mib} << 20,
@@ -99,12 +99,14 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
 
   void exchange_state(TimePoint now) {
     router_.update_leader();
-    update_lag(now);
+    const recovery::ClusterView view = state_.get_view();
+    update_lag(now, view);
+    update_keys(view);
+    const bool is_comparison_pending = checker_.poll_first_comparison(now, view);
+    modify_store_status(
+        [&](auto& status) { status.set_is_comparison_pending(is_comparison_pending); });
     const ReplicaConfig latest_config = service_.config.load();
     core_.admission.set_tier_capacity(latest_config.sign_in_capacity);
-    if (const auto keys = service_.keys.load(); std::exchange(keys_, keys) != keys) {
-      core_.authority.set_keys(*keys);
-    }
     DirectoryStatistics statistics = core_.proposer.get_statistics();
     statistics.apply_duration_us = apply_duration_us_;
     for (FrontEndLoop& front_end : front_ends_) {
@@ -115,8 +117,14 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     report_timer_.set_deadline(now + report_interval);
   }
 
-  void update_lag(TimePoint now) {
-    const recovery::ClusterView view = state_.get_view();
+  void update_keys(const recovery::ClusterView& view) {
+    if (key_filter_.update_keys(service_.keys.load(), view)) {
+      core_.authority.set_keys(key_filter_.get_keys());
+      modify_store_status([&](auto& status) { *status.mutable_keys() = key_filter_.get_status(); });
+    }
+  }
+
+  void update_lag(TimePoint now, const recovery::ClusterView& view) {
     const bool is_lagging = lag_detector_.detect_lag(now, view);
     if (is_lagging != view.get_own_status().store().is_lagging()) {
       log_event(is_lagging ? "lag_started" : "lag_ended");
@@ -198,7 +206,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   ServiceState& service_;
   RocksStore& store_;
   const ReplicaConfig initial_config_;
-  std::shared_ptr<const DirectoryKeys> keys_;
+  RetiredKeyFilter key_filter_;
   /// Follows the store's status, and is read for each datagram.
   std::atomic<bool> is_up_to_date_ = false;
   std::atomic<std::uint64_t> apply_duration_us_ = 0;

@@ -147,6 +147,10 @@ ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& servi
     health.state = "no usable store";
   } else if (store.is_lagging()) {
     health.state = "lagging behind a majority: redirecting its clients";
+  } else if (store.keys().is_retired()) {
+    health.state = "retired keys: it needs the key file and network.toml of another replica";
+  } else if (store.is_caught_up() && store.is_comparison_pending()) {
+    health.state = "waiting for a majority to confirm its state digest";
   } else {
     health.is_serving = store.is_caught_up() && status.is_serving;
     health.state = health.is_serving ? "serving" : "applying the log";

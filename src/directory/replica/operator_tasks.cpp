@@ -7,6 +7,7 @@
 #include "base/result.hpp"
 #include "directory/core/epoch_floor.hpp"
 #include "directory/recovery/history.hpp"
+#include "directory/recovery/lag_detector.hpp"
 #include "directory/recovery/loss_bound.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_queries.hpp"
@@ -61,7 +62,7 @@ std::uint32_t find_highest_history_number(const recovery::ClusterView& view) {
 
 bool is_serving(const recovery::ClusterView& view) {
   return std::ranges::any_of(recovery::list_active_voters(view), [&](std::uint32_t index) {
-    return view.statuses[index]->store().is_caught_up();
+    return recovery::is_up_to_date(view.statuses[index]->store());
   });
 }
 

@@ -9,6 +9,9 @@ namespace {
 
 /// A comparison costs one log entry more than there are replicas.
 constexpr Duration digest_interval_max = 5s;
+/// Two commits, of at most two round trips each, are added to it.
+constexpr Duration first_comparison_timeout = 1s;
+constexpr int first_comparison_request_count = 4;
 
 }  // namespace
 
@@ -32,6 +35,21 @@ void StoreChecker::request_digests_periodically(const std::stop_token& stop_toke
   }
 }
 
+bool StoreChecker::poll_first_comparison(TimePoint now, const recovery::ClusterView& view) {
+  const recovery::ReplicaStatus& own = view.get_own_status();
+  if (!own.store().is_caught_up() || !own.member().has_leader()) {
+    comparison_deadline_ = no_deadline;
+  } else if (now >= comparison_deadline_ && !has_mismatch_) {
+    is_comparison_pending_ = false;
+  } else if (is_comparison_pending_ && now >= next_request_time_) {
+    const Duration timeout = first_comparison_timeout + 4 * view.rtt_max;
+    comparison_deadline_ = std::min(comparison_deadline_, now + timeout);
+    next_request_time_ = now + timeout / first_comparison_request_count;
+    state_.append_entry(encode_digest_entry({}));
+  }
+  return is_comparison_pending_;
+}
+
 bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
   const auto digest_entry = decode_digest_entry(as_byte_view(entry.data));
   if (!digest_entry) {
@@ -51,9 +69,11 @@ bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
       break;
     case DigestVerdict::confirmed:
       ++state_.integrity_counters.digest_confirmation_count;
+      is_comparison_pending_ = false;
       break;
     case DigestVerdict::different:
       ++state_.integrity_counters.digest_mismatch_count;
+      has_mismatch_ = true;
       log_event("digest_mismatch", {{"revision", digest_entry->request_revision},
                                     {"other_replica", digest_entry->replica_index}});
       break;

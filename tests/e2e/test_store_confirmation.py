@@ -1,0 +1,58 @@
+"""A store whose checksums hold, but whose contents differ from the other replicas'."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from cluster import Cluster, Replica, start_replicas
+from driver import wait_until
+from mock_disk import TEST_PROGRAMS
+
+
+def erase_account(replica: Replica) -> None:
+    subprocess.check_call([TEST_PROGRAMS / "erase_account", replica.data_directory / "store",
+                           "user1999"])
+
+
+def test_differing_store_answers_no_client(cluster: Cluster) -> None:
+    leader, _, faulty = cluster.list_leader_first()
+    cluster.write_contacts(faulty)
+    # The next periodic comparison is then 5 s away.
+    confirmation_count = leader.get_metric("digest_confirmations_total")
+    wait_until(lambda: leader.get_metric("digest_confirmations_total") > confirmation_count)
+    faulty.stop_process()
+    erase_account(faulty)
+    faulty.start_process()
+    faulty.wait_for_state("serving")
+    cluster.start_peer(faulty).sign_in("user1999")
+
+
+def test_opened_store_waits_while_only_one_other_digest_is_known(cluster: Cluster) -> None:
+    _, absent, faulty = cluster.list_leader_first()
+    cluster.write_contacts(faulty)
+    absent.stop_process()
+    wait_until(lambda: faulty.get_metric("participants") == 2)
+    faulty.stop_process()
+    erase_account(faulty)
+    faulty.start_process()
+    # Four requests are sent before the timeout.
+    wait_until(lambda: faulty.count_events("digest_mismatch") > 5
+               or faulty.get_health().get("state") == "serving")
+    assert "state digest" in faulty.get_health()["state"]
+    absent.start_process()
+    faulty.wait_for_state("serving")
+    cluster.start_peer(faulty).sign_in("user1999")
+
+
+@pytest.mark.xfail(strict=True, reason="no other store exists to compare it with")
+def test_last_store_answers_no_client_if_it_differs(cluster: Cluster) -> None:
+    faulty, *others = cluster.replicas
+    cluster.write_contacts(faulty)
+    for replica in cluster.replicas:
+        replica.stop_process()
+    erase_account(faulty)
+    for replica in others:
+        shutil.rmtree(replica.data_directory / "store")
+    start_replicas(cluster.replicas)
+    cluster.start_peer(faulty).sign_in("user1999")
