@@ -7,7 +7,7 @@ its deadline, no design can answer in time. An earlier internal timeout only mov
 stall, and refuses sign-ins that need the 4.5 s, of which a permit wait alone takes 2.1 s. The promise therefore
 keeps its assumption of a timer that is at most 0.5 s late, or 0.25 s for a command that waits for the disk.
 
-**What was removed.** The product's own stalls: [waits for the disk](bug-K24.md) on the network thread. Every
+**What was removed.** The product's own stalls: [waits for the disk](bug-disk-wait-stops-call-audio.md) on the network thread. Every
 deadline counts from the command's submission, so [waiting for other commands](command-order.md) adds nothing.
 
 **Test.** `CommandOrderTest.ExpectedFailureReplyIsInTimeAlthoughTheProcessGetsNoCpuTime`.

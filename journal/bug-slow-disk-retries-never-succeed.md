@@ -10,6 +10,6 @@ nonce, and [replaces it afterwards](bug-copied-state-survives-password-change.md
 
 **Test.** `StateSync.RetryOfARefusedPresenceNeedsOnlyTheSecondSync`,
 `WriteOutcomeTest.RetriedPasswordChangeSucceedsOnASlowDiskAndRevokesACopy`, and the end-to-end test of
-[K24](bug-K24.md).
+[K24](bug-disk-wait-stops-call-audio.md).
 
 **Cost.** `set_presence` can now reply `outcome_unknown`.

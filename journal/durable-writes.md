@@ -1,6 +1,6 @@
 # Durable writes without blocking
 
-A peer's thread [waited for each sync](bug-K24.md). `StateStore::commit_record` now takes a deadline and a callback.
+A peer's thread [waited for each sync](bug-disk-wait-stops-call-audio.md). `StateStore::commit_record` now takes a deadline and a callback.
 `AsyncStateStore` completes it on the event loop; a store in memory calls back at once, so simulations are unchanged.
 
 **The session.** Memory changes first, and the disk follows; whatever must be durable before it is sent waits for
