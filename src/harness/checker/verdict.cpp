@@ -30,6 +30,27 @@ bool is_within_storm_scope(const ScenarioEvent& event) {
          std::holds_alternative<CallSurgeEvent>(event.action);
 }
 
+/// The last restarts of a storm wait the longest, so a verdict without them would be too good.
+void add_truncated_storms(const Scenario& scenario, std::vector<std::string>& reasons) {
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    const auto* restart = std::get_if<RestartEvent>(&scenario.events[index].action);
+    if (restart == nullptr) {
+      continue;
+    }
+    const Duration last_stop_time = scenario.events[index].at + restart->window;
+    const Duration last_start_time = last_stop_time + restart->downtime.max;
+    if (last_stop_time > scenario.duration) {
+      reasons.push_back(
+          fmt::format("event.{} stops clients until {:g} s, after the duration of {:g} s", index,
+                      to_seconds(last_stop_time), to_seconds(scenario.duration)));
+    } else if (last_start_time > scenario.duration + drain_duration_max) {
+      reasons.push_back(fmt::format(
+          "event.{} starts clients until {:g} s, after the drain's end at {:g} s", index,
+          to_seconds(last_start_time), to_seconds(scenario.duration + drain_duration_max)));
+    }
+  }
+}
+
 /// A scenario that states no expectation gets the default bounds on the calls that it had.
 std::vector<Expectation> list_expectations(const Scenario& scenario, const Findings& findings) {
   if (!scenario.expectations.empty()) {
@@ -160,6 +181,9 @@ void VerdictRules::add_invalid_reasons(std::vector<std::string>& reasons) const 
   } else if (measured < scenario.duration - duration_tolerance) {
     reasons.push_back(fmt::format("the measured period lasted {:.1f} s of the scenario's {:g} s",
                                   to_seconds(measured), to_seconds(scenario.duration)));
+  }
+  if (find_not_judged_reason("storm_recovery").empty()) {
+    add_truncated_storms(scenario, reasons);
   }
   if (100 * clients_.get_initial_online_count() <
       initial_online_percent_min * scenario.population.online) {

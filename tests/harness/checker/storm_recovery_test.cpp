@@ -6,14 +6,15 @@ namespace {
 class StormRecovery : public HistoryFixture {
  protected:
   /// Restarts 100 clients, of which `refused_count` never sign in again.
-  void add_storm(DeviceIndex refused_count) {
+  void add_storm(DeviceIndex refused_count, Duration start_time = 10s) {
     for (DeviceIndex device = 100; device < 200; ++device) {
       add_client(device);
-      add_restart(10s, device);
+      add_restart(start_time, device);
       if (device < 100 + refused_count) {
-        add_record(12s, device, record::SignInRefused{ErrorCode::overloaded, 2'000'000});
+        add_record(start_time + 2s, device,
+                   record::SignInRefused{ErrorCode::overloaded, 2'000'000});
       } else {
-        add_record(12s, device, record::SignedIn{Epoch{2}});
+        add_record(start_time + 2s, device, record::SignedIn{Epoch{2}});
       }
     }
   }
@@ -29,6 +30,25 @@ TEST_F(StormRecovery, NinetyFourPercentFails) {
   add_storm(6);
   expect_violation("storm_recovery", "was not signed in");
   expect_metric("time_to_sign_in_p95", infinity, 100);
+}
+
+TEST_F(StormRecovery, ClientsThatStartInTheDrainAreCounted) {
+  add_storm(6, 101s);
+  expect_violation("storm_recovery", "was not signed in");
+}
+
+TEST_F(StormRecovery, RunThatEndsBeforeItsStormIsInvalid) {
+  const auto set_storm = [&](const std::string& window, const std::string& downtime) {
+    overrides = {"event=[{at='10s',kind='restart',fraction=0.3,window='" + window + "',downtime='" +
+                 downtime + "'}]"};
+  };
+  add_storm(0);
+  set_storm("90s", "60s");
+  expect_pass();
+  set_storm("91s", "1s");
+  expect_invalid("event.0 stops clients until 101 s");
+  set_storm("90s", "61s");
+  expect_invalid("event.0 starts clients until 161 s");
 }
 
 TEST_F(StormRecovery, SignInMustComeWithinTenMinutes) {

@@ -11,7 +11,7 @@ constexpr std::uint32_t recovered_permille_min = 950;
 }  // namespace
 
 void StormRecovery::handle_record(const Device& device, const record::Started& started) {
-  if (started.cause == StartCause::restart && state_.get_phase() == Phase::measurement) {
+  if (started.cause == StartCause::restart && state_.is_observing()) {
     restarted_devices_[device.index] = &device;
   }
 }
