@@ -35,6 +35,9 @@ std::size_t UplinkScheduler::transmit_datagram(const Endpoint& destination, Byte
   } else if (traffic_class && traffic_class != TrafficClass::relayed_audio) {
     sent_rates_.signalling_kbps += rate_increase;
   }
+  if (send_observer_) {
+    send_observer_(now_, destination, datagram);
+  }
   transport_.send(destination, datagram);
   return wire_size;
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <functional>
 #include <optional>
 
 #include "base/lazy.hpp"
@@ -25,6 +26,8 @@ struct SentRates {
 /// where it would delay audio and make every timer retransmit.
 class UplinkScheduler final : public Transport {
  public:
+  using SendObserver = std::function<void(TimePoint now, const Endpoint&, ByteView datagram)>;
+
   /// A datagram that has waited longer is dropped: its sender is about to repeat it.
   static constexpr Duration queue_delay_max = 200ms;
 
@@ -44,6 +47,9 @@ class UplinkScheduler final : public Transport {
   void send(const Endpoint& destination, ByteView datagram) override;
   void send_in_class(const Endpoint& destination, ByteView datagram,
                      TrafficClass traffic_class) override;
+
+  /// `observer` sees each datagram as it leaves. It may be empty, and must not send.
+  void set_send_observer(SendObserver observer) { send_observer_ = std::move(observer); }
 
   /// A peer that does not serve sends only its owner's traffic, which need not yield.
   void set_pacing(bool is_pacing) { is_pacing_ = is_pacing; }
@@ -81,6 +87,7 @@ class UplinkScheduler final : public Transport {
   void send_paced(const Endpoint& destination, ByteView datagram, TrafficClass traffic_class);
 
   Transport& transport_;
+  SendObserver send_observer_;
   std::uint32_t uplink_kbps_;
   RateLimiter unpaced_charge_limiter_;
   bool is_pacing_ = true;

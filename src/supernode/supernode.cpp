@@ -42,6 +42,12 @@ constexpr Duration uplink_shortage_timeout = 8s;
 constexpr double unmeasured_uplink_kbps = 1000;
 /// Above this demand, the pool has too few slots for the clients of a congested supernode.
 constexpr double shedding_demand_max = 1.6;
+/// With this many partners, another peer may have passed its test, and gets the first chance.
+constexpr std::size_t testable_partner_count = 3;
+constexpr Duration untested_promotion_delay = 10s;
+/// The directory has by then dropped the dead, so the listed supernodes are themselves unreachable.
+constexpr Duration untested_replacement_delay = 20s;
+constexpr Duration untested_term_duration = 60s;
 constexpr Duration surplus_drain_timeout = 5min;
 constexpr Duration unreachable_drain_timeout = 30s;
 /// The owner is waiting for the process to exit.
@@ -140,6 +146,7 @@ void Supernode::handle_message(TimePoint now, const link::Message& message) {
   if (!body || !message.request || !message.session) {
     ++context_.drops.malformed;
   } else if (service_) {
+    reachability_.handle_inbound_request(message);
     service_->get_host().handle_request(now, message, *body);
   } else {
     waiting_meter_.add_request(*message.request, body->attach());
@@ -156,7 +163,11 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
   }
   if (change == started) {
     election_.get_uptime_tracker().start_run(now);
-    previous_tick_time_ = now;
+    start_time_ = previous_tick_time_ = attached_time_ = now;
+    // After a mass restart, the tests of all the peers behind a NAT would add to the storm.
+    if (!is_operator_run() && election_.get_uptime_tracker().get_history().is_unreachable) {
+      reachability_.set_unreachable(now);
+    }
   } else if (change == shutdown_requested) {
     is_shutting_down_ = true;
     election_.get_uptime_tracker().finish_run(now);
@@ -197,6 +208,9 @@ void Supernode::handle_tick(TimePoint now) {
   waiting_meter_.update_average(elapsed);
   election_.get_uptime_tracker().store_if_due(now);
   reachability_.handle_tick(now);
+  if (!may_serve() || !attachments_.get_attachments().empty()) {
+    attached_time_ = now;
+  }
   if (reachability_.is_reachable()) {
     election_.get_uptime_tracker().set_reachable_address(
         now, gossip_.get_own_address(),
@@ -271,10 +285,7 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
     }
     return;
   }
-  // A network with no supernode and too few peers for a dial-back loses nothing by trying.
-  const bool is_untestable = reachability_.lacks_partners() && !reachability_.is_unreachable() &&
-                             reporter_.get_sample().supernodes.empty();
-  if (!may_serve() || !(reachability_.is_reachable() || is_untestable)) {
+  if (!may_serve() || !(reachability_.is_reachable() || may_serve_untested(now))) {
     observation_time_ = now;
     return;
   }
@@ -286,12 +297,35 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
   }
 }
 
+// A network with no supernode and too few peers for a dial-back loses nothing by trying.
+bool Supernode::may_serve_untested(TimePoint now) const {
+  const overlay::PoolSample& sample = reporter_.get_sample();
+  Duration delay{};
+  if (!sample.supernodes.empty()) {
+    delay = untested_replacement_delay;
+  } else if (sample.partners.size() >= testable_partner_count) {
+    delay = untested_promotion_delay;
+  }
+  return reachability_.is_untestable() && attachments_.get_attachments().empty() &&
+         now - attached_time_ >= delay;
+}
+
+// It may be behind a firewall, and would then only waste the attempts of clients.
+bool Supernode::is_untested_and_unused(TimePoint now) const {
+  const std::size_t own_count =
+      find_client(directory_.get_session()->ticket.claims.user) != nullptr ? 1 : 0;
+  return !is_operator_run() && !reachability_.is_reachable() &&
+         now - election_.get_term_start_time() >= untested_term_duration &&
+         service_->get_host().get_clients().get_client_count() == own_count &&
+         !reporter_.get_sample().supernodes.empty();
+}
+
 void Supernode::update_service(TimePoint now) {
   AttachmentHost& host = service_->get_host();
   const overlay::PeerConfig& config = context_.config;
   host.handle_tick(now);
   const PoolLoad others_load = gossip_.get_view().compute_mean_load(std::nullopt);
-  service_->set_pool_utilization(get_pool_size() > 1 ? others_load.uplink_utilization : 1);
+  service_->set_pool_utilization(get_pool_size(now) > 1 ? others_load.uplink_utilization : 1);
   const bool should_shed_clients = evaluate_uplink_shortage(now, others_load);
   host.set_isolated(is_isolated() || should_shed_clients);
   if (!config.policy.refuse_when_full && get_primary_client_count() > config.supernode.capacity) {
@@ -303,9 +337,9 @@ void Supernode::update_service(TimePoint now) {
     drain_deadline_ = now;
   } else if (is_shutting_down_ || !(may_serve() || directory_.is_signing_in())) {
     start_draining(now, handover_timeout);
-  } else if (reachability_.is_unreachable()) {
+  } else if (reachability_.is_unreachable() || (may_serve() && is_untested_and_unused(now))) {
     start_draining(now, unreachable_drain_timeout);
-  } else if ((election_.evaluate_surplus(now, gossip_.compute_mean_load(), get_pool_size()) ||
+  } else if ((election_.evaluate_surplus(now, gossip_.compute_mean_load(), get_pool_size(now)) ||
               should_shed_clients) &&
              !is_operator_run()) {
     start_draining(now, surplus_drain_timeout);
@@ -329,7 +363,7 @@ void Supernode::exchange_gossip(TimePoint now) {
   const auto start_exchange = [&](std::span<const Address> partners) {
     if (!partners.empty()) {
       const Address partner = partners[context_.random.draw_below(partners.size())];
-      reachability_.record_contact(now, partner);
+      reachability_.get_contact_log().add_contact(now, partner);
       gossip_.start_exchange(now, partner, !service_ && election_.is_qualified(now));
     }
   };
@@ -346,7 +380,9 @@ void Supernode::exchange_gossip(TimePoint now) {
 }
 
 void Supernode::report_role(TimePoint now) {
-  if (directory_.get_session() == nullptr) {
+  const bool is_round_due = !is_operator_run() && reachability_.is_round_due(now);
+  if (directory_.get_session() == nullptr ||
+      (reachability_.is_unreachable() && !reporter_.has_reported() && !is_round_due)) {
     return;
   }
   overlay::RoleReport report{.role = role_, .primary_client_count = get_primary_client_count()};
@@ -354,26 +390,57 @@ void Supernode::report_role(TimePoint now) {
     report.free_slot_count = service_->get_host().get_free_slot_count();
   }
   const bool is_searching =
-      !service_ && !reachability_.is_unreachable() &&
-      gossip_.get_view().count_live_entries() == 0 &&
-      (reachability_.is_reachable() || reporter_.get_sample().supernodes.empty());
+      !service_ && gossip_.get_view().count_live_entries() == 0 &&
+      (reachability_.is_reachable() ||
+       (reachability_.is_untestable() && attachments_.get_attachments().empty()));
   reporter_.report_if_due(now, report,
-                          is_searching || now < mass_failure_deadline_ ||
-                              (!is_operator_run() && reachability_.is_round_due(now)));
+                          is_searching || now < mass_failure_deadline_ || is_round_due);
+}
+
+void Supernode::handle_address_change(TimePoint now, const Address& address) {
+  const bool is_first_address = gossip_.get_own_address() == Address{};
+  gossip_.set_own_address(address);
+  // After a mass restart most dial-back partners are still down, so the last verdict stands.
+  UptimeTracker& tracker = election_.get_uptime_tracker();
+  const UptimeHistory& history = tracker.get_history();
+  const bool is_known_address = history.reachable_address == address;
+  if (!is_first_address || !reachability_.is_unreachable()) {
+    reachability_.reset_verdict(now, is_known_address);
+  }
+  if (is_first_address && !is_known_address && history.public_address == address) {
+    reachability_.get_contact_log().add_unknown_contacts(start_time_);
+    reachability_.get_contact_log().erase_expired_contacts(now);
+  }
+  if (estimator_) {
+    estimator_->reset_capacity(now, is_known_address ? history.uplink_kbps : 0);
+  }
+  tracker.set_public_address(now, address);
+  tick_time_ = now;
+}
+
+Reachability::Partners Supernode::list_dial_back_partners(TimePoint now) {
+  const overlay::PoolSample& sample = reporter_.get_sample();
+  Reachability::Partners partners{sample.supernodes, sample.partners};
+  // The contact log lacks what a reachable peer sends, and what a run without a stored address
+  // sent.
+  if (reachability_.is_reachable() || now - start_time_ <= ContactLog::contact_lifetime) {
+    partners.contacted = attachments_.sample_supernodes(SIZE_MAX);
+  }
+  for (const Address& attachment : attachments_.get_attachments()) {
+    partners.supernodes.push_back(attachment);
+    partners.contacted.push_back(attachment);
+  }
+  std::erase(partners.supernodes, sample.observed_address);
+  if (estimator_) {
+    std::ranges::copy(estimator_->get_reflectors(now), std::back_inserter(partners.contacted));
+  }
+  return partners;
 }
 
 void Supernode::handle_sample(TimePoint now) {
   const overlay::PoolSample& sample = reporter_.get_sample();
   if (gossip_.get_own_address() != sample.observed_address) {
-    gossip_.set_own_address(sample.observed_address);
-    // After a mass restart most dial-back partners are still down, so the last verdict stands.
-    const UptimeHistory& history = election_.get_uptime_tracker().get_history();
-    const bool is_known_address = history.reachable_address == sample.observed_address;
-    reachability_.reset_verdict(now, is_known_address);
-    if (estimator_) {
-      estimator_->reset_capacity(now, is_known_address ? history.uplink_kbps : 0);
-    }
-    tick_time_ = now;
+    handle_address_change(now, sample.observed_address);
   }
   if (sample.supernodes.empty()) {
     gossip_.reset_unanswered_count();
@@ -382,17 +449,7 @@ void Supernode::handle_sample(TimePoint now) {
     service_->get_host().set_supernode_count(sample.supernode_count);
   }
   if (!is_operator_run() && reachability_.is_round_due(now)) {
-    const overlay::AddressList& attached = attachments_.get_attachments();
-    std::vector<Address> contacted = attachments_.sample_supernodes(SIZE_MAX);
-    contacted.insert(contacted.end(), attached.begin(), attached.end());
-    if (estimator_) {
-      std::ranges::copy(estimator_->get_reflectors(now), std::back_inserter(contacted));
-    }
-    std::vector<Address> partners = sample.partners;
-    partners.insert(partners.end(), sample.supernodes.begin(), sample.supernodes.end());
-    partners.insert(partners.end(), attached.begin(), attached.end());
-    std::erase(partners, sample.observed_address);
-    reachability_.start_round(now, std::move(partners), contacted);
+    reachability_.start_round(now, list_dial_back_partners(now));
   }
   if (now < std::exchange(mass_failure_deadline_, TimePoint::min()) && !service_ && may_serve() &&
       reachability_.is_reachable() && election_.evaluate_mass_failure(now)) {
@@ -405,7 +462,7 @@ void Supernode::handle_observation(TimePoint now, const PoolObservation& observa
   if (service_ || !may_serve() || !reachability_.is_reachable()) {
     return;
   }
-  if (election_.evaluate_observation(now, observation, get_pool_size())) {
+  if (election_.evaluate_observation(now, observation, get_pool_size(now))) {
     start_serving(now);
   } else if (election_.get_deficit() > urgent_deficit) {
     tick_time_ = std::min(tick_time_, now + tick_interval);
@@ -497,7 +554,7 @@ bool Supernode::evaluate_uplink_shortage(TimePoint now, const PoolLoad& others_l
     return false;
   }
   return (is_attachment_queue_long() || now - sufficient_uplink_time_ >= uplink_shortage_timeout) &&
-         get_pool_size() > pool_size_min &&
+         get_pool_size(now) > pool_size_min &&
          compute_shortage_demand(others_load) < shedding_demand_max;
 }
 
@@ -518,9 +575,9 @@ bool Supernode::is_pool_empty(TimePoint now) const {
   return reporter_.has_recent_sample(now) && (is_none_known || is_silent);
 }
 
-std::size_t Supernode::get_pool_size() const {
+std::size_t Supernode::get_pool_size(TimePoint now) const {
   return std::max<std::size_t>(gossip_.get_view().count_live_entries(),
-                               service_ ? 0 : reporter_.get_sample().supernodes.size()) +
+                               service_ ? 0 : reporter_.count_listed_supernodes(now)) +
          (service_ ? 1 : 0);
 }
 

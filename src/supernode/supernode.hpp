@@ -49,6 +49,8 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// Takes Channel::attachment_server in every role, so that a former supernode refers clients on.
   void handle_message(TimePoint now, const link::Message& message) override;
   void handle_sample(TimePoint now);
+  void handle_address_change(TimePoint now, const Address& address);
+  Reachability::Partners list_dial_back_partners(TimePoint now);
   void handle_observation(TimePoint now, const PoolObservation& observation);
 
   void handle_tick(TimePoint now);
@@ -68,6 +70,9 @@ class Supernode final : public overlay::Component, private link::Handler {
 
   bool is_operator_run() const;
   bool may_serve() const;
+  bool may_serve_untested(TimePoint now) const;
+  /// Call only while this peer serves and has a session.
+  bool is_untested_and_unused(TimePoint now) const;
   bool is_isolated() const;
   /// Returns whether the uplink cannot carry the clients, and the rest of the pool can.
   bool evaluate_uplink_shortage(TimePoint now, const PoolLoad& others_load);
@@ -75,7 +80,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// Returns whether this peer knows of no supernode that answers.
   bool is_pool_empty(TimePoint now) const;
   /// Returns the number of supernodes known to serve, this one included.
-  std::size_t get_pool_size() const;
+  std::size_t get_pool_size(TimePoint now) const;
 
   overlay::Context& context_;
   overlay::DirectoryService& directory_;
@@ -91,6 +96,9 @@ class Supernode final : public overlay::Component, private link::Handler {
   /// Of the clients that ask while this peer does not serve.
   WaitingMeter waiting_meter_;
   std::unique_ptr<Service> service_;
+  TimePoint start_time_;
+  /// When this peer last had an attachment, or no session.
+  TimePoint attached_time_;
   TimePoint previous_tick_time_;
   TimePoint tick_time_ = no_deadline;
   TimePoint gossip_time_ = TimePoint::min();

@@ -92,6 +92,18 @@ TEST_F(ElectionTest, CandidatesReplaceAPoolWhoseMembersRestartAndRefuse) {
   EXPECT_THAT(count_promoted(candidates), testing::AllOf(testing::Ge(4), testing::Le(20)));
 }
 
+TEST_F(ElectionTest, PeersWithoutHistoryRefillASmallPoolAsItsMembersLeave) {
+  config.supernode.capacity = 400;
+  const Machines supernodes = add_supernodes(4);
+  add_machines(8, SupernodeMode::automatic);
+  network.run_for(30s);
+  for (Machine* supernode : supernodes) {
+    supernode->peer.reset();
+    network.run_for(60s);
+    EXPECT_GE(get_supernodes().size(), pool_size_min);
+  }
+}
+
 TEST_F(ElectionTest, OutageOfItsOwnNetworkPromotesNoCandidate) {
   config.supernode.capacity = 400;
   add_supernodes(4);

@@ -58,6 +58,7 @@ class Election {
   bool evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size);
 
   void start_term(TimePoint now);
+  TimePoint get_term_start_time() const { return term_start_time_; }
   void finish_term(TimePoint now);
 
  private:

@@ -2,40 +2,56 @@
 
 #include <span>
 
-#include <absl/container/btree_map.h>
-
 #include "base/rate_limiter.hpp"
 #include "overlay/component.hpp"
+#include "supernode/election/contact_log.hpp"
+
+namespace cedarline::reachability {
+class DialBackRequest;
+}
 
 namespace cedarline::supernode {
 
 /// Tests whether strangers can reach this peer, and helps others with their tests. A NAT admits
 /// replies from any host that the peer has sent to, so the request reaches each dialer through an
 /// intermediary, and the peer never contacts the dialer itself.
+///
+/// That needs reachable helpers. The first of them are found without any: the request of a stranger
+/// who tries this peer as its intermediary proves as much as a dial-back.
 class Reachability final : private link::Handler {
  public:
+  /// The peers that a round may use.
+  struct Partners {
+    std::vector<Address> supernodes;
+    /// Most of these are not reachable themselves.
+    std::vector<Address> others;
+    /// Peers that this one may have sent to lately. They serve as intermediaries only.
+    std::vector<Address> contacted;
+  };
+
   explicit Reachability(overlay::Context& context);
+  ~Reachability() override;
 
   bool is_reachable() const { return is_reachable_; }
-  /// Returns whether several rounds in a row were delivered and brought no dial-back.
-  bool is_unreachable() const;
-  /// Returns whether the last round had too few other peers for a test.
-  bool lacks_partners() const { return lacks_partners_; }
+  /// Returns whether several dialers have dialled, and none has arrived.
+  bool is_unreachable() const { return is_unreachable_; }
+  /// Returns whether there is no verdict, and the peers that are known cannot bring one.
+  bool is_untestable() const;
   bool is_round_due(TimePoint now) const { return dial_backs_.empty() && now >= next_round_time_; }
 
-  /// `contacted` are peers that this one may have sent to lately. They serve as intermediaries
-  /// only.
-  void start_round(TimePoint now, std::vector<Address> partners,
-                   std::span<const Address> contacted);
+  void start_round(TimePoint now, const Partners& partners);
 
-  /// Excludes `peer` from the dialers for as long as a NAT may remember it.
-  void record_contact(TimePoint now, const Address& peer);
+  ContactLog& get_contact_log() { return contact_log_; }
 
   /// Sets the verdict that holds until new rounds decide, as after a change of the public address.
   void reset_verdict(TimePoint now, bool is_reachable);
+  /// Also postpones the next round, which would most likely say the same.
+  void set_unreachable(TimePoint now);
 
   /// Takes the datagrams of wire::Family::reachability.
   void handle_datagram(const Endpoint& source, ByteView datagram);
+  /// Takes a request of any channel, as evidence if its sender is a stranger.
+  void handle_inbound_request(const link::Message& message);
 
   /// Call about once a second during a round.
   void handle_tick(TimePoint now);
@@ -44,29 +60,39 @@ class Reachability final : private link::Handler {
   struct DialBack {
     Address dialer;
     std::uint64_t nonce = 0;
+    /// The intermediary has reported that the dialer took the request.
+    bool is_dialed = false;
     bool has_arrived = false;
   };
 
   void handle_message(TimePoint now, const link::Message& message) override;
+  void forward_request(TimePoint now, const link::Message& message,
+                       const reachability::DialBackRequest& request);
   void request_dial_back(TimePoint now, const Address& intermediary, const Address& dialer);
   void finish_round(TimePoint now);
-  std::size_t count_arrivals() const;
-  std::size_t get_required_arrival_count() const;
+  bool is_contacted(const Address& peer) const;
+  void add_witness(const Address& stranger);
+  void set_reachable(bool is_reachable);
 
   overlay::Context& context_;
   link::Port port_;
   /// Of the open round.
   std::vector<DialBack> dial_backs_;
-  absl::btree_map<Address, TimePoint> contact_times_;
+  ContactLog contact_log_;
+  /// The one stranger that has reached this peer so far. A second gives the verdict.
+  std::optional<Address> witness_;
   TimePoint round_deadline_;
   TimePoint next_round_time_ = TimePoint::min();
   RateLimiter assistance_limiter_;
-  /// Rounds in a row that did not confirm reachability, and that brought no dial-back at all.
+  /// Rounds in a row that did not settle the verdict, and in which no dialer took a request.
   std::uint8_t retry_count_ = 0;
-  std::uint8_t silent_round_count_ = 0;
-  bool is_round_delivered_ = false;
+  std::uint8_t undelivered_round_count_ = 0;
+  /// Since the last arrival. See silent_count_max.
+  std::uint8_t silent_count_ = 0;
   bool is_reachable_ = false;
+  bool is_unreachable_ = false;
   bool lacks_partners_ = false;
+  bool has_few_partners_ = false;
 };
 
 }  // namespace cedarline::supernode

@@ -8,6 +8,7 @@ constexpr Duration supernode_report_interval = 4s;
 constexpr Duration candidate_report_interval = 60s;
 constexpr Duration client_report_interval = 30min;
 constexpr Duration sample_interval = 1s;
+constexpr Duration listing_lifetime = 15s;
 constexpr Duration retry_delay_min = 1s;
 constexpr int retry_exponent_max = 5;
 
@@ -39,6 +40,10 @@ void RoleReporter::report_if_due(TimePoint now, const overlay::RoleReport& repor
 
 bool RoleReporter::has_recent_sample(TimePoint now) const {
   return is_directory_reachable() && now - sample_time_ <= 3 * sample_interval;
+}
+
+std::size_t RoleReporter::count_listed_supernodes(TimePoint now) const {
+  return has_reported() && now - sample_time_ <= listing_lifetime ? sample_.supernodes.size() : 0;
 }
 
 void RoleReporter::handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result) {

@@ -20,7 +20,11 @@ class RoleReporter {
   const overlay::PoolSample& get_sample() const { return sample_; }
   /// Returns whether the last report was answered.
   bool is_directory_reachable() const { return reported_role_ && failure_count_ == 0; }
+  bool has_reported() const { return reported_role_.has_value(); }
   bool has_recent_sample(TimePoint now) const;
+  /// Returns how many supernodes the sample lists, or 0 once the directory would have dropped any
+  /// that has died since.
+  std::size_t count_listed_supernodes(TimePoint now) const;
 
  private:
   void handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result);

@@ -7,8 +7,8 @@
 namespace cedarline::supernode {
 namespace {
 
-/// Version 1 lacks the uplink at the end.
-constexpr std::uint8_t format_version = 2;
+/// Version 1 ends before the uplink, and version 2 before the public address.
+constexpr std::uint8_t format_version = 3;
 
 /// A run of this length is one unit of evidence for the peer; a shorter one counts against it.
 constexpr Duration proven_run_duration = 30min;
@@ -42,7 +42,9 @@ Bytes encode_uptime_history(const UptimeHistory& history) {
   for (const PastRun& run : runs) {
     writer.write(to_stored_seconds(run.duration), static_cast<std::uint8_t>(run.has_crashed));
   }
-  return to_bytes(writer.write(history.uplink_kbps).get_view());
+  writer.write(history.uplink_kbps, history.public_address,
+               static_cast<std::uint8_t>(history.is_unreachable));
+  return to_bytes(writer.get_view());
 }
 
 std::optional<UptimeHistory> decode_uptime_history(ByteView record) {
@@ -56,6 +58,10 @@ std::optional<UptimeHistory> decode_uptime_history(ByteView record) {
     run = {std::chrono::seconds(reader.read<std::uint32_t>()), reader.read<std::uint8_t>() != 0};
   }
   history.uplink_kbps = version > 1 ? reader.read<std::uint32_t>() : 0;
+  if (version > 2) {
+    history.public_address = reader.read_address();
+    history.is_unreachable = reader.read<std::uint8_t>() != 0;
+  }
   if (version == 0 || version > format_version || !reader.is_complete() ||
       history.runs.size() > past_runs_max) {
     return std::nullopt;

@@ -30,6 +30,10 @@ struct UptimeHistory {
   Address reachable_address;
   /// The capacity of the uplink at that address, or 0 if it is not measured.
   std::uint32_t uplink_kbps = 0;
+  /// The last public address, whatever the verdict. A firewall keeps its flows over a restart.
+  Address public_address;
+  /// The last verdict was that dial-backs do not arrive.
+  bool is_unreachable = false;
   bool operator==(const UptimeHistory&) const = default;
 };
 

@@ -38,9 +38,18 @@ void UptimeTracker::set_flap_count(TimePoint now, std::uint8_t flap_count) {
 
 void UptimeTracker::set_reachable_address(TimePoint now, const Address& address,
                                           std::uint32_t uplink_kbps) {
-  if (history_.reachable_address != address || history_.uplink_kbps != uplink_kbps) {
+  const bool is_unreachable = address == Address{};
+  if (history_.reachable_address != address || history_.uplink_kbps != uplink_kbps ||
+      history_.is_unreachable != is_unreachable) {
+    history_.is_unreachable = is_unreachable;
     history_.reachable_address = address;
     history_.uplink_kbps = uplink_kbps;
+    store_history(now);
+  }
+}
+
+void UptimeTracker::set_public_address(TimePoint now, const Address& address) {
+  if (std::exchange(history_.public_address, address) != address) {
     store_history(now);
   }
 }

@@ -15,6 +15,8 @@ class UptimeTracker {
   void store_if_due(TimePoint now);
   void finish_run(TimePoint now);
   void set_flap_count(TimePoint now, std::uint8_t flap_count);
+  void set_public_address(TimePoint now, const Address& address);
+  /// A zero `address` means that the peer is unreachable.
   void set_reachable_address(TimePoint now, const Address& address, std::uint32_t uplink_kbps);
 
   const UptimeHistory& get_history() const { return history_; }

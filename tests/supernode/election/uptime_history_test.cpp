@@ -6,7 +6,11 @@ namespace cedarline::supernode {
 namespace {
 
 TEST(UptimeHistoryTest, RoundTripsAndKeepsTheNewestRuns) {
-  UptimeHistory history{.initial_uptime = 7h, .flap_count = 2, .uplink_kbps = 4800};
+  UptimeHistory history{.initial_uptime = 7h,
+                        .flap_count = 2,
+                        .uplink_kbps = 4800,
+                        .public_address = {9, 7},
+                        .is_unreachable = true};
   for (int index = 0; index < 20; ++index) {
     history.runs.push_back({index * 1h, index % 2 == 0});
   }
@@ -19,6 +23,14 @@ TEST(UptimeHistoryTest, ReadsVersion1AsAnUnmeasuredUplink) {
   const Bytes record{1, 0, 0, 0, 0, 2, 9, 0, 0, 0, 7, 0, 1, 60, 0, 0, 0, 1};
   EXPECT_EQ(decode_uptime_history(record),
             (UptimeHistory{.runs = {{60s, true}}, .flap_count = 2, .reachable_address = {9, 7}}));
+}
+
+TEST(UptimeHistoryTest, ReadsVersion2WithoutAPublicAddress) {
+  const Bytes record{2, 0, 0, 0, 0, 2, 9, 0, 0, 0, 7, 0, 1, 60, 0, 0, 0, 1, 200, 0, 0, 0};
+  EXPECT_EQ(decode_uptime_history(record), (UptimeHistory{.runs = {{60s, true}},
+                                                          .flap_count = 2,
+                                                          .reachable_address = {9, 7},
+                                                          .uplink_kbps = 200}));
 }
 
 TEST(UptimeHistoryTest, RejectsTruncatedRecordsAndUnknownVersions) {

@@ -1,0 +1,18 @@
+# After a restart, peers behind firewalls became supernodes
+
+**Found by** a model tester: of seven firewalled peers that restarted on their previous ports, two to six passed the
+dial-back test, and two were promoted.
+
+**Cause.** A firewall admits the datagrams of any address that the peer has sent to, and keeps those flows over the
+peer's restart. The peer's list of them was in memory only. It also lacked what calls and other components sent.
+
+**Fix.** Until a peer is proven reachable, `ContactLog` sees every datagram that it sends. The peer stores its public
+address. If it restarts at that address without a stored verdict of reachable, every address counts as contacted for
+5 minutes.
+
+**Test.** `FirewallTest.FlowsOfThePreviousRunDoNotPassTheTest`, which failed without the fix.
+
+**Cost.** A public peer that restarts before its first verdict is tested 5 minutes later. `uptime_history` has version 3.
+
+**Not covered.** A peer that loses its state directory and returns on the same port within its firewall's timeout
+knows nothing of its previous run. It can pass, until its next test 5 to 15 minutes later.

@@ -1,0 +1,117 @@
+// Election among peers with the default options, most of which are behind firewalls.
+#include <set>
+
+#include <gmock/gmock.h>
+
+#include "support/attachment_network.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+using overlay::SupernodeMode;
+using test::Machine;
+using test::Packet;
+
+struct FirewallTest : testing::Test, test::AttachmentNetwork {
+  FirewallTest() {
+    network.filter = [this](Packet& packet) {
+      const Address& destination = packet.destination.address;
+      flow_times[{packet.source, destination}] = network.now;
+      const auto flow = flow_times.find({destination, packet.source});
+      return !firewalled_addresses.contains(destination) ||
+             (flow != flow_times.end() && network.now - flow->second < 2min);
+    };
+  }
+
+  /// Their firewalls admit only the datagrams of addresses that they have sent to.
+  Machines add_firewalled_peers(int count) {
+    Machines added = add_stable_peers(count);
+    for (const Machine* machine : added) {
+      firewalled_addresses.insert(machine->host.address);
+    }
+    return added;
+  }
+
+  static void expect_no_promotion(const Machines& peers) {
+    for (const Machine* machine : peers) {
+      EXPECT_THAT(machine->peer->roles, testing::IsEmpty());
+    }
+  }
+
+  std::set<Address> firewalled_addresses;
+  std::map<std::pair<Address, Address>, TimePoint> flow_times;
+};
+
+TEST_F(FirewallTest, FewReachablePeersAreElectedWithoutAnyOperatorRunSupernode) {
+  const Machines firewalled = add_firewalled_peers(144);
+  add_machines(6, SupernodeMode::automatic);
+  network.run_for(45s);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+  expect_no_promotion(firewalled);
+}
+
+TEST_F(FirewallTest, SingleReachablePeerIsElectedAndKeepsItsRole) {
+  const Machines firewalled = add_firewalled_peers(40);
+  const Machine& reachable = *add_stable_peers(1).front();
+  network.run_for(60s);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+  network.run_for(30min);
+  EXPECT_THAT(reachable.peer->roles, testing::ElementsAre(Role::candidate, Role::supernode));
+  expect_no_promotion(firewalled);
+}
+
+TEST_F(FirewallTest, FlowsOfThePreviousRunDoNotPassTheTest) {
+  const Machines supernodes = add_supernodes(4);
+  add_stable_peers(6);
+  const Machines firewalled = add_firewalled_peers(8);
+  network.run_for(1s);
+  // A run this short has no verdict to store.
+  for (int count = 0; count < 10; ++count) {
+    for (Machine* machine : firewalled) {
+      EXPECT_THAT(machine->peer->roles, testing::IsEmpty());
+      machine->start_peer();
+    }
+    network.run_for(1500ms);
+  }
+  supernodes[0]->peer.reset();
+  network.run_for(10min);
+  expect_no_promotion(firewalled);
+}
+
+TEST_F(FirewallTest, RestartOfAnUnreachablePeerAddsNoTestToAStorm) {
+  add_supernodes(16);
+  Machine& machine = *add_firewalled_peers(1).front();
+  network.run_for(30s);
+  reports.erase(machine.host.address);
+  machine.start_peer();
+  network.run_for(9min);
+  EXPECT_FALSE(reports.contains(machine.host.address));
+  firewalled_addresses.clear();
+  network.run_for(25min);
+  EXPECT_EQ(machine.get_role(), Role::candidate);
+}
+
+TEST_F(FirewallTest, FirewalledDialersDoNotDemoteAReachablePeer) {
+  add_supernodes(4);
+  const Machines helpers = add_stable_peers(12);
+  network.run_for(20s);
+  ASSERT_EQ(helpers[0]->get_role(), Role::candidate);
+  for (Machine* helper : std::span(helpers).subspan(1)) {
+    helper->peer.reset();
+    reports.erase(helper->host.address);
+  }
+  add_firewalled_peers(30);
+  network.run_for(30min);
+  EXPECT_THAT(helpers[0]->peer->roles, testing::ElementsAre(Role::candidate));
+}
+
+TEST_F(FirewallTest, ReachablePeerServesAlthoughAFirewalledOneIsListed) {
+  const Machine& firewalled = *add_firewalled_peers(1).front();
+  network.run_for(60s);
+  ASSERT_EQ(firewalled.get_role(), Role::supernode);
+  const Machine& reachable = *add_stable_peers(1).front();
+  EXPECT_TRUE(network.run_until([&] { return reachable.get_role() == Role::supernode; }, 60s));
+}
+
+}  // namespace
+}  // namespace cedarline::supernode
