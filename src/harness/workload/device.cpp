@@ -19,7 +19,7 @@ bool changes_policy(const Scenario& scenario) {
 }
 
 const overlay::PeerConfig& get_shared_config(const Workload& workload, const HostProfile& profile) {
-  return profile.is_eligible ? workload.eligible_config : workload.ineligible_config;
+  return profile.is_opted_out() ? workload.opted_out_config : workload.default_config;
 }
 
 /// Returns null if the host can use `shared_config` for the whole run, which saves memory.

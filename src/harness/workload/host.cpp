@@ -242,7 +242,7 @@ void Host::run_action(const Action& action) {
 void Host::start_peer(StartCause cause) {
   const HostProfile& profile = device_.get_profile();
   overlay::StateStore& store = device_.get_platform().get_state_store();
-  if (++device_.get_state().boot_count == 1 && profile.is_eligible) {
+  if (++device_.get_state().boot_count == 1 && !profile.is_opted_out()) {
     store.store_record(overlay::StateKey::uptime_history,
                        supernode::encode_uptime_history(
                            draw_uptime_history(device_.get_workload(), device_.get_index())));
@@ -401,8 +401,23 @@ void Host::start_account_reader() {
   start_peer(StartCause::harness);
 }
 
+bool Host::has_pending_restart() const {
+  const Workload& workload = device_.get_workload();
+  const HostState& state = get_state();
+  const std::vector<Action> actions = build_schedule(workload, device_.get_index());
+  return std::ranges::any_of(
+      std::span(actions).subspan(state.action_index), [&](const Action& action) {
+        return action.kind == ActionKind::start && action.start_cause == StartCause::restart &&
+               (action.victim_bit & ~state.victim_mask) == 0 &&
+               action.time <= workload.measurement_end + drain_duration_max;
+      });
+}
+
 bool Host::has_open_work() const {
-  return is_running() && !is_shutting_down() && agent_->has_open_work(phase_);
+  if (is_running() && !is_shutting_down()) {
+    return agent_->has_open_work(phase_);
+  }
+  return phase_ == Phase::drain && has_pending_restart();
 }
 
 }  // namespace cedarline::harness

@@ -59,6 +59,7 @@ class Host {
   /// The peer runs, and its user can act.
   bool is_usable() const { return is_running() && !is_frozen() && !is_shutting_down(); }
 
+  bool has_pending_restart() const;
   void run_due_actions();
   void run_action(const Action& action);
   void finish_input();

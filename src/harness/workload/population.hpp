@@ -22,6 +22,10 @@ std::string format_display_name(ValueToken token = 0);
 ValueToken parse_display_name(std::string_view name);
 
 struct HostProfile {
+  /// Whether the owner sets `--supernode never`, which is all that keeps a public host from
+  /// serving.
+  bool is_opted_out() const { return nat == NatClass::public_address && !is_eligible; }
+
   UserIndex user = 0;
   std::uint16_t region = 0;
   NatClass nat{};

@@ -21,7 +21,7 @@ inline Duration draw_session_remainder(Random& random, Duration mean) {
   return draw_lomax(random, session_shape - 1, to_seconds(mean) * (session_shape - 1));
 }
 
-/// Returns the history with which the eligible `host` first starts.
+/// Returns the history with which `host` first starts.
 supernode::UptimeHistory draw_uptime_history(const Workload& workload, DeviceIndex host);
 
 }  // namespace cedarline::harness

@@ -75,8 +75,8 @@ Workload::Workload(Scenario run_scenario, const WorkloadOptions& run_options,
       measurement_start(warm_up_start + options.warm_up),
       measurement_end(measurement_start + scenario.duration),
       link_environment{scenario.link, scenario.seed, network.replicas},
-      eligible_config(make_peer_config(scenario, network, overlay::SupernodeMode::automatic)),
-      ineligible_config(make_peer_config(scenario, network, overlay::SupernodeMode::never)) {
+      default_config(make_peer_config(scenario, network, overlay::SupernodeMode::automatic)),
+      opted_out_config(make_peer_config(scenario, network, overlay::SupernodeMode::never)) {
   const std::size_t event_count = std::ranges::count_if(
       scenario.events, [](const auto& event) { return get_supernode_fraction(event).has_value(); });
   if (event_count > role_dependent_events_max) {

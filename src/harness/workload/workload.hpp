@@ -48,8 +48,9 @@ struct Workload {
   TimePoint measurement_start;
   TimePoint measurement_end;
   LinkEnvironment link_environment;
-  overlay::PeerConfig eligible_config;
-  overlay::PeerConfig ineligible_config;
+  overlay::PeerConfig default_config;
+  /// See HostProfile::is_opted_out.
+  overlay::PeerConfig opted_out_config;
 };
 
 }  // namespace cedarline::harness

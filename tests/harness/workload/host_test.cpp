@@ -5,6 +5,7 @@
 
 #include "harness/workload/memory_state_store.hpp"
 #include "harness/workload/test_workload.hpp"
+#include "supernode/election/uptime_history.hpp"
 
 namespace cedarline::harness {
 namespace {
@@ -84,6 +85,23 @@ TEST(HostTest, OverlappingOutagesMerge) {
   EXPECT_THAT(test.platform.list_times<record::Started>(), ElementsAre(25));
   EXPECT_EQ(test.platform.list_times<record::CommandSent>().front(), 25);
   EXPECT_EQ(test.platform.erase_count, 1);
+}
+
+TEST(HostTest, DrainWaitsForAHostThatHasYetToRestart) {
+  TestHost test(make_test_workload(format_restart("590s", "40s")));
+  test.run_until(10min);
+  test.host->begin_phase(test.workload.measurement_end, Phase::drain);
+  EXPECT_TRUE(test.host->has_open_work());
+}
+
+TEST(HostTest, HostBehindANatRunsTheElectionLikeAnyUsersPeer) {
+  TestHost test(make_test_workload("", {"population.eligible_fraction=0", "nat.public=0",
+                                        "nat.cone=1", "nat.symmetric=0", "nat.udp_blocked=0"}));
+  test.run_until(0s);
+  const auto record = test.platform.store.load_record(overlay::StateKey::uptime_history);
+  ASSERT_TRUE(record);
+  // Only a peer that may serve adds its own run to the ten that the harness has stored.
+  EXPECT_EQ(supernode::decode_uptime_history(*record)->runs.size(), 11U);
 }
 
 TEST(HostTest, FrozenHostSendsNothing) {
@@ -203,7 +221,7 @@ TEST(HostTest, CrossTrafficTakesItsShareForItsDuration) {
 
 TEST(HostTest, PeerIsNotToldItsUplink) {
   const Workload workload = make_test_workload("", {"supernode.uplink_kbps=777"});
-  EXPECT_EQ(workload.eligible_config.supernode.uplink_kbps, SupernodeConfig{}.uplink_kbps);
+  EXPECT_EQ(workload.default_config.supernode.uplink_kbps, SupernodeConfig{}.uplink_kbps);
 }
 
 }  // namespace

@@ -135,7 +135,7 @@ TEST(ScheduleTest, OverlappingImpairmentsCombine) {
 
 TEST(ScheduleTest, WarmUpRunsUnderTheDefaultPolicy) {
   const Workload workload = make_test_workload("", {"policy.preset=naive"});
-  EXPECT_EQ(workload.eligible_config.policy, Policy{});
+  EXPECT_EQ(workload.default_config.policy, Policy{});
   const Action change = build_schedule(workload, 0).back();
   ASSERT_EQ(change.kind, ActionKind::change_policy);
   EXPECT_LT(change.time, workload.measurement_start);
