@@ -1,10 +1,17 @@
 #include "link/connections.hpp"
 
+#include "link/link_eviction.hpp"
+
 namespace cedarline::link {
 namespace {
 
 /// Each costs about 0.2 ms of public-key work, so a flood takes at most a fifth of a core.
 constexpr Rate open_rate{.units_per_second = 1000, .burst_units = 1000};
+/// A rejection is larger than its `open`, and is needed once by a client that has missed a
+/// rotation.
+constexpr Rate rejection_rate{.units_per_second = 8, .burst_units = 32};
+/// An eviction reads the whole table, so it frees this fraction of it.
+constexpr std::size_t eviction_divisor = 16;
 /// Keeps concurrent transmissions on one link from each sending a hello.
 constexpr Duration hello_interval_min = 100ms;
 constexpr Duration sweep_interval = 15s;
@@ -70,12 +77,36 @@ void Connections::erase_idle_links(TimePoint now) {
       return false;
     }
     if (!link.is_initiator) {
-      ResponderState& responder = responder_.get_mutable();
-      responder.path_challenges.erase(link.id);
-      --responder.accepted_link_count;
-      responder.anonymous_link_count -= link.has_remote_session ? 0 : 1;
+      release_accepted_link(link);
     }
     return true;
+  });
+}
+
+void Connections::release_accepted_link(const Link& link) {
+  ResponderState& responder = responder_.get_mutable();
+  responder.path_challenges.erase(link.id);
+  --responder.accepted_link_count;
+  responder.anonymous_link_count -= link.has_remote_session ? 0 : 1;
+}
+
+void Connections::evict_links(bool is_anonymous) {
+  const bool evicts_only_anonymous =
+      is_anonymous && responder_->anonymous_link_count >= anonymous_links_max;
+  if (!evicts_only_anonymous && responder_->accepted_link_count < accepted_links_max) {
+    return;
+  }
+  std::vector<const Link*> links = links_.list_links();
+  std::erase_if(links, [&](const Link* link) {
+    return link->is_initiator || (evicts_only_anonymous && link->has_remote_session);
+  });
+  const std::vector<LinkId> evicted = select_evicted_links(links, links.size() / eviction_divisor);
+  links_.erase_links([&](const Link& link) {
+    const bool is_evicted = std::ranges::binary_search(evicted, link.id);
+    if (is_evicted) {
+      release_accepted_link(link);
+    }
+    return is_evicted;
   });
 }
 
@@ -126,6 +157,18 @@ void Connections::send_notice(const Endpoint& destination, DatagramType type,
   dependencies_.transport.send_in_class(destination, notice.get_view(), TrafficClass::attachment);
 }
 
+void Connections::send_ticket_rejection(TimePoint now, const Endpoint& destination,
+                                        ConnectionId connection_id) {
+  const ByteView payload = owner_.get_ticket_rejection();
+  if (!payload.empty() && responder_.get_mutable().rejection_limiter.try_consume(
+                              now, rejection_rate, destination.address.ip)) {
+    wire::Writer rejection;
+    write_prefix(rejection, DatagramType::ticket_rejected, connection_id);
+    dependencies_.transport.send_in_class(destination, rejection.write_bytes(payload).get_view(),
+                                          TrafficClass::attachment);
+  }
+}
+
 void Connections::send_frame(TimePoint now, Link& link, ByteView frame,
                              TrafficClass traffic_class) {
   if (link.is_initiator) {
@@ -172,13 +215,14 @@ std::uint64_t Connections::compute_cookie(TimePoint time, const Endpoint& source
   return crypto::compute_short_tag(cookie_key_, input.get_view());
 }
 
-bool Connections::try_accept_hello(TimePoint now, Protocol protocol) {
-  const bool is_udp = protocol == Protocol::udp;
+bool Connections::try_accept_hello(TimePoint now, const Endpoint& source) {
+  const bool is_udp = source.protocol == Protocol::udp;
   ResponderState& responder = responder_.get_mutable();
   return (is_udp ? responder.udp_hello_limiter : responder.tcp_hello_limiter)
       .try_consume(now,
                    {.units_per_second = is_udp ? responder.hello_rate : responder.hello_rate / 4,
-                    .burst_units = responder.hello_rate});
+                    .burst_units = responder.hello_rate},
+                   source.address.ip);
 }
 
 bool Connections::derive_keys(Link& link, std::uint64_t cookie,
@@ -204,7 +248,7 @@ void Connections::handle_datagram(TimePoint now, const Endpoint& source, ByteVie
   reader.read_bytes(wire::header_size - sizeof(DatagramType));
   const auto type = reader.read<DatagramType>();
   const auto connection_id = reader.read<ConnectionId>();
-  if (!reader.is_valid() || type > DatagramType::pong) {
+  if (!reader.is_valid() || type > DatagramType::ticket_rejected) {
     ++dependencies_.drops.malformed;
   } else if (type == DatagramType::hello || type == DatagramType::open ||
              type == DatagramType::to_responder || type == DatagramType::ping) {
@@ -237,7 +281,7 @@ void Connections::handle_responder_datagram(TimePoint now, const Endpoint& sourc
     }
   } else if (prefix_size + reader.get_remaining_size() < cookie_datagram_size) {
     ++dependencies_.drops.malformed;
-  } else if (try_accept_hello(now, source.protocol)) {
+  } else if (try_accept_hello(now, source)) {
     wire::Writer cookie;
     write_prefix(cookie, DatagramType::cookie, connection_id);
     cookie.write(compute_cookie(now, source, connection_id),
@@ -268,6 +312,8 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
              (type == DatagramType::cookie_rejected && link->state == opening)) {
     links_.reset_link(*link);
     prepare_to_send(now, *link);
+  } else if (type == DatagramType::ticket_rejected && link->state == opening) {
+    owner_.handle_ticket_rejection(now, reader.read_remaining());
   }
 }
 
@@ -309,15 +355,16 @@ void Connections::handle_open(TimePoint now, const Endpoint& source, ConnectionI
       return;
     }
     ResponderState& responder = responder_.get_mutable();
-    if (responder.accepted_link_count >= accepted_links_max ||
-        (!ticket && responder.anonymous_link_count >= anonymous_links_max) ||
-        !responder.open_limiter.try_consume(now, open_rate)) {
+    if (!responder.open_limiter.try_consume(now, open_rate, source.address.ip)) {
+      return;
+    }
+    if (ticket && !crypto::verify_ticket(dependencies_.suite, dependencies_.ticket_keys, *ticket)) {
+      ++dependencies_.drops.unauthenticated;
+      send_ticket_rejection(now, source, connection_id);
       return;
     }
     Link candidate{.remote = source, .connection_id = connection_id, .remote_session = {}};
-    if (!derive_keys(candidate, cookie, remote_key) ||
-        (ticket &&
-         !crypto::verify_ticket(dependencies_.suite, dependencies_.ticket_keys, *ticket))) {
+    if (!derive_keys(candidate, cookie, remote_key)) {
       ++dependencies_.drops.unauthenticated;
       return;
     }
@@ -325,6 +372,7 @@ void Connections::handle_open(TimePoint now, const Endpoint& source, ConnectionI
     if (!decrypt_packet(candidate, reader, frame)) {
       return;
     }
+    evict_links(/*is_anonymous=*/!ticket);
     if (ticket) {
       candidate.has_remote_session = true;
       candidate.remote_session = SessionId{ticket->claims.user, ticket->claims.epoch};

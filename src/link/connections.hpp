@@ -8,14 +8,14 @@
 
 #include "base/lazy.hpp"
 #include "base/node.hpp"
-#include "base/rate_limiter.hpp"
+#include "base/shared_rate_limiter.hpp"
 #include "crypto/ticket.hpp"
 #include "link/link_set.hpp"
 #include "link/protocol_selector.hpp"
 
 namespace cedarline::link {
 
-/// Accepted links cost about 150 bytes each. Past a limit, handshakes are dropped.
+/// Accepted links cost about 150 bytes each. At a limit, a new link evicts others.
 inline constexpr std::size_t accepted_links_max = 32'768;
 inline constexpr std::size_t anonymous_links_max = 4096;
 
@@ -39,6 +39,9 @@ class Connections {
     virtual void handle_link_writable(TimePoint now, Link& link) = 0;
     /// Returns false if the frame is malformed.
     virtual bool handle_frame(TimePoint now, Link& link, FrameType type, wire::Reader& frame) = 0;
+    /// As in Handler.
+    virtual ByteView get_ticket_rejection() const = 0;
+    virtual void handle_ticket_rejection(TimePoint now, ByteView payload) = 0;
   };
 
   Connections(const Dependencies& dependencies, Owner& owner);
@@ -111,10 +114,11 @@ class Connections {
     absl::btree_map<LinkId, PathChallenge> path_challenges;
     std::uint32_t accepted_link_count = 0;
     std::uint32_t anonymous_link_count = 0;
-    RateLimiter open_limiter;
+    SharedRateLimiter open_limiter;
+    SharedRateLimiter rejection_limiter;
     /// Separate, so that forged UDP sources cannot keep a peer from connecting over TCP.
-    RateLimiter udp_hello_limiter;
-    RateLimiter tcp_hello_limiter;
+    SharedRateLimiter udp_hello_limiter;
+    SharedRateLimiter tcp_hello_limiter;
     float hello_rate = 10'000;
   };
 
@@ -124,7 +128,12 @@ class Connections {
                    TrafficClass traffic_class);
   std::uint64_t compute_cookie(TimePoint time, const Endpoint& source,
                                ConnectionId connection_id) const;
-  bool try_accept_hello(TimePoint now, Protocol protocol);
+  bool try_accept_hello(TimePoint now, const Endpoint& source);
+  void release_accepted_link(const Link& link);
+  /// Makes room for one more accepted link, if its table is full.
+  void evict_links(bool is_anonymous);
+  void send_ticket_rejection(TimePoint now, const Endpoint& destination,
+                             ConnectionId connection_id);
   bool derive_keys(Link& link, std::uint64_t cookie, const crypto::PublicKey& remote_key) const;
 
   void handle_responder_datagram(TimePoint now, const Endpoint& source, DatagramType type,

@@ -68,6 +68,16 @@ Link& LinkSet::add_link(const Link& link) {
   return *recent_link_;
 }
 
+std::vector<const Link*> LinkSet::list_links() const {
+  std::vector<const Link*> links;
+  const auto append_link = [&](const std::unique_ptr<Link>& link) { links.push_back(link.get()); };
+  std::ranges::for_each(unindexed_links_, append_link);
+  if (indexes_) {
+    std::ranges::for_each(indexes_->by_id, append_link);
+  }
+  return links;
+}
+
 void LinkSet::erase_links(absl::FunctionRef<bool(const Link&)> predicate) {
   recent_link_ = nullptr;
   if (indexes_) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
@@ -74,6 +75,8 @@ class LinkSet {
 
   /// Assigns the id. An initiated link must be idle.
   Link& add_link(const Link& link);
+  /// In an order that varies between processes.
+  std::vector<const Link*> list_links() const;
   /// Calls `predicate` in an order that varies between processes.
   void erase_links(absl::FunctionRef<bool(const Link&)> predicate);
 

@@ -195,6 +195,17 @@ void LinkTable::handle_link_writable(TimePoint now, Link& link) {
   }
 }
 
+ByteView LinkTable::get_ticket_rejection() const {
+  const Handler* handler = handlers_.find_handler(Channel::network_update);
+  return handler != nullptr ? handler->get_ticket_rejection() : ByteView();
+}
+
+void LinkTable::handle_ticket_rejection(TimePoint now, ByteView payload) {
+  if (Handler* handler = handlers_.find_handler(Channel::network_update)) {
+    handler->handle_ticket_rejection(now, payload);
+  }
+}
+
 void LinkTable::handle_response(TimePoint now, Link& link, const RequestHandle& request,
                                 ByteView payload) {
   const auto entry = transmissions_.find(request.request_id);

@@ -94,6 +94,8 @@ class LinkTable final : public Node, private Connections::Owner {
 
   void handle_link_writable(TimePoint now, Link& link) override;
   bool handle_frame(TimePoint now, Link& link, FrameType type, wire::Reader& frame) override;
+  ByteView get_ticket_rejection() const override;
+  void handle_ticket_rejection(TimePoint now, ByteView payload) override;
 
   Connections connections_;
   DropCounters& drops_;

@@ -20,6 +20,7 @@ enum class DatagramType : std::uint8_t {
   cookie_rejected,  ///< Empty. The cookie has expired or belongs to another address.
   ping,             ///< Empty. Answered only from the link's validated endpoint.
   pong,             ///< Empty.
+  ticket_rejected,  ///< The responder's signed network configuration.
 };
 
 enum class FrameType : std::uint8_t {

@@ -95,6 +95,11 @@ class Handler {
   virtual void handle_retransmission(TimePoint /*now*/, std::size_t /*payload_size*/) {}
   /// A responder has answered the handshake for which a transmission of this port waited.
   virtual void handle_handshake(TimePoint /*now*/) {}
+
+  // Only on Channel::network_update. A ticket under a retired key opens no link, so the rejection
+  // itself carries the configuration. It is not authenticated, and not sent if it is empty.
+  virtual ByteView get_ticket_rejection() const { return {}; }
+  virtual void handle_ticket_rejection(TimePoint /*now*/, ByteView /*payload*/) {}
 };
 
 /// Receives the response, or nothing at the timeout. Never called from within send_request.

@@ -290,6 +290,63 @@ TEST_F(LinkTest, SpoofedSourceReceivesNoMoreBytesThanWereSentInItsName) {
   EXPECT_GT(reflected_size, 0U);
 }
 
+/// Another peer opens as many links to the server as it can.
+struct LinkQuotaTest : LinkTest {
+  LinkQuotaTest() { network.one_way_delay = 50us; }
+
+  /// `flood_ticket` may be null.
+  void open_links(std::size_t count, Duration interval, const crypto::Ticket* flood_ticket) {
+    for (std::size_t index = 0; index < count; ++index) {
+      flooder.table.set_ticket(flood_ticket);
+      flooder.port.send_message(network.now, flooder.port.connect(network.now, server_address),
+                                server_channel, {}, network.now + interval);
+      network.run_for(interval);
+    }
+  }
+
+  /// Fills the table past `links_max` while the client is silent, and checks that it is served.
+  void expect_client_is_served(std::size_t links_max, const crypto::Ticket* flood_ticket) {
+    ASSERT_TRUE(exchange_request("before"));
+    open_links(links_max + 100, 1100us, flood_ticket);
+    EXPECT_GT(server->payloads.size(), links_max + 100);
+    capture_packets();
+    EXPECT_TRUE(exchange_request("on the old link"));
+    EXPECT_EQ(packets.size(), 2);
+    client.table.set_ticket(flood_ticket != nullptr ? &ticket : nullptr);
+    EXPECT_TRUE(exchange_request("on a new link"));
+  }
+
+  test::TestNetwork::Host& flooder_host = network.add_host(third_party_address);
+  EchoNode flooder{*this, flooder_host, Channel::attachment_client};
+};
+
+TEST_F(LinkQuotaTest, OneAccountTakesNoLinkOfAnotherAtTheSameIpAddress) {
+  flooder_host.address.ip = client_address.ip;
+  const crypto::TicketClaims claims{UserId{8}, Epoch{1}, flooder.keys.exchange.public_key};
+  const auto tickets = crypto::issue_tickets(suite, directory_keys, random, {&claims, 1});
+  expect_client_is_served(accepted_links_max, &tickets.front());
+}
+
+TEST_F(LinkQuotaTest, OneAddressTakesNoAnonymousLinkOfAnother) {
+  client.table.set_ticket(nullptr);
+  server_channel = Channel::tunnel_server;
+  server.emplace(*this, server_host, server_channel);
+  expect_client_is_served(anonymous_links_max, nullptr);
+}
+
+TEST_F(LinkQuotaTest, OneAddressDoesNotTakeAllHandshakes) {
+  for (const float hello_rate : {100'000.0F, 100.0F}) {
+    server->table.set_hello_rate(hello_rate);
+    open_links(2000, 200us, nullptr);
+    for (int count = 0; count < 5; ++count) {
+      client.table.set_ticket(&ticket);
+      const TimePoint start_time = network.now;
+      ASSERT_TRUE(exchange_request("text"));
+      ASSERT_EQ(network.now - start_time, 4 * network.one_way_delay) << hello_rate;
+    }
+  }
+}
+
 TEST_F(LinkTest, DestroyedPortGetsNoCallback) {
   int callback_count = 0;
   {

@@ -36,6 +36,10 @@ class NetworkUpdater final : public overlay::Component, private link::Handler {
   void schedule_poll(TimePoint now);
   void request_from_supernode(TimePoint now, const Address& supernode);
   void request_from_replicas(TimePoint now, std::span<const Address> replicas);
+  ByteView get_ticket_rejection() const override { return network_.signed_form; }
+  void handle_ticket_rejection(TimePoint now, ByteView payload) override {
+    adopt_config(now, payload);
+  }
   void adopt_config(TimePoint now, ByteView signed_form);
 
   overlay::Context& context_;

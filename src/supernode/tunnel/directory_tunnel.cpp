@@ -40,11 +40,14 @@ void DirectoryTunnel::handle_message(TimePoint now, const link::Message& message
   const auto size = static_cast<double>(request.size());
   RateLimiter& link_limiter =
       link_limiters_.get_mutable()[to_underlying(message.link) % link_limiters_->size()];
+  // Links share their limiters, so a request that is not forwarded must not be charged.
+  RateLimiter charged_limiter = link_limiter;
   if (!is_forwarding_ || context_.drops_forwarded_traffic ||
-      !link_limiter.try_consume(now, directory::tunnel_link_rate, size) ||
-      !total_limiter_.try_consume(now, total_rate, size)) {
+      !charged_limiter.try_consume(now, directory::tunnel_link_rate, size) ||
+      !total_limiter_.try_consume(now, total_rate, message.source.address.ip, size)) {
     return;
   }
+  link_limiter = charged_limiter;
   wire::Writer datagram;
   directory::write_tunnel_prefix(datagram, directory::TunnelDirection::to_replica,
                                  encode_route(message.link));

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "base/lazy.hpp"
-#include "base/rate_limiter.hpp"
+#include "base/shared_rate_limiter.hpp"
 #include "directory/protocol/tunnel.hpp"
 #include "overlay/component.hpp"
 
@@ -29,7 +29,7 @@ class DirectoryTunnel final : private link::Handler {
   overlay::Context& context_;
   link::Port port_;
   crypto::ShortKey route_key_;
-  RateLimiter total_limiter_;
+  SharedRateLimiter total_limiter_;
   /// Indexed by link id, modulo the size.
   Lazy<std::array<RateLimiter, 256>> link_limiters_;
   bool is_forwarding_ = false;

@@ -212,6 +212,20 @@ TEST_F(NetworkUpdateTest, ClientThatWasOffWhileEveryReplicaMovedLearnsFromASuper
   check_call(bob, ann);
 }
 
+TEST_F(NetworkUpdateTest, ClientThatWasSuspendedForARotationAndAMoveLearnsFromASupernode) {
+  WholePeer& ann = add_user("ann");
+  WholePeer& bob = add_user("bob");
+  network_.run_for(step_interval);
+  ann.host.node = nullptr;
+  rotate_keys();
+  move_replicas();
+  ann.host.node = &ann;
+  network_.run_for(15s);
+  ASSERT_FALSE(ann.run_command({.kind = update_profile, .display_name = "Ann"}).error);
+  check_call(bob, ann);
+  EXPECT_EQ(ann.get_status().epoch, Epoch{1});
+}
+
 TEST_F(NetworkUpdateTest, LearnedConfigurationSurvivesARestartUntilTheFileHasAnotherSigningKey) {
   WholePeer& ann = add_user("ann");
   move_replicas();

@@ -33,6 +33,40 @@ TEST_F(DirectoryTunnelTest, ClientCutOffFromDirectorySignsInAndKeepsUsingTheTunn
   EXPECT_LT(network.now - start, 450ms);
 }
 
+struct IgnoringHandler final : link::Handler {
+  void handle_message(TimePoint /*now*/, const link::Message& /*message*/) override {}
+};
+
+TEST_F(DirectoryTunnelTest, OneAddressWithManyLinksDoesNotTakeTheTunnel) {
+  network.one_way_delay = 100us;
+  cluster.config.supernode.uplink_kbps = 1000;
+  SessionDevice& flooder = add_device();
+  IgnoringHandler handler;
+  link::Port port(flooder.get_context().links, link::Channel::call_client, handler);
+  wire::Writer request;
+  request.write(std::uint8_t{0});
+  wire::write_header(request, wire::Family::directory, directory::DatagramType::probe_request);
+  const auto flood_tunnel = [&](int link_count) {
+    for (int index = 0; index < link_count; ++index) {
+      flooder.get_context().links.set_ticket(nullptr);
+      for (const std::size_t size : {1000, 1000, 100, 50}) {
+        wire::Writer padded = request;
+        padded.pad_to(size);
+        port.send_message(network.now, port.connect(network.now, supernode.host.address),
+                          link::Channel::tunnel_server, padded.get_view());
+      }
+      network.run_for(2ms);
+    }
+  };
+  flood_tunnel(500);
+  ASSERT_EQ(supernode.drops.malformed, 0);
+  const CommandId id = client.start_command(make_sign_in("ann"));
+  while (!client.replies.contains(id)) {
+    flood_tunnel(1);
+  }
+  EXPECT_FALSE(client.replies.at(id).error);
+}
+
 TEST_F(DirectoryTunnelTest, SilentSupernodeForwardsNothing) {
   supernode.get_context().drops_forwarded_traffic = true;
   EXPECT_EQ(get_error_code(client.run_command(make_sign_in("ann"))), ErrorCode::unavailable);
