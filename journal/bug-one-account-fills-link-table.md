@@ -14,3 +14,5 @@ eighth of the rate. It takes eight addresses or accounts to exhaust that reserve
 **Test.** `LinkQuotaTest`.
 
 **Cost.** An evicted peer repeats its handshake. A single sender's burst is an eighth smaller.
+
+**Run.** Each named test failed without the fix and passes with it. The tester's script prints `holds`.

@@ -16,6 +16,6 @@ other; and a witness's last contact as evidence, which adds up to 4 s to every r
 A pool that splits into parts without any path between them, or a cut pool of two, has no witness. Each part then
 shows the other's clients as offline, as in any partition.
 
-**Test.** `CutPathTest`.
+**Test.** `CutPathTest`. The tester's script prints `holds`: nobody was shown offline in 120 s.
 
 **Cost.** Three small messages for each ping that is overdue. Two new request fields, which an older supernode counts as malformed.

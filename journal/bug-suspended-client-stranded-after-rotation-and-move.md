@@ -14,3 +14,5 @@ supernode has caught up.
 **Test.** `NetworkUpdateTest.ClientThatWasSuspendedForARotationAndAMoveLearnsFromASupernode`.
 
 **Cost.** A new datagram type, which an older client counts as malformed.
+
+**Run.** Each named test failed without the fix and passes with it. The tester's script prints `holds`.

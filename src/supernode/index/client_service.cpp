@@ -104,7 +104,7 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
           std::max(client.newest_stream, StreamId{request.subscribe().stream_id()});
       if (client.newest_stream == StreamId{request.subscribe().stream_id()} &&
           client.subscription_limiter.try_consume(now, subscription_rate)) {
-        return feed_.handle_subscribe(now, make_key(session.user), message.link,
+        return feed_.handle_subscribe(now, make_key(session.user), session.user, message.link,
                                       request.subscribe());
       }
       break;
@@ -173,8 +173,9 @@ Duration ClientService::get_delay() const {
   return delay < loading_delay ? delay : messenger_.get_budget().get_delay();
 }
 
-void ClientService::handle_newer_ticket(TimePoint now, const std::string& encoded_ticket) {
-  const auto session = ticket_limiter_.try_consume(now, ticket_rate)
+void ClientService::handle_newer_ticket(TimePoint now, UserId sender,
+                                        const std::string& encoded_ticket) {
+  const auto session = ticket_limiter_.try_consume(now, ticket_rate, to_underlying(sender))
                            ? verify_encoded_ticket(context_, as_byte_view(encoded_ticket))
                            : std::nullopt;
   const overlay::AttachedClient* client = session ? host_.find_client(session->user) : nullptr;

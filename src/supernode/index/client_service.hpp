@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/shared_rate_limiter.hpp"
 #include "supernode/index/lookup_resolver.hpp"
 
 namespace cedarline::presence {
@@ -18,7 +19,7 @@ class ClientService final : private Feed::Owner {
                                              const pb::Request& request);
 
   /// Forwards the ticket to the attached session that it replaces, and detaches that session.
-  void handle_newer_ticket(TimePoint now, const std::string& encoded_ticket);
+  void handle_newer_ticket(TimePoint now, UserId sender, const std::string& encoded_ticket);
   void run_maintenance(TimePoint now, bool is_sweep_due);
 
   Feed& get_feed() { return feed_; }
@@ -58,7 +59,7 @@ class ClientService final : private Feed::Owner {
   LookupResolver lookups_;
   /// Those that have sent a request, which most standbys have not.
   absl::btree_map<UserId, Client> clients_;
-  RateLimiter ticket_limiter_;
+  SharedRateLimiter ticket_limiter_;
 };
 
 }  // namespace cedarline::presence

@@ -8,6 +8,9 @@ constexpr std::size_t streams_max = 16'384;
 static_assert(2 * streams_max <= UINT16_MAX);
 /// Thirty times the mean, in about 4 MiB.
 constexpr std::size_t subscriptions_max = 300'000;
+/// Making room reads the whole table, so it must free at least this many subscriptions.
+constexpr std::size_t eviction_count_min = subscriptions_max / 32;
+static_assert(client_subscriptions_max < eviction_count_min);
 
 }  // namespace
 
@@ -21,11 +24,11 @@ bool Feed::Subscriber::try_accept_sequence(std::uint32_t sequence) {
   return (std::exchange(applied_requests, applied_requests | bit) & bit) == 0;
 }
 
-pb::Response Feed::handle_subscribe(TimePoint now, SubscriberKey key, link::LinkId link,
-                                    const pb::Subscribe& request) {
+pb::Response Feed::handle_subscribe(TimePoint now, SubscriberKey key, UserId account,
+                                    link::LinkId link, const pb::Subscribe& request) {
   const StreamId stream{request.stream_id()};
   if (request.sequence() == 0 && stream != StreamId{} && stream != get_stream(key)) {
-    open_stream(now, key, stream);
+    open_stream(now, key, account, stream);
   }
   Subscriber* subscriber = find_subscriber(key);
   if (subscriber == nullptr || subscriber->stream != stream) {
@@ -48,9 +51,50 @@ pb::Response Feed::handle_subscribe(TimePoint now, SubscriberKey key, link::Link
   return response;
 }
 
-void Feed::open_stream(TimePoint now, SubscriberKey key, StreamId stream) {
+Feed::Usage Feed::get_usage(UserId account) const {
+  const auto entry = usage_by_account_.find(account);
+  return entry != usage_by_account_.end() ? entry->second : Usage{};
+}
+
+void Feed::evict_largest_account(UserId requester) {
+  std::pair<std::uint32_t, UserId> largest{};
+  for (const auto& [account, usage] : usage_by_account_) {
+    if (account != UserId{}) {
+      largest = std::max(largest, std::pair(usage.user_count, account));
+    }
+  }
+  const auto [user_count, account] = largest;
+  if (user_count < eviction_count_min || user_count <= 2 * get_usage(requester).user_count) {
+    return;
+  }
+  for (const Subscriber& subscriber : subscribers_) {
+    if (subscriber.account == account) {
+      close_stream(subscriber.key);
+    }
+  }
+}
+
+bool Feed::try_admit_subscription(TimePoint now, UserId account) {
+  if (account != UserId{} && get_usage(account).user_count >= account_users_max_) {
+    return false;
+  }
+  if (subscriptions_.size() < subscriptions_max) {
+    return true;
+  }
+  if (closed_user_count_ < eviction_count_min) {
+    evict_largest_account(account);
+  }
+  if (closed_user_count_ >= eviction_count_min) {
+    erase_closed_subscriptions(now, {});
+  }
+  return subscriptions_.size() < subscriptions_max;
+}
+
+void Feed::open_stream(TimePoint now, SubscriberKey key, UserId account, StreamId stream) {
   close_stream(key);
-  if (indexes_.size() >= streams_max) {
+  if (indexes_.size() >= streams_max ||
+      (account != UserId{} &&
+       get_usage(account).stream_count >= owner_.get_account_streams_max())) {
     return;
   }
   if (subscribers_.size() >= 2 * streams_max) {
@@ -64,10 +108,12 @@ void Feed::open_stream(TimePoint now, SubscriberKey key, StreamId stream) {
     subscriber = subscribers_.insert(subscribers_.end(), Subscriber{});
   }
   *subscriber = {.key = key,
+                 .account = account,
                  .stream = stream,
                  .generation = subscriber->generation,
                  .is_queued = subscriber->is_queued};
   indexes_[key] = get_index(*subscriber);
+  ++usage_by_account_[account].stream_count;
 }
 
 bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscribe& request) {
@@ -77,6 +123,7 @@ bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscr
     const UserId user{field};
     if (subscriptions_.erase_entry(user, is_own)) {
       --subscriber.user_count;
+      --usage_by_account_[subscriber.account].user_count;
       subscriber.digest ^= compute_entry_digest(user);
       subscriber.updates.erase_user(user);
       if (!has_subscriber(user)) {
@@ -85,7 +132,7 @@ bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscr
     }
   }
   for (const auto& [user, version] : read_versions(request.added())) {
-    if (subscriber.user_count >= stream_users_max_ || subscriptions_.size() >= subscriptions_max) {
+    if (!try_admit_subscription(now, subscriber.account)) {
       return false;
     }
     const auto entries = subscriptions_.find_entries(user);
@@ -95,6 +142,7 @@ bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscr
       }
       subscriptions_.insert_entry({user, index});
       ++subscriber.user_count;
+      ++usage_by_account_[subscriber.account].user_count;
       subscriber.digest ^= compute_entry_digest(user);
     }
     subscriber.updates.erase_user(user);
@@ -142,6 +190,12 @@ void Feed::close_stream(SubscriberKey key) {
   if (const auto entry = indexes_.extract(key)) {
     Subscriber& subscriber = subscribers_[entry.mapped()];
     check_times_.erase({subscriber.check_time, entry.mapped()});
+    closed_user_count_ += subscriber.user_count;
+    Usage& usage = usage_by_account_[subscriber.account];
+    usage.user_count -= subscriber.user_count;
+    if (--usage.stream_count == 0) {
+      usage_by_account_.erase(subscriber.account);
+    }
     subscriber = {.generation = subscriber.generation + 1,
                   .user_count = subscriber.user_count,
                   .is_queued = subscriber.is_queued};
@@ -294,6 +348,7 @@ void Feed::erase_closed_subscriptions(TimePoint now, Range range) {
       return false;
     }
     --subscriber.user_count;
+    --closed_user_count_;
     if (users.empty() || users.back() != entry.user) {
       users.push_back(entry.user);
     }
@@ -318,6 +373,7 @@ void Feed::recompute_digests() {
     return true;
   });
   indexes_.rehash(0);
+  usage_by_account_.rehash(0);
 }
 
 }  // namespace cedarline::presence

@@ -26,15 +26,17 @@ class Feed {
     virtual void handle_user_removed(TimePoint /*now*/, UserId /*user*/) {}
     /// Sets the fields that do not concern the stream. Returns the time until the next Check.
     virtual Duration complete_check(TimePoint now, SubscriberKey key, pb::Check& check) = 0;
+    virtual std::size_t get_account_streams_max() const { return 1; }
   };
 
-  Feed(Messenger& messenger, Owner& owner, link::Channel destination, std::size_t stream_users_max)
+  Feed(Messenger& messenger, Owner& owner, link::Channel destination, std::size_t account_users_max)
       : messenger_(messenger),
         owner_(owner),
         destination_(destination),
-        stream_users_max_(stream_users_max) {}
+        account_users_max_(account_users_max) {}
 
-  pb::Response handle_subscribe(TimePoint now, SubscriberKey key, link::LinkId link,
+  /// `account` is charged for the stream. 0 has no quota.
+  pb::Response handle_subscribe(TimePoint now, SubscriberKey key, UserId account, link::LinkId link,
                                 const pb::Subscribe& request);
   void set_link(SubscriberKey key, link::LinkId link);
   /// Returns 0 if `key` has no stream.
@@ -75,6 +77,7 @@ class Feed {
 
   struct Subscriber {
     SubscriberKey key{};
+    UserId account{};
     StreamId stream{};  ///< 0 once closed.
     link::LinkId link{};
     std::uint32_t generation = 0;
@@ -94,6 +97,12 @@ class Feed {
     bool try_accept_sequence(std::uint32_t sequence);
   };
 
+  /// Of the open streams of one account.
+  struct Usage {
+    std::uint32_t stream_count = 0;
+    std::uint32_t user_count = 0;
+  };
+
   /// Returns whether a new subscriber must wait for an update to know if `user` has a live record.
   /// Only a supernode needs to know.
   bool is_awaited(UserId user) const;
@@ -101,7 +110,13 @@ class Feed {
   SubscriberIndex get_index(const Subscriber& subscriber) const {
     return static_cast<SubscriberIndex>(&subscriber - subscribers_.data());
   }
-  void open_stream(TimePoint now, SubscriberKey key, StreamId stream);
+  void open_stream(TimePoint now, SubscriberKey key, UserId account, StreamId stream);
+  Usage get_usage(UserId account) const;
+  /// Closes the streams of the account with the most subscriptions, if those are a large share of
+  /// the table and over twice those of `requester`.
+  void evict_largest_account(UserId requester);
+  /// Returns whether `account` may add one subscription, and makes room for it.
+  bool try_admit_subscription(TimePoint now, UserId account);
   /// Returns false if a limit has been reached.
   bool apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscribe& request);
   Digest compute_entry_digest(UserId user) const;
@@ -113,10 +128,13 @@ class Feed {
   Messenger& messenger_;
   Owner& owner_;
   link::Channel destination_;
-  std::size_t stream_users_max_;
+  std::size_t account_users_max_;
   /// A closed element is reused once its subscriptions have been erased.
   std::vector<Subscriber> subscribers_;
   absl::flat_hash_map<SubscriberKey, SubscriberIndex> indexes_;
+  absl::flat_hash_map<UserId, Usage> usage_by_account_;
+  /// The subscriptions of closed streams that have yet to be erased.
+  std::size_t closed_user_count_ = 0;
   UserTable<SubscriptionEntry> subscriptions_;
   absl::btree_set<std::pair<TimePoint, SubscriberIndex>> check_times_;
   std::deque<SubscriberIndex> changed_subscribers_;

@@ -17,24 +17,22 @@ IndexNode::IndexNode(TimePoint now, overlay::Context& context, overlay::Supernod
   clients.get_sessions().run_maintenance(now);
 }
 
-std::optional<pb::Response> IndexNode::handle_supernode_request(TimePoint now,
-                                                                const Address& sender,
-                                                                link::LinkId link,
+std::optional<pb::Response> IndexNode::handle_supernode_request(TimePoint now, const Sender& sender,
                                                                 const pb::Request& request) {
   switch (request.body_case()) {
     case pb::Request::kUpdates:
-      return clients.get_sessions().handle_updates(now, sender, request.updates());
+      return clients.get_sessions().handle_updates(now, sender.address, request.updates());
     case pb::Request::kCheck:
-      clients.get_sessions().handle_check(now, sender, request.check());
+      clients.get_sessions().handle_check(now, sender.address, request.check());
       return std::nullopt;
     case pb::Request::kNewerTicket:
-      clients.handle_newer_ticket(now, request.newer_ticket());
+      clients.handle_newer_ticket(now, sender.account, request.newer_ticket());
       return pb::Response{};
     case pb::Request::BODY_NOT_SET:
       ++context.drops.malformed;
       return std::nullopt;
     default:
-      return member.handle_request(now, sender, link, request);
+      return member.handle_request(now, sender, request);
   }
 }
 
@@ -94,6 +92,7 @@ void IndexNode::run_maintenance(TimePoint now) {
   clients.run_maintenance(now, is_sweep_due);
   if (is_sweep_due) {
     sweep_time = round_down_to_maintenance(now + sweep_interval);
+    messenger.erase_full_limiters(now);
     (++sweep_count % 2 == 0 ? member.get_feed() : clients.get_feed()).recompute_digests();
   }
   member.get_feed().release_updates();

@@ -10,8 +10,7 @@ namespace cedarline::presence {
 struct IndexNode final : Messenger::Owner {
   IndexNode(TimePoint now, overlay::Context& context, overlay::SupernodeHost& host);
 
-  std::optional<pb::Response> handle_supernode_request(TimePoint now, const Address& sender,
-                                                       link::LinkId link,
+  std::optional<pb::Response> handle_supernode_request(TimePoint now, const Sender& sender,
                                                        const pb::Request& request) override;
   std::optional<pb::Response> handle_client_request(TimePoint now, const link::Message& message,
                                                     const pb::Request& request) override {

@@ -25,12 +25,11 @@ MemberService::MemberService(overlay::Context& context, Messenger& messenger,
       store_(context, membership, feed_),
       anti_entropy_(context.random, messenger, membership, store_) {}
 
-std::optional<pb::Response> MemberService::handle_request(TimePoint now, const Address& sender,
-                                                          link::LinkId link,
+std::optional<pb::Response> MemberService::handle_request(TimePoint now, const Sender& sender,
                                                           const pb::Request& request) {
   switch (request.body_case()) {
     case pb::Request::kPing: {
-      pb::Response response = membership_.handle_ping(now, sender, request);
+      pb::Response response = membership_.handle_ping(now, sender.address, request);
       if (compute_poller_load() > 0.75 * poller_load_max) {
         response.set_delay_ms(
             std::max<std::uint32_t>(response.delay_ms(), service_delay_max / 1ms));
@@ -39,10 +38,11 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const A
     }
     case pb::Request::kSubscribe:
       return feed_.handle_subscribe(
-          now, make_key(sender, get_group_index(request.subscribe().stream_id())), link,
-          request.subscribe());
+          now, make_key(sender.address, get_group_index(request.subscribe().stream_id())),
+          sender.account, sender.link, request.subscribe());
     case pb::Request::kClosedStreamId:
-      if (const SubscriberKey key = make_key(sender, get_group_index(request.closed_stream_id()));
+      if (const SubscriberKey key =
+              make_key(sender.address, get_group_index(request.closed_stream_id()));
           feed_.get_stream(key) == StreamId{request.closed_stream_id()}) {
         feed_.close_stream(key);
       }
@@ -53,7 +53,7 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const A
       return list_publications(now, sender,
                                {request.publications().first(), request.publications().last()});
     case pb::Request::kConfirmedLease:
-      membership_.handle_confirmation(now, sender, Lease{request.confirmed_lease()});
+      membership_.handle_confirmation(now, sender.address, Lease{request.confirmed_lease()});
       return std::nullopt;
     case pb::Request::kLookup:
       return handle_lookup(UserId{request.lookup()});
@@ -61,11 +61,12 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const A
       break;
   }
   // The rest is for members of the group: the detached bit is unsigned.
-  if (!membership_.accept_member_message(now, sender, request)) {
+  if (!membership_.accept_member_message(now, sender.address, request)) {
     return make_refusal();
   }
   if (request.has_indirect_ping()) {
-    membership_.handle_indirect_ping(now, sender, get_address(Lease{request.indirect_ping()}));
+    membership_.handle_indirect_ping(now, sender.address,
+                                     get_address(Lease{request.indirect_ping()}));
     return std::nullopt;
   }
   if (request.has_comparison()) {
@@ -76,14 +77,14 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const A
                                        request.delay_ms() * 1ms >= loading_delay);
   }
   if (request.has_delegation()) {
-    store_.apply_batch(now, as_byte_view(request.delegation()), {});
+    store_.apply_batch(now, sender.account, as_byte_view(request.delegation()), {});
     if (is_backlogged() || request.delegation().size() > batch_size_max) {
       return make_refusal();
     }
     queued_batches_.push_back(request.delegation());
     return pb::Response{};
   }
-  store_.apply_batch(now, as_byte_view(request.broadcast()), {});
+  store_.apply_batch(now, sender.account, as_byte_view(request.broadcast()), {});
   return std::nullopt;
 }
 
@@ -97,12 +98,20 @@ bool MemberService::is_settled(Position position) const {
                              [position](Range range) { return range.contains(position); });
 }
 
-double MemberService::compute_poller_load() const {
+std::size_t MemberService::count_hosted_groups() const {
   const Range range = store_.get_range();
-  const std::size_t group_count =
-      membership_.get_group(range.last).index - membership_.get_group(range.first).index + 1;
+  return membership_.get_group(range.last).index - membership_.get_group(range.first).index + 1;
+}
+
+// Each stream costs Checks, which are sent before anything else. A poller may be a few splits
+// ahead, or know of empty groups earlier.
+std::size_t MemberService::get_account_streams_max() const {
+  return 16 + 2 * count_hosted_groups();
+}
+
+double MemberService::compute_poller_load() const {
   const std::size_t even_share =
-      group_count * membership_.get_member_count() / membership_.get_own_group_size();
+      count_hosted_groups() * membership_.get_member_count() / membership_.get_own_group_size();
   return static_cast<double>(feed_.get_stream_count()) / static_cast<double>(even_share + 1);
 }
 
@@ -123,7 +132,7 @@ Duration MemberService::complete_check(TimePoint now, SubscriberKey key, pb::Che
   return get_check_interval(membership_.get_depth());
 }
 
-std::optional<pb::Response> MemberService::handle_publication(TimePoint now, const Address& sender,
+std::optional<pb::Response> MemberService::handle_publication(TimePoint now, const Sender& sender,
                                                               ByteView batch) {
   const auto updates = parse_updates(batch);
   if (!updates) {
@@ -137,10 +146,11 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
     const RecordEntry* entry = store_.find_verified_entry(update.user);
     const SharedRecord held = entry != nullptr ? entry->record : SharedRecord();
     const Version held_version = get_version(held.get());
-    const bool is_stored = update.kind == UpdateKind::complete && version.is_live()
-                               ? store_.store_record(now, update, /*may_defer_verification=*/false)
-                               : held && version.is_detached() && may_detach(now, sender, *held) &&
-                                     store_.detach_record(update.user, version);
+    const bool is_stored =
+        update.kind == UpdateKind::complete && version.is_live()
+            ? store_.store_record(now, sender.account, update, /*may_defer_verification=*/false)
+            : held && version.is_detached() && may_detach(now, sender.address, *held) &&
+                  store_.detach_record(update.user, version);
     if (is_stored) {
       broadcasts_.mark_changed(update.user, held_version);
       if (membership_.is_joining(now)) {
@@ -159,7 +169,7 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
       newer_versions.try_append_version(update.user, held_version);
     }
     if (held_version.epoch > version.epoch) {
-      send_newer_ticket(now, sender, held->ticket);
+      send_newer_ticket(now, sender.address, held->ticket);
     } else if (is_stored && held_version.epoch < version.epoch && held_version.is_live()) {
       for (const Lease lease : held->body.leases) {
         send_newer_ticket(now, get_address(lease), update.record.ticket);
@@ -196,15 +206,17 @@ void MemberService::send_newer_ticket(TimePoint now, const Address& supernode,
   }
 }
 
-pb::Response MemberService::list_publications(TimePoint now, const Address& sender, Range range) {
-  if (!scan_limiter_.try_consume(now, scan_rate, static_cast<double>(get_records().size()))) {
+pb::Response MemberService::list_publications(TimePoint now, const Sender& sender, Range range) {
+  if (!scan_limiter_.try_consume(now, scan_rate, to_underlying(sender.account),
+                                 static_cast<double>(get_records().size()))) {
     return make_refusal();
   }
   pb::Response response;
   VersionListWriter versions(*response.mutable_versions());
   response.set_last(get_records().visit_entries(range, [&](const RecordEntry& entry) {
     const Lease server = entry.record->body.leases.front();
-    return server != make_lease(sender, get_incarnation(server)) || !entry.get_state().is_live() ||
+    return server != make_lease(sender.address, get_incarnation(server)) ||
+           !entry.get_state().is_live() ||
            versions.try_append_version(entry.record->get_user(), entry.record->version);
   }));
   return response;

@@ -11,8 +11,8 @@ class MemberService final : private Feed::Owner {
   MemberService(overlay::Context& context, Messenger& messenger, Membership& membership);
 
   /// Returns the response, or nothing if `request` has none or is malformed.
-  std::optional<pb::Response> handle_request(TimePoint now, const Address& sender,
-                                             link::LinkId link, const pb::Request& request);
+  std::optional<pb::Response> handle_request(TimePoint now, const Sender& sender,
+                                             const pb::Request& request);
   void run_maintenance(TimePoint now, bool is_sweep_due);
 
   /// Sends the current broadcast to the next member. Returns false if there is none.
@@ -30,14 +30,15 @@ class MemberService final : private Feed::Owner {
     store_.find_verified_entry(user);
   }
   Duration complete_check(TimePoint now, SubscriberKey key, pb::Check& check) override;
+  std::size_t get_account_streams_max() const override;
 
-  std::optional<pb::Response> handle_publication(TimePoint now, const Address& sender,
+  std::optional<pb::Response> handle_publication(TimePoint now, const Sender& sender,
                                                  ByteView batch);
   void toggle_publication_digest(const Record& record);
   /// Returns whether `sender` can know that the session of `record` has ended.
   bool may_detach(TimePoint now, const Address& sender, const Record& record) const;
   void send_newer_ticket(TimePoint now, const Address& supernode, const crypto::Ticket& ticket);
-  pb::Response list_publications(TimePoint now, const Address& sender, Range range);
+  pb::Response list_publications(TimePoint now, const Sender& sender, Range range);
   pb::Response handle_lookup(UserId user);
   /// Returns false until servers have had time to publish the records of a group that has started
   /// empty, merged with this one, or fallen to it.
@@ -45,6 +46,7 @@ class MemberService final : private Feed::Owner {
   bool is_backlogged() const;
   /// A member with a backlog sends one copy to a member without, which broadcasts it.
   void queue_or_delegate_batch(TimePoint now, std::string batch);
+  std::size_t count_hosted_groups() const;
   /// Returns the number of pollers as a multiple of an even share.
   double compute_poller_load() const;
 
@@ -66,7 +68,7 @@ class MemberService final : private Feed::Owner {
   absl::flat_hash_map<SubscriberKey, Digest> publication_digests_;
   /// The hosted range at the last sweeps.
   std::array<Range, 3> recent_ranges_;
-  RateLimiter scan_limiter_;
+  SharedRateLimiter scan_limiter_;
 };
 
 }  // namespace cedarline::presence

@@ -76,11 +76,27 @@ bool Messenger::deliver_loopback_request(TimePoint now) {
   }
   const auto [request, callback] = std::move(loopback_requests_.front());
   loopback_requests_.pop_front();
-  const auto response = owner_.handle_supernode_request(now, own_address_, loopback_link, request);
+  const auto response =
+      owner_.handle_supernode_request(now, {own_address_, loopback_link}, request);
   if (callback) {
     callback(now, response ? &*response : nullptr);
   }
   return true;
+}
+
+bool Messenger::try_charge_response(TimePoint now, UserId account, const pb::Response& response) {
+  // A member sends its partner at most half as much in repairs.
+  const double rate = budget_.get_rate_max() / 2;
+  constexpr double burst_size_min = 32'000;
+  return response_limiters_[account].try_consume(
+      now, {rate, std::max(rate, burst_size_min)},
+      static_cast<double>(response.ByteSizeLong() + datagram_overhead));
+}
+
+void Messenger::erase_full_limiters(TimePoint now) {
+  absl::erase_if(response_limiters_,
+                 [now](const auto& entry) { return entry.second.is_full(now); });
+  response_limiters_.rehash(0);
 }
 
 void Messenger::handle_message(TimePoint now, link::Channel channel, const link::Message& message) {
@@ -92,14 +108,20 @@ void Messenger::handle_message(TimePoint now, link::Channel channel, const link:
   if (context_.drops_forwarded_traffic && !request->has_ping()) {
     return;
   }
-  Address sender = message.source.address;
-  if (message.source.protocol == Protocol::tcp_accepted) {
-    sender.port = static_cast<std::uint16_t>(request->sender_port());
+  const bool is_from_client = channel == link::Channel::presence_server;
+  // Only a stream's provider sends on a link that this supernode has initiated.
+  if (!is_from_client && !message.session && !request->has_updates() && !request->has_check()) {
+    ++context_.drops.unauthenticated;
+    return;
   }
-  const auto response = channel == link::Channel::presence_server
-                            ? owner_.handle_client_request(now, message, *request)
-                            : owner_.handle_supernode_request(now, sender, message.link, *request);
-  if (response && message.request) {
+  Sender sender{message.source.address, message.link,
+                message.session.value_or(link::SessionId{}).user};
+  if (message.source.protocol == Protocol::tcp_accepted) {
+    sender.address.port = static_cast<std::uint16_t>(request->sender_port());
+  }
+  const auto response = is_from_client ? owner_.handle_client_request(now, message, *request)
+                                       : owner_.handle_supernode_request(now, sender, *request);
+  if (response && message.request && try_charge_response(now, sender.account, *response)) {
     send_response(now, *message.request, *response);
   }
   owner_.send_pending(now);

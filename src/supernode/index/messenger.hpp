@@ -3,6 +3,9 @@
 #include <deque>
 #include <functional>
 
+#include <absl/container/flat_hash_map.h>
+
+#include "base/rate_limiter.hpp"
 #include "overlay/component.hpp"
 #include "protocol/presence/messages.hpp"
 #include "supernode/index/uplink_budget.hpp"
@@ -18,6 +21,15 @@ constexpr TimePoint round_down_to_maintenance(TimePoint time) {
                     maintenance_interval;
 }
 
+/// The origin of a request between supernodes.
+struct Sender {
+  Address address;
+  link::LinkId link{};
+  /// Is charged for the request. 0 for this supernode itself, and for a stream's updates and
+  /// Checks.
+  UserId account{};
+};
+
 /// Sends every message of the index, and charges it to one uplink budget.
 class Messenger {
  public:
@@ -29,8 +41,7 @@ class Messenger {
     virtual ~Owner() = default;
     /// Each returns the response, or nothing to leave the request unanswered.
     virtual std::optional<pb::Response> handle_supernode_request(TimePoint now,
-                                                                 const Address& sender,
-                                                                 link::LinkId link,
+                                                                 const Sender& sender,
                                                                  const pb::Request& request) = 0;
     virtual std::optional<pb::Response> handle_client_request(TimePoint now,
                                                               const link::Message& message,
@@ -58,6 +69,7 @@ class Messenger {
 
   /// Handles one request that this supernode has sent to itself. Returns false if there is none.
   bool deliver_loopback_request(TimePoint now);
+  void erase_full_limiters(TimePoint now);
 
  private:
   struct Receiver final : link::Handler {
@@ -76,6 +88,8 @@ class Messenger {
   };
 
   void handle_message(TimePoint now, link::Channel channel, const link::Message& message);
+  /// Returns false if the responses to `account` exceed its share of the uplink.
+  bool try_charge_response(TimePoint now, UserId account, const pb::Response& response);
 
   overlay::Context& context_;
   Address own_address_;
@@ -84,6 +98,8 @@ class Messenger {
   Receiver client_receiver_;
   Receiver priority_receiver_;
   UplinkBudget budget_;
+  /// Those that are not full.
+  absl::flat_hash_map<UserId, RateLimiter> response_limiters_;
   std::deque<std::pair<pb::Request, Callback>> loopback_requests_;
 };
 

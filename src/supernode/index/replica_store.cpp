@@ -28,7 +28,8 @@ const RecordEntry* ReplicaStore::find_verified_entry(UserId user) {
   return nullptr;
 }
 
-bool ReplicaStore::store_record(TimePoint now, Update update, bool may_defer_verification) {
+bool ReplicaStore::store_record(TimePoint now, UserId sender, Update update,
+                                bool may_defer_verification) {
   const UserId user = update.user;
   const Version version = update.record.version;
   const RecordEntry* held = records_.find_entry(user);
@@ -51,7 +52,7 @@ bool ReplicaStore::store_record(TimePoint now, Update update, bool may_defer_ver
     const bool has_ticket = held != nullptr && held_record->ticket == update.record.ticket;
     update.kind = has_ticket ? UpdateKind::body : UpdateKind::complete;
     is_verified = !has_ticket || held->is_verified;
-    if (!verification_limiter_.try_consume(now, verification_rate)) {
+    if (!verification_limiter_.try_consume(now, verification_rate, to_underlying(sender))) {
       return false;
     }
     if (!verify_update(context_, update, update.record.ticket.claims.signing_key)) {
@@ -80,7 +81,7 @@ bool ReplicaStore::detach_record(UserId user, const Version& version) {
   return true;
 }
 
-void ReplicaStore::apply_batch(TimePoint now, ByteView batch,
+void ReplicaStore::apply_batch(TimePoint now, UserId sender, ByteView batch,
                                std::span<const std::uint32_t> unused_counts) {
   const auto updates = parse_updates(batch);
   if (!updates) {
@@ -91,7 +92,7 @@ void ReplicaStore::apply_batch(TimePoint now, ByteView batch,
     const Update& update = (*updates)[index];
     const Version& version = update.record.version;
     if (update.kind >= UpdateKind::body) {
-      store_record(now, update, /*may_defer_verification=*/true);
+      store_record(now, sender, update, /*may_defer_verification=*/true);
     } else if (version.is_detached()) {
       detach_record(update.user, version);
     }

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/shared_rate_limiter.hpp"
 #include "supernode/index/feed.hpp"
 #include "supernode/index/membership.hpp"
 
@@ -23,12 +24,14 @@ class ReplicaStore {
   /// Verifies the held record, and discards it if it is forged.
   const RecordEntry* find_verified_entry(UserId user);
 
-  /// Stores the record in `update` if it is newer, applicable and not found forged.
-  bool store_record(TimePoint now, Update update, bool may_defer_verification);
+  /// Stores the record in `update` if it is newer, applicable and not found forged. `sender` is
+  /// charged for the verification; 0 for a repair, which this member has requested.
+  bool store_record(TimePoint now, UserId sender, Update update, bool may_defer_verification);
   /// Sets the detached bit of the record of `user`, unless that is newer than `version`.
   bool detach_record(UserId user, const Version& version);
   /// Applies a batch from another member of the group. `unused_counts` may be empty.
-  void apply_batch(TimePoint now, ByteView batch, std::span<const std::uint32_t> unused_counts);
+  void apply_batch(TimePoint now, UserId sender, ByteView batch,
+                   std::span<const std::uint32_t> unused_counts);
 
   /// The hosted range as of the last sweep.
   Range get_range() const { return range_; }
@@ -59,7 +62,7 @@ class ReplicaStore {
   RecordTable records_;
   Range range_;
   Digests digests_{};
-  RateLimiter verification_limiter_;
+  SharedRateLimiter verification_limiter_;
 };
 
 }  // namespace cedarline::presence

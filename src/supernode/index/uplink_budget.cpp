@@ -15,8 +15,6 @@ constexpr double uplink_share = 0.8;
 constexpr double reserved_kbps = 30;
 /// The most that a burst adds to the delay of media in the uplink queue.
 constexpr Duration burst_delay_max = 10ms;
-/// The IP, UDP and link headers of one datagram.
-constexpr std::size_t datagram_overhead = 70;
 /// About the bytes of one subscription in a small pool, or of one broadcast in a large pool.
 constexpr double transfer_size = 48'000;
 

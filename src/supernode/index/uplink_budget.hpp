@@ -6,6 +6,9 @@
 
 namespace cedarline::presence {
 
+/// The IP, UDP and link headers of one datagram.
+inline constexpr std::size_t datagram_overhead = 70;
+
 /// Paces the index at the rate that clears its backlog within queue_deadline, and measures how far
 /// behind a scarce uplink leaves it.
 class UplinkBudget {

@@ -38,8 +38,12 @@ void DirectoryTunnel::handle_message(TimePoint now, const link::Message& message
   const Rate total_rate{uplink_share * context_.config.supernode.uplink_kbps * 1000 / 8,
                         total_burst_size};
   const auto size = static_cast<double>(request.size());
+  wire::Writer sender;
+  sender.write(message.session ? to_underlying(message.session->user)
+                               : std::uint64_t{to_underlying(message.link)});
   RateLimiter& link_limiter =
-      link_limiters_.get_mutable()[to_underlying(message.link) % link_limiters_->size()];
+      link_limiters_.get_mutable()[crypto::compute_short_tag(route_key_, sender.get_view()) %
+                                   link_limiters_->size()];
   // Links share their limiters, so a request that is not forwarded must not be charged.
   RateLimiter charged_limiter = link_limiter;
   if (!is_forwarding_ || context_.drops_forwarded_traffic ||

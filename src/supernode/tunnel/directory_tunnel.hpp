@@ -30,7 +30,7 @@ class DirectoryTunnel final : private link::Handler {
   link::Port port_;
   crypto::ShortKey route_key_;
   SharedRateLimiter total_limiter_;
-  /// Indexed by link id, modulo the size.
+  /// Indexed by a keyed hash of the account, or of the id of a link without a ticket.
   Lazy<std::array<RateLimiter, 256>> link_limiters_;
   bool is_forwarding_ = false;
   bool is_directory_reachable_ = true;

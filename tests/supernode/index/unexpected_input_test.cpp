@@ -46,13 +46,13 @@ TEST_F(UnexpectedInputTest, ResponseToManyStaleUpdatesFitsADatagram) {
 /// A mirror of which one client watches `user`.
 struct WatchTableTest : testing::Test, PresenceNetwork, Messenger::Owner, Feed::Owner {
   WatchTableTest() {
-    feed.handle_subscribe(network.now, SubscriberKey{1}, loopback_link,
+    feed.handle_subscribe(network.now, SubscriberKey{1}, user, loopback_link,
                           Subscription(StreamId{1}, {user})
                               .take_request([](UserId) { return Version{}; })
                               .subscribe());
   }
 
-  std::optional<pb::Response> handle_supernode_request(TimePoint, const Address&, link::LinkId,
+  std::optional<pb::Response> handle_supernode_request(TimePoint, const Sender&,
                                                        const pb::Request&) override {
     return std::nullopt;
   }

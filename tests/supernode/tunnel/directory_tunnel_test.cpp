@@ -67,6 +67,30 @@ TEST_F(DirectoryTunnelTest, OneAddressWithManyLinksDoesNotTakeTheTunnel) {
   EXPECT_FALSE(client.replies.at(id).error);
 }
 
+TEST_F(DirectoryTunnelTest, LinksOfOneAccountShareOneQuota) {
+  network.one_way_delay = 100us;
+  SessionDevice& flooder = add_device();
+  ASSERT_FALSE(flooder.run_command(make_sign_in("ann")).error);
+  IgnoringHandler handler;
+  link::Port port(flooder.get_context().links, link::Channel::call_client, handler);
+  wire::Writer request;
+  request.write(std::uint8_t{0});
+  wire::write_header(request, wire::Family::directory, directory::DatagramType::probe_request);
+  request.pad_to(1000);
+  int forwarded_count = 0;
+  network.filter = [&](const Packet& packet) {
+    forwarded_count += cluster.is_replica(packet.destination.address) ? 1 : 0;
+    return true;
+  };
+  for (int index = 0; index < 100; ++index) {
+    flooder.get_context().links.set_ticket(&flooder.get_session().get_session()->ticket);
+    port.send_message(network.now, port.connect(network.now, supernode.host.address),
+                      link::Channel::tunnel_server, request.get_view());
+    network.run_for(1ms);
+  }
+  EXPECT_EQ(forwarded_count, 32);
+}
+
 TEST_F(DirectoryTunnelTest, SilentSupernodeForwardsNothing) {
   supernode.get_context().drops_forwarded_traffic = true;
   EXPECT_EQ(get_error_code(client.run_command(make_sign_in("ann"))), ErrorCode::unavailable);

@@ -1,0 +1,128 @@
+// One account must not take the tables and rates that the index has for all supernodes.
+#include <gtest/gtest.h>
+
+#include "supernode/index/group.hpp"
+#include "support/presence_network.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using namespace presence;
+
+struct PresenceQuotaTest : testing::Test, PresenceNetwork {
+  PresenceQuotaTest() {
+    network.one_way_delay = 100us;
+    config.supernode.uplink_kbps = 2000;
+    add_supernodes(1);
+    link_accounts("ann", "bob");
+    network.run_for(1min);
+  }
+
+  /// Returns whether the request was answered and not refused.
+  bool exchange_request(PresenceRequester& sender, const pb::Request& request) {
+    std::optional<bool> is_accepted;
+    sender.port.send_request(network.now, sender.port.connect(network.now, pool[0]),
+                             link::Channel::presence_index, wire::serialize_message(request), 1ms,
+                             [&](TimePoint, std::optional<ByteView> payload) {
+                               const auto response = parse_response(payload);
+                               is_accepted = response && !response->is_refused();
+                             });
+    network.run_until([&] { return is_accepted.has_value(); }, 1s);
+    network.run_for(1ms);
+    return is_accepted.value();
+  }
+
+  /// Subscribes to random users, and returns whether the stream is open afterwards.
+  bool open_stream(PresenceRequester& sender, std::uint32_t stream_id, int user_count) {
+    std::vector<UserId> users(user_count);
+    std::ranges::generate(users, [this] { return UserId{random()}; });
+    Subscription subscription(StreamId{stream_id}, users);
+    do {
+      if (!exchange_request(sender, subscription.take_request([](UserId) { return Version{}; }))) {
+        return false;
+      }
+    } while (subscription.has_changes());
+    return true;
+  }
+
+  /// Meanwhile, `send_flood` is called 10,000 times a second.
+  void expect_new_users_see_each_other(const std::function<void()>& send_flood = [] {}) {
+    const auto run_for = [&](Duration duration) {
+      for (const TimePoint end_time = network.now + duration; network.now < end_time;) {
+        send_flood();
+        network.run_for(100us);
+      }
+    };
+    run_for(3s);
+    PresenceDevice& ann = add_device("ann");
+    PresenceDevice& bob = add_device("bob");
+    run_for(5s);
+    EXPECT_EQ(ann.shown_presence["bob"], Presence::online);
+    EXPECT_EQ(bob.shown_presence["ann"], Presence::online);
+  }
+
+  PresenceRequester eve{*this, allocate_address(), "eve"};
+};
+
+TEST_F(PresenceQuotaTest, OneAccountGetsAThirdOfTheSubscriptions) {
+  int open_count = 0;
+  for (std::uint32_t stream_id = 1; stream_id <= 6; ++stream_id) {
+    open_count += open_stream(eve, stream_id, 50'000) ? 1 : 0;
+  }
+  EXPECT_EQ(open_count, 2);
+  expect_new_users_see_each_other();
+}
+
+TEST_F(PresenceQuotaTest, FullTableEvictsTheLargestAccount) {
+  std::deque<PresenceRequester> senders;
+  for (const char* name : {"first", "second", "third"}) {
+    ASSERT_TRUE(open_stream(senders.emplace_back(*this, allocate_address(), name), 1, 100'000));
+  }
+  expect_new_users_see_each_other();
+}
+
+TEST_F(PresenceQuotaTest, ClosedStreamsTakeNoRoomFromOthers) {
+  network.run_for(maintenance_interval);
+  for (std::uint32_t count = 1; count <= 3; ++count) {
+    open_stream(eve, count << depth_max, 100'000);
+  }
+  PresenceRequester poller(*this, allocate_address(), "poller");
+  EXPECT_TRUE(open_stream(poller, 1, 1000));
+}
+
+TEST_F(PresenceQuotaTest, ChecksOfOneAccountsStreamsDoNotTakeTheUplink) {
+  for (std::uint32_t stream_id = 1; stream_id <= 1U << depth_max; ++stream_id) {
+    open_stream(eve, stream_id, 0);
+  }
+  EXPECT_LT(supernodes[0].index.get_statistics().poller_count, 32);
+  expect_new_users_see_each_other();
+}
+
+TEST_F(PresenceQuotaTest, ResponsesToOneAccountDoNotTakeTheUplink) {
+  pb::Request request;
+  request.set_lookup(1);
+  const Bytes payload = wire::serialize_message(request);
+  expect_new_users_see_each_other(
+      [&] { eve.send_request(pool[0], link::Channel::presence_index, payload); });
+}
+
+TEST_F(PresenceQuotaTest, ForgedRecordsOfOneAccountDoNotTakeAllVerifications) {
+  Bytes batch;
+  while (append_update(batch, {.version = {Epoch{1}, 2}, .ticket = eve.ticket}, {})) {
+  }
+  pb::Request request;
+  request.set_publication(batch.data(), batch.size());
+  const Bytes payload = wire::serialize_message(request);
+  network.run_for(50us);  // No other message then arrives together with one of the flood.
+  network.filter = [this](Packet& packet) {
+    packet.extra_delay = packet.source == eve.host.address ? 25us : 0us;
+    return true;
+  };
+  expect_new_users_see_each_other([&] {
+    eve.port.send_message(network.now, eve.port.connect(network.now, pool[0]),
+                          link::Channel::presence_index, payload);
+  });
+}
+
+}  // namespace
+}  // namespace cedarline::test
