@@ -20,14 +20,15 @@ higher history number.
 | `adopt_generation`, from `StartGuard::try_admission` | `install_empty_log`, which replaces the log of a learner |
 | `find_checkpoint_sources` | `download_store`, which replaces the store, and deletes it first on a full disk |
 | `find_plan_defect` | Each participant's data, before anybody accepts a plan, so that `status` shows the wait |
-| `find_withholding_reason` | Whether a replica offers an empty disk in place of data that it has to keep |
+| `find_withholding_reason`, `StartGuard::update_withholding` | Whether a replica offers an empty disk in place of data that it has to keep |
 
 Nothing else removes one. `restore --replace` moves both aside. `import` replaces only a store of revision 0, and `init`
-refuses any. `install_directory` deletes the predecessor for these callers. Trimming keeps its own rule.
+refuses any but its own unfinished one. `backup` deletes only an unfinished backup. `install_directory` deletes the predecessor for these callers. Trimming keeps its own rule.
 
 - **The network id** derives from the root secret, which no rotation changes. Files without one get it when the
   replica next installs a log. Stamping them at the start was rejected: a foreign file of an old version would then be
-  this network's. Unstamped, it can block a formation, but its numbers outrank no stamped disk.
+  this network's. Unstamped, its numbers outrank
+  [only a disk with which it shares a generation](bug-foreign-disk-of-ff51f76-replaces-directory.md).
 - **The history number** is the epoch floor of the loss marker, chosen once by the command. So a repeated formation
   adds no second marker, and the plan alone decides whether one is due. For old files it is the generation number
   divided by 1,000. A new field was needed, because formations without a leader can pass 1,000 in 17 minutes.

@@ -98,6 +98,9 @@ bool lacks_store_copies(const FormationPlan& plan) {
 
 /// Returns why the planned generation could not serve, or may not replace some participant's data.
 std::optional<std::string> find_plan_defect(const FormationPlan& plan, const ClusterView& view) {
+  if (const auto index = find_unrelated_replica(view, plan.source_index)) {
+    return describe_conflict(*index, plan.source_index);
+  }
   const Offer& source = plan.source_offer;
   const auto generation =
       derive_generation(plan, get_last_revision(source) - source.generation().revision_base());
@@ -117,8 +120,7 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
       disk.mutable_member()->clear_committed_position();
     }
     if (!disk.member().offer().is_withheld() && find_replacement_objection(disk, continued)) {
-      return fmt::format("replica {} has entries that replica {} lacks; empty the wrong data_dir",
-                         index, plan.source_index);
+      return describe_conflict(index, plan.source_index);
     }
   }
   if (const auto index = find_superseding_replica(view, *generation)) {

@@ -83,6 +83,82 @@ bool has_entries_of_larger_directory(const ReplicaStatus& status, std::uint64_t 
          has_entries_missing_from(status, other, generation);
 }
 
+/// Whether the disk holds data, all of which an earlier version wrote.
+bool lacks_network_id(const ReplicaStatus& disk) {
+  const Positions positions = list_applied_positions(disk);
+  return disk.member().generation().network_id() == 0 &&
+         (!positions.empty() || disk.member().generation().id() != 0) &&
+         std::ranges::all_of(positions,
+                             [](const auto* position) { return position->network_id() == 0; });
+}
+
+std::vector<std::uint64_t> list_generation_ids(const ReplicaStatus& disk) {
+  std::vector<std::uint64_t> ids{disk.member().generation().id()};
+  for (const StorePosition& ancestor : disk.member().generation().ancestors()) {
+    ids.push_back(ancestor.generation_id());
+  }
+  for (const StorePosition* position : list_applied_positions(disk)) {
+    ids.push_back(position->generation_id());
+  }
+  std::erase(ids, 0);
+  return ids;
+}
+
+/// Whether `disk` has entries, and no generation in common with `other`.
+bool has_unrelated_entries(const ReplicaStatus& disk, const ReplicaStatus& other) {
+  const std::vector<std::uint64_t> ids = list_generation_ids(disk);
+  const std::vector<std::uint64_t> other_ids = list_generation_ids(other);
+  return std::ranges::find_first_of(ids, other_ids) == ids.end() &&
+         std::ranges::any_of(list_applied_positions(disk), [&](const StorePosition* position) {
+           // An earlier version gave each import a random id.
+           return position->revision() > (position->network_id() == 0 ? imported_revision : 0) &&
+                  std::ranges::none_of(
+                      other_ids, [&](std::uint64_t id) { return is_in_generation(*position, id); });
+         });
+}
+
+/// Returns a generation of this network, if a majority has one and the own disk may be foreign.
+const Generation* find_unrelated_majority(const ClusterView& view) {
+  const ReplicaStatus& own = view.get_own_status();
+  if (!lacks_network_id(own)) {
+    return nullptr;
+  }
+  std::uint32_t unrelated_count = 0;
+  for (const auto& status : view.statuses) {
+    if (status && status->member().generation().network_id() == view.network_id &&
+        !status->member().generation().is_origin() && has_unrelated_entries(own, *status) &&
+        ++unrelated_count > view.get_replica_count() / 2) {
+      return &status->member().generation();
+    }
+  }
+  return nullptr;
+}
+
+/// A voter that was paused reports a leader until its election timeout, although its generation may
+/// have ended. Only a fork, which has the smaller count, continues a generation that still runs.
+bool has_confirmed_quorum(const ClusterView& view, const std::vector<std::uint32_t>& voters,
+                          const Generation& own_generation) {
+  if (voters.empty()) {
+    return false;
+  }
+  const Generation& generation = view.statuses[voters.front()]->member().generation();
+  const bool has_ended = own_generation.configuration().replica_count() >=
+                             generation.configuration().replica_count() &&
+                         std::ranges::count(own_generation.ancestors(), generation.id(),
+                                            &StorePosition::generation_id) > 0;
+  return !has_ended && voters.size() >= get_majority_size(generation.configuration());
+}
+
+/// Replicas that were removed have no leader, and only a minority can have missed their removal.
+bool is_unlisted_directory(const ClusterView& view, const MemberStatus& member) {
+  const auto member_count = std::ranges::count_if(view.unlisted_statuses, [&](const auto& entry) {
+    return entry.second.member().generation().configuration().replica_count() >
+           view.get_replica_count();
+  });
+  return member.has_leader() ||
+         member_count >= get_majority_size(member.generation().configuration());
+}
+
 template <typename Predicate>
 std::optional<std::uint32_t> find_replica(const ClusterView& view, const Predicate& predicate) {
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
@@ -156,6 +232,28 @@ std::optional<std::uint32_t> find_superseding_replica(const ClusterView& view,
   });
 }
 
+std::optional<std::uint32_t> find_unrelated_replica(const ClusterView& view,
+                                                    std::uint32_t source_index) {
+  const ReplicaStatus& source = *view.statuses[source_index];
+  if (!lacks_network_id(source)) {
+    return std::nullopt;
+  }
+  // Only a minority can have missed the generations that the source no longer lists.
+  const auto withheld_count = std::ranges::count_if(view.statuses, [](const auto& status) {
+    return status && status->member().offer().is_withheld();
+  });
+  return find_replica(view, [&](const ReplicaStatus& status) {
+    return &status != &source && has_unrelated_entries(status, source) &&
+           (!status.member().offer().is_withheld() ||
+            withheld_count > view.get_replica_count() / 2);
+  });
+}
+
+std::string describe_conflict(std::uint32_t index, std::uint32_t source_index) {
+  return fmt::format("replica {} has entries that replica {} lacks; empty the wrong data_dir",
+                     index, source_index);
+}
+
 std::optional<std::uint32_t> find_unlisted_member(const ClusterView& view) {
   if (view.unlisted_statuses.empty()) {
     return std::nullopt;
@@ -167,7 +265,9 @@ std::optional<std::uint32_t> find_unlisted_member(const ClusterView& view) {
     const bool is_current = get_history_number(generation) == get_history_number(newest)
                                 ? !is_older(generation.configuration(), newest.configuration())
                                 : get_history_number(generation) > get_history_number(newest);
-    if ((is_current && generation.configuration().replica_count() > view.get_replica_count()) ||
+    // The history of a restored origin counts only once a majority of the directory was restored.
+    if (((is_current || (newest.is_origin() && is_unlisted_directory(view, status.member()))) &&
+         generation.configuration().replica_count() > view.get_replica_count()) ||
         has_entries_of_larger_directory(status, view.network_id, newest)) {
       return index;
     }
@@ -190,15 +290,20 @@ std::optional<std::string> find_withholding_reason(const ClusterView& view,
       })) {
     return foreign_description;
   }
-  if (const std::vector<std::uint32_t> voters = list_active_voters(view); !voters.empty()) {
+  if (const auto voters = list_active_voters(view);
+      has_confirmed_quorum(view, voters, own_generation)) {
     return find_replacement_objection(own, view.statuses[voters.front()]->member().generation());
+  }
+  if (const Generation* const generation = find_unrelated_majority(view)) {
+    return find_replacement_objection(own, *generation);
   }
   // Any other conflict blocks the formation, because nothing shows which side is faulty.
   std::optional<std::string> reason;
   find_replica(view, [&](const ReplicaStatus& status) {
     const Generation& generation = status.member().generation();
     const auto is_outdated = [&](const StorePosition* position) {
-      return is_prefix_of(status.store().position(), generation) &&
+      return (position->network_id() == 0 || generation.network_id() == view.network_id) &&
+             is_prefix_of(status.store().position(), generation) &&
              position->generation_number() < generation.number() &&
              precedes_ancestors(*position, generation);
     };

@@ -53,6 +53,12 @@ std::optional<std::string> find_replacement_objection(const ReplicaStatus& disk,
 std::optional<std::uint32_t> find_superseding_replica(const ClusterView& view,
                                                       const Generation& generation);
 
+/// If the disk of replica `source_index` has no network id, returns a replica whose entries share
+/// no generation with it. One of the two may be foreign, so their numbers decide nothing.
+std::optional<std::uint32_t> find_unrelated_replica(const ClusterView& view,
+                                                    std::uint32_t source_index);
+std::string describe_conflict(std::uint32_t index, std::uint32_t source_index);
+
 /// Returns a replica of the directory that peer_addresses lacks, as after a machine's rollback.
 std::optional<std::uint32_t> find_unlisted_member(const ClusterView& view);
 std::string describe_unlisted_member(std::uint32_t index);

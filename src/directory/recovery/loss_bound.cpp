@@ -8,13 +8,11 @@
 namespace cedarline::directory::recovery {
 namespace {
 
-/// Returns the offer that `recover` would continue.
+/// Returns the offer that `recover` would continue. Its offer_index is a replica index.
 std::optional<Source> find_forced_source(const ClusterView& view) {
   Offers offers;
   for (const auto& status : view.statuses) {
-    if (status && status->member().has_offer()) {
-      offers.push_back(&status->member().offer());
-    }
+    offers.push_back(status ? &status->member().offer() : &Offer::default_instance());
   }
   return select_source(offers, /*is_forced=*/true);
 }
@@ -26,6 +24,12 @@ bool is_abandoned(const Offer& offer, const Offer& source) {
 }
 
 }  // namespace
+
+std::optional<std::string> find_forced_conflict(const ClusterView& view) {
+  const std::optional<Source> source = find_forced_source(view);
+  const auto index = source ? find_unrelated_replica(view, source->offer_index) : std::nullopt;
+  return index ? std::optional(describe_conflict(*index, source->offer_index)) : std::nullopt;
+}
 
 // A write is on a majority of the committed count, and only participants vote. The number of peer
 // addresses says nothing: it is larger during an addition, and on a replica that was removed.

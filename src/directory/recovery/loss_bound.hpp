@@ -9,4 +9,7 @@ namespace cedarline::directory::recovery {
 /// proves that they have it. The own status may be absent.
 std::uint32_t count_guaranteed_copies(const ClusterView& view);
 
+/// Returns why even `recover` would form no generation: its source may be of another network.
+std::optional<std::string> find_forced_conflict(const ClusterView& view);
+
 }  // namespace cedarline::directory::recovery

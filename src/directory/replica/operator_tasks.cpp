@@ -94,6 +94,9 @@ void check_override(const recovery::ClusterView& view, const recovery::Override&
       })) {
     throw InputError("no running replica has a store: restore a backup");
   }
+  if (const auto conflict = recovery::find_forced_conflict(view)) {
+    throw InputError(*conflict);
+  }
 }
 
 void describe_risk(const recovery::ClusterView& view, std::ostream& output) {

@@ -102,6 +102,26 @@ TEST_F(ReplacementTest, StoresThatWereDownloadedAheadOfTheirLogsAreNoFork) {
   EXPECT_EQ(find_withholding_reason(view, own), std::nullopt);
 }
 
+TEST_F(ReplacementTest, OnlyAQuorumThatTheOwnLogDoesNotContinueMakesADiskWithheld) {
+  const Generation& successor = replacement;
+  replacement.mutable_configuration()->set_replica_count(3);
+  get_position() = make_position(successor, 2 * store_revision);
+  const auto find_reason = [&](std::uint32_t replica_count, std::uint32_t voter_count) {
+    ReplicaStatus voter;
+    voter.mutable_member()->set_role(ROLE_VOTER);
+    voter.mutable_member()->set_has_leader(true);
+    own.mutable_configuration()->set_replica_count(replica_count);
+    *voter.mutable_member()->mutable_generation() = own;
+    ClusterView view{.statuses = {disk}, .network_id = network_id};
+    view.statuses.resize(1 + voter_count, voter);
+    return find_withholding_reason(view, successor);
+  };
+  EXPECT_EQ(find_reason(1, 1), std::nullopt);
+  EXPECT_EQ(find_reason(3, 1), std::nullopt);
+  EXPECT_EQ(find_reason(5, 2), std::nullopt);
+  EXPECT_THAT(find_reason(5, 3), Optional(HasSubstr("lacks")));
+}
+
 TEST(DataWatchdogTest, StopsAQuorumThatHasHadNoStoreForStoreWaitTimeout) {
   ClusterView view = make_healthy_view(3);
   get_member(view, 0).mutable_generation()->mutable_configuration()->set_participants(0b111);

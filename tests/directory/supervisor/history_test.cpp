@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "directory/recovery/blocked_formation.hpp"
+#include "directory/recovery/configuration.hpp"
 #include "directory/recovery/loss_bound.hpp"
 #include "directory/recovery/reconfiguration.hpp"
 #include "directory/supervisor/operator_commands.hpp"
@@ -14,6 +15,15 @@ using testing::HasSubstr;
 
 constexpr Duration service_timeout = 20s;
 constexpr Duration removal_duration = recovery::absence_timeout + 4s;
+
+/// Makes it the disk of an earlier version.
+void remove_network_id(Disk& disk, std::uint64_t generation_number) {
+  disk.generation->clear_network_id();
+  disk.generation->clear_history_number();
+  disk.generation->set_number(generation_number);
+  disk.store->written.position.clear_network_id();
+  disk.store->synced.position.clear_network_id();
+}
 
 template <std::uint32_t ReplicaCount, std::uint32_t MachineCount = ReplicaCount>
 class HistoryTest : public testing::Test {
@@ -117,10 +127,22 @@ TEST_P(ForeignDataTest, WithoutANetworkIdReplacesNothing) {
   const StoreState written = run_service({0, 1, 2});
   kill_replicas({0, 1, 2});
   get_disk(2) = foreign_disk;
-  get_disk(2).generation->clear_network_id();
-  get_disk(2).generation->clear_history_number();
-  get_disk(2).generation->set_number(GetParam() == 1 ? 1 : 4001);
-  get_disk(2).store->written.position.clear_network_id();
+  remove_network_id(get_disk(2), GetParam() == 1 ? 1 : 4001);
+  tier.start_replica(2);
+  expect_service_with({0, 1}, written);
+  expect_wait({2}, "move that data away");
+  EXPECT_EQ(get_disk(2).store->written.hash, foreign_disk.store->written.hash);
+  tier.kill_replica(2);
+  get_disk(2) = {};
+  expect_service_with({0, 1, 2}, written);
+}
+
+TEST_P(ForeignDataTest, WithoutANetworkIdBlocksAMinorityThatHasOne) {
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  remove_network_id(get_disk(1), 1);
+  get_disk(2) = foreign_disk;
+  remove_network_id(get_disk(2), GetParam() == 1 ? 1 : 4001);
   expect_wait({0, 1, 2}, "has entries that replica");
   EXPECT_EQ(count_guaranteed_copies(0), 0);
   tier.kill_replica(2);
@@ -130,6 +152,90 @@ TEST_P(ForeignDataTest, WithoutANetworkIdReplacesNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Generation, ForeignDataTest, testing::Values(1, 3),
                          testing::PrintToStringParamName());
+
+/// Replica 0 has the disk of a single replica of an earlier version, which was once restored.
+class ForeignSingleReplicaTest : public ForeignDataTest {
+ protected:
+  void SetUp() override {
+    written = run_service({0, 1, 2});
+    kill_replicas({0, 1, 2});
+    get_disk(0) = foreign_disk;
+    remove_network_id(get_disk(0), 4001);
+    *get_disk(0).generation->mutable_configuration() = recovery::make_full_configuration(4001, 1);
+  }
+
+  StoreState written;
+};
+
+TEST_P(ForeignSingleReplicaTest, ReplacesNoDiskWithANetworkId) {
+  expect_wait({0, 1}, "replica 1 has entries that replica 0 lacks");
+  expect_service_with({1, 2}, written);
+  EXPECT_EQ(get_disk(0).store->written.hash, foreign_disk.store->written.hash);
+}
+
+TEST_P(ForeignSingleReplicaTest, ReplacesNoDiskOfAnEarlierVersionEvenWithAnOverride) {
+  remove_network_id(get_disk(1), 1);
+  remove_network_id(get_disk(2), 1);
+  expect_wait({0, 1, 2}, "replica 1 has entries that replica 0 lacks");
+  commands.force_recovery();
+  expect_wait({0, 1, 2}, "has entries that replica");
+  tier.kill_replica(0);
+  get_disk(0) = {};
+  expect_service_with({0, 1, 2}, written);
+}
+
+INSTANTIATE_TEST_SUITE_P(Generation, ForeignSingleReplicaTest, testing::Values(3),
+                         testing::PrintToStringParamName());
+
+TEST_F(HistoryOfThreeTest, ResumedVoterOfAnEarlierGenerationMakesNoDiskCountAsEmpty) {
+  run_service({0, 1, 2});
+  const Disk copy = get_disk(1);
+  tier.scheduler.pause_group(2);
+  tier.run_for(removal_duration);
+  kill_replicas({0, 1});
+  const StoreState written = run_service({0, 1});
+  kill_replicas({0, 1});
+  expect_wait({0}, "waiting for replica 1");
+  tier.scheduler.resume_group(2);
+  expect_wait({0}, "waiting for replica 1");
+  get_disk(1) = copy;
+  expect_service_with({1, 2, 0}, written);
+}
+
+TEST_F(GrowthFromOneTest, RestoredMachineWithOneAddressDoesNotReplaceTheMajority) {
+  run_service({0});
+  resize_tier(3);
+  const StoreState backup = run_service({0, 1, 2});
+  for (const bool has_leader : {true, false}) {
+    const StoreState written = run_service({0, 1, 2});
+    commands.restore_backup(0, backup);
+    tier.machines[0].address_count = 1;
+    if (!has_leader) {
+      kill_replicas({1, 2});
+      start_replicas({1, 2});
+    }
+    expect_wait({0}, "peer_addresses lacks replica 1");
+    roll_back_machine(0, get_disk(0), 3);
+    expect_service_with({0, 1, 2}, written);
+  }
+}
+
+// It cannot tell this from the restore of a directory that has shrunk to one replica.
+TEST_F(GrowthFromOneTest, ExpectedFailureIsolatedRestoredMachineDoesNotReplaceTheMajority) {
+  run_service({0});
+  resize_tier(3);
+  const StoreState backup = run_service({0, 1, 2});
+  const StoreState written = run_service({0, 1, 2});
+  commands.restore_backup(0, backup);
+  tier.machines[0].address_count = 1;
+  tier.isolate_replica(0);
+  tier.start_replica(0);
+  tier.run_for(service_timeout);
+  roll_back_machine(0, get_disk(0), 3);
+  tier.clear_faults();
+  tier.run_for(service_timeout);
+  expect_service_with({1, 2}, written);
+}
 
 TEST_F(GrowthFromOneTest, RolledBackMachineDoesNotFormBesideTheQuorum) {
   run_service({0});
