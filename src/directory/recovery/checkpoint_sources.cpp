@@ -13,6 +13,12 @@ std::optional<MemberStatus> find_unfollowed_log(const ClusterView& view) {
     if (can_follow_log(own.store(), voter.member()) || !is_member(view.own_index, voter)) {
       return std::nullopt;
     }
+    // A minority that reports a leader may have been paused while the others were restored.
+    const Generation& generation = voter.member().generation();
+    if (get_history_number(own.member().generation()) > get_history_number(generation) &&
+        voters.size() < get_majority_size(generation.configuration())) {
+      return std::nullopt;
+    }
     return voter.member();
   }
   if (!own.member().has_offer()) {

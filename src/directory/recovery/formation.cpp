@@ -37,6 +37,13 @@ std::vector<std::uint32_t> list_voters(const FormationPlan& plan) {
   return voters;
 }
 
+/// A store that has followed a log shows its history, also if that log is gone.
+bool has_missed_restore(const Offer& offer, const Offer& restored) {
+  return is_restored_after(restored, offer) ||
+         (restored.generation().is_origin() && offer.store().generation_number() != 0 &&
+          get_history_number(restored.generation()) > get_history_number(offer.store()));
+}
+
 /// A majority that was restored shows what the operator wants, whichever replicas participate.
 std::optional<std::string> find_missed_restore(const ClusterView& view, ReplicaSet offering,
                                                std::uint32_t majority_size) {
@@ -46,7 +53,7 @@ std::optional<std::string> find_missed_restore(const ClusterView& view, ReplicaS
   };
   for (const std::uint32_t index : indexes) {
     const auto is_restored = [&](std::uint32_t other_index) {
-      return is_restored_after(get_offer(other_index), get_offer(index));
+      return has_missed_restore(get_offer(index), get_offer(other_index));
     };
     if (std::ranges::count_if(indexes, is_restored) >= majority_size) {
       return fmt::format(

@@ -498,6 +498,40 @@ TEST_F(HistoryOfThreeTest, LogThatMissedARestoreWaitsAndRecoveryKeepsTheNewerBac
   EXPECT_EQ(get_disk(2).store->written.loss_marker_count, 1);
 }
 
+TEST_F(HistoryOfThreeTest, StoreWithoutALogDoesNotUndoTheRestoreOfAMajority) {
+  const StoreState backup = run_service({0, 1, 2});
+  run_service({0, 1, 2});
+  tier.kill_replica(2);
+  get_disk(2) = {.store = get_disk(2).store};
+  commands.restore_backup(0, backup);
+  commands.restore_backup(1, backup);
+  expect_wait({0, 1, 2}, "replica 2 missed the restore");
+}
+
+TEST_F(HistoryOfThreeTest, ResumedVoterDoesNotUndoTheRestoreOfAMajority) {
+  const StoreState backup = run_service({0, 1, 2});
+  run_service({0, 1, 2});
+  tier.scheduler.pause_group(2);
+  commands.restore_backup(0, backup);
+  commands.restore_backup(1, backup);
+  expect_wait({0, 1}, "waiting for replica 2");
+  tier.scheduler.resume_group(2);
+  expect_wait({0, 1}, "replica 2 missed the restore");
+  for (const std::uint32_t index : {0, 1}) {
+    EXPECT_EQ(get_disk(index).store->written.hash, backup.hash);
+  }
+}
+
+// Replicas 0 and 1 see exactly what they see in OneRestoredDiskCountsAsEmpty.
+TEST_F(HistoryOfThreeTest, ExpectedFailureRestoreOfAStoppedNonparticipantCounts) {
+  const StoreState backup = run_service({0, 1, 2});
+  remove_absent_replica(2);
+  tier.kill_replica(0);
+  commands.restore_backup(1, backup);
+  commands.restore_backup(2, backup);
+  expect_wait({0, 1}, "");
+}
+
 TEST_F(HistoryOfThreeTest, RestoreThatLeftOnlyAStoreOnOneReplicaAddsTheLossMarker) {
   const StoreState backup = run_service({0, 1, 2});
   for (const std::uint32_t index : {0, 1, 2}) {

@@ -1,0 +1,20 @@
+# The restore of a majority was undone
+
+**Found by.** A model, as a tester, in three variants. No acknowledged write was lost: the replicas served the data that
+the operator meant to replace.
+
+| Variant | Cause | Result |
+|---|---|---|
+| The third replica has its old store and no log, as after a killed `restore --replace` | Only a log showed a missed restore | Fixed: a store shows it too |
+| The third replica was paused, and resumes | It reports a leader for one election timeout, and the others downloaded its store | Fixed: a restored disk downloads an earlier history only from a majority with a leader |
+| One restored replica was no participant, and starts late | The two participants form without it | Open |
+
+The third has no fix that keeps [one mistaken restore](bug-restore-on-one-replica-blocks-formation.md) harmless. In both
+cases the participants see one log, one restored disk and a replica that does not answer. They keep the acknowledged
+writes, and a repeated restore on every replica takes effect.
+
+**Test.** `StoreWithoutALogDoesNotUndoTheRestoreOfAMajority` and `ResumedVoterDoesNotUndoTheRestoreOfAMajority` failed
+before the fix, and the tester's script passes in those variants.
+`ExpectedFailureRestoreOfAStoppedNonparticipantCounts` shows the third.
+
+**Cost.** None.
