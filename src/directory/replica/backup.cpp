@@ -80,7 +80,12 @@ std::uint64_t create_backup(const fs::path& config_file, const fs::path& backup_
   const fs::path partial_path = target.string() + ".partial";
   const auto check_target = [&] {
     if (fs::exists(target)) {
-      throw InputError(target.string() + " exists already");
+      const auto generation = fs::is_directory(target)
+                                  ? read_generation(DataDirectory(target).get_log_path())
+                                  : std::nullopt;
+      throw InputError(
+          fmt::format("{} exists already{}: choose another --out", target.string(),
+                      generation && generation->is_origin() ? ", and is a complete backup" : ""));
     }
   };
   check_target();

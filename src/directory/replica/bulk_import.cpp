@@ -26,11 +26,19 @@ void check_unused(const ReplicaConfig& config) {
   const DataDirectory data_directory(config.data_directory);
   data_directory.clean_up();
   const auto generation = read_generation(data_directory.get_log_path());
-  if (!generation || !generation->is_origin() ||
-      RocksStore(data_directory.get_store_path()).get_position().revision() != 0) {
-    throw InputError(
-        config.data_directory.string() +
-        ": accounts can be imported only once, after `init` and before the first start");
+  const std::string refusal =
+      config.data_directory.string() +
+      ": accounts can be imported only once, after `init` and before the first start";
+  if (!generation || !generation->is_origin()) {
+    throw InputError(refusal);
+  }
+  if (RocksStore(data_directory.get_store_path()).get_position().revision() != 0) {
+    // The origin of `restore` has a higher number.
+    throw InputError(generation->number() > 0
+                         ? refusal
+                         : refusal +
+                               "; it holds a complete import, even if that was interrupted: start "
+                               "the replicas, and the others download it");
   }
 }
 

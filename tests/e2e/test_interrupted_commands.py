@@ -1,0 +1,151 @@
+"""An operator's command is killed before each of its steps, and then repeated.
+
+test_key_files.py does that for `init` and `rotate-keys`.
+"""
+
+import itertools
+import shutil
+import signal
+import ssl
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import CLIENT_PORT, Cluster, kill_replicas, start_replicas
+from driver import CEDARLINE, Argument, run_cedarline, run_successfully
+from test_backup import check_restored_backup
+from test_histories import create_backup, get_new_epoch, make_restore_command
+from test_import import write_lines
+from test_resize import add_replicas
+
+# Each file is either copied, or written under another name and renamed.
+STEP_SYSTEM_CALLS = ("mkdir", "rename", "rmdir", "unlink", "unlinkat", "sendfile")
+
+
+def run_until_killed(command: list[Argument], system_call: str, call_number: int,
+                     *options: str) -> bool:
+    """Kill the command before that call of its main thread. Return false if it makes fewer."""
+    result = subprocess.run(
+        ["strace", "--output=/dev/null", f"--trace={system_call}", *options,
+         f"--inject={system_call}:signal=KILL:when={call_number}", CEDARLINE, *map(str, command)],
+        capture_output=True, text=True, check=False)
+    assert result.returncode in (0, -signal.SIGKILL), result.stderr
+    return result.returncode != 0
+
+
+def kill_at_each_step(command: list[Argument], *output_directories: Path) -> Iterator[None]:
+    """Yield after each kill, unless an earlier one has left the same names outside the stores.
+
+    Each run starts from the initial contents of `output_directories`.
+    """
+    for directory in filter(Path.exists, output_directories):
+        subprocess.run(["cp", "--archive", directory, f"{directory}.initial"], check=True)
+    layouts = set()
+    for system_call in STEP_SYSTEM_CALLS:
+        for call_number in itertools.count(1):
+            for directory in output_directories:
+                shutil.rmtree(directory, ignore_errors=True)
+                if Path(f"{directory}.initial").exists():
+                    subprocess.run(["cp", "--archive", f"{directory}.initial", directory],
+                                   check=True)
+            if not run_until_killed(command, system_call, call_number):
+                break
+            layout = frozenset(path for directory in output_directories
+                               for path in directory.rglob("*") if path.parent.stem != "store")
+            if layout not in layouts:
+                layouts.add(layout)
+                print(f"killed before {system_call} {call_number}")
+                yield
+    assert len(layouts) > 3
+
+
+def kill_before_request(command: list[Argument], cluster: Cluster, request_number: int) -> None:
+    """The main thread reads the TLS key once for each request that changes a replica."""
+    assert run_until_killed(command, "openat", request_number,
+                            f"--trace-path={cluster.replicas[0].directory}/keys/replica.key")
+
+
+def repeat_command(command: list[Argument], completion_message: str) -> None:
+    result = run_cedarline(*command)
+    assert result.returncode == 0 or completion_message in result.stderr, result.stderr
+
+
+def test_import(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        command = write_lines(cluster, [{"user": "ann", "password": "password of ann"}])
+        command += ["--config", cluster.replicas[1].config_file]
+        for _ in kill_at_each_step(
+                command, *(replica.data_directory for replica in cluster.replicas)):
+            repeat_command(command, "start the replicas")
+            start_replicas(cluster.replicas)
+            cluster.start_peer(cluster.replicas[1]).sign_in("ann")
+            kill_replicas(cluster.replicas)
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_backup(cluster: Cluster) -> None:
+    replica, = cluster.replicas
+    cluster.write_contacts(replica)
+    backup = cluster.directory / "backup"
+    command: list[Argument] = ["backup", "--config", replica.config_file, "--out", backup]
+    for _ in kill_at_each_step(command, backup, backup.with_suffix(".partial")):
+        repeat_command(command, "is a complete backup")
+        check_restored_backup(cluster, backup)
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_restore(cluster: Cluster) -> None:
+    replica, = cluster.replicas
+    cluster.write_contacts(replica)
+    command = [*make_restore_command(replica, create_backup(cluster)), "--replace"]
+    lost_epoch = get_new_epoch(cluster)
+    replica.stop_process()
+    for _ in kill_at_each_step(command, replica.data_directory):
+        run_successfully(*command)
+        assert any(replica.data_directory.glob("replaced-*/log/member"))
+        start_replicas([replica])
+        cluster.check_durability()
+        assert get_new_epoch(cluster) > lost_epoch
+        replica.stop_process()
+
+
+@pytest.mark.parametrize("request_number", [1, 2])
+def test_recover(cluster: Cluster, request_number: int) -> None:
+    survivors = cluster.replicas[:2]
+    cluster.write_contacts(survivors[0])
+    kill_replicas(cluster.replicas)
+    for replica in survivors:
+        replica.start_process()
+        replica.wait_for_state("waiting for replica")
+    command: list[Argument] = ["recover", "--config", survivors[0].config_file, "--without", 2,
+                               "--accept-data-loss"]
+    kill_before_request(command, cluster, request_number)
+    assert sum(replica.count_events("override_set") for replica in survivors) == request_number - 1
+    run_successfully(*command)
+    # After its last request, the command only waits.
+    repeat_command(command, "needs no recovery")
+    cluster.check_durability()
+
+
+def test_add_replicas(cluster: Cluster) -> None:
+    cluster.write_contacts(cluster.replicas[0])
+    command: list[Argument] = [
+        "add-replicas", "--config", cluster.replicas[0].config_file, "--dir", cluster.directory,
+        "--replica", *(f"{cluster.subnet}.{number}:{CLIENT_PORT}" for number in (4, 5))]
+    for index, replica in enumerate(cluster.replicas):
+        kill_before_request(command, cluster, index + 1)
+        assert cluster.replicas[0].count_events("resize_requested") == index
+        assert not replica.count_events("resize_requested")
+    directories = [cluster.directory / f"replica-{index}" for index in (3, 4)]
+    for _ in kill_at_each_step(command, *directories):
+        run_successfully(*command)
+        for directory in directories:
+            assert (directory / "replica.toml").exists()
+            assert ((directory / "network.toml").read_text()
+                    == (cluster.directory / "network.toml").read_text())
+            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(
+                directory / "keys/replica.crt", directory / "keys/replica.key")
+    add_replicas(cluster, 5)
+    cluster.check_durability()
