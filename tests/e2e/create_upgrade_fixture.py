@@ -2,6 +2,9 @@
 
     CEDARLINE=OLD/cedarline python3 tests/e2e/create_upgrade_fixture.py fixtures/VERSION.tar.zst
 
+If the archive's name contains "-changed", it holds a network after `add-replicas`, during a key
+rotation. Create that one in a new network namespace, because its addresses are signed.
+
 The archive's keys protect nothing but its own test accounts.
 """
 
@@ -16,6 +19,7 @@ from pathlib import Path
 from cluster import Cluster, kill_replicas, start_replicas, wait_until_serving
 from driver import make_password, run_successfully, wait_until
 from overlay import Overlay
+from test_resize import add_replicas
 
 IMPORTED_USERS = [f"user{index}" for index in range(40)]
 BACKED_UP_CONTACTS = {"bob", *IMPORTED_USERS[:10]}
@@ -83,6 +87,21 @@ def write_operator_results(cluster: Cluster) -> None:
         (replica.directory / "data-kept").rename(replica.data_directory)
 
 
+def write_changed_network(root: Path) -> None:
+    """Two logs started as learners, and the device holds a signed configuration."""
+    with Cluster(root, 1) as cluster:
+        cluster.import_accounts(len(IMPORTED_USERS))
+        start_replicas(cluster.replicas)
+        overlay = Overlay(cluster)
+        peer = overlay.start_user("user0")
+        add_replicas(cluster, 3)
+        for contact in IMPORTED_USERS[1:10]:
+            peer.run_command("add_contact", user=contact)
+        overlay.publish("rotate-keys", "begin")
+        overlay.publish("rotate-keys", "activate")
+        overlay.stop_device("user0")
+
+
 def write_history(root: Path) -> None:
     (root / "scenario.toml").write_text(SCENARIO)
     run_successfully("simulate", root / "scenario.toml", "--out", root / "history", "--threads", 1)
@@ -93,8 +112,11 @@ def write_history(root: Path) -> None:
 
 def main() -> None:
     with tempfile.TemporaryDirectory() as root:
-        write_directory_and_peers(Path(root))
-        write_history(Path(root))
+        if "-changed" in Path(sys.argv[1]).name:
+            write_changed_network(Path(root))
+        else:
+            write_directory_and_peers(Path(root))
+            write_history(Path(root))
         excluded = ["data-copy", "run", "replica.log", "report.*", "*.tmp", "LOG", "LOG.old.*",
                     "device-*"]
         subprocess.run(["tar", "--create", "--sparse", "--use-compress-program=zstd -19",

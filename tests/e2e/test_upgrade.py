@@ -1,37 +1,62 @@
 """Files of release 0.1 and of commit ff51f76 open whole. create_upgrade_fixture.py made them."""
 
+import contextlib
+import hashlib
 import json
 import re
 import shutil
+import socket
+import struct
 import subprocess
+import sys
+import tomllib
 import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from cluster import CLIENT_PORT, Cluster, start_replicas
+from cluster import CLIENT_PORT, Cluster, replace_toml_value, start_replicas
 from create_upgrade_fixture import (BACKED_UP_CONTACTS, DECOMPOSED_PASSWORD, FINAL_CONTACTS,
                                     IMPORTED_USERS, RECOVERED_CONTACTS)
-from driver import (REPOSITORY, Peer, connect_call, load_report, run_cedarline, run_successfully,
-                    wait_until)
+from driver import (DEFAULT_TIMEOUT, REPOSITORY, Peer, connect_call, load_report, run_cedarline,
+                    run_successfully, wait_until)
+from namespaces import run_in_namespaces
 from overlay import Overlay
+from test_key_files import is_reload_accepted
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+DIGEST_SIZE = 32
 CHANGELOG = REPOSITORY / "CHANGELOG.md"
 for_each_version = pytest.mark.parametrize("old_cluster", ["0.1", "ff51f76"], indirect=True)
 
 
+def move_cached_supernodes(path: Path, subnet: str) -> None:
+    """After its version, the record has addresses and ports in little-endian order."""
+    record = bytearray(path.read_bytes()[:-DIGEST_SIZE])
+    for offset in range(1, len(record), 6):
+        record[offset + 1:offset + 4] = map(int, reversed(subnet.split(".")))
+    path.write_bytes(record + hashlib.blake2b(record, digest_size=DIGEST_SIZE).digest())
+
+
+@contextlib.contextmanager
+def open_archive(directory: Path, name: str) -> Iterator[Cluster]:
+    """Yield its stopped replicas, moved to the loopback addresses of this test process."""
+    with Cluster(directory) as cluster:
+        shutil.rmtree(directory)
+        directory.mkdir()
+        subprocess.run(["tar", "-xf", FIXTURE_DIRECTORY / f"{name}.tar.zst", "-C", directory],
+                       check=True)
+        for path in [directory / "network.toml", *directory.glob("replica-*/*.toml")]:
+            path.write_text(re.sub(r"127\.1\.\d+", cluster.subnet, path.read_text()))
+        for path in directory.glob("*/supernode-cache"):
+            move_cached_supernodes(path, cluster.subnet)
+        yield cluster
+
+
 @pytest.fixture
 def old_cluster(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Cluster]:
-    """The fixture's stopped replicas, moved to the loopback addresses of this test process."""
-    archive = FIXTURE_DIRECTORY / f"{getattr(request, 'param', '0.1')}.tar.zst"
-    with Cluster(tmp_path) as cluster:
-        shutil.rmtree(tmp_path)
-        tmp_path.mkdir()
-        subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)
-        for path in [tmp_path / "network.toml", *tmp_path.glob("replica-*/*.toml")]:
-            path.write_text(re.sub(r"127\.1\.\d+", cluster.subnet, path.read_text()))
+    with open_archive(tmp_path, getattr(request, "param", "0.1")) as cluster:
         yield cluster
 
 
@@ -107,6 +132,58 @@ def test_devices_resume_without_a_password(old_cluster: Cluster) -> None:
             peer.stop_process()
 
 
+def read_past_runs(state_directory: Path) -> list[tuple[int, bool]]:
+    record = (state_directory / "uptime-history").read_bytes()
+    return list(struct.iter_unpack("<I?", record[13:13 + 5 * record[12]]))
+
+
+def check_device_files(cluster: Cluster) -> None:
+    """No replica runs, so the device knows only what it has stored."""
+    directory = cluster.directory / "bob"
+    port = tomllib.loads((directory / "port.toml").read_text())["port"]
+    old_runs = read_past_runs(directory)
+    with socket.socket(type=socket.SOCK_DGRAM) as supernode:
+        supernode.bind((f"{cluster.subnet}.21", 7500))
+        supernode.settimeout(DEFAULT_TIMEOUT)
+        bob = start_device(cluster, "bob")
+        reply = bob.run_command("list_contacts")
+        assert reply["cached"] and [contact["user"] for contact in reply["contacts"]] == ["ann"]
+        assert supernode.recvfrom(1500)[1][1] == port
+    bob.stop_process()
+    assert old_runs and read_past_runs(directory)[:-1] == old_runs
+
+
+def check_changed_network(cluster: Cluster) -> None:
+    cluster.replicas[0].wipe_disk()
+    start_replicas(cluster.replicas)
+    # Only the configuration that the device has stored names the replicas.
+    network_file = cluster.directory / "network.toml"
+    network_file.write_text(replace_toml_value(network_file.read_text(), "replicas",
+                                               [f"{cluster.subnet}.9:{CLIENT_PORT}"]))
+    peer = start_device(cluster, "user0")
+    peer.wait_for_event("signed_in")
+    reply = peer.run_command("list_contacts")
+    assert not reply.get("cached")
+    assert {contact["user"] for contact in reply["contacts"]} == set(IMPORTED_USERS[1:10])
+    run_successfully("rotate-keys", "finish", "--config", cluster.replicas[0].config_file)
+    assert is_reload_accepted(cluster.replicas[0])
+
+
+def check_in_namespace(directory: Path, archive_name: str) -> None:
+    """There, the stored port is free, and the subnet is that of the archive's signed addresses."""
+    run_in_namespaces("sh", "-c", 'ip link set lo up && "$@"', "-", sys.executable, __file__,
+                      directory, archive_name)
+
+
+@pytest.mark.parametrize("version", ["0.1", "ff51f76"])
+def test_device_keeps_its_port_caches_and_uptime_history(tmp_path: Path, version: str) -> None:
+    check_in_namespace(tmp_path, version)
+
+
+def test_added_replicas_and_an_unfinished_rotation_open(tmp_path: Path) -> None:
+    check_in_namespace(tmp_path, "ff51f76-changed")
+
+
 def test_upgrade_steps_of_the_changelog_retire_the_old_keys(old_cluster: Cluster) -> None:
     start_replicas(old_cluster.replicas)
     overlay = Overlay(old_cluster)
@@ -149,3 +226,8 @@ def test_history_is_checked_with_the_same_result(old_cluster: Cluster) -> None:
     for metric in ("call_failure_rate", "ring_latency_p50"):
         assert report["samples"][metric] == expected["samples"][metric] > 0
         assert report["metrics"][metric] == expected["metrics"][metric]
+
+
+if __name__ == "__main__":
+    with open_archive(Path(sys.argv[1]), sys.argv[2]) as opened_cluster:
+        (check_changed_network if "-changed" in sys.argv[2] else check_device_files)(opened_cluster)
