@@ -2,9 +2,10 @@
 
 import contextlib
 import os
+import socket
 import subprocess
 
-from cluster import Cluster, Replica, kill_replicas, wait_until_serving
+from cluster import PEER_PORT, Cluster, Replica, kill_replicas, wait_until_serving
 from driver import CEDARLINE, wait_until
 
 FORMATION_TIMEOUT = 15.0
@@ -45,6 +46,10 @@ def test_stalled_log_reader_of_one_replica_blocks_no_formation(cluster: Cluster)
     read_end = restart_with_log_pipe(first)
     cluster.callback(os.close, read_end)
     fill_pipe(read_end)
+    # gRPC logs each failed handshake, on the thread that finds the request.
+    for _ in range(20):
+        with socket.create_connection((first.host, PEER_PORT)) as connection:
+            connection.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
     restart_together(others)
     wait_until(lambda: are_serving(others), FORMATION_TIMEOUT)
 

@@ -231,6 +231,7 @@ class Replica {
 void run_replica(const std::filesystem::path& config_file) {
   umask(S_IRWXG | S_IRWXO);
   std::signal(SIGPIPE, SIG_IGN);
+  redirect_library_logs();
   runtime::raise_open_file_limit();
   runtime::EventLoop loop;
   std::optional<Replica> replica;

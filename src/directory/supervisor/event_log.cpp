@@ -3,6 +3,9 @@
 #include <atomic>
 #include <mutex>
 
+#include <fmt/format.h>
+#include <google/protobuf/stubs/logging.h>
+#include <grpc/support/log.h>
 #include <spdlog/logger.h>
 #include <spdlog/sinks/base_sink.h>
 
@@ -50,6 +53,17 @@ spdlog::logger& get_event_logger() {
     return result;
   }();
   return logger;
+}
+
+// These bypass the event logger, because gRPC's threads may outlive it.
+void redirect_library_logs() {
+  gpr_set_log_function([](gpr_log_func_args* arguments) {
+    runtime::write_log(fmt::format("grpc: {}\n", arguments->message));
+  });
+  google::protobuf::SetLogHandler(
+      [](google::protobuf::LogLevel, const char*, int, const std::string& message) {
+        runtime::write_log(fmt::format("protobuf: {}\n", message));
+      });
 }
 
 Duration get_log_wait_duration() {
