@@ -7,9 +7,13 @@ import itertools
 import signal
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
-from cluster import PEER_PORT, UNUSED_PORT, Cluster, Replica, start_replicas, wait_until_serving
+import pytest
+
+from cluster import (PEER_PORT, RECOVERY_TIMEOUT, UNUSED_PORT, Cluster, Replica, start_replicas,
+                     wait_until_serving)
 from driver import Peer, wait_until
 
 PEER_PORT_COUNT = 3
@@ -43,31 +47,30 @@ class DelayProxy(contextlib.ExitStack):
             for source, target, offset in itertools.product(self._replicas, self._replicas,
                                                             range(PEER_PORT_COUNT)):
                 handler = functools.partial(self._forward_connection, target.host,
-                                            PEER_PORT + offset,
-                                            source in self._distant or target in self._distant)
+                                            PEER_PORT + offset, {source, target})
                 server = await asyncio.start_server(handler, target.host,
                                                     self._get_first_port(source) + offset)
                 servers.callback(server.close)
             while not self._is_stopping:
                 await asyncio.sleep(0.05)
 
-    async def _forward_connection(self, host: str, port: int, is_delayed: bool,
+    async def _forward_connection(self, host: str, port: int, ends: set[Replica],
                                   reader: asyncio.StreamReader,
                                   writer: asyncio.StreamWriter) -> None:
         with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
             remote_reader, remote_writer = await asyncio.open_connection(host, port)
             with contextlib.closing(remote_writer):
-                await asyncio.gather(self._copy_stream(reader, remote_writer, is_delayed),
-                                     self._copy_stream(remote_reader, writer, is_delayed))
+                await asyncio.gather(self._copy_stream(reader, remote_writer, ends),
+                                     self._copy_stream(remote_reader, writer, ends))
 
     async def _copy_stream(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter,
-                           is_delayed: bool) -> None:
+                           ends: set[Replica]) -> None:
         def write_data(data: bytes) -> None:
             if not writer.is_closing():
                 writer.write(data)
 
         def get_delay() -> float:
-            return self.round_trip / 2 if is_delayed else 0
+            return 0 if ends.isdisjoint(self._distant) else self.round_trip / 2
 
         while data := await reader.read(65536):
             asyncio.get_running_loop().call_later(get_delay(), write_data, data)
@@ -117,3 +120,34 @@ def test_directory_serves_after_the_round_trip_has_grown(tmp_path: Path) -> None
         leader.signal_group(signal.SIGCONT)
         # A member that has had no leader for 60 s restarts.
         wait_for_consecutive_writes(writer, 90)
+
+
+@contextlib.contextmanager
+def slow_down_follower_link(directory: Path) -> Iterator[tuple[Cluster, list[Replica]]]:
+    """Yield the two other replicas, once the first member has stopped for the round trip."""
+    distant: list[Replica] = []
+    with Cluster(directory) as cluster, DelayProxy(cluster, distant, 0.54):
+        cluster.import_accounts(1)
+        start_replicas(cluster.replicas)
+        *near, follower = cluster.list_leader_first()
+        distant.append(follower)
+        wait_until(lambda: any(replica.count_events("member_stopped")
+                               for replica in cluster.replicas), RECOVERY_TIMEOUT)
+        yield cluster, near
+
+
+def test_slow_link_of_one_follower_stops_no_other_member(tmp_path: Path) -> None:
+    with slow_down_follower_link(tmp_path) as (cluster, near):
+        wait_for_consecutive_writes(cluster.start_writer(near[0]), 0)
+        assert not any(replica.count_events("member_stopped") for replica in near)
+
+
+@pytest.mark.xfail(reason="the near replica's election timeout is too short for the slow link")
+def test_slow_link_carries_the_quorum_after_a_crash(tmp_path: Path) -> None:
+    with slow_down_follower_link(tmp_path) as (cluster, (leader, remaining)):
+        wait_until(lambda: sum(replica.count_events("member_started")
+                               for replica in cluster.replicas) > len(cluster.replicas))
+        wait_until_serving(cluster.replicas)
+        writer = cluster.start_writer(remaining)
+        leader.stop_process()
+        wait_for_consecutive_writes(writer, 20)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <map>
 #include <optional>
@@ -30,6 +31,8 @@ struct ClusterView {
   std::vector<std::optional<ReplicaStatus>> statuses;
   /// The round trip to the most distant replica, without queueing delay.
   Duration rtt_max{};
+  /// The same for each replica.
+  std::array<Duration, ReplicaSet().size()> rtts{};
   std::uint64_t network_id = 0;
   /// Whether anybody asks for the own status. Nobody asks a machine that has been replaced.
   bool is_polled = true;

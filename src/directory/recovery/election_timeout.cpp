@@ -30,10 +30,19 @@ bool is_next_to_replace(const ClusterView& view, const Configuration& configurat
 
 }  // namespace
 
+bool ElectionTimeoutPolicy::is_timeout_short(const ClusterView& view) const {
+  const std::vector<std::uint32_t> reachable = list_indexes(view.get_reachable_replicas());
+  const auto near_count = std::ranges::count_if(reachable, [&](std::uint32_t index) {
+    return 3 * view.rtts[index] <= 2 * election_timeout_;
+  });
+  const std::uint32_t majority_size = get_majority_size(find_newest_configuration(view));
+  return near_count < majority_size && reachable.size() >= majority_size;
+}
+
 ElectionTimeoutPolicy::Action ElectionTimeoutPolicy::choose_action(TimePoint now,
                                                                    const ClusterView& view) {
   const MemberStatus& own = view.get_own_status().member();
-  confirmation_time_ = own.has_short_election_timeout()
+  confirmation_time_ = is_timeout_short(view)
                            ? std::min(confirmation_time_, now + confirmation_duration)
                            : no_deadline;
   stability_time_ =

@@ -31,10 +31,9 @@ class ElectionTimeoutPolicy {
   explicit ElectionTimeoutPolicy(Duration initial_rtt_max)
       : election_timeout_(compute_election_timeout(initial_rtt_max)) {}
 
-  /// Returns MemberStatus::has_short_election_timeout.
-  bool is_timeout_short(const ClusterView& view) const {
-    return 3 * view.rtt_max > 2 * election_timeout_;
-  }
+  /// Returns MemberStatus::has_short_election_timeout. Only the nearest majority counts: a member
+  /// that stopped for one slow link would make the quorum depend on that link.
+  bool is_timeout_short(const ClusterView& view) const;
 
   /// Called periodically.
   Action choose_action(TimePoint now, const ClusterView& view);

@@ -82,7 +82,8 @@ recovery::ClusterView ReplicaState::get_peer_view() const {
     if (index < view.statuses.size()) {
       view.statuses[index] = peer->get_status();
       const Duration rtt = peer->get_rtt();
-      view.rtt_max = std::max(view.rtt_max, rtt > 0s ? rtt : stored_round_trips_.get_rtt(index));
+      view.rtts[index] = rtt > 0s ? rtt : stored_round_trips_.get_rtt(index);
+      view.rtt_max = std::max(view.rtt_max, view.rtts[index]);
     }
   }
   return view;

@@ -16,6 +16,7 @@ class ElectionTimeoutTest : public testing::Test {
       get_store(view, index).set_is_caught_up(true);
       get_member(view, index).set_has_short_election_timeout(true);
     }
+    view.rtts = {0ms, 500ms, 500ms};
   }
 
   Action choose_action_after(Duration duration) {
@@ -38,6 +39,12 @@ TEST_F(ElectionTimeoutTest, OneMemberIsReplacedAtATimeAndTheLeaderLast) {
   EXPECT_EQ(policy.choose_action(now, view), Action::transfer_leadership);
   get_member(view, 0).set_is_leader(false);
   EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::confirmation_duration), Action::stop_member);
+}
+
+TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteWhileAMajorityIsNear) {
+  view.rtts[1] = 1ms;
+  EXPECT_FALSE(policy.is_timeout_short(view));
+  EXPECT_EQ(choose_action_after(1h), Action::none);
 }
 
 TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteWhileAParticipantIsMissing) {
