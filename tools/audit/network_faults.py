@@ -1,4 +1,4 @@
-"""Partitions, packet loss and duplication between the hosts of nodes and devices."""
+"""Partitions, packet loss, delay and duplication between the hosts of nodes and devices."""
 
 import time
 
@@ -9,6 +9,9 @@ from audit.topology import Host, Route, add_reverse_routes, list_routes
 LIGHT_LOSS_PERCENT = 3
 HEAVY_LOSS_PERCENTS = (10, 30, 60)
 DUPLICATE_PERCENTS = (20, 100)
+LIGHT_MAX_DELAY = 0.03
+# Seconds. The last exceeds a permit's duration and a request's deadline.
+HEAVY_MAX_DELAYS = (0.3, 1.5, 6.0)
 # On both sides of etcd's election timeout.
 FLAP_INTERVAL_RANGE = (0.1, 1.5)
 FLAP_COUNT = 6
@@ -23,10 +26,10 @@ class NetworkFaults:
         self._hosts = list_hosts(injector.deployment.nodes) + device_hosts
         self.minor_faults: list[Fault] = [
             self._isolate_minority, self._cut_minority_one_way, self._cut_minority_partially,
-            self._duplicate_packets]
+            self._duplicate_packets, self._reorder_packets]
         self.major_faults: list[Fault] = [
             self._partition_symmetrically, self._partition_one_way, self._partition_partially,
-            self._flap_partition, self._lose_packets]
+            self._flap_partition, self._lose_packets, self._delay_packets]
 
     def _choose_minority_routes(self, hosts: list[Host]) -> list[Route]:
         """Return the routes from a minority of the replicas to the rest of `hosts`."""
@@ -68,6 +71,17 @@ class NetworkFaults:
         with (self._router.duplicate_packets(self._random.choice(DUPLICATE_PERCENTS)),
               self._router.drop_packets(list_routes(self._hosts, self._hosts), LIGHT_LOSS_PERCENT)):
             self._injector.check_service_during_fault()
+
+    def _reorder_packets(self) -> None:
+        with self._router.delay_packets(list_routes(self._hosts, self._hosts), LIGHT_MAX_DELAY,
+                                        self._random.random()):
+            self._injector.check_service_during_fault()
+
+    def _delay_packets(self) -> None:
+        with self._router.delay_packets(add_reverse_routes(self._choose_partition()),
+                                        self._random.choice(HEAVY_MAX_DELAYS),
+                                        self._random.random()):
+            self._injector.wait_during_fault(LONG_FAULT_DURATIONS[2:])
 
     def _partition_symmetrically(self) -> None:
         self._cut_routes(add_reverse_routes(self._choose_partition()))

@@ -1,18 +1,23 @@
-"""Hosts in network namespaces of their own, around a router that drops and duplicates packets."""
+"""Hosts in their own network namespaces, around a router that drops, delays and repeats packets."""
 
 import contextlib
 import itertools
 import os
 import random
 import subprocess
+import sys
 import time
 from collections.abc import Iterable, Iterator
 
+from audit import delay_device
 from nat_network import add_namespace, configure_root_namespace, make_command_prefix, run_command
 
 HOST_MAC_ADDRESS = "02:00:00:00:00:02"
 ROUTER_MAC_ADDRESS = "02:00:00:00:00:01"
 MAX_UPTIME_AFTER_REBOOT = 20
+DELAY_DEVICE = "delay"
+# Also the number of the routing table of the packets that have this mark.
+DELAY_MARK = 1
 
 
 def is_time_namespace_entered_at_exec() -> bool:
@@ -62,11 +67,23 @@ def add_reverse_routes(routes: list[Route]) -> list[Route]:
     return routes + [(destination, source) for source, destination in routes]
 
 
+def format_route_match(routes: list[Route]) -> str:
+    pairs = ", ".join({f"{source.address} . {target.address}" for source, target in routes})
+    return f"ip saddr . ip daddr {{ {pairs} }}"
+
+
 class Router:
     """Configures the caller's network and mount namespaces, which must be new."""
 
     def __init__(self) -> None:
         configure_root_namespace()
+        run_command(None, "ip -batch -", f"""
+            tuntap add {DELAY_DEVICE} mode tun
+            link set {DELAY_DEVICE} up txqueuelen 10000
+            route add default dev {DELAY_DEVICE} table {DELAY_MARK}
+            rule add fwmark {DELAY_MARK} table {DELAY_MARK}""")
+        for device in ("all", DELAY_DEVICE):
+            run_command(None, f"sysctl --write net.ipv4.conf.{device}.rp_filter=0")
         self.hosts: list[Host] = []
         self._table_indexes = itertools.count()
 
@@ -78,19 +95,33 @@ class Router:
                      percent: int = 100) -> contextlib.AbstractContextManager[None]:
         if not routes:
             return contextlib.nullcontext()
-        pairs = ", ".join({f"{source.address} . {target.address}" for source, target in routes})
         return self._apply_rule(
-            0, f"ip saddr . ip daddr {{ {pairs} }} numgen random mod 100 <= {percent - 1} drop")
+            0, f"{format_route_match(routes)} numgen random mod 100 <= {percent - 1} drop")
 
     def duplicate_packets(self, percent: int) -> contextlib.AbstractContextManager[None]:
         # A copy bypasses the forward hook, so it is made after every rule that drops.
         return self._apply_rule(1, f"numgen random mod 100 <= {percent - 1} dup to ip daddr")
 
     @contextlib.contextmanager
-    def _apply_rule(self, priority: int, rule: str) -> Iterator[None]:
+    def delay_packets(self, routes: list[Route], max_delay: float, seed: float) -> Iterator[None]:
+        """Delay each packet by a random time of up to `max_delay` seconds."""
+        command = [sys.executable, delay_device.__file__, DELAY_DEVICE, str(max_delay), str(seed)]
+        rule = f"iifname != {DELAY_DEVICE} {format_route_match(routes)} meta mark set {DELAY_MARK}"
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            try:
+                assert process.stdout and process.stdout.readline()
+                with self._apply_rule(0, rule, "prerouting"):
+                    yield
+                time.sleep(max_delay)
+                assert process.poll() is None
+            finally:
+                process.kill()
+
+    @contextlib.contextmanager
+    def _apply_rule(self, priority: int, rule: str, hook: str = "forward") -> Iterator[None]:
         table = f"table ip fault{next(self._table_indexes)}"
         run_command(None, "nft --file -", f"""{table} {{
-            chain forward {{ type filter hook forward priority {priority}; {rule}; }}
+            chain {hook} {{ type filter hook {hook} priority {priority}; {rule}; }}
         }}""")
         try:
             yield
