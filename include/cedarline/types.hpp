@@ -99,6 +99,9 @@ struct Command {
   std::string display_name;
   Presence presence = Presence::online;
   CallId call_id{};
+  /// Set it if the command was decided before the reply to the preceding sign_in was known, as in a
+  /// script. If that sign_in was refused, the command then fails and spares the previous user.
+  bool is_pipelined = false;
 };
 
 struct Contact {

@@ -22,7 +22,7 @@ Result<json> parse_json_object(std::string_view line) try {
   std::size_t key_count = 0;
   json object = json::parse(line, [&](int depth, json::parse_event_t event, json&) {
     // With a callback, the parser needs quadratic time for an array of objects.
-    if (event == json::parse_event_t::object_start && depth > 1) {
+    if (event == json::parse_event_t::object_start && depth > 0) {
       throw InputError("an object inside a value");
     }
     key_count += event == json::parse_event_t::key && depth == 1 ? 1 : 0;

@@ -31,6 +31,10 @@ Result<const CommandSyntax*> find_command_syntax(std::string_view name);
 
 bool is_secret(Parameter parameter);
 
+/// Stands for a sign_in line that is malformed, so that the client refuses the commands for its
+/// user.
+inline Command make_invalid_sign_in() { return {.kind = CommandKind::sign_in}; }
+
 /// Sets one field of `command` from its text form.
 Result<> set_argument(Command& command, Parameter parameter, std::string text);
 

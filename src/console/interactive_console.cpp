@@ -54,7 +54,7 @@ Result<> check_argument(const CommandSyntax& syntax, const std::string& argument
 
 Result<Command> read_command(LineReader& input, const std::string& name,
                              const std::string& argument, CallId latest_call) {
-  const auto match = find_command_syntax(absl::StrReplaceAll(name, {{"-", "_"}}));
+  const auto match = find_command_syntax(name);
   if (!match) {
     // The line is not quoted, because it may be the password of a refused command.
     return make_error(ErrorCode::invalid_argument, "unknown command; type help for the list");
@@ -102,7 +102,8 @@ class InteractiveConsole {
         pipeline_.print_all_replies();
         print_line(format_help());
       } else if (!name.empty()) {
-        run_command(name, config::trim_text(line.substr(name.size())));
+        run_command(absl::StrReplaceAll(name, {{"-", "_"}}),
+                    config::trim_text(line.substr(name.size())));
       }
       if (!input_.has_buffered_line()) {
         pipeline_.print_all_replies();
@@ -123,7 +124,11 @@ class InteractiveConsole {
   }
 
   void run_command(const std::string& name, const std::string& argument) {
-    const Result<Command> command = read_command(input_, name, argument, latest_call_);
+    const bool is_pipelined = input_.get_line_offset() < pipelined_size_;
+    Result<Command> command = read_command(input_, name, argument, latest_call_);
+    if (command) {
+      command->is_pipelined = is_pipelined;
+    }
     if (command && CommandPipeline::can_overlap(command->kind)) {
       pipeline_.submit_command(*command);
       return;
@@ -135,10 +140,18 @@ class InteractiveConsole {
     if (kind == CommandKind::call && !reply.error) {
       latest_call_ = reply.call_id;
     }
+    if (name == to_string(CommandKind::sign_in)) {
+      if (!command) {
+        client_.execute_command(make_invalid_sign_in());
+      }
+      pipelined_size_ = input_.get_written_size();
+    }
     print_line(format_text_reply(kind, reply));
   }
 
   LineReader& input_;
+  /// The input that was written before the reply to the latest sign_in.
+  std::size_t pipelined_size_ = 0;
   /// It precedes `client_`, whose events set it.
   std::atomic<CallId> latest_call_{};
   Client client_;

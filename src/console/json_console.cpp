@@ -1,7 +1,10 @@
 #include <semaphore.h>
 
+#include <atomic>
+
 #include <absl/cleanup/cleanup.h>
 
+#include "console/command_syntax.hpp"
 #include "console/consoles.hpp"
 #include "console/json_protocol.hpp"
 #include "console/output.hpp"
@@ -12,6 +15,31 @@ namespace {
 /// Beyond this, input waits in its pipe, so unread replies cannot exhaust the memory.
 constexpr unsigned open_requests_max = 16'384;
 
+/// Finds the requests that were written before the reply to their sign_in.
+class SignInTracker {
+ public:
+  explicit SignInTracker(const LineReader& input) : input_(input) {}
+
+  /// Takes the command of the latest line, and returns its Command::is_pipelined.
+  bool add_command(CommandKind kind) {
+    open_count_ += kind == CommandKind::sign_in ? 1 : 0;
+    // The count is read after the size, which so includes no reaction to the reply.
+    if (const std::size_t written_size = input_.get_written_size(); open_count_ > 0) {
+      pipelined_size_ =
+          kind == CommandKind::sign_in ? written_size : std::max(pipelined_size_, written_size);
+    }
+    return input_.get_line_offset() < pipelined_size_;
+  }
+
+  /// Called on any thread, before the reply is printed.
+  void handle_reply(CommandKind kind) { open_count_ -= kind == CommandKind::sign_in ? 1 : 0; }
+
+ private:
+  const LineReader& input_;
+  std::atomic<int> open_count_ = 0;
+  std::size_t pipelined_size_ = 0;
+};
+
 }  // namespace
 
 void run_json_console(ClientOptions options, LineReader& input) {
@@ -20,21 +48,31 @@ void run_json_console(ClientOptions options, LineReader& input) {
   const absl::Cleanup destroy_semaphore = [&] { sem_destroy(&free_slots); };
 
   options.on_event = [](const Event& event) { print_line(format_json_event(event)); };
+  SignInTracker sign_ins(input);
   Client client(std::move(options));
   while (const std::optional<std::string> line = input.read_line()) {
     if (line->size() <= line_size_max && line->find_first_not_of(" \t") == std::string::npos) {
       continue;
     }
     JsonRequest request = parse_json_request(*line);
+    std::optional<Error> syntax_error;
     if (!request.command) {
-      print_line(format_json_error(request.id, request.command.error()));
-      continue;
+      syntax_error = request.command.error();
+      // The line may not be JSON.
+      if (line->find(R"("sign_in")") == std::string::npos) {
+        print_line(format_json_error(request.id, *syntax_error));
+        continue;
+      }
+      request.command = make_invalid_sign_in();
     }
-    TEMP_FAILURE_RETRY(sem_wait(&free_slots));
     const CommandKind kind = request.command->kind;
+    request.command->is_pipelined = sign_ins.add_command(kind);
+    TEMP_FAILURE_RETRY(sem_wait(&free_slots));
     client.submit_command(std::move(*request.command),
-                          [&free_slots, id = request.id, kind](const Reply& reply) {
-                            print_line(format_json_reply(id, kind, reply));
+                          [&, id = request.id, kind, syntax_error](const Reply& reply) {
+                            sign_ins.handle_reply(kind);
+                            print_line(syntax_error ? format_json_error(id, *syntax_error)
+                                                    : format_json_reply(id, kind, reply));
                             sem_post(&free_slots);
                           });
   }

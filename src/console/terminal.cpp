@@ -1,6 +1,9 @@
 #include "console/terminal.hpp"
 
+#include <sys/ioctl.h>
 #include <termios.h>
+
+#include <cstdint>
 
 #include "console/output.hpp"
 
@@ -8,7 +11,16 @@ namespace cedarline::console {
 
 bool LineReader::is_terminal() const { return isatty(descriptor_) != 0; }
 
+std::size_t LineReader::get_written_size() const {
+  // Half of a pipe's capacity.
+  constexpr std::size_t backlog_max = std::size_t{32} << 10;
+  unsigned queued_size = 0;
+  ioctl(descriptor_, FIONREAD, &queued_size);
+  return unread_.size() + queued_size > backlog_max ? SIZE_MAX : read_size_ + queued_size;
+}
+
 std::optional<std::string> LineReader::read_line() {
+  line_offset_ = read_size_ - unread_.size();
   std::string line;
   bool has_line_end = false;
   while (!has_line_end && (!unread_.empty() || fill_buffer())) {
@@ -39,6 +51,7 @@ bool LineReader::fill_buffer() {
     const ssize_t size = is_readable ? read(descriptor_, buffer_.data(), buffer_.size()) : 0;
     if (size > 0) {
       unread_ = std::string_view(buffer_).substr(0, size);
+      read_size_ += size;
       return true;
     }
     is_at_end_ = is_at_end_ || size == 0 || (errno != EINTR && errno != EAGAIN);

@@ -25,6 +25,12 @@ class LineReader {
   /// Whether read_line will return without reading from the descriptor.
   bool has_buffered_line() const { return unread_.find('\n') != std::string_view::npos; }
 
+  /// The offset in the input of the line that read_line last returned.
+  std::size_t get_line_offset() const { return line_offset_; }
+  /// Returns how many bytes have been written to the input, or SIZE_MAX if the writer may be
+  /// waiting to write more.
+  std::size_t get_written_size() const;
+
   /// Like read_line. On a terminal it shows `prompt` and does not echo.
   std::optional<std::string> read_secret(std::string_view prompt);
 
@@ -35,6 +41,8 @@ class LineReader {
   const runtime::TerminationSignal& signal_;
   std::string buffer_;
   std::string_view unread_;
+  std::size_t read_size_ = 0;
+  std::size_t line_offset_ = 0;
   bool is_at_end_ = false;
 };
 

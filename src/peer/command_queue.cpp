@@ -81,10 +81,11 @@ void CommandQueue::handle_reply(CommandId id) {
 }
 
 void CommandQueue::handle_event(const Event& event) {
-  if (event.kind == EventKind::signed_in) {
+  if (event.kind == EventKind::signed_in && event.user == refused_user_) {
     refusal_time_ = TimePoint::min();
   } else if (event.kind == EventKind::sign_in_refused && event.user != session_.get_user_name()) {
     refusal_time_ = TimePoint(event.time);
+    refused_user_ = event.user;
   }
   schedule_update();
 }
@@ -146,7 +147,9 @@ Result<> CommandQueue::check_start(TimePoint now, const WaitingCommand& entry) c
     return tl::unexpected(*entry.refusal);
   }
   const std::string* next_user = session_.get_password_sign_in_user();
-  if (needs_session(kind) && next_user == nullptr && entry.arrival_time < refusal_time_) {
+  const TimePoint decision_time =
+      entry.command.is_pipelined ? TimePoint::min() : entry.arrival_time;
+  if (needs_session(kind) && next_user == nullptr && decision_time < refusal_time_) {
     return make_error(ErrorCode::not_signed_in,
                       "the sign_in that precedes this command was refused");
   }
@@ -163,6 +166,7 @@ void CommandQueue::start_command(TimePoint now, WaitingCommand entry) {
   if (const Result<> result = check_start(now, entry); !result) {
     if (kind == sign_in && entry.command.user != session_.get_user_name()) {
       refusal_time_ = now;
+      refused_user_ = entry.command.user;
     }
     context_.fail_command(entry.id, result.error());
     return;

@@ -77,6 +77,7 @@ class CommandQueue {
   /// When the latest sign_in was refused, if it named another user than the device's. The commands
   /// that were given before this time are meant for that user.
   TimePoint refusal_time_ = TimePoint::min();
+  std::string refused_user_;
 };
 
 }  // namespace cedarline::peer

@@ -74,6 +74,12 @@ TEST(JsonProtocol, RefusalsNameTheCauseKeepTheIdAndQuoteNoPassword) {
   expect_refusal(std::string(400'000, '[') + std::string(400'000, ']'), "null", "object");
 }
 
+// The parser would need quadratic time to reach the end of such a line.
+TEST(JsonProtocol, StopsAtTheFirstNestedObject) {
+  expect_refusal("[{},{}]", "null", "an object inside a value");
+  expect_refusal(R"({"id":1,"a":{},"b":{}})", "1", "an object inside a value");
+}
+
 TEST(JsonProtocol, FormatsRepliesAndEvents) {
   EXPECT_EQ(format_json_reply("1", CommandKind::sign_in, {.epoch = Epoch{2}}),
             R"({"id":1,"ok":true,"epoch":2})");

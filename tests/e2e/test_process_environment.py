@@ -65,6 +65,23 @@ def test_sigterm_hangs_up_while_the_output_is_full(network: Network, options: li
     bob.wait_for_event("call_ended", reason="remote_hung_up")
 
 
+@pytest.mark.parametrize("id_size", [1, 3000])
+def test_sigterm_ends_a_peer_whose_terminal_is_full(tmp_path: Path, id_size: int) -> None:
+    Cluster(tmp_path, 1)
+    master, terminal = os.openpty()
+    with subprocess.Popen([*make_peer_command(tmp_path / "network.toml", tmp_path / "ann"),
+                           "--json"], stdin=subprocess.PIPE, stdout=terminal,
+                          bufsize=0) as process, open(master, "rb", 0) as output:
+        os.close(terminal)
+        assert process.stdin
+        line = b'{"id":"%s","command":"get_status"}\n' % (b"a" * id_size)
+        process.stdin.write(line * (60_000 // len(line)))
+        output.read(1)
+        time.sleep(1)
+        process.terminate()
+        assert process.wait(SHUTDOWN_TIMEOUT) == 0
+
+
 def test_interrupt_stops_a_script_after_its_open_command(network: Network, tmp_path: Path) -> None:
     network.start_user("bob").run_command("sign_out")
     script_file, output_file = tmp_path / "script.txt", tmp_path / "output.txt"
