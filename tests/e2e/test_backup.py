@@ -132,3 +132,13 @@ def test_damaged_backup_replaces_nothing(cluster: Cluster) -> None:
     assert result.returncode == 2 and "Corruption" in result.stderr
     start_replicas(cluster.replicas)
     cluster.check_durability()
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_commands_raise_their_soft_descriptor_limit(cluster: Cluster) -> None:
+    """An open store holds a descriptor for each table file."""
+    replica, = cluster.replicas
+    for arguments in (["backup", "--out"], ["restore", "--from"]):
+        subprocess.run(["prlimit", "--nofile=10:", CEDARLINE, *arguments,
+                        cluster.directory / "backup", "--config", replica.config_file], check=True)
+        replica.wipe_disk()

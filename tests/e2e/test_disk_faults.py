@@ -251,3 +251,15 @@ def test_sweep(tmp_path: Path) -> None:
                              "--trials", "6", "--jobs", "3"], check=False)
     results = (tmp_path / "results.jsonl").read_text()
     assert result.returncode == 0 and results.count('"passed"') == 6, results
+
+
+def test_store_whose_footer_names_a_huge_block_is_replaced(stopped_cluster: Cluster) -> None:
+    """One flipped bit multiplies a size by 128, which exceeds the memory for a large table."""
+    faulty = stopped_cluster.replicas[0]
+    with open(find_account_table(faulty), "r+b") as file:
+        # The offset and size of the metaindex block and of the index block, as varints.
+        file.seek(-52, os.SEEK_END)
+        file.write(2 * (b"\0" + 7 * b"\xff" + b"\1"))
+    start_replicas(stopped_cluster.replicas)
+    assert faulty.get_metric("damaged_stores_total") == 1
+    stopped_cluster.start_peer(faulty).sign_in("user1999")

@@ -138,6 +138,19 @@ def test_epochs_rise_after_a_restore_whose_clock_was_ahead(cluster: Cluster) -> 
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_restore_refuses_a_clock_that_would_leave_no_higher_floor(cluster: Cluster) -> None:
+    replica, = cluster.replicas
+    command = [*make_restore_command(replica, create_backup(cluster)), "--replace"]
+    replica.stop_process()
+    result = subprocess.run(
+        ["env", f"LD_PRELOAD={next(Path('/usr/lib').glob('*/faketime/libfaketimeMT.so.1'))}",
+         "FAKETIME=+80y", "FAKETIME_DONT_FAKE_MONOTONIC=1", CEDARLINE, *map(str, command)],
+        capture_output=True, text=True, check=False)
+    run_successfully(*command, *FUTURE_FLOOR_OPTION)
+    assert result.returncode == 2 and "correct the clock" in result.stderr
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
 def test_restore_that_is_killed_at_any_step_is_repeated(cluster: Cluster) -> None:
     replica, = cluster.replicas
     cluster.write_contacts(replica)

@@ -6,7 +6,6 @@ import json
 import re
 import shutil
 import socket
-import struct
 import subprocess
 import sys
 import tomllib
@@ -132,9 +131,9 @@ def test_devices_resume_without_a_password(old_cluster: Cluster) -> None:
             peer.stop_process()
 
 
-def read_past_runs(state_directory: Path) -> list[tuple[int, bool]]:
+def read_past_runs(state_directory: Path) -> list[bytes]:
     record = (state_directory / "uptime-history").read_bytes()
-    return list(struct.iter_unpack("<I?", record[13:13 + 5 * record[12]]))
+    return [record[offset:offset + 5] for offset in range(13, 13 + 5 * record[12], 5)]
 
 
 def check_device_files(cluster: Cluster) -> None:

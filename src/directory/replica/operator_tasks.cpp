@@ -36,6 +36,11 @@ std::uint32_t choose_epoch_floor(std::optional<std::uint32_t> requested_floor,
   }
   const std::uint32_t time_min = std::max(previous_floor + 1, known_time);
   const std::uint32_t time = read_loss_time();
+  if (time == loss_time_max) {
+    throw InputError(
+        "this host's clock is past the year 2092, so no later `recover` or `restore` could raise "
+        "the epoch floor: correct the clock, or pass --epoch-floor");
+  }
   if (time + clock_wait_max < time_min) {
     throw InputError(fmt::format(
         "this host's clock is {} s behind the time that the data shows, so epochs could repeat: "

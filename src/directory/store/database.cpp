@@ -10,6 +10,7 @@
 #include "directory/disk/media_error.hpp"
 #include "directory/store/pacing_rate_limiter.hpp"
 #include "directory/store/random_block_boundaries.hpp"
+#include "directory/store/table_footer.hpp"
 #include "directory/store/wal_gap_filter.hpp"
 
 namespace cedarline::directory {
@@ -140,6 +141,7 @@ rocksdb::Options make_inspection_options() {
 }
 
 FileInspection inspect_files(const std::filesystem::path& directory) {
+  check_table_footers(directory);
   WalGapFilter filter;
   rocksdb::Options options = make_inspection_options();
   options.wal_filter = &filter;

@@ -8,6 +8,7 @@
 #include <rocksdb/snapshot.h>
 
 #include "directory/store/pacing_rate_limiter.hpp"
+#include "directory/store/table_footer.hpp"
 #include "runtime/descriptor.hpp"
 
 namespace cedarline::directory {
@@ -70,6 +71,7 @@ void StoreVerifier::verify_table_files() const {
       continue;
     }
     const std::string path = file.db_path + file.name;
+    check_table_footer(path);
     rocksdb::EnvOptions file_options;
     file_options.use_direct_reads = rate_limiter_ && supports_direct_reads(path);
     check_status(rocksdb::VerifySstFileChecksum(options, file_options, read_options, path,
