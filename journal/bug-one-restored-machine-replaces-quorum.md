@@ -8,7 +8,8 @@ formed alone, the serving two stopped, and the writes since the backup were lost
 **Cause.** `find_unlisted_member` ignored callers of a lower history than the own origin's, which `restore` had raised.
 
 **Fix.** An origin yields to callers that its `peer_addresses` lacks, if one has a leader or they are a majority of their
-count. Removed replicas are neither, so they block no intended restore.
+count. Removed replicas are neither, so they block no intended restore. The first version also counted
+replicas 3 and 4 toward a majority of three, which the long run of `RandomProceduresTest` exposed.
 
 **Test.** `RestoredMachineWithOneAddressDoesNotReplaceTheMajority` failed before the fix. The tester's script passes.
 

@@ -151,12 +151,16 @@ bool has_confirmed_quorum(const ClusterView& view, const std::vector<std::uint32
 
 /// Replicas that were removed have no leader, and only a minority can have missed their removal.
 bool is_unlisted_directory(const ClusterView& view, const MemberStatus& member) {
-  const auto member_count = std::ranges::count_if(view.unlisted_statuses, [&](const auto& entry) {
-    return entry.second.member().generation().configuration().replica_count() >
-           view.get_replica_count();
-  });
-  return member.has_leader() ||
-         member_count >= get_majority_size(member.generation().configuration());
+  const Configuration& configuration = member.generation().configuration();
+  std::uint32_t member_count = 0;
+  for (const auto& [index, status] : view.unlisted_statuses) {
+    const Configuration& other = status.member().generation().configuration();
+    if (other.replica_count() <= view.get_replica_count() && is_older(configuration, other)) {
+      return false;
+    }
+    member_count += index < std::min(other.replica_count(), configuration.replica_count()) ? 1 : 0;
+  }
+  return member.has_leader() || member_count >= get_majority_size(configuration);
 }
 
 template <typename Predicate>

@@ -299,6 +299,15 @@ TEST_F(GrowthFromThreeTest, TwoRolledBackMachinesDoNotReplaceThreeDisks) {
   expect_service_with({0, 1, 2, 3, 4}, written);
 }
 
+TEST_F(GrowthFromThreeTest, ReplicasThatWereRemovedInTwoStepsBlockNoRestore) {
+  for (const std::uint32_t replica_count : {5, 3, 1}) {
+    resize_tier(replica_count);
+  }
+  const StoreState backup = run_service({0});
+  commands.restore_backup(0, backup);
+  expect_service_with({0}, backup);
+}
+
 TEST_F(GrowthFromThreeTest, RemovedReplicasDownloadNothing) {
   resize_tier(5);
   resize_tier(3);
