@@ -19,6 +19,8 @@ struct DeviceRecord {
   std::uint64_t token_nonce = 0;
   /// The nonce of a password change whose outcome is not known; otherwise 0.
   std::uint64_t next_token_nonce = 0;
+  /// The nonce that was last sent in a password change. It is not stored.
+  std::uint64_t sent_token_nonce = 0;
   /// Of the device key, which authenticates renewals.
   crypto::Key key_seed{};
   /// SignInGrant::key_id of `device`; 0 for a secret of release 0.1.

@@ -56,6 +56,7 @@ void PasswordChange::try_old_password(std::uint64_t old_salt) {
   old_salt_ = old_salt;
   derive_proof(old_password_, old_salt, [this](TimePoint now, const crypto::Key& proof) {
     old_proof_ = proof;
+    settlement_proof_ = old_salt_ == new_salt_ ? proof : settlement_proof_;
     commit_nonce(now);
   });
 }
@@ -69,6 +70,7 @@ void PasswordChange::commit_nonce(TimePoint now) {
   }
   if (nonce_ == 0) {
     is_nonce_reused_ = record.next_token_nonce != 0;
+    is_settlement_ = is_nonce_reused_ && record.next_token_nonce == record.sent_token_nonce;
     nonce_ = is_nonce_reused_ ? record.next_token_nonce : services_.context.random() | 1;
   }
   record.next_token_nonce = nonce_;
@@ -91,14 +93,17 @@ void PasswordChange::send_change(TimePoint now) {
     services_.queue.complete_request(now, make_directory_error(ErrorCode::not_signed_in));
     return;
   }
+  DeviceRecord record = services_.device_store.get_record();
+  record.sent_token_nonce = nonce_;
+  services_.device_store.queue_record(record);
+  const crypto::Key& new_proof = is_settlement_ ? settlement_proof_ : new_proof_;
   proto::SessionRequest request;
   proto::PasswordChange& change = *request.mutable_change_password();
   change.set_old_proof(old_proof_.data(), old_proof_.size());
-  change.set_new_proof(new_proof_.data(), new_proof_.size());
+  change.set_new_proof(new_proof.data(), new_proof.size());
   change.set_new_salt(new_salt_);
   change.set_device_id(device_id_);
-  change.set_resume_token(
-      services_.device_store.get_record().derive_resume_token(services_.context.suite, nonce_));
+  change.set_resume_token(record.derive_resume_token(services_.context.suite, nonce_));
   services_.channel.send_request(now, std::move(request), deadline_,
                                  std::bind_front(&PasswordChange::handle_result, this));
 }
@@ -119,8 +124,8 @@ void PasswordChange::handle_result(TimePoint now, const Result<proto::Response>&
     // If the write is lost, the next resume finds the new token by trying both.
     services_.device_store.queue_record(record);
     if (is_nonce_reused_) {
-      is_rotation_ = true;
-      old_proof_ = new_proof_;
+      is_rotation_ = !is_settlement_;
+      old_proof_ = is_settlement_ ? settlement_proof_ : new_proof_;
       nonce_ = 0;
       commit_nonce(now);
       return;

@@ -12,8 +12,12 @@ namespace cedarline::peer {
 /// device resumes whatever the outcome.
 ///
 /// The nonce of an earlier change with an unknown outcome may be the valid one, so it cannot be
-/// overwritten, but a copy may hold it. It is used again, and then a *rotation* replaces it: a
-/// change from the new password to itself, which is repeated until the directory acknowledges it.
+/// overwritten, but a copy may hold it. A *settlement* first makes it the valid one: a change from
+/// the old password to itself.
+///
+/// A nonce that was stored too late to be sent is the only one that a slow disk has in time. It is
+/// used, and then a *rotation* replaces it: a change from the new password to itself, which is
+/// repeated until the directory acknowledges it.
 class PasswordChange : public std::enable_shared_from_this<PasswordChange> {
  public:
   struct Services {
@@ -62,8 +66,11 @@ class PasswordChange : public std::enable_shared_from_this<PasswordChange> {
   std::uint64_t old_salt_ = 0;
   crypto::Key old_proof_{};
   crypto::Key new_proof_{};
+  /// Of the old password under `new_salt_`.
+  crypto::Key settlement_proof_{};
   std::uint64_t nonce_ = 0;
   bool is_nonce_reused_ = false;
+  bool is_settlement_ = false;
   bool is_rotation_ = false;
   std::uint32_t rotation_failure_count_ = 0;
 };

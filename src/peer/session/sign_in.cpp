@@ -2,6 +2,7 @@
 
 #include "crypto/user_name.hpp"
 #include "directory/protocol/location_hint.hpp"
+#include "directory/protocol/session_request.hpp"
 #include "link/link_table.hpp"
 #include "peer/attachment/supernode_cache.hpp"
 #include "peer/session/errors.hpp"
@@ -67,6 +68,7 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
       is_repetition ? progress_->key_seed : context_.random.draw_bytes<sizeof(crypto::Key)>();
   const directory::AdmissionToken token =
       is_repetition ? progress_->token : directory::AdmissionToken{};
+  const auto enrolled_grant = is_repetition ? progress_->enrolled_grant : nullptr;
   // A repetition is granted the same record, whose write may be about to end.
   if (is_repetition) {
     end_progress(now);
@@ -79,7 +81,8 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
                                           .key_seed = key_seed,
                                           .command = id,
                                           .token = token,
-                                          .command_time = now - context_.command_queue_delay});
+                                          .command_time = now - context_.command_queue_delay,
+                                          .enrolled_grant = enrolled_grant});
   // A date precedes the proof that carries it.
   sent_dates_.erase_if(
       [&](const SentDate& date) { return date.send_time < progress_->command_time; });
@@ -151,8 +154,26 @@ void SignIn::fail_resume(TimePoint now, const directory::Failure& failure) {
 }
 
 void SignIn::cancel_sign_in(TimePoint now) {
+  if (progress_ && progress_->enrolled_grant) {
+    revoke_grant(now, *progress_->enrolled_grant);
+  }
   end_progress(now);
   device_store_.abandon_enrollment(now);
+}
+
+// A kill may precede the write that removes the grant's record, and the next start would resume it.
+void SignIn::revoke_grant(TimePoint now, const directory::SignInGrant& grant) {
+  proto::SessionRequest request;
+  request.mutable_sign_out();
+  request.set_epoch(to_underlying(grant.ticket.claims.epoch));
+  client_.send_request(now,
+                       {.key = {directory::DatagramType::session_request,
+                                directory::CredentialId{grant.ticket.claims.user, grant.session.id},
+                                grant.session.secret},
+                        .plaintext = wire::serialize_message(request),
+                        .reply_size_max = directory::get_reply_size_max(request),
+                        .deadline = now + command_timeout},
+                       [](TimePoint /*now*/, const DirectoryAnswer& /*answer*/) {});
 }
 
 void SignIn::end_progress(TimePoint now) {
@@ -406,6 +427,7 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, ByteView body) {
   record.device = *grant->device;
   record.key_id = grant->key_id;
   record.epoch = grant->ticket.claims.epoch;
+  progress_->enrolled_grant = std::make_shared<directory::SignInGrant>(*grant);
   device_store_.commit_enrollment(
       now, record, progress_->timer + overlay::storage_grace,
       await_commit([this, grant = *grant](TimePoint now) { finish_sign_in(now, grant); }));

@@ -85,6 +85,8 @@ class SignIn {
     bool is_counter_stored = false;
     std::shared_ptr<PasswordProofs> proofs;
     std::optional<directory::proto::Challenge> challenge;
+    /// The grant whose record may reach the disk, although the sign-in has not succeeded.
+    std::shared_ptr<const directory::SignInGrant> enrolled_grant;
 
     bool is_resume() const { return key.type == directory::DatagramType::resume_request; }
     overlay::AttemptKind get_kind() const {
@@ -101,6 +103,7 @@ class SignIn {
 
   void record_sent_date(TimePoint now);
   void end_progress(TimePoint now);
+  void revoke_grant(TimePoint now, const directory::SignInGrant& grant);
   /// Returns the callback of a commit of the open attempt. It calls `next_step` after a success.
   DeviceStore::CommitCallback await_commit(std::function<void(TimePoint now)> next_step);
   void start_attempt(TimePoint now);

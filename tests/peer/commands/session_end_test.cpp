@@ -147,6 +147,42 @@ TEST_F(SessionEndTest, StoredSessionIsRestoredOnceTheDiskHasSpace) {
   EXPECT_EQ(device.get_status().user, "ann");
 }
 
+class CancelledSignInTest : public SessionEndTest {
+ protected:
+  void SetUp() override {
+    network.run_for(30s);
+    device_.write_duration = 6s;
+    CEDARLINE_CHECK(get_outcome(device_.run_command(make_sign_in("bob"))) ==
+                    ErrorCode::storage_failure);
+  }
+
+  /// Kills the device after bob's record has reached the disk, and before any later one has.
+  void expect_cancellation_to_survive_a_kill() {
+    device_.submit_command(make_sign_in("carl", "wrong"));
+    network.run_for(3s);
+    device_.disk_fault = DiskFault::none;
+    device_.write_duration = {};
+    network.filter = nullptr;
+    restart_peer(device_);
+    EXPECT_FALSE(wait_until_signed_in(device_) && device_.get_status().user == "bob");
+  }
+
+  WholePeer& device_ = add_user("ann");
+};
+
+TEST_F(CancelledSignInTest, IsNotResumedFromASlowDisk) { expect_cancellation_to_survive_a_kill(); }
+
+TEST_F(CancelledSignInTest, IsNotResumedFromAFullDisk) {
+  device_.disk_fault = DiskFault::full;
+  expect_cancellation_to_survive_a_kill();
+}
+
+// Neither the disk nor the directory can record the cancellation.
+TEST_F(CancelledSignInTest, ExpectedFailureIsNotResumedAlthoughTheNetworkWasDownToo) {
+  cut_off_peer(device_);
+  expect_cancellation_to_survive_a_kill();
+}
+
 TEST_F(SessionEndTest, ShutdownKeepsTheSessionThatAnUnfinishedSignInWouldReplace) {
   WholePeer& device = add_user("ann");
   network.run_for(30s);

@@ -59,6 +59,40 @@ TEST_F(WriteOutcomeTest, RetriedPasswordChangeSucceedsOnASlowDiskAndRevokesACopy
   expect_change_to_revoke_copy(device, password);
 }
 
+TEST_F(WriteOutcomeTest, CopyIsRevokedAsSoonAsThePasswordHasChangedAfterALostChange) {
+  WholePeer& device = add_user("ann");
+  const auto old_verifier = get_account("ann").password_verifier;
+  cut_off_peer(device);
+  ASSERT_EQ(get_outcome(device.run_command(make_password_change(password, "second"))),
+            ErrorCode::outcome_unknown);
+  network.filter = nullptr;
+  WholePeer& copy = add_peer();
+  copy.records = device.records;
+  device.submit_command(make_password_change(password, "last"));
+  ASSERT_TRUE(network.run_until(
+      [&] { return get_account("ann").password_verifier != old_verifier; }, reply_deadline));
+  device.kill_process();
+  restart_peer(copy);
+  EXPECT_FALSE(wait_until_signed_in(copy));
+  device.start_process();
+  EXPECT_TRUE(wait_until_signed_in(device));
+}
+
+// Until a write ends, the device's disk equals the copy, and the device must be able to resume.
+TEST_F(WriteOutcomeTest, ExpectedFailureRetriedChangeOnASlowDiskRevokesACopyDespiteAKill) {
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  device.write_duration = 6s;
+  device.run_command(make_password_change(password, "last"));
+  network.run_for(2s);
+  WholePeer& copy = add_peer();
+  copy.records = device.records;
+  const bool has_changed = !device.run_command(make_password_change(password, "last")).error;
+  device.kill_process();
+  restart_peer(copy);
+  EXPECT_FALSE(has_changed && wait_until_signed_in(copy));
+}
+
 TEST_F(WriteOutcomeTest, DelayedCopyCannotCommitOnceTheDirectoryIsReachable) {
   WholePeer& device = add_user("ann");
   network.filter = [&](Packet& packet) {
