@@ -28,6 +28,8 @@ class ProtocolSelector {
                                              Duration unanswered_duration) const;
 
   void handle_supernode_answer(TimePoint now, Protocol protocol);
+  /// Until a supernode next answers over UDP, TCP is tried as early as at a start.
+  void suspect_udp_block() { supernode_udp_expiry_ = TimePoint::min(); }
 
   /// Returns whether a replica must be probed over UDP, since TCP may have answered first by
   /// chance.

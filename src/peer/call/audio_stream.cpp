@@ -6,12 +6,20 @@ namespace {
 constexpr Duration congestion_pause = 60s;
 /// Enough for a search to measure the delay of the other paths.
 constexpr std::uint32_t congested_frames_per_copy = 10;
+constexpr Duration yielding_frame_interval = 200ms;
 
 }  // namespace
 
-void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant) {
+void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant, bool is_yielding) {
+  if ((is_yielding && now < send_time_ + yielding_frame_interval) ||
+      !rate_limiter_.try_admit_frame(now)) {
+    ++sent_frame_count_;  // The receiver conceals it like a lost frame.
+    return;
+  }
   const TimePoint previous_time = std::exchange(send_time_, now);
-  const bool follows_pause = previous_time + audio_pause_timeout <= now;
+  // The receiver must not take skipped frames for a dead path.
+  const bool skips_frames = is_yielding || rate_limiter_.is_limiting(now);
+  const bool follows_pause = previous_time + audio_pause_timeout <= now || skips_frames;
   // The first frames of a run go on all paths, since the one in use may have died unnoticed.
   if (follows_pause ? previous_time + heartbeat_interval <= now : !is_streaming(now)) {
     redundancy_expiry_ = now + 2 * get_hedge_interval(paths_.get_typical_rtt());
@@ -21,6 +29,10 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant)
   const Path* send_path = choose_main_path(now);
   main_path_ = send_path != nullptr ? send_path->id : main_path_;
   const bool is_searching = state_.find_send_path(paths_) == nullptr;
+  if (skips_frames && is_searching) {
+    send_on_next_path(now, frame.get_view());
+    return;
+  }
   const bool sends_copies = is_congested(now) && send_path != nullptr
                                 ? is_searching && sent_frame_count_ % congested_frames_per_copy == 0
                                 : is_searching || is_redundant || now < redundancy_expiry_;
@@ -37,6 +49,19 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant)
     if (&path == send_path || (sends_copies && path.may_deliver() && takes_copy(path))) {
       paths_.send_frame(now, path, path.remote, frame.get_view(), state_.get_relay_type(path));
     }
+  }
+}
+
+void AudioStream::send_on_next_path(TimePoint now, ByteView frame) {
+  absl::InlinedVector<Path*, 4> candidates;
+  for (Path& path : paths_) {
+    if (path.may_deliver()) {
+      candidates.push_back(&path);
+    }
+  }
+  if (!candidates.empty()) {
+    Path& path = *candidates[rotation_count_++ % candidates.size()];
+    paths_.send_frame(now, path, path.remote, frame, state_.get_relay_type(path));
   }
 }
 
@@ -57,11 +82,24 @@ const Path* AudioStream::choose_main_path(TimePoint now) const {
   return is_alive ? path : nullptr;
 }
 
-void AudioStream::handle_frame(TimePoint now, const AudioFrame& frame) {
+void AudioStream::handle_backlog(TimePoint now, std::uint32_t frame_rate) {
+  handle_congestion(now);
+  rate_limiter_.handle_backlog(now, frame_rate);
+}
+
+void AudioStream::handle_frame(TimePoint now, const Path& path, const AudioFrame& frame) {
   if (received_frames_.try_accept(std::uint64_t{frame.sequence} + 1)) {
+    backlog_detector_.add_frame(now, path.quality);
     ++received_frame_count_;
     received_sequence_max_ = std::max(received_sequence_max_, frame.sequence);
     callback_(now, frame);
+  }
+}
+
+void AudioStream::detect_backlog(Schedule& schedule, bool is_redundant) {
+  backlog_detector_.update_measurement(schedule, !is_redundant && !paths_.is_paced(schedule.now));
+  if (backlog_detector_.get_frame_rate(schedule.now) != 0) {
+    paths_.start_pacing(schedule.now);
   }
 }
 

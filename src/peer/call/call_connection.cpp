@@ -6,6 +6,10 @@ namespace {
 /// How long the callee delays its echo of the first packet, so that it can announce the ring too.
 constexpr Duration first_echo_delay_max = 80ms;
 static_assert(first_echo_delay_max < hedge_interval_min);
+/// Covers the measurement with which a search ends.
+constexpr Duration search_overdue_margin = 1s;
+/// An isolated end with working UDP normally meets the other at a spare relay within this time.
+constexpr Duration udp_suspicion_delay = 1s;
 /// Ends a call, after more than a year of audio, before a nonce could repeat.
 constexpr std::uint32_t packets_per_path_max = std::uint32_t{1} << 31;
 
@@ -177,7 +181,7 @@ bool CallConnection::handle_packet(TimePoint now, Path& path, const Endpoint& so
     path.audio_time = now;
     selector_.handle_audio(now, std::get<AudioFrame>(*frame));
     state_.set_remote_answered();
-    audio_.handle_frame(now, std::get<AudioFrame>(*frame));
+    audio_.handle_frame(now, path, std::get<AudioFrame>(*frame));
   }
   return false;
 }
@@ -187,10 +191,16 @@ void CallConnection::handle_state(TimePoint now, PathId path_id, const Endpoint&
   if (frame.is_congested) {
     audio_.handle_congestion(now);
   }
+  if (frame.backlog_frame_rate != 0) {
+    audio_.handle_backlog(now, frame.backlog_frame_rate);
+    paths_.start_pacing(now);
+  }
   if (state_.handle_frame(now, frame, paths_)) {
     puncher_.set_advertised_address(now, state_.get_remote().direct_address);
     router_.get_signals().set_reported_supernodes(frame.attachments);
     remote_uses_tcp_ = frame.uses_tcp;
+    remote_search_time_ =
+        state_.get_remote().requested_path ? no_deadline : std::min(remote_search_time_, now);
     selector_.handle_streaming_state(now, frame);
   }
   publish_state(now);
@@ -202,7 +212,16 @@ void CallConnection::handle_state(TimePoint now, PathId path_id, const Endpoint&
 
 void CallConnection::send_audio(TimePoint now, ByteView payload) {
   sender_.set_send_time(now);
-  audio_.send_frame(now, payload, is_redundant());
+  audio_.send_frame(now, payload, is_redundant(), should_yield_uplink(now));
+}
+
+// Stalled TCP connections may deliver too little for the other end to measure a backlog.
+bool CallConnection::should_yield_uplink(TimePoint now) const {
+  const bool is_remote_search_overdue =
+      remote_search_time_ <=
+      now - get_loss_timeout(paths_.get_typical_rtt()) - search_overdue_margin;
+  return paths_.is_paced(now) ? is_remote_search_overdue || selector_.is_isolated()
+                              : is_remote_search_overdue && context_.uses_tcp();
 }
 
 void CallConnection::handle_route_change(TimePoint now) {
@@ -301,6 +320,7 @@ bool CallConnection::is_lost(Schedule& schedule) {
 
 void CallConnection::update_paths(Schedule& schedule) {
   if (is_confirmed()) {
+    audio_.detect_backlog(schedule, is_redundant());
     selector_.update_selection(
         schedule,
         {get_heartbeat_interval(!paths_.is_caller(), get_remote_phase()), is_redundant()});
@@ -309,6 +329,7 @@ void CallConnection::update_paths(Schedule& schedule) {
       puncher_.start_punch(schedule.now);
     }
     paths_.update_remote_spares(schedule.now, selector_.is_isolated());
+    detect_udp_block(schedule);
   }
   // The first relay is the callee's. The second is the caller's, unless the callee owns all.
   const bool owns_second_relay =
@@ -328,6 +349,19 @@ void CallConnection::update_paths(Schedule& schedule) {
                    .purpose = get_reservation_purpose(schedule),
                    .receive_path = state_.local.requested_path,
                    .send_path = state_.get_remote().requested_path});
+  }
+}
+
+// A call cannot wait until the last keepalive has ceased to vouch for UDP.
+void CallConnection::detect_udp_block(Schedule& schedule) {
+  if (!selector_.is_isolated() || paths_.is_paced(schedule.now)) {
+    udp_suspicion_time_.reset();
+    return;
+  }
+  udp_suspicion_time_ = udp_suspicion_time_.value_or(schedule.now + udp_suspicion_delay);
+  if (schedule.is_due(*udp_suspicion_time_)) {
+    udp_suspicion_time_ = no_deadline;
+    context_.peer.links.get_protocol_selector().suspect_udp_block();
   }
 }
 

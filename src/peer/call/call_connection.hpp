@@ -82,6 +82,7 @@ class CallConnection {
   void set_observed_address(TimePoint now, const Address& address);
 
   void update_paths(Schedule& schedule);
+  void detect_udp_block(Schedule& schedule);
   bool is_punch_pending(Schedule& schedule) const;
   bool needs_second_relay(Schedule& schedule);
   call::Reservation::Purpose get_reservation_purpose(Schedule& schedule) const;
@@ -92,6 +93,8 @@ class CallConnection {
   bool has_media_path() const { return receive_time_ != never; }
   /// Returns whether no media path is expected to work.
   bool is_isolated(Schedule& schedule) const;
+  /// Returns whether the audio reaches nobody, and may be what fills the uplink.
+  bool should_yield_uplink(TimePoint now) const;
   /// One lost segment stalls a TCP connection for about 300 ms; two rarely stall together.
   bool is_redundant() const { return context_.uses_tcp() || remote_uses_tcp_; }
   bool allows_direct_path() const;
@@ -110,6 +113,10 @@ class CallConnection {
   TimePoint start_time_ = no_deadline;
   /// When a packet last arrived on a media path.
   TimePoint receive_time_ = never;
+  /// Since when the other end has asked for all paths.
+  TimePoint remote_search_time_ = no_deadline;
+  /// Set while this end is isolated.
+  std::optional<TimePoint> udp_suspicion_time_;
   TimePoint close_time_ = no_deadline;
   Address observed_address_;
   bool is_closed_ = false;

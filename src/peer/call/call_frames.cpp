@@ -7,6 +7,7 @@ namespace {
 
 /// Holds a state frame with every field at its largest.
 constexpr std::size_t padded_frame_size = 242;
+constexpr std::size_t state_header_size = 2;
 
 void write_probe(const Probe& probe, call::EndState::Probe& message) {
   message.set_token(probe.token);
@@ -31,7 +32,8 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
                    .is_streaming = message->is_streaming(),
                    .uses_tcp = message->uses_tcp(),
                    .audio_frame_count = message->audio_frame_count(),
-                   .is_congested = message->is_congested()};
+                   .is_congested = message->is_congested(),
+                   .backlog_frame_rate = message->backlog_frame_rate()};
   if (message->requested_path_id() != 0) {
     frame.state.requested_path = PathId{message->requested_path_id()};
   }
@@ -82,12 +84,17 @@ wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
   message.set_is_streaming(frame.is_streaming);
   message.set_audio_frame_count(frame.audio_frame_count);
   message.set_is_congested(frame.is_congested);
+  message.set_backlog_frame_rate(frame.backlog_frame_rate);
   message.set_uses_tcp(frame.uses_tcp);
   if (frame.probe) {
     write_probe(*frame.probe, *message.mutable_probe());
   }
   if (frame.echo) {
     write_probe(*frame.echo, *message.mutable_echo());
+  }
+  // The padded size predates this field, which fits unless all others are at their largest.
+  if (state_header_size + message.ByteSizeLong() > padded_frame_size) {
+    message.clear_backlog_frame_rate();
   }
   wire::Writer writer;
   writer.write(FrameType::state, static_cast<std::uint8_t>(message.ByteSizeLong()));

@@ -40,6 +40,7 @@ struct StateFrame {
   bool uses_tcp = false;
   std::uint32_t audio_frame_count = 0;
   bool is_congested = false;
+  std::uint32_t backlog_frame_rate = 0;
 };
 
 struct AudioFrame {

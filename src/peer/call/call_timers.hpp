@@ -41,8 +41,9 @@ class RetryTimer {
 
   TimePoint get_retry_time(Duration initial_interval) const {
     constexpr Duration interval_max = 1s;
-    return send_time_ + Backoff{initial_interval, interval_max}.get_limit(unanswered_count_ /
-                                                                          copies_per_interval);
+    return send_time_ +
+           Backoff{initial_interval, std::max(initial_interval, interval_max)}.get_limit(
+               unanswered_count_ / copies_per_interval);
   }
   bool is_unanswered() const { return unanswered_count_ > 0; }
   TimePoint get_send_time() const { return send_time_; }

@@ -30,17 +30,18 @@ void PathQuality::add_packet(TimePoint now, std::uint32_t packet_number, Duratio
     window_start_ = now;
     previous_delay_min_ = std::exchange(delay_min_, delay);
   }
+  last_delay_ = delay;
   delay_min_ = std::min(delay_min_, delay);
   base_delay_ = std::min(base_delay_, delay);
 
+  last_lost_count_ = std::max(packet_number - 1, highest_packet_number_) - highest_packet_number_;
   if (std::exchange(packet_time_, now) + loss_lifetime <= now) {
     loss_ = 0;
   } else if (packet_number < highest_packet_number_) {
     loss_ = std::max(loss_ - loss_gain, 0.0);  // It was counted as lost.
   } else {
-    const std::uint32_t lost_count = packet_number - highest_packet_number_ - 1;
-    if (is_audio && lost_count > 0) {
-      loss_ = 1 - (1 - loss_) * std::pow(1 - loss_gain, lost_count);
+    if (is_audio && last_lost_count_ > 0) {
+      loss_ = 1 - (1 - loss_) * std::pow(1 - loss_gain, last_lost_count_);
     }
     loss_ *= 1 - loss_gain;
   }

@@ -18,17 +18,22 @@ class PathQuality {
   Duration get_cost() const;
   /// Returns whether loss or a standing queue makes the path worth leaving.
   bool is_degraded() const;
+  Duration get_last_queue_delay() const { return last_delay_ - base_delay_; }
+  /// Returns the number of packets that are missing directly before the last one.
+  std::uint32_t get_last_lost_count() const { return last_lost_count_; }
 
  private:
   Duration get_delay() const { return std::min(delay_min_, previous_delay_min_); }
 
   TimePoint packet_time_ = never;
   std::uint32_t highest_packet_number_ = 0;
+  std::uint32_t last_lost_count_ = 0;
   double loss_ = 0;
   /// The minimum over two windows shows a standing queue, and ignores jitter and TCP stalls.
   TimePoint window_start_ = never;
   Duration delay_min_{};
   Duration previous_delay_min_{};
+  Duration last_delay_{};
   /// The delay without a queue.
   Duration base_delay_{};
 };

@@ -22,6 +22,7 @@ constexpr Duration urgent_cost_increase = 300ms;
 /// ended itself. A congested sender delivers in bursts, and searches would add to its load.
 constexpr Backoff silence_backoff{audio_silence_timeout, 4 * audio_silence_timeout};
 constexpr Duration false_alarm_lifetime = 2s;
+constexpr Duration paced_isolation_delay = 1500ms;
 
 /// Lower is better. Both ends use one order, so they normally share a path and both see it fail.
 auto get_rank(TimePoint now, const Path& path, PathId selected) {
@@ -78,8 +79,8 @@ TimePoint PathSelector::get_silence_deadline(const Path& path, const RemoteSende
 
 // The other end hears the same silence and sends on all paths unasked, so a live standby delivers
 // after one one-way delay. A false alarm costs a few reservations.
-Duration PathSelector::get_isolation_delay() const {
-  Duration delay = hedge_interval_min;
+Duration PathSelector::get_isolation_delay(TimePoint now) const {
+  Duration delay = paths_.is_paced(now) ? paced_isolation_delay : hedge_interval_min;
   for (const Path& path : paths_) {
     if (path.is_usable() && path.is_confirmed()) {
       delay = std::max(delay, path.rtt.get_rtt() / 2 + get_hedge_interval(path.rtt));
@@ -190,7 +191,7 @@ void PathSelector::continue_search(Schedule& schedule, Search& search) {
   });
   search.is_isolated =
       best == nullptr &&
-      schedule.is_due(std::min(change_time_ + get_isolation_delay(), get_outage_deadline()));
+      schedule.is_due(std::min(change_time_ + get_isolation_delay(now), get_outage_deadline()));
   if (best == nullptr) {
     // A relay that is short of uplink forwards audio only on a requested path, or revokes it then.
     best = find_best_path(now, has_answered);

@@ -46,7 +46,7 @@ class PathSelector {
 
   void set_streaming(TimePoint now, std::uint32_t frame_count, bool is_streaming);
   TimePoint get_silence_deadline(const Path& path, const RemoteSender& sender) const;
-  Duration get_isolation_delay() const;
+  Duration get_isolation_delay(TimePoint now) const;
   /// Returns when unanswered probes show that no path works, even in a muted call.
   TimePoint get_outage_deadline() const;
   Path* find_best_path(TimePoint now, absl::FunctionRef<bool(const Path&)> is_candidate) const;

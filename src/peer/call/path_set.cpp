@@ -7,6 +7,9 @@ namespace {
 /// supernode can aim at a third party by naming it as one.
 constexpr Rate unconfirmed_relay_rate{.units_per_second = 8, .burst_units = 200};
 
+/// Outlasts a limit of the frame rate, at whose end a slow uplink has a backlog again.
+constexpr Duration pacing_duration = 60s;
+
 /// A packet decrypts only on the path that it was sent on.
 std::uint64_t compute_nonce(const Path& path, std::uint32_t packet_number) {
   return (std::uint64_t{to_underlying(path.id)} << 32) | packet_number;
@@ -101,6 +104,8 @@ bool PathSet::is_congested(TimePoint now) const {
            return !has_audio(path) || path.quality.is_degraded();
          });
 }
+
+void PathSet::start_pacing(TimePoint now) { pacing_expiry_ = now + pacing_duration; }
 
 wire::Writer PathSet::encrypt_packet(TimePoint now, Path& path, ByteView frame) const {
   wire::Writer packet;

@@ -123,6 +123,10 @@ class PathSet {
 
   /// Returns whether audio arrives on several paths, and all of them are degraded.
   bool is_congested(TimePoint now) const;
+  /// Records that the uplink of either end may be full. A probe loads both, since it has an echo.
+  void start_pacing(TimePoint now);
+  /// Returns whether repetitions and searches must be few, because they could displace the audio.
+  bool is_paced(TimePoint now) const { return now < pacing_expiry_; }
   /// Returns the estimate for a path through any supernode, from both ends' typical round trips.
   const RttEstimator& get_typical_rtt() const { return typical_rtt_; }
   const RttEstimator& get_rtt(const Path& path) const {
@@ -149,6 +153,7 @@ class PathSet {
   std::list<Path> paths_;
   PathId highest_remote_relay_ = PathId::direct;
   TimePoint creation_time_;
+  TimePoint pacing_expiry_ = never;
   RttEstimator typical_rtt_;
   /// Of the last packet, on any path. It resolves the wrap-around of the next timestamp.
   std::chrono::milliseconds last_delay_{};

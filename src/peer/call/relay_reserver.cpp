@@ -12,6 +12,10 @@ constexpr Duration spare_lifetime = 60s;
 static_assert(spare_lifetime < link_idle_timeout);
 /// The pause after every known supernode has been tried.
 constexpr Duration exhaustion_pause = 1s;
+/// While an uplink is full, every relay seems degraded or unresponsive, and its successor will too.
+constexpr Duration paced_attempt_interval = 8s;
+/// The round trips of links were measured before the queue formed.
+constexpr Duration paced_timeout_min = 3s;
 constexpr int parallel_request_count = 3;
 constexpr std::size_t sample_size = 32;
 constexpr std::size_t tried_supernodes_max = 24;
@@ -94,7 +98,8 @@ void RelayReserver::request_reservation(TimePoint now, Path& path) {
   const Duration timeout = (has_link ? 0 : handshake_count) * rtt.get_rtt() +
                            2 * rtt.get_retransmit_timeout() + get_hedge_interval(rtt);
   context_.port.send_request(
-      now, link, link::Channel::relay_server, encode_reservation(path, purpose_), timeout,
+      now, link, link::Channel::relay_server, encode_reservation(path, purpose_),
+      std::max(timeout, get_timeout_min(now)),
       callbacks_.wrap_callback(std::bind_front(&RelayReserver::handle_result, this, path.id)));
 }
 
@@ -165,7 +170,8 @@ bool RelayReserver::is_healthy(Schedule& schedule, const Demand& demand, const P
   }
   if (!path.is_confirmed()) {
     return demand.start_time == no_deadline ||
-           !schedule.is_due(std::max(path.creation_time, demand.start_time) + get_join_timeout());
+           !schedule.is_due(std::max(path.creation_time, demand.start_time) +
+                            get_join_timeout(schedule.now));
   }
   // The first probe is repeated after one retransmission timeout.
   const RttEstimator& rtt = paths_.get_rtt(path);
@@ -175,9 +181,13 @@ bool RelayReserver::is_healthy(Schedule& schedule, const Demand& demand, const P
                            get_loss_timeout(rtt)));
 }
 
+Duration RelayReserver::get_timeout_min(TimePoint now) const {
+  return paths_.is_paced(now) ? paced_timeout_min : Duration{};
+}
+
 // The other end needs one timeout to learn of a relay and join it, and a probe needs another. The
 // result grows with the attempts, in case the estimate is low or the other end is gone.
-Duration RelayReserver::get_join_timeout() const {
+Duration RelayReserver::get_join_timeout(TimePoint now) const {
   // A queue at either end delays every path, including the fastest.
   std::optional<Duration> rtt_min;
   for (const Path& path : paths_) {
@@ -185,8 +195,8 @@ Duration RelayReserver::get_join_timeout() const {
       rtt_min = std::min(rtt_min.value_or(Duration::max()), path.rtt.get_rtt());
     }
   }
-  const Duration timeout =
-      2 * std::max(get_loss_timeout(paths_.get_typical_rtt()), 2 * rtt_min.value_or(Duration{}));
+  const Duration timeout = 2 * std::max({get_loss_timeout(paths_.get_typical_rtt()),
+                                         2 * rtt_min.value_or(Duration{}), get_timeout_min(now)});
   return Backoff{timeout, 4 * timeout}.get_limit(attempt_count_ / int{offers_per_end_max});
 }
 
@@ -203,6 +213,7 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
       demand.receive_path.value_or(PathId::direct) == PathId::direct ||
       !schedule.is_due(std::max(demand.start_time, attempt_time_) +
                        get_loss_timeout(paths_.get_typical_rtt())) ||
+      (paths_.is_paced(now) && !list_own_paths(true).empty()) ||
       !schedule.is_due(spare_choice_time_ + spare_lifetime) ||
       list_own_paths(false).size() > get_relay_count_max(demand)) {
     return;
@@ -275,6 +286,10 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
                    attempt_time_ + compute_attempt_interval(purpose_, attempt_count_)))) {
     return false;
   }
+  if (paths_.is_paced(schedule.now) && !demand.is_isolated &&
+      !schedule.is_due(attempt_time_ + paced_attempt_interval)) {
+    return false;
+  }
   const auto supernode = choose_supernode(schedule.now, demand);
   if (!supernode) {
     tried_supernodes_.clear();
@@ -290,13 +305,16 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
   if (std::cmp_greater_equal(std::ranges::count_if(own_paths, &Path::has_relay_answered),
                              get_relay_count_max(demand)) ||
       own_paths.size() + list_own_paths(true).size() == offers_per_end_max) {
+    const TimePoint receive_time =
+        std::ranges::max(own_paths, {}, &Path::receive_time)->receive_time;
     release_relay(schedule.now, *std::ranges::min(own_paths, {}, [&](const Path* path) {
                     return std::tuple(path->id == demand.receive_path, path->id == demand.send_path,
+                                      receive_time != never && path->receive_time == receive_time,
                                       !path->has_relay_answered, path->receive_time);
                   }));
   }
   reserve_relay(schedule.now, *supernode);
-  schedule.add_deadline(schedule.now + get_join_timeout());
+  schedule.add_deadline(schedule.now + get_join_timeout(schedule.now));
   return true;
 }
 

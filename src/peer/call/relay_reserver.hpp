@@ -46,7 +46,8 @@ class RelayReserver {
   PathList list_own_paths(bool is_spare);
   void erase_spares();
   void update_spares(Schedule& schedule, const Demand& demand);
-  Duration get_join_timeout() const;
+  Duration get_timeout_min(TimePoint now) const;
+  Duration get_join_timeout(TimePoint now) const;
   bool is_healthy(Schedule& schedule, const Demand& demand, const Path& path);
   bool is_working_remote_relay(const Demand& demand, const Address& address);
   /// Returns the supernodes that this end knows, the most suitable first.

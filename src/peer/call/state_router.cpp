@@ -1,6 +1,12 @@
 #include "peer/call/state_router.hpp"
 
 namespace cedarline::peer {
+namespace {
+
+/// A signal is twice the size of an audio packet, and goes to each of three routers.
+constexpr Duration paced_signal_interval = 3s;
+
+}  // namespace
 
 // An end without attachments can be reached only by replies, so an isolated end sends even a state
 // that is acknowledged.
@@ -16,6 +22,12 @@ void StateRouter::route_state(Schedule& schedule, bool is_isolated) {
     return;
   }
   const TimePoint now = schedule.now;
+  if (paths_.is_paced(now) && !state_.is_closing() &&
+      !schedule.is_due(
+          std::max(send_time_, is_isolated ? never : state_.get_unacknowledged_time()) +
+          paced_signal_interval)) {
+    return;
+  }
   if (std::exchange(routed_version_, state_.get_version()) != state_.get_version()) {
     signals_.restart_signal();
   }
@@ -29,8 +41,10 @@ void StateRouter::route_state(Schedule& schedule, bool is_isolated) {
       schedule.is_due(std::max(start_time, reply_time + interval_min) + timeout)) {
     signals_.locate_user(schedule, start_time + timeout);
   }
-  signals_.send_signal(schedule, interval_min,
-                       [&] { return sender_.encode_routed_state(now, true); });
+  signals_.send_signal(schedule, interval_min, [&] {
+    send_time_ = now;
+    return sender_.encode_routed_state(now, true);
+  });
 }
 
 }  // namespace cedarline::peer

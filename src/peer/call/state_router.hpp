@@ -29,6 +29,7 @@ class StateRouter {
   SignalSender signals_;
   /// Set while the state is being routed.
   std::optional<TimePoint> start_time_;
+  TimePoint send_time_ = never;
   std::uint32_t routed_version_ = 0;
 };
 

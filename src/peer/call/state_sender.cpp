@@ -8,6 +8,9 @@ namespace {
 constexpr Duration other_paths_delay = 40ms;
 /// While relayed audio depends on the standby, its loss must be noticed before it is needed.
 constexpr Duration fast_probe_interval = 500ms;
+constexpr Duration paced_retry_interval = 700ms;
+/// A repetition waits behind the packet that it repeats.
+constexpr Duration paced_tcp_retry_interval = 2s;
 static_assert(2 * slow_probe_interval < call::reservation_idle_timeout);
 static_assert(2 * slow_probe_interval < nat_timeout_min);
 
@@ -29,7 +32,7 @@ void StateSender::send_due_probes(Schedule& schedule, bool defers_state) {
       continue;
     }
     const auto get_deadline = [&] {
-      return std::min(defers_state ? no_deadline : get_state_deadline(path),
+      return std::min(defers_state ? no_deadline : get_state_deadline(schedule.now, path),
                       get_relay_probe_deadline(schedule.now, path));
     };
     if (schedule.is_due(get_deadline())) {
@@ -39,7 +42,14 @@ void StateSender::send_due_probes(Schedule& schedule, bool defers_state) {
   }
 }
 
-TimePoint StateSender::get_state_deadline(const Path& path) const {
+Duration StateSender::get_retry_interval(TimePoint now, const Path& path) const {
+  if (!paths_.is_paced(now)) {
+    return get_hedge_interval(paths_.get_rtt(path));
+  }
+  return path.remote.protocol == Protocol::udp ? paced_retry_interval : paced_tcp_retry_interval;
+}
+
+TimePoint StateSender::get_state_deadline(TimePoint now, const Path& path) const {
   if (state_.is_acknowledged() || !path.is_usable()) {
     return no_deadline;
   }
@@ -47,7 +57,7 @@ TimePoint StateSender::get_state_deadline(const Path& path) const {
   // No audio depends on the last state, and hedges would add to the load of a relay that is full.
   const Duration interval = state_.is_closing()
                                 ? std::max(rtt.get_retransmit_timeout(), hedge_interval_min)
-                                : get_hedge_interval(rtt);
+                                : get_retry_interval(now, path);
   if (path.probed_version == state_.get_version() ||
       (path.receive_time == never && path.probe_timer.is_unanswered() && !state_.is_closing())) {
     return path.probe_timer.get_retry_time(interval);
@@ -58,7 +68,9 @@ TimePoint StateSender::get_state_deadline(const Path& path) const {
                         (state_.local.requested_path == PathId::direct ? path.id == PathId::direct
                                                                        : &path == first_path);
   const Duration delay = state_.is_closing() ? interval : other_paths_delay;
-  return state_.get_publish_time() + (is_first ? Duration{} : delay);
+  const bool is_paced = paths_.is_paced(now) && !state_.is_closing() && &path != first_path;
+  return std::max(state_.get_publish_time() + (is_first ? Duration{} : delay),
+                  is_paced ? path.probe_timer.get_send_time() + interval : never);
 }
 
 // Only the owner probes a working relay. The replies keep the other end's NAT mapping.
@@ -71,14 +83,14 @@ TimePoint StateSender::get_relay_probe_deadline(TimePoint now, const Path& path)
   if (timer.is_unanswered()) {
     return std::max(
         path.is_confirmed() ? timer.get_first_send_time() + rtt.get_retransmit_timeout() : never,
-        timer.get_retry_time(get_hedge_interval(rtt)));
+        timer.get_retry_time(get_retry_interval(now, path)));
   }
   if (!path.is_confirmed()) {
     return path.creation_time + (path.is_own ? get_hedge_interval(rtt) : Duration{});
   }
   const std::optional<PathId> requested_path = state_.get_remote().requested_path;
-  const bool is_urgent =
-      audio_.is_streaming(now) && requested_path != PathId::direct && requested_path != path.id;
+  const bool is_urgent = !paths_.is_paced(now) && audio_.is_streaming(now) &&
+                         requested_path != PathId::direct && requested_path != path.id;
   return path.is_own ? path.confirm_time + (is_urgent ? fast_probe_interval : slow_probe_interval)
                      : no_deadline;
 }
@@ -92,7 +104,9 @@ void StateSender::send_heartbeat(Schedule& schedule, Duration interval) {
                                    : std::min(send_time_ + interval,
                                               send_time_ < repeat_time ? repeat_time : no_deadline);
   };
-  if (!schedule.is_due(get_deadline())) {
+  const TimePoint backlog_time = audio_.get_backlog_detector().get_detection_time();
+  if (std::exchange(reported_backlog_time_, backlog_time) == backlog_time &&
+      !schedule.is_due(get_deadline())) {
     return;
   }
   send_time_ = schedule.now;
@@ -150,6 +164,7 @@ wire::Writer StateSender::encode_state(TimePoint now, const Path& path, std::opt
   frame.is_streaming = audio_.is_streaming(now);
   frame.audio_frame_count = audio_.get_sent_frame_count();
   frame.is_congested = paths_.is_congested(now);
+  frame.backlog_frame_rate = audio_.get_backlog_detector().get_frame_rate(now);
   frame.probe = probe;
   frame.echo = echo;
   frame.uses_tcp = context_.uses_tcp();

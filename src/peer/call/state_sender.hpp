@@ -37,7 +37,8 @@ class StateSender {
     bool needs_probe = false;
   };
 
-  TimePoint get_state_deadline(const Path& path) const;
+  TimePoint get_state_deadline(TimePoint now, const Path& path) const;
+  Duration get_retry_interval(TimePoint now, const Path& path) const;
   TimePoint get_relay_probe_deadline(TimePoint now, const Path& path) const;
   Probe create_probe(TimePoint now, const Path& path, const Address& destination) const;
   wire::Writer encode_state(TimePoint now, const Path& path, std::optional<Probe> probe,
@@ -53,6 +54,7 @@ class StateSender {
   std::optional<PendingEcho> pending_echo_;
   /// When audio or a state last went out on the paths that the other end asks for.
   TimePoint send_time_;
+  TimePoint reported_backlog_time_ = never;
 };
 
 }  // namespace cedarline::peer

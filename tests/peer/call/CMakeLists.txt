@@ -1,4 +1,4 @@
-cedarline_add_test(call_test cedarline_call cedarline_relay)
+cedarline_add_test(call_test cedarline_call cedarline_relay cedarline_emulator)
 
 # No simulated supernode replays an invite, so call_test must catch these.
 file(GLOB patches CONFIGURE_DEPENDS mutants/*.patch)

@@ -318,7 +318,8 @@ TEST(CallFrameTest, LargestStateHasThePaddedSize) {
                                                    probe,
                                                    true,
                                                    UINT32_MAX,
-                                                   true},
+                                                   true,
+                                                   UINT32_MAX},
                                                   true);
   EXPECT_EQ(encoded.size(), peer::encode_frame({}, true).size());
   EXPECT_EQ(std::get<peer::StateFrame>(*peer::parse_call_frame(encoded.get_view())).state, state);

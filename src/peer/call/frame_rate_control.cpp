@@ -1,0 +1,111 @@
+#include "peer/call/frame_rate_control.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "base/constants.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+/// A TCP stall ends in a burst whose last frame is on time, so a window's minimum ignores it.
+constexpr Duration window_duration = 500ms;
+constexpr Duration backlog_delay_min = 300ms;
+/// A constant delay is that of a longer route, unless loss shows a full buffer.
+constexpr Duration delay_change_min = 40ms;
+constexpr Duration full_buffer_delay_min = 50ms;
+constexpr double overflow_loss = 0.25;
+constexpr double recovered_loss = 0.12;
+constexpr double loss_decay = 0.7;
+/// Per gap, so that one outage is no overflow.
+constexpr std::uint32_t counted_losses_max = 6;
+/// Loss that outlasts the sender's limit by this much does not depend on its rate.
+constexpr Duration overflow_duration_max = 8s;
+constexpr Duration search_duration = 1s;
+
+constexpr double full_frame_rate = 1.0s / audio_frame_interval;
+constexpr double frame_rate_min = 2.5;
+/// The rest drains the backlog.
+constexpr double delivered_rate_share = 0.7;
+/// In frames per second cubed. The limit is gone at most 14 s after the last report.
+constexpr double frame_rate_growth = 0.25;
+
+}  // namespace
+
+void BacklogDetector::add_frame(TimePoint now, const PathQuality& quality) {
+  window_end_ = std::min(window_end_, now + window_duration);
+  ++frame_count_;
+  delay_min_ = std::min(delay_min_, quality.get_last_queue_delay());
+  const std::uint32_t lost_count = std::min(quality.get_last_lost_count(), counted_losses_max);
+  lost_packet_sum_ += lost_count;
+  sent_packet_sum_ += lost_count + 1;
+}
+
+void BacklogDetector::update_measurement(Schedule& schedule, bool awaits_search) {
+  if (!schedule.is_due(window_end_)) {
+    return;
+  }
+  evaluate_window(schedule.now, awaits_search);
+  window_end_ = no_deadline;
+  previous_window_end_ = schedule.now;
+  frame_count_ = 0;
+  previous_delay_min_ = std::exchange(delay_min_, Duration::max());
+  lost_packet_sum_ *= loss_decay;
+  sent_packet_sum_ *= loss_decay;
+}
+
+void BacklogDetector::evaluate_window(TimePoint now, bool awaits_search) {
+  const bool is_changing = delay_min_ > backlog_delay_min &&
+                           std::chrono::abs(delay_min_ - previous_delay_min_) > delay_change_min;
+  const bool is_overflowing =
+      delay_min_ > full_buffer_delay_min &&
+      lost_packet_sum_ > std::max<double>(overflow_loss * sent_packet_sum_, counted_losses_max);
+  if (lost_packet_sum_ < recovered_loss * sent_packet_sum_) {
+    overflow_start_ = no_deadline;
+  }
+  if (!is_changing && !is_overflowing) {
+    backlog_start_ = no_deadline;
+    return;
+  }
+  const TimePoint start_time = std::max(previous_window_end_, now - 4 * window_duration);
+  const auto frame_rate = static_cast<std::uint32_t>(
+      std::ceil(std::min(frame_count_ / to_seconds(now - start_time), 2 * full_frame_rate)));
+  // If the loss is random, each limit would lower the next measurement.
+  frame_rate_ = is_changing || overflow_start_ == no_deadline ? frame_rate
+                                                              : std::max(frame_rate_, frame_rate);
+  backlog_start_ = std::min(backlog_start_, now);
+  overflow_start_ = std::min(overflow_start_, now);
+  if ((!awaits_search || backlog_start_ + search_duration <= now) &&
+      (is_changing || now < overflow_start_ + overflow_duration_max)) {
+    detection_time_ = now;
+  }
+}
+
+std::uint32_t BacklogDetector::get_frame_rate(TimePoint now) const {
+  return now < detection_time_ + window_duration ? frame_rate_ : 0;
+}
+
+void FrameRateLimiter::handle_backlog(TimePoint now, std::uint32_t delivered_frame_rate) {
+  initial_frame_rate_ = std::clamp(delivered_rate_share * delivered_frame_rate, frame_rate_min,
+                                   get_frame_rate_max(now));
+  report_time_ = now;
+}
+
+double FrameRateLimiter::get_frame_rate_max(TimePoint now) const {
+  if (!report_time_) {
+    return full_frame_rate;
+  }
+  const double seconds = to_seconds(now - *report_time_);
+  return std::min(initial_frame_rate_ + frame_rate_growth * seconds * seconds, full_frame_rate);
+}
+
+bool FrameRateLimiter::is_limiting(TimePoint now) const {
+  return get_frame_rate_max(now) < full_frame_rate;
+}
+
+bool FrameRateLimiter::try_admit_frame(TimePoint now) {
+  return !is_limiting(now) ||
+         limiter_.try_consume(now, {.units_per_second = get_frame_rate_max(now), .burst_units = 2});
+}
+
+}  // namespace cedarline::peer

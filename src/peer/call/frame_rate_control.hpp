@@ -1,0 +1,63 @@
+// Matches the rate of audio frames to an uplink that cannot carry them all. TCP drops none of them,
+// so its backlog would otherwise grow to a minute, with every state of the call behind it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/rate_limiter.hpp"
+#include "peer/call/call_context.hpp"
+#include "peer/call/path_quality.hpp"
+
+namespace cedarline::peer {
+
+/// At the receiver: measures the rate at which frames leave a queue.
+class BacklogDetector {
+ public:
+  /// Takes the first copy of each frame, as the last packet of `quality`.
+  void add_frame(TimePoint now, const PathQuality& quality);
+  /// With `awaits_search`, a backlog counts only once a search has had the time to leave a relay
+  /// that causes it.
+  void update_measurement(Schedule& schedule, bool awaits_search);
+  /// Returns the frames per second that the bottleneck delivers, or 0 if it has no backlog.
+  std::uint32_t get_frame_rate(TimePoint now) const;
+  /// Returns when a backlog was last measured.
+  TimePoint get_detection_time() const { return detection_time_; }
+
+ private:
+  void evaluate_window(TimePoint now, bool awaits_search);
+
+  /// A window starts with a frame.
+  TimePoint window_end_ = no_deadline;
+  TimePoint previous_window_end_ = never;
+  /// The end of the first of the latest consecutive windows with a backlog.
+  TimePoint backlog_start_ = no_deadline;
+  /// The same since the loss was last low.
+  TimePoint overflow_start_ = no_deadline;
+  TimePoint detection_time_ = never;
+  Duration delay_min_ = Duration::max();
+  Duration previous_delay_min_{};
+  std::uint32_t frame_count_ = 0;
+  std::uint32_t frame_rate_ = 0;
+  /// Both decay with each window.
+  double lost_packet_sum_ = 0;
+  double sent_packet_sum_ = 0;
+};
+
+/// At the sender: skips frames evenly after a report of a backlog, and then ever fewer.
+class FrameRateLimiter {
+ public:
+  void handle_backlog(TimePoint now, std::uint32_t delivered_frame_rate);
+  bool is_limiting(TimePoint now) const;
+  /// Returns whether the next frame may be sent.
+  bool try_admit_frame(TimePoint now);
+
+ private:
+  double get_frame_rate_max(TimePoint now) const;
+
+  std::optional<TimePoint> report_time_;
+  double initial_frame_rate_ = 0;
+  RateLimiter limiter_;
+};
+
+}  // namespace cedarline::peer

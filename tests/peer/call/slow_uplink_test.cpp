@@ -1,0 +1,71 @@
+// Calls whose ends have less free uplink than the audio needs: 66 kbit/s over UDP, and 77 over TCP.
+#include "peer/call/slow_uplink_fixture.hpp"
+
+namespace cedarline::test {
+namespace {
+
+constexpr double free_kbps = 27;
+
+/// The parameters are the one-way delay and the uplink's buffer, both in milliseconds.
+struct SlowUplinkTest : SlowUplinkFixture, testing::WithParamInterface<std::tuple<int, int>> {
+  void start_voice() {
+    const auto [delay_ms, queue_delay_ms] = GetParam();
+    network.one_way_delay = delay_ms * 1ms;
+    start_call(queue_delay_ms * 1ms, delay_ms + queue_delay_ms);
+    stream_voice(3s);
+  }
+
+  /// Returns the share of the caller's frames that the callee receives.
+  double measure_delivery(Duration duration) {
+    callee.audio_frames.clear();
+    stream_voice(duration);
+    return static_cast<double>(callee.audio_frames.size()) * to_seconds(audio_frame_interval) /
+           to_seconds(duration);
+  }
+};
+
+TEST_P(SlowUplinkTest, TcpEndSendsOnlyTheFramesThatFit) {
+  caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+  start_voice();
+  caller_uplink->set_free_rate(free_kbps);
+  stream_voice(20s);
+  frame_age_max = {};
+  EXPECT_GT(measure_delivery(80s), 0.2);  // The link holds at most 0.35.
+  EXPECT_LT(to_seconds(frame_age_max), 8);
+  expect_gaps_below(5s);
+  caller_uplink->set_free_rate(EmulatedUplink::uplink_kbps);
+  stream_voice(16s);
+  EXPECT_GT(measure_delivery(20s), 0.97);
+}
+
+TEST_P(SlowUplinkTest, TwoSlowEndsStayAudibleAndOutliveTheirRelay) {
+  start_voice();
+  caller_uplink->set_free_rate(free_kbps);
+  callee_uplink->set_free_rate(free_kbps);
+  EXPECT_GT(measure_delivery(40s), 0.3);  // The link holds at most 0.41.
+  expect_gaps_below(2s);
+  ASSERT_FALSE(caller.path.relays.empty());
+  supernodes.at(caller.path.relays.front()).host.node = nullptr;
+  EXPECT_GT(measure_delivery(60s), 0.15);
+  expect_gaps_below(10s);
+}
+
+TEST_P(SlowUplinkTest, RandomLossOnALongerRouteLimitsNoFramesForLong) {
+  start_voice();
+  filter = [&, uplinks = filter](Packet& packet) {
+    if (!uplinks(packet)) {
+      return false;
+    }
+    const bool is_impaired = packet.source == caller.host.address;
+    packet.extra_delay += is_impaired ? 400ms : 0ms;
+    return !is_impaired || !world.random.draw_bernoulli(0.4);
+  };
+  stream_voice(25s);
+  EXPECT_GT(measure_delivery(30s), 0.5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, SlowUplinkTest,
+                         testing::Combine(testing::Values(15, 90), testing::Values(191, 1000)));
+
+}  // namespace
+}  // namespace cedarline::test

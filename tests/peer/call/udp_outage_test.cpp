@@ -1,0 +1,44 @@
+#include "peer/call/call_fixture.hpp"
+
+namespace cedarline::test {
+namespace {
+
+/// The parameter is whether the call starts on the direct path.
+struct UdpOutageTest : CallTest, testing::WithParamInterface<bool> {
+  void SetUp() override {
+    can_punch = GetParam();
+    connect_call();
+    stream_audio(8s);
+    // As each keepalive of a whole peer does.
+    caller.links.get_protocol_selector().handle_supernode_answer(network.now, Protocol::udp);
+  }
+
+  bool involves_caller(const Packet& packet) const {
+    return packet.source == caller.host.address ||
+           packet.destination.address == caller.host.address;
+  }
+};
+
+TEST_P(UdpOutageTest, CallMovesToTcpWhenUdpIsBlocked) {
+  filter = [&](const Packet& packet) {
+    return !involves_caller(packet) || packet.destination.protocol != Protocol::udp;
+  };
+  stream_audio(60s);
+  expect_gaps_below(3s);
+}
+
+TEST_P(UdpOutageTest, CallStaysOnUdpAfterAnOutageOfBothProtocols) {
+  filter = [&](const Packet& packet) { return !involves_caller(packet); };
+  stream_audio(5s);
+  filter = nullptr;
+  stream_audio(5s);
+  filter = [&](const Packet& packet) { return packet.destination.protocol == Protocol::udp; };
+  callee.audio_frames.clear();
+  stream_audio(2s);
+  EXPECT_EQ(callee.audio_frames.size(), 100);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsDirect, UdpOutageTest, testing::Bool());
+
+}  // namespace
+}  // namespace cedarline::test
