@@ -18,7 +18,7 @@ constexpr std::uint32_t supernode_uplink_kbps_max = 100'000'000;
 
 /// Bounds a handover that finds no other supernode.
 constexpr Duration leave_timeout = 10s;
-/// From the start of the shutdown. Later events are dropped.
+/// From the start of the shutdown. Later events and writes are dropped.
 constexpr Duration shutdown_event_timeout = 14s;
 /// A handler may answer each refusal with another command.
 constexpr int shutdown_handler_rounds_max = 4;
@@ -100,6 +100,7 @@ void Client::Runner::shut_down() {
   event_deadline_ = runtime::read_boot_clock() + shutdown_event_timeout;
   const std::future<void> stop_future = stop_promise_.get_future();
   network_loop_.post([this] {
+    state_store_.set_shutdown_deadline(event_deadline_);
     phase_ = Phase::answering_commands;
     advance_shutdown(runtime::read_boot_clock());
   });

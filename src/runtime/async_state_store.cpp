@@ -16,17 +16,25 @@ AsyncStateStore::AsyncStateStore(EventLoop& loop, const std::filesystem::path& d
                                  std::function<void()> after_callback)
     : after_callback_(std::move(after_callback)),
       timer_(std::make_shared<Timer>(loop, std::bind_front(&AsyncStateStore::poll_commits, this))),
-      files_(directory, std::move(on_warning), [&loop, weak_timer = std::weak_ptr(timer_)] {
-        loop.post([weak_timer] {
-          if (const auto timer = weak_timer.lock()) {
-            timer->set_deadline(read_boot_clock());
-          }
-        });
-      }) {}
+      files_(std::make_unique<FileStateStore>(directory, std::move(on_warning),
+                                              [&loop, weak_timer = std::weak_ptr(timer_)] {
+                                                loop.post([weak_timer] {
+                                                  if (const auto timer = weak_timer.lock()) {
+                                                    timer->set_deadline(read_boot_clock());
+                                                  }
+                                                });
+                                              })) {}
+
+AsyncStateStore::~AsyncStateStore() {
+  if (shutdown_deadline_ != no_deadline && !files_->finish_writes(shutdown_deadline_)) {
+    // A sync cannot be interrupted.
+    std::thread([files = std::move(files_)]() mutable { files.reset(); }).detach();
+  }
+}
 
 void AsyncStateStore::commit_record(TimePoint now, overlay::StateKey key, ByteView record,
                                     TimePoint deadline, const CommitCallback& callback) {
-  commits_.push_back({files_.start_write(key, record, deadline), deadline, callback, now});
+  commits_.push_back({files_->start_write(key, record, deadline), deadline, callback, now});
   timer_->set_deadline(now);
 }
 
@@ -36,8 +44,8 @@ void AsyncStateStore::poll_commits(TimePoint now) {
   for (auto next = commits_.begin(); next != commits_.end();) {
     const auto commit = next++;
     commit->was_paused |= now - std::exchange(commit->poll_time, now) >= pause_duration_min;
-    commit->result =
-        now < commit->deadline ? files_.poll_write(commit->write) : files_.end_write(commit->write);
+    commit->result = now < commit->deadline ? files_->poll_write(commit->write)
+                                            : files_->end_write(commit->write);
     if (commit->result) {
       ended.splice(ended.end(), commits_, commit);
     } else {

@@ -14,15 +14,20 @@ class AsyncStateStore final : public overlay::StateStore {
   /// `after_callback` follows the callbacks of commits, which are inputs of the peer.
   AsyncStateStore(EventLoop& loop, const std::filesystem::path& directory,
                   FileStateStore::WarningCallback on_warning, std::function<void()> after_callback);
+  /// Waits for the outstanding writes, at most until the shutdown deadline. The write in progress
+  /// then ends in the background, and keeps the directory locked; the others are lost as in a kill.
+  ~AsyncStateStore() override;
+
+  void set_shutdown_deadline(TimePoint deadline) { shutdown_deadline_ = deadline; }
 
   std::optional<Bytes> load_record(overlay::StateKey key) override {
-    return files_.load_record(key);
+    return files_->load_record(key);
   }
   bool store_record(overlay::StateKey key, ByteView record) override {
-    return files_.store_record(key, record);
+    return files_->store_record(key, record);
   }
   void queue_record(overlay::StateKey key, ByteView record) override {
-    files_.queue_record(key, record);
+    files_->queue_record(key, record);
   }
   void commit_record(TimePoint now, overlay::StateKey key, ByteView record, TimePoint deadline,
                      const CommitCallback& callback) override;
@@ -48,7 +53,8 @@ class AsyncStateStore final : public overlay::StateStore {
   std::list<Commit> commits_;
   /// Shared only so that a posted callback can detect the destruction.
   std::shared_ptr<Timer> timer_;
-  FileStateStore files_;
+  TimePoint shutdown_deadline_ = no_deadline;
+  std::unique_ptr<FileStateStore> files_;
 };
 
 }  // namespace cedarline::runtime

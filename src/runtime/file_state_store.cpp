@@ -144,6 +144,14 @@ Result<> FileStateStore::end_write(const Write& write) {
   return get_result(write);
 }
 
+bool FileStateStore::finish_writes(TimePoint deadline) {
+  std::unique_lock lock(mutex_);
+  is_abandoned_ = !slot_changed_.wait_for(lock, deadline - read_boot_clock(), [this] {
+    return std::ranges::none_of(slots_, &Slot::is_pending);
+  });
+  return !is_abandoned_;
+}
+
 Result<> FileStateStore::get_result(const Write& write) const {
   const Slot& slot = slots_[to_underlying(write.key)];
   if (slot.finished_count >= write.number && !slot.has_failed) {
@@ -180,6 +188,9 @@ void FileStateStore::write_pending_records(const std::stop_token& stop_token) {
     Slot& slot = slots_[to_underlying(key)];
     const std::uint64_t count = slot.requested_count;
     slot.has_failed = !write_record(key, lock);
+    if (is_abandoned_) {
+      return;
+    }
     slot.finished_count = count;
     if (!slot.is_pending() && (slot.has_failed || !is_essential(key))) {
       slot.record.reset();

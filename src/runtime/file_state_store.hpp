@@ -46,6 +46,10 @@ class FileStateStore final : public overlay::StateStore {
   /// Returns the result that holds from now on, and withdraws a presence that is not yet renamed.
   Result<> end_write(const Write& write);
 
+  /// Waits for the outstanding writes. If they outlast `deadline`, it returns false; no further
+  /// write then starts, and `on_progress` is no longer called.
+  bool finish_writes(TimePoint deadline);
+
  private:
   struct Slot {
     /// Set from the request until the end of the write; of the session and the presence, until a
@@ -80,6 +84,7 @@ class FileStateStore final : public overlay::StateStore {
   std::mutex mutex_;
   std::condition_variable_any slot_changed_;
   std::array<Slot, overlay::state_key_count> slots_;
+  bool is_abandoned_ = false;
   std::jthread writer_;
 };
 

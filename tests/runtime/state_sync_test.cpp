@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <future>
 
 #include <gtest/gtest.h>
 
@@ -87,6 +88,26 @@ TEST(StateSync, LoopRunsWhileACommitWaitsForTheDisk) {
   Timer timer(files.loop, [&](TimePoint) { stall.unlock(); });
   timer.set_deadline(read_boot_clock() + 20ms);
   EXPECT_EQ(files.commit_record(StateKey::presence, {1}, 1min), std::nullopt);
+}
+
+TEST(StateSync, DestructorLeavesAStalledWriteAtTheShutdownDeadline) {
+  AsyncStore files;
+  std::unique_lock stall(get_disk_mutex());
+  files.store->queue_record(StateKey::session, Bytes{1});
+  files.store->set_shutdown_deadline(read_boot_clock() + 20ms);
+  const auto destruction = std::async(std::launch::async, [&] { files.store.reset(); });
+  EXPECT_EQ(destruction.wait_for(20s), std::future_status::ready);
+  stall.unlock();
+  destruction.wait();
+  for (const TimePoint deadline = read_boot_clock() + 1min; !files.store;) {
+    ASSERT_LT(read_boot_clock(), deadline) << "the directory is still locked";
+    try {
+      files.reopen_store();
+    } catch (const std::runtime_error&) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+  EXPECT_EQ(files.store->load_record(StateKey::session), Bytes{1});
 }
 
 TEST(StateSync, PauseDuringACommitIsNoStorageFailure) {

@@ -93,14 +93,17 @@ void DeviceStore::commit_record(TimePoint now, const DeviceRecord& record, TimeP
 void DeviceStore::commit_until_durable(TimePoint now, TimePoint deadline,
                                        const CommitCallback& callback) {
   repeat_time_ = no_deadline;
-  commit_record(now, record_, deadline, [this, callback](TimePoint now, const Result<>& result) {
-    if (!result) {
-      repeat_time_ = now + repeat_interval;
-    } else if (erasure_ == Erasure::pending) {
-      erasure_ = Erasure::durable;
-    }
-    callback(now, result);
-  });
+  commit_record(
+      now, record_, deadline,
+      [this, callback, abandoned_count = abandoned_count_](TimePoint now, const Result<>& result) {
+        overwritten_count_ = result ? abandoned_count : overwritten_count_;
+        if (!result) {
+          repeat_time_ = now + repeat_interval;
+        } else if (erasure_ == Erasure::pending) {
+          erasure_ = Erasure::durable;
+        }
+        callback(now, result);
+      });
 }
 
 void DeviceStore::repeat_write(TimePoint now) {
@@ -124,11 +127,13 @@ void DeviceStore::commit_enrollment(TimePoint now, const DeviceRecord& record, T
 void DeviceStore::confirm_enrollment() {
   record_ = *std::exchange(enrollment_, nullptr);
   erasure_ = Erasure::none;
+  overwritten_count_ = abandoned_count_;
   repeat_time_ = no_deadline;
 }
 
 void DeviceStore::abandon_enrollment(TimePoint now) {
   if (std::exchange(enrollment_, nullptr)) {
+    ++abandoned_count_;
     repeat_write(now);
   }
 }

@@ -56,6 +56,8 @@ class DeviceStore {
                          const CommitCallback& callback);
   void confirm_enrollment();
   void abandon_enrollment(TimePoint now);
+  /// Returns whether the disk may still hold the record of an abandoned enrollment.
+  bool has_abandoned_record() const { return overwritten_count_ != abandoned_count_; }
   bool is_enrolling_another_user() const {
     return enrollment_ && enrollment_->user_name != record_.user_name;
   }
@@ -82,6 +84,9 @@ class DeviceStore {
   DeviceRecord record_;
   std::unique_ptr<DeviceRecord> enrollment_;
   TimePoint repeat_time_ = no_deadline;
+  /// Enrollments that were abandoned, and those of them that a durable write has replaced.
+  std::uint16_t abandoned_count_ = 0;
+  std::uint16_t overwritten_count_ = 0;
   Erasure erasure_ = Erasure::none;
   Protocol stored_protocol_;
   ReplicaChoice replica_choice_;

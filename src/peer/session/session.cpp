@@ -97,11 +97,16 @@ Result<> Session::start_command(TimePoint now, CommandId id, const Command& comm
 void Session::sign_out(TimePoint now, CommandId id) {
   const auto state = std::make_shared<SignOut>(SignOut{context_.observer, id});
   const TimePoint deadline = context_.get_command_deadline(now);
-  const auto handle_revocation = [state](bool is_revoked) {
-    state->is_revoked = state->is_revoked.value_or(false) || is_revoked;
-    state->try_reply();
-  };
+  if (is_replaced_by_own_grant()) {
+    deferred_event_.reset();
+  }
   sign_in_.cancel_sign_in(now);
+  // Revoking the active session does not revoke another session's record.
+  const auto handle_revocation =
+      [state, is_sufficient = !device_store_.has_abandoned_record()](bool is_revoked) {
+        state->is_revoked = state->is_revoked.value_or(false) || (is_revoked && is_sufficient);
+        state->try_reply();
+      };
   device_store_.erase_record(now, deadline + overlay::storage_grace,
                              [state](TimePoint /*now*/, const Result<>& result) {
                                state->erasure = result;
@@ -170,9 +175,19 @@ void Session::handle_superseded(TimePoint now) {
     return;
   }
   // The newer login may be this device's own, which its grant will show.
-  timers_.schedule_callback(now + own_grant_wait,
-                            [this](TimePoint now) { emit_deferred_event(now); });
+  timers_.schedule_callback(now + own_grant_wait, [this](TimePoint now) {
+    if (!is_replaced_by_own_grant()) {
+      emit_deferred_event(now);
+    }
+  });
   deferred_event_ = std::make_unique<Event>(event);
+}
+
+bool Session::is_replaced_by_own_grant() const {
+  const directory::SignInGrant* grant = sign_in_.get_enrolled_grant();
+  return deferred_event_ && grant != nullptr &&
+         *get_password_sign_in_user() == deferred_event_->user &&
+         to_underlying(deferred_event_->epoch) + 1 == to_underlying(grant->ticket.claims.epoch);
 }
 
 void Session::emit_deferred_event(TimePoint now) {

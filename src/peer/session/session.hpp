@@ -97,6 +97,8 @@ class Session final : public overlay::Component,
   void end_session(TimePoint now, overlay::Change change);
   void choose_replica(TimePoint now);
   void handle_superseded(TimePoint now);
+  /// Returns whether a grant that waits for the disk has caused `deferred_event_`.
+  bool is_replaced_by_own_grant() const;
   void emit_deferred_event(TimePoint now);
   /// Replaces `renewal_`, after a change of the session or of the network configuration.
   void plan_renewal(TimePoint now);

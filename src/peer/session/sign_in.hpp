@@ -43,6 +43,11 @@ class SignIn {
     return progress_ && !progress_->is_resume() ? &progress_->user_name : nullptr;
   }
 
+  /// Returns null unless a password sign-in has a grant, and waits for the disk.
+  const directory::SignInGrant* get_enrolled_grant() const {
+    return progress_ ? progress_->enrolled_grant.get() : nullptr;
+  }
+
   /// Both require is_resuming. The first is for a renewed device secret.
   void repeat_resume(TimePoint now);
   void fail_resume(TimePoint now, const directory::Failure& failure);

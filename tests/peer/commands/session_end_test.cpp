@@ -82,6 +82,19 @@ TEST_P(RepeatedSignInTest, EndsTheCallAsSupersededAndReportsNoOtherDevice) {
 
 INSTANTIATE_TEST_SUITE_P(IsGrantFirst, RepeatedSignInTest, testing::Bool());
 
+TEST_F(SessionEndTest, RepeatedSignInOnASlowDiskReportsNoOtherDevice) {
+  add_supernode();
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  for (const Duration write_duration : {4s, 8s}) {
+    device.write_duration = write_duration;
+    device.run_command(make_sign_in("ann"));
+    network.run_for(60s);
+    EXPECT_TRUE(device.get_status().is_signed_in);
+    EXPECT_EQ(device.count_events(EventKind::superseded), 0);
+  }
+}
+
 TEST_F(SessionEndTest, TakeoverDuringARefusedSignInIsReported) {
   add_supernode();
   WholePeer& device = add_user("ann");
@@ -175,6 +188,13 @@ TEST_F(CancelledSignInTest, IsNotResumedFromASlowDisk) { expect_cancellation_to_
 TEST_F(CancelledSignInTest, IsNotResumedFromAFullDisk) {
   device_.disk_fault = DiskFault::full;
   expect_cancellation_to_survive_a_kill();
+}
+
+TEST_F(CancelledSignInTest, SignOutFailsWhileTheDiskMayHoldItsRecord) {
+  EXPECT_EQ(get_outcome(device_.run_command({sign_out})), ErrorCode::storage_failure);
+  network.run_for(10s);
+  restart_peer(device_);
+  EXPECT_EQ(device_.get_status().user, "");
 }
 
 // Neither the disk nor the directory can record the cancellation.
