@@ -66,7 +66,7 @@ void AudioStream::send_on_next_path(TimePoint now, ByteView frame) {
 }
 
 bool AudioStream::is_congested(TimePoint now) const {
-  return now < congestion_time_ + congestion_pause;
+  return now < congestion_time_ + congestion_pause || rate_limiter_.is_limiting(now);
 }
 
 // A congested end keeps its path during a search, unless that path has fallen silent here too.
@@ -83,8 +83,10 @@ const Path* AudioStream::choose_main_path(TimePoint now) const {
 }
 
 void AudioStream::handle_backlog(TimePoint now, std::uint32_t frame_rate) {
-  handle_congestion(now);
   rate_limiter_.handle_backlog(now, frame_rate);
+  if (rate_limiter_.is_backlog_persistent()) {
+    handle_congestion(now);
+  }
 }
 
 void AudioStream::handle_frame(TimePoint now, const Path& path, const AudioFrame& frame) {

@@ -21,7 +21,7 @@ class AudioStream {
   void send_frame(TimePoint now, ByteView payload, bool is_redundant, bool is_yielding);
   /// Stops nearly all copies for a while, because this end's uplink may be full.
   void handle_congestion(TimePoint now) { congestion_time_ = now; }
-  /// Also skips frames for a while, because the uplink delivers only `frame_rate` a second.
+  /// Skips frames for a while, because the uplink delivers only `frame_rate` a second.
   void handle_backlog(TimePoint now, std::uint32_t frame_rate);
   void handle_frame(TimePoint now, const Path& path, const AudioFrame& frame);
   void detect_backlog(Schedule& schedule, bool is_redundant);

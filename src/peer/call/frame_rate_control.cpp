@@ -29,6 +29,9 @@ constexpr double frame_rate_min = 2.5;
 constexpr double delivered_rate_share = 0.7;
 /// In frames per second cubed. The limit is gone at most 14 s after the last report.
 constexpr double frame_rate_growth = 0.25;
+constexpr double transient_frame_rate_growth = 6;
+constexpr Duration transient_duration_max = 1500ms;
+constexpr Duration report_lifetime = 30s;
 
 }  // namespace
 
@@ -88,15 +91,21 @@ std::uint32_t BacklogDetector::get_frame_rate(TimePoint now) const {
 void FrameRateLimiter::handle_backlog(TimePoint now, std::uint32_t delivered_frame_rate) {
   initial_frame_rate_ = std::clamp(delivered_rate_share * delivered_frame_rate, frame_rate_min,
                                    get_frame_rate_max(now));
+  first_report_time_ = now < report_time_ + report_lifetime ? first_report_time_ : now;
   report_time_ = now;
 }
 
+bool FrameRateLimiter::is_backlog_persistent() const {
+  return report_time_ >= first_report_time_ + transient_duration_max;
+}
+
 double FrameRateLimiter::get_frame_rate_max(TimePoint now) const {
-  if (!report_time_) {
+  if (report_time_ == never) {
     return full_frame_rate;
   }
-  const double seconds = to_seconds(now - *report_time_);
-  return std::min(initial_frame_rate_ + frame_rate_growth * seconds * seconds, full_frame_rate);
+  const double seconds = to_seconds(now - report_time_);
+  const double growth = is_backlog_persistent() ? frame_rate_growth : transient_frame_rate_growth;
+  return std::min(initial_frame_rate_ + growth * seconds * seconds, full_frame_rate);
 }
 
 bool FrameRateLimiter::is_limiting(TimePoint now) const {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "base/rate_limiter.hpp"
 #include "peer/call/call_context.hpp"
@@ -49,13 +48,17 @@ class FrameRateLimiter {
  public:
   void handle_backlog(TimePoint now, std::uint32_t delivered_frame_rate);
   bool is_limiting(TimePoint now) const;
+  /// Returns whether the reports span more time than one stall or one overloaded relay explains.
+  bool is_backlog_persistent() const;
   /// Returns whether the next frame may be sent.
   bool try_admit_frame(TimePoint now);
 
  private:
   double get_frame_rate_max(TimePoint now) const;
 
-  std::optional<TimePoint> report_time_;
+  /// Of the latest series of reports.
+  TimePoint first_report_time_ = never;
+  TimePoint report_time_ = never;
   double initial_frame_rate_ = 0;
   RateLimiter limiter_;
 };

@@ -67,5 +67,17 @@ TEST_P(SlowUplinkTest, RandomLossOnALongerRouteLimitsNoFramesForLong) {
 INSTANTIATE_TEST_SUITE_P(Links, SlowUplinkTest,
                          testing::Combine(testing::Values(15, 90), testing::Values(191, 1000)));
 
+using VerySlowUplinkTest = SlowUplinkFixture;
+
+// Before the first report can arrive, TCP has queued more than such a link sends in 10 s.
+TEST_F(VerySlowUplinkTest, ExpectedFailureTcpEndIsNeverSilentFor10Seconds) {
+  caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+  start_call(191ms, 1);
+  stream_voice(3s);
+  caller_uplink->set_free_rate(12);
+  stream_voice(100s);
+  expect_gaps_below(10s);
+}
+
 }  // namespace
 }  // namespace cedarline::test
