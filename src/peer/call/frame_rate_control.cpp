@@ -11,6 +11,8 @@ namespace {
 /// A TCP stall ends in a burst whose last frame is on time, so a window's minimum ignores it.
 constexpr Duration window_duration = 500ms;
 constexpr Duration backlog_delay_min = 300ms;
+/// A smaller step is more likely a change of the path or its route.
+constexpr Duration sudden_backlog_delay_min = 600ms;
 /// A constant delay is that of a longer route, unless loss shows a full buffer.
 constexpr Duration delay_change_min = 40ms;
 constexpr Duration full_buffer_delay_min = 50ms;
@@ -58,8 +60,10 @@ void BacklogDetector::update_measurement(Schedule& schedule, bool awaits_search)
 }
 
 void BacklogDetector::evaluate_window(TimePoint now, bool awaits_search) {
-  const bool is_changing = delay_min_ > backlog_delay_min &&
-                           std::chrono::abs(delay_min_ - previous_delay_min_) > delay_change_min;
+  const bool had_queue = previous_delay_min_ > full_buffer_delay_min;
+  const bool is_changing =
+      delay_min_ > (had_queue ? backlog_delay_min : sudden_backlog_delay_min) &&
+      std::chrono::abs(delay_min_ - previous_delay_min_) > delay_change_min;
   const bool is_overflowing =
       delay_min_ > full_buffer_delay_min &&
       lost_packet_sum_ > std::max<double>(overflow_loss * sent_packet_sum_, counted_losses_max);

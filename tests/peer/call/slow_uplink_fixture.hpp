@@ -62,6 +62,15 @@ class EmulatedUplink final : public Node, private harness::Fabric {
 struct SlowUplinkFixture : CallTest {
   static constexpr std::size_t frame_size = 100;
 
+  void block_udp_of_caller() {
+    caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+    network.filter = [this, next_filter = network.filter](Packet& packet) {
+      return (packet.source != caller.host.address ||
+              packet.destination.protocol != Protocol::udp) &&
+             next_filter(packet);
+    };
+  }
+
   void start_call(Duration queue_delay_max, std::uint64_t seed) {
     caller_uplink.emplace(network, caller.host.address, queue_delay_max, seed);
     callee_uplink.emplace(network, callee.host.address, queue_delay_max, seed);

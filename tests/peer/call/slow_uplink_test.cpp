@@ -25,7 +25,7 @@ struct SlowUplinkTest : SlowUplinkFixture, testing::WithParamInterface<std::tupl
 };
 
 TEST_P(SlowUplinkTest, TcpEndSendsOnlyTheFramesThatFit) {
-  caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+  block_udp_of_caller();
   start_voice();
   caller_uplink->set_free_rate(free_kbps);
   stream_voice(20s);
@@ -71,7 +71,7 @@ using VerySlowUplinkTest = SlowUplinkFixture;
 
 // Before the first report can arrive, TCP has queued more than such a link sends in 10 s.
 TEST_F(VerySlowUplinkTest, ExpectedFailureTcpEndIsNeverSilentFor10Seconds) {
-  caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+  block_udp_of_caller();
   start_call(191ms, 1);
   stream_voice(3s);
   caller_uplink->set_free_rate(12);
