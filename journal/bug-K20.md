@@ -18,3 +18,5 @@ does for silent ones. Candidates then promote themselves during the handover.
 
 **Cost.** Up to 1,400 requests a second at the directory, for a minute. Pools of 240 or more behave as before. After an
 outage of over a minute, a supernode at a new address is still found only within 48 s.
+
+**Run.** Both tests failed without the fix. The audit's case was not repeated on real processes.

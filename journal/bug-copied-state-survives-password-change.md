@@ -7,13 +7,19 @@ later, successful change.
 failure, so the copy already held the token of the next change.
 
 **Fix.** A definite refusal and a successful resume erase the nonce. After an unknown outcome it may be the valid one,
-so overwriting it could lock the device out; on a slow disk only a stored nonce can be used in time. In both cases the
-next change uses it, and then changes the new password to itself with a fresh nonce. Keeping a list of candidates was
+so overwriting it could lock the device out; on a slow disk only a stored nonce can be used in time. In the first case the
+next change first changes the old password to itself with that nonce, so the real change has a fresh one. In the
+second it uses the nonce, and then changes the new password to itself. Keeping a list of candidates was
 rejected: it has no bound, and does not help on a slow disk.
 
 **Test.** `WriteOutcomeTest.PasswordChangeRevokesACopyFromAfter*` and
 `RetriedPasswordChangeSucceedsOnASlowDiskAndRevokesACopy`.
+`CopyIsRevokedAsSoonAsThePasswordHasChangedAfterALostChange` failed while both cases used the second order.
 
 **Cost.** One more write after an unfinished change. If that write misses the command's deadline, the reply is `ok`,
 since the password has changed, and the write is repeated in the background. A restart before it succeeds leaves a
 copy valid that was made between the two changes: the repetition needs the password's proof, which is never stored.
+
+**Open**, only after a `storage_failure`. If a write takes longer than a command may, the device's disk equals the copy
+at the reply. So either both can resume, or neither, or the change is [always refused](bug-slow-disk-retries-never-succeed.md).
+`ExpectedFailureRetriedChangeOnASlowDiskRevokesACopyDespiteAKill` shows it.

@@ -18,3 +18,5 @@ Cancelling the deferral when the directory names the supernode was rejected: the
 
 **Cost.** A client without a healthy attachment may waste an attempt on a supernode that still drains. The search's
 back-off paces those attempts as before.
+
+**Run.** All four tests failed without the fix. The tester's script holds: no call ended, and the longest silence was 1.6 s.

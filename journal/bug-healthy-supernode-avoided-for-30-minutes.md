@@ -14,3 +14,5 @@ blamed supernode is excluded for 3 s, and then [deprioritized](bug-drained-super
 
 **Cost.** A client with two attachments keeps one that forwards to its own clients but to no other supernode; that
 supernode's own isolation check remains. If every known supernode forwards nothing, the client alternates between them.
+
+**Run.** Both tests failed without the fix. The tester's script holds.

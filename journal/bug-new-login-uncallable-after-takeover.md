@@ -12,3 +12,5 @@ supernode, keeps its deferrals, or it would return to the dead one.
 **Test.** `DeferralTest.RefusalsOfAReplacedSessionDoNotDelayTheNextSession`.
 
 **Cost.** A sign-in also cancels the retry time of a full supernode: at most one early attempt for each.
+
+**Run.** The test failed without the fix. The tester's script holds.

@@ -11,4 +11,8 @@ it, which writes the previous record again, until that succeeds. A repeated comm
 **Test.** `SessionEndTest.RefusedSignInDoesNotReplaceTheStoredSession` and
 `ShutdownKeepsTheSessionThatAnUnfinishedSignInWouldReplace`.
 
-**Cost.** A kill before the second write ends still starts as bob, whose password the directory had accepted.
+A kill before the second write ended still started as bob. So a cancellation now also signs the grant out at the
+directory. `CancelledSignInTest.IsNotResumedFromASlowDisk` and `IsNotResumedFromAFullDisk` failed without that.
+
+**Open.** If the directory is unreachable too, nothing can record the cancellation before the kill:
+`ExpectedFailureIsNotResumedAlthoughTheNetworkWasDownToo`. A second, confirming write would only move that window.

@@ -16,3 +16,5 @@ the cost.
 
 **Cost.** The request is padded to the largest answer, so such a peer sends about 300 bit/s, and a million of them send
 the directory 33,000 datagrams a second. The answer needs no public-key work. Nothing changes on the wire.
+
+**Run.** The first two tests failed without the fix. The tester's script holds.

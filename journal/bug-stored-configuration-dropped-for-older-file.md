@@ -12,3 +12,5 @@ key that signed the record.
 **Test.** `NetworkUpdateTest.StoredConfigurationOverridesAnOlderFileWithAReplacedSigningKey`.
 
 **Cost.** None; the record's format is unchanged.
+
+**Run.** The test failed without the fix. The tester's script holds.

@@ -69,13 +69,15 @@ INSTANTIATE_TEST_SUITE_P(Links, SlowUplinkTest,
 
 using VerySlowUplinkTest = SlowUplinkFixture;
 
-// Before the first report can arrive, TCP has queued more than such a link sends in 10 s.
+// The probes and signals of two searching ends fill such a link, and TCP backs off for each drop.
 TEST_F(VerySlowUplinkTest, ExpectedFailureTcpEndIsNeverSilentFor10Seconds) {
   block_udp_of_caller();
+  network.one_way_delay = 90ms;
   start_call(191ms, 1);
   stream_voice(3s);
-  caller_uplink->set_free_rate(12);
-  stream_voice(100s);
+  caller_uplink->set_free_rate(15);
+  callee_uplink->set_free_rate(15);
+  stream_voice(10min);
   expect_gaps_below(10s);
 }
 
