@@ -49,4 +49,4 @@ without the fix.
 frames and a slower failover. While frames are skipped, their receiver notices a dead path only after 2.3 s.
 
 **Open.** At 20 kbit/s no call ended, but silences reached 15 s over TCP, and 24 s with two slow ends.
-`VerySlowUplinkTest.ExpectedFailureTcpEndIsNeverSilentFor10Seconds` shows it.
+`VerySlowUplinkTest.ExpectedFailureTcpEndIsNeverSilentFor10Seconds` shows it at 15 kbit/s, where the call ends.
