@@ -69,6 +69,7 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
       login_times_(store),
       takeovers_(store),
       epoch_floor_(load_epoch_floor(store)),
+      version_offset_(load_version_offset(store)),
       replica_index_(replica_index),
       clock_(now, store, identity),
       replica_entry_times_(replica_count),

@@ -52,6 +52,7 @@ class ReplicatedState {
   Revision get_revision() const { return revision_; }
 
   std::uint32_t get_epoch_floor() const { return epoch_floor_; }
+  std::uint32_t get_version_offset() const { return version_offset_; }
   const LogClock& get_clock() const { return clock_; }
   Duration get_log_time(TimePoint now) const { return clock_.get_time(now); }
 
@@ -90,6 +91,7 @@ class ReplicatedState {
   LoginTimes login_times_;
   TakeoverTable takeovers_;
   const std::uint32_t epoch_floor_;
+  const std::uint32_t version_offset_;
 
   std::uint32_t replica_index_;
   LogClock clock_;

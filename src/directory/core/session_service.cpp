@@ -281,7 +281,8 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
   const Request& request = pending.request;
   const AccountStore& accounts = context_.state.get_accounts();
   const auto load_lists = [&] {
-    return ContactQueries(accounts, context_.authority, context_.state.get_epoch_floor(), row.user);
+    return ContactQueries(accounts, context_.authority, context_.state.get_version_offset(),
+                          row.user);
   };
   const auto add_log_time = [&](proto::Response dated) {
     dated.set_log_time_ns(context_.state.get_log_time(now).count());

@@ -30,8 +30,8 @@ std::optional<proto::Command> build_migration(const crypto::Suite& suite, UserId
 
 /// The sums of two different floors and their versions can be equal, so the first session after a
 /// loss is told to read its lists.
-std::uint32_t get_granted_list_version(const SessionRow& row, std::uint32_t epoch_floor) {
-  return epoch_floor != 0 && row.epoch == epoch_floor + 1 ? 0 : epoch_floor + row.list_version;
+std::uint32_t get_granted_list_version(const SessionRow& row, std::uint32_t offset) {
+  return offset != 0 && row.epoch == offset + 1 ? 0 : offset + row.list_version;
 }
 
 }  // namespace
@@ -293,7 +293,7 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
     claims.push_back(
         {row.user, Epoch{row.epoch}, sign_in->keys.exchange_key, sign_in->keys.signing_key});
   }
-  const std::uint32_t epoch_floor = context_.state.get_epoch_floor();
+  const std::uint32_t version_offset = context_.state.get_version_offset();
   const std::uint32_t supernode_count = context_.count_supernodes();
   const auto tickets =
       crypto::issue_tickets(context_.suite, generation.ticket_keys, context_.secure_random, claims);
@@ -302,7 +302,7 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
     SignInGrant grant{.ticket = tickets[index],
                       .session = {row.session_id, context_.authority.derive_session_secret(
                                                       generation, sign_in->session)},
-                      .list_version = get_granted_list_version(row, epoch_floor),
+                      .list_version = get_granted_list_version(row, version_offset),
                       .supernode_count = supernode_count,
                       .supernodes = decode_hint(row.hint),
                       .key_id = generation.id};

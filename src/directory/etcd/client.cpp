@@ -134,10 +134,11 @@ void Client::append_entry(ByteView entry) {
 }
 
 std::optional<std::uint32_t> Entry::get_loss_time() const {
-  wire::Reader reader(as_byte_view(data));
-  const auto loss_time = reader.read<std::uint32_t>();
-  return reader.is_complete() ? std::optional(loss_time) : std::nullopt;
+  const auto loss_time = wire::Reader(as_byte_view(data)).read<std::uint32_t>();
+  return is_loss_marker_size(data.size()) ? std::optional(loss_time) : std::nullopt;
 }
+
+bool Entry::raises_version_offset() const { return data.size() == loss_marker_size; }
 
 std::uint64_t Client::read_last_revision() {
   return state_->count_entries(0, false).header().revision();

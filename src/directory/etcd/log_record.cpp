@@ -48,13 +48,13 @@ std::uint32_t get_entry_checksum(std::string_view value) {
 }
 
 std::string encode_loss_marker(std::uint32_t loss_time) {
-  return encode_entry_value(wire::Writer().write(loss_time).get_view());
+  return encode_entry_value(wire::Writer().write(loss_time, std::uint8_t{0}).get_view());
 }
 
 bool is_loss_marker(const LogRecord& record) {
-  constexpr std::size_t marker_size = sizeof(std::uint32_t);
-  return record.is_entry && record.value.size() <= marker_size + sizeof(Nonce) + checksum_size &&
-         find_entry_size(record.value) == marker_size;
+  return record.is_entry &&
+         record.value.size() <= loss_marker_size + sizeof(Nonce) + checksum_size &&
+         is_loss_marker_size(find_entry_size(record.value).value_or(0));
 }
 
 bool is_record_intact(const LogRecord& record) {

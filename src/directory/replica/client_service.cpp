@@ -179,6 +179,9 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
       // The lost entries may have issued epochs. Only a new DirectoryCore reads the floor.
       const auto lock = core_.state.lock_for_writing();
       raise_epoch_floor(store_, *loss_time);
+      if (entry.raises_version_offset()) {
+        raise_version_offset(store_);
+      }
       store_.commit_revision(revision);
       has_ended_ = true;
       loop_.stop();

@@ -110,6 +110,11 @@ void ListSynchronizer::list_contacts(TimePoint now, CommandId id, const std::str
       send_list_reply(id, list->contacts, {.blocked_users = std::move(list->blocked_users)});
       return;
     }
+    // After a rotation, the unanswered read may have replaced the own presence key.
+    if (generation == generation_ && list.error().code == ErrorCode::unavailable &&
+        directory_.get_session() != nullptr && context_.config.network.serial != 0) {
+      schedule_list_read(time + context_.random.draw_duration({}, read_backoff_base));
+    }
     const bool is_offline = list.error().code == ErrorCode::unavailable ||
                             (directory_.get_session() == nullptr && directory_.is_signing_in());
     if (!is_offline || generation != generation_ || !try_reply_from_cache(id, *cached)) {

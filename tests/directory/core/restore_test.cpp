@@ -15,6 +15,7 @@ class RestoreTest : public testing::Test, public DirectoryWorld {
     for (DirectoryCluster::Replica& replica : cluster.replicas) {
       replica.store.values = backup;
       directory::raise_epoch_floor(replica.store, loss_time);
+      directory::raise_version_offset(replica.store);
     }
     cluster.restart_replicas();
   }
@@ -117,6 +118,21 @@ TEST_F(RestoreTest, OnlyACurrentContactGetsTheKeyThatARunningDeviceHasFromTheLos
   }
   ASSERT_TRUE(change_list(ann, CommandKind::block_user, "bob"));
   EXPECT_EQ(fetch_access(old_version).presence_key(), "");
+}
+
+TEST_F(RestoreTest, FloorOfAnEarlierReleaseChangesNoVersionOrPresenceKey) {
+  const overlay::ContactList before = fetch_list(add_signed_in_device("ann")).value();
+  for (DirectoryCluster::Replica& replica : cluster.replicas) {
+    directory::raise_epoch_floor(replica.store, 1000);
+  }
+  cluster.restart_replicas();
+  SessionDevice& ann = add_signed_in_device("ann");
+  EXPECT_EQ(ann.get_session_id().epoch, Epoch{1001});
+  EXPECT_EQ(ann.get_session().get_session()->list_version, before.list_version);
+  const overlay::ContactList after = fetch_list(ann).value();
+  EXPECT_EQ(after.list_version, before.list_version);
+  EXPECT_EQ(after.own_presence_key.version, before.own_presence_key.version);
+  EXPECT_EQ(after.own_presence_key.key, before.own_presence_key.key);
 }
 
 TEST_F(RestoreTest, RetrySlotOfTheLostHistoryDelaysNoSignIn) {

@@ -68,5 +68,18 @@ TEST_F(WholePeerTest, ContactsFollowAPresenceKeyThatARotationHasReplaced) {
   EXPECT_EQ(get_shown_presence(*bob), Presence::busy);
 }
 
+TEST_F(WholePeerTest, OwnerLearnsItsNewKeyThoughTheReplyToItsReadIsLost) {
+  cluster.config.network.serial = 1;
+  ann = &add_peer("ann", SupernodeMode::never);
+  network.run_for(15s);
+  set_generations(cluster, cluster.keys.generations);
+  network.filter = [&](const Packet& packet) { return !cluster.is_replica(packet.source); };
+  ASSERT_TRUE(ann->run_command({CommandKind::list_contacts}).is_cached);
+  network.filter = nullptr;
+  const PeerDevice& new_device = add_peer("bob", SupernodeMode::never);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(std::ranges::count(new_device.events, Presence::online, &Event::presence), 1);
+}
+
 }  // namespace
 }  // namespace cedarline::test
