@@ -82,8 +82,22 @@ Result<> set_argument(Command& command, Parameter parameter, std::string text) {
 
 std::string quote_excerpt(std::string_view text) {
   constexpr std::size_t excerpt_size_max = 128;
-  return nlohmann::json(text.substr(0, excerpt_size_max))
-      .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  const std::string json = nlohmann::json(text.substr(0, excerpt_size_max))
+                               .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  // JSON escapes neither U+007F nor U+0080 to U+009F, which terminals interpret too.
+  std::string quoted;
+  for (const unsigned char byte : json) {
+    const bool is_c1_control = byte < 0xa0 && quoted.ends_with('\xc2');
+    if (is_c1_control) {
+      quoted.pop_back();
+    }
+    if (is_c1_control || byte == 0x7f) {
+      quoted += fmt::format("\\u{:04x}", unsigned{byte});
+    } else {
+      quoted += static_cast<char>(byte);
+    }
+  }
+  return quoted;
 }
 
 }  // namespace cedarline::console

@@ -91,5 +91,11 @@ TEST(JsonProtocol, FormatsRepliesAndEvents) {
       R"({"event":"role_changed","time_ns":9,"role":"supernode"})");
 }
 
+TEST(QuoteExcerpt, EscapesEveryControlCharacterAndNoLetter) {
+  EXPECT_EQ(quote_excerpt("\x1b \x7f \xc2\x80 \xc2\x9b \xc2\x9f"),
+            R"("\u001b \u007f \u0080 \u009b \u009f")");
+  EXPECT_EQ(quote_excerpt("Zoë Û £"), R"("Zoë Û £")");
+}
+
 }  // namespace
 }  // namespace cedarline::console

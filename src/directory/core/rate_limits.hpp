@@ -66,7 +66,7 @@ struct SessionLimiters {
   KeyedRateLimiter write_work{{.units_per_second = 2500, .burst_units = 25'000}};
   KeyedRateLimiter old_passwords{{.units_per_second = 1.0 / 30, .burst_units = 10}};
   KeyedRateLimiter telemetry_reports{
-      {.units_per_second = 1 / to_seconds(telemetry_interval_min), .burst_units = 3}};
+      {.units_per_second = 1 / to_seconds(telemetry_interval_min), .burst_units = 1}};
   /// Of the whole replica, under key 0. It holds the whole sample at telemetry_interval_min.
   KeyedRateLimiter all_telemetry_reports{{.units_per_second = 5000, .burst_units = 5000}};
 };

@@ -80,6 +80,7 @@ class Session final : public overlay::Component,
     std::uint32_t supernode_count = 0;
     std::uint32_t write_sequence = 0;
     std::uint32_t hint_sequence = 0;
+    std::uint8_t unconfirmed_hint_count = 0;
     bool has_unsettled_write = false;
   };
 

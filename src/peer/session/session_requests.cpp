@@ -125,7 +125,12 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   if (is_write) {
     request.set_sequence(++active_->write_sequence);
   } else if (request.has_get_supernodes()) {
-    request.set_sequence(++active_->hint_sequence);
+    // The directory stores 8 bits, and would take a number that is far ahead for a repeated one.
+    if (active_->unconfirmed_hint_count < INT8_MAX) {
+      ++active_->unconfirmed_hint_count;
+      ++active_->hint_sequence;
+    }
+    request.set_sequence(active_->hint_sequence);
     options.attempt_kind = overlay::AttemptKind::reattach;
     context_.observer.handle_trace(overlay::DirectoryAttemptStarted{*options.attempt_kind});
   } else if (request.has_report_role() || request.has_get_access() ||
@@ -139,12 +144,15 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
   }
   client_.send_request(
       now, std::move(options),
-      [this, session_id = active_->credential.id, kind, callback = std::move(callback)](
-          TimePoint now, const DirectoryAnswer& answer) {
+      [this, session_id = active_->credential.id, kind, updates_hint = request.has_get_supernodes(),
+       callback = std::move(callback)](TimePoint now, const DirectoryAnswer& answer) {
         const auto result = interpret_answer(now, session_id, kind, answer);
         if (kind == RequestKind::write && active_ && active_->credential.id == session_id &&
             (result || result.error().code == ErrorCode::outcome_unknown)) {
           active_->has_unsettled_write = !result;
+        }
+        if (updates_hint && result && active_) {
+          active_->unconfirmed_hint_count = 0;
         }
         callback(now, result);
       });

@@ -76,6 +76,32 @@ TEST_F(AdmissionTest, LiveReplicasTakeOverTheCapacityOfDeadOne) {
   EXPECT_NEAR(count_signed_in(), 10 * capacity, capacity);
 }
 
+// journal/suspected-core-bugs.md
+TEST_F(AdmissionTest, ExpectedFailureClientsNearOneReplicaGetTheWholeCapacity) {
+  network.filter = [&](Packet& packet) {
+    if (cluster.is_replica(packet.source) && packet.source != cluster.replicas[0].host.address) {
+      packet.extra_delay = 300ms;
+    }
+    return true;
+  };
+  // Clients measure the replicas as they sign in.
+  for (int count = 0; count < 4; ++count) {
+    restart_devices();
+    network.run_for(90s);
+  }
+  restart_devices();
+  network.run_for(25s);
+  EXPECT_EQ(count_signed_in(), user_count);
+}
+
+TEST_F(AdmissionTest, ExpectedFailureClientsThatRestartWhileTheyWaitWasteNoCapacity) {
+  restart_devices();
+  network.run_for(2s);
+  restart_devices();
+  network.run_for(25s);
+  EXPECT_EQ(count_signed_in(), user_count);
+}
+
 TEST_F(AdmissionTest, PermitsAreNotDelayedBySignInBacklog) {
   restart_devices(1);
   network.run_for(1s);

@@ -95,6 +95,24 @@ TEST_F(SupernodePoolTest, FetchingSupernodesReplacesTheHint) {
               ElementsAre(attachment, sample.supernodes.at(0), sample.supernodes.at(1)));
 }
 
+TEST_F(SupernodePoolTest, FetchAfterManyFailedOnesReplacesTheHint) {
+  add_supernodes(1);
+  SessionDevice& ann = add_signed_in_device("ann");
+  for (const std::uint16_t failure_count : {200, 255, 450}) {
+    network.filter = [&](const Packet& packet) { return packet.source != ann.host.address; };
+    const overlay::AddressList attachments{Address{0x0e000001, failure_count}};
+    for (int count = 0; count < failure_count; ++count) {
+      ASSERT_FALSE(
+          ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes, attachments));
+    }
+    network.filter = nullptr;
+    ASSERT_TRUE(
+        ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes, attachments));
+    EXPECT_THAT(fetch_location(devices[0], "ann").value().supernodes,
+                ElementsAreArray(attachments));
+  }
+}
+
 TEST_F(SupernodePoolTest, LocationHintsDistinguishUnknownUsersAndAreRateLimited) {
   SessionDevice& ann = add_signed_in_device("ann");
   EXPECT_EQ(get_error_code(fetch_location(ann, "nobody")), ErrorCode::unknown_user);

@@ -160,8 +160,7 @@ TEST_F(TelemetryTest, CopiesOfAReportAreLimitedAndDoNotAffectCalls) {
   intercept_reports(reports);
   ASSERT_TRUE(network.run_until([&] { return !reports.empty(); }, report_timeout));
   replay_packets(std::vector(6000, reports.front()));
-  EXPECT_GE(sum_reports().success_count, 1);
-  EXPECT_LE(sum_reports().success_count, 3);
+  EXPECT_EQ(sum_reports().success_count, 1);
   EXPECT_EQ(dial_and_hang_up("bob"), std::nullopt);
 }
 
