@@ -26,5 +26,32 @@ TEST_F(DeviceChangeTest, UserWhoMovesToADistantDeviceStaysOnline) {
   }
 }
 
+// journal/bug-K10.md
+TEST_F(DeviceChangeTest, ExpectedFailureReplacedSessionGetsNoPresenceBehindAPartition) {
+  const Address address{0x0d000001, 5000};
+  const auto is_with_directory = [&](const Address& host) {
+    return host == address || cluster.is_replica(host);
+  };
+  network.filter = [&](const Packet& packet) {
+    return is_with_directory(packet.source) == is_with_directory(packet.destination.address);
+  };
+  CEDARLINE_CHECK(!peers.emplace_back(cluster, address, SupernodeMode::never)
+                       .run_command(make_sign_in("bob"))
+                       .error);
+  network.run_for(5s);
+  choose_presence(Presence::busy);
+  EXPECT_NE(get_shown_presence(*bob), Presence::busy);
+}
+
+TEST_F(DeviceChangeTest, ReplacedSessionThatIsCutOffFromTheDirectoryGetsNoPresence) {
+  network.filter = [&](const Packet& packet) {
+    return packet.destination.address != bob->host.address || !cluster.is_replica(packet.source);
+  };
+  add_peer("bob", SupernodeMode::never);
+  network.run_for(5s);
+  choose_presence(Presence::busy);
+  EXPECT_EQ(std::ranges::count(bob->events, Presence::busy, &Event::presence), 0);
+}
+
 }  // namespace
 }  // namespace cedarline::test

@@ -139,6 +139,50 @@ TEST_P(RestartTest, ClientsStayOnlineWhileTheWholePoolRestarts) {
   expect_everyone_stayed_online();
 }
 
+/// One group at the bound's round-trip time, with a watcher at each member.
+struct LostBroadcastTest : testing::Test, PresenceNetwork {
+  /// Returns the longest lag of changes whose broadcast reaches no member.
+  Duration measure_lag_max() {
+    constexpr std::size_t member_count = 16;
+    network.one_way_delay = presence::bound::round_trip / 2;
+    add_supernodes(member_count);
+    network.run_for(1min);
+    for (std::size_t index = 1; index < member_count; ++index) {
+      link_accounts("ann", "user" + std::to_string(index));
+      add_device("user" + std::to_string(index), {index});
+    }
+    PresenceDevice& ann = add_device("ann", {0});
+    network.run_for(1min);
+    Duration lag_max{};
+    for (int index = 0; index < 20; ++index) {
+      const TimePoint change_time = network.now;
+      network.filter = [this, change_time](const Packet& packet) {
+        return packet.source != pool[0] || network.now > change_time + 1s;
+      };
+      const Presence presence = index % 2 == 0 ? Presence::away : Presence::online;
+      ann.run_command({.kind = CommandKind::set_presence, .presence = presence});
+      for (PresenceDevice& device : devices) {
+        if (&device != &ann) {
+          device.wait_until_shown("ann", presence, presence_lag_max);
+        }
+      }
+      lag_max = std::max(lag_max, network.now - change_time);
+      network.run_for(10s);
+    }
+    return lag_max;
+  }
+};
+
+TEST_F(LostBroadcastTest, RecordSpreadsInTimeForTheReportOfACrash) {
+  EXPECT_LT(presence::bound::crash_detection + measure_lag_max(), presence_lag_max);
+}
+
+// journal/bug-K17.md
+TEST_F(LostBroadcastTest, ExpectedFailureRecordSpreadsWithinTheBoundOfOneRepair) {
+  EXPECT_LE(to_seconds(measure_lag_max()),
+            to_seconds(presence::bound::delivery + presence::bound::replica_repair));
+}
+
 INSTANTIATE_TEST_SUITE_P(PoolSizes, CutPathTest, testing::Values(6, 24));
 INSTANTIATE_TEST_SUITE_P(PoolSizes, RestartTest, testing::Values(2, 6, 24));
 

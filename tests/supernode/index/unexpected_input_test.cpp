@@ -43,6 +43,17 @@ TEST_F(UnexpectedInputTest, ResponseToManyStaleUpdatesFitsADatagram) {
   EXPECT_GT(response->versions().users_size(), 0);
 }
 
+// journal/bug-M13.md
+TEST_F(UnexpectedInputTest, ExpectedFailureLookupOfABlockedAccountMissesAnInvisibleUser) {
+  add_supernodes(1);
+  accounts["ann"].blocked_users.insert("eve");
+  PresenceDevice& ann = add_device("ann");
+  ann.run_command({.kind = CommandKind::set_presence, .presence = Presence::invisible});
+  PresenceDevice& eve = add_device("eve");
+  network.run_for(20s);
+  EXPECT_TRUE(eve.find_user("ann").value().supernodes.empty());
+}
+
 /// A mirror of which one client watches `user`.
 struct WatchTableTest : testing::Test, PresenceNetwork, Messenger::Owner, Feed::Owner {
   WatchTableTest() {
