@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from cluster import CLIENT_PORT, PEER_PORT, Cluster, Replica, replace_toml_value, start_replicas
-from driver import CEDARLINE, Argument, make_password, run_cedarline, run_successfully, wait_until
+from driver import (CEDARLINE, Argument, Network, make_password, run_cedarline, run_successfully,
+                    wait_until)
 from test_directory_operations import check_refusal
 
 KEY_FILE = "keys/directory.toml"
@@ -159,6 +160,13 @@ def test_list_without_a_running_replica_is_not_signed(cluster: Cluster) -> None:
     network_file.write_text(
         replace_toml_value(network_file.read_text(), "replicas", [mistyped_address]))
     check_refusal("no replica answers", "rotate-keys", "begin", config)
+
+
+def test_list_of_another_network_is_not_signed(cluster: Cluster, tmp_path: Path) -> None:
+    with Network(tmp_path / "other", "--replicas", 1, "--supernodes", 1) as other:
+        check_refusal("no replica answers", "sign-network",
+                      f"--config={cluster.replicas[0].config_file}",
+                      "--replica", other.replicas[0]["address"])
 
 
 @pytest.mark.parametrize("received_step_count", [0, 2])

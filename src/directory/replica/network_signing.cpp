@@ -108,12 +108,19 @@ void replace_replicas(const std::vector<std::string>& replicas, overlay::Network
   }
 }
 
+bool is_own_replica(const overlay::NetworkConfig& network, const status::ReplicaReport& report) {
+  return report.signed_network &&
+         (report.signed_network->empty() ||
+          network::verify_config(crypto::get_sodium_suite(), network, *report.signed_network));
+}
+
 /// Release 0.1 did not need the addresses in a replica's network file, so they may be outdated.
 void check_replicas_answer(const overlay::NetworkConfig& network, const fs::path& network_file) {
-  for (const status::ReplicaReport& report : status::query_network_status(network).replicas) {
-    if (!report.status) {
+  for (const status::ReplicaReport& report : status::query_signed_networks(network)) {
+    if (!is_own_replica(network, report)) {
       throw InputError(fmt::format(
-          "{} lists {}, where no replica answers; give the present address of every replica with "
+          "{} lists {}, where no replica answers for this network; give the present address of "
+          "every replica with "
           "`sign-network --replica`",
           network_file.string(), config::format_named_address({report.address, report.host})));
     }
@@ -121,8 +128,8 @@ void check_replicas_answer(const overlay::NetworkConfig& network, const fs::path
 }
 
 bool has_answering_replica(const overlay::NetworkConfig& network) {
-  return std::ranges::any_of(status::query_network_status(network).replicas,
-                             [](const auto& report) { return report.status.has_value(); });
+  return std::ranges::any_of(status::query_signed_networks(network),
+                             [&](const auto& report) { return is_own_replica(network, report); });
 }
 
 /// Clients that lose every running replica cannot fetch a correction.
@@ -133,10 +140,11 @@ void check_address_change(const overlay::NetworkConfig& network, const fs::path&
       last_signed ? *last_signed : config::load_unresolved_network_file(network_file);
   if (config::format_replicas(network) != config::format_replicas(previous) &&
       !has_answering_replica(network) && has_answering_replica(previous)) {
-    throw InputError(fmt::format(
-        "no replica answers at {}, so clients would lose the directory; until the replicas have "
-        "moved, also list their present addresses: {}",
-        config::format_replicas(network), config::format_replicas(previous)));
+    throw InputError(
+        fmt::format("no replica answers for this network at {}, so clients would lose the "
+                    "directory; until the replicas have "
+                    "moved, also list their present addresses: {}",
+                    config::format_replicas(network), config::format_replicas(previous)));
   }
 }
 
