@@ -89,11 +89,12 @@ def test_external_fault_count() -> None:
 def test_toml_files() -> None:
     network_file = Path("network.toml")
     text = network_file.read_text()
-    for padding, expected_cause in [("#" * (MIB - len(text)), str(MIB)),
-                                    ("#" + "." * 1000, "1000 dots")]:
-        network_file.write_text(text + padding)
-        run_successfully(*PEER.split())
-        network_file.write_text(text + padding + ".")
+    network_file.write_text(text.ljust(MIB, "#"))
+    run_successfully(*PEER.split())
+    network_file.write_text(text.ljust(MIB + 1, "#"))
+    check_refusal(PEER, str(MIB))
+    for dot_count, expected_cause in [(1000, "unknown key"), (1001, "1000 dots")]:
+        network_file.write_text("a." * dot_count + "a = 1\n" + text)
         check_refusal(PEER, expected_cause)
     network_file.write_text(text, encoding="utf-16")
     check_refusal(PEER, "UTF-16")

@@ -86,7 +86,7 @@ class LibraryInterface(Interface):
         return [CEDARLINE.with_name("bench_library"), network_file, state_directory]
 
     def time_requests(self, requests: list[Message]) -> float:
-        self._write_lines([json.dumps(requests)])
+        self._write_lines([json.dumps([{"id": 0, **request} for request in requests])])
         result = json.loads(self._read_matching_line("{"))
         self.contact_count = result["contact_count"]
         return float(result["seconds"])
