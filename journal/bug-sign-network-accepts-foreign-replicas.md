@@ -5,12 +5,12 @@
 **Symptom.** A list with only the address of another network's replica was signed, and running clients lost the
 directory.
 
-**Cause.** [The check of a changed list](bug-mistyped-address-strands-peers.md) accepted any status reply, which names
+**Cause.** [The check of a changed list](bug-mistyped-address-strands-peers.md) accepted any status reply, which named
 no network.
 
-**Fix.** The check fetches each replica's signed configuration, and verifies it with this network's signing key. A
-network of 0.1 that has never been signed has none, and still counts. `status` does not verify it.
+**Fix.** The reply ends with the network id, which the check compares. `status` cannot, because the id derives from the
+key file. My first attempt verified the replica's signed configuration instead, which a new network does not have.
 
 **Test.** `test_list_of_another_network_is_not_signed` failed before the fix.
 
-**Cost.** None.
+**Cost.** 8 bytes in the status reply, which earlier versions ignore.

@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "crypto/secure_random.hpp"
-#include "directory/protocol/network_request.hpp"
 #include "runtime/host_resolver.hpp"
 #include "runtime/socket_transport.hpp"
 
@@ -47,13 +46,10 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
   return summary;
 }
 
-bool has_answered(const ReplicaReport& report) { return report.status || report.signed_network; }
-
 /// Each replica is asked as soon as it has an address and a route, so DNS delays no other one.
 class StatusQuery {
  public:
-  StatusQuery(const overlay::NetworkConfig& network, Bytes (&encode_request)(std::uint64_t nonce))
-      : request_(encode_request(nonce_)) {
+  explicit StatusQuery(const overlay::NetworkConfig& network) {
     std::vector<std::string> hosts;
     for (const Address& address : network.replicas) {
       hosts.emplace_back(network.get_replica_host(hosts.size()));
@@ -81,7 +77,7 @@ class StatusQuery {
  private:
   void send_requests(Protocol protocol) {
     for (ReplicaReport& report : reports_) {
-      if (has_answered(report)) {
+      if (report.status) {
         continue;
       }
       if (!report.host.empty()) {
@@ -93,7 +89,7 @@ class StatusQuery {
       if (!transport_.has_route(report.address)) {
         nat64_resolver_.set_hosts(std::array{std::string(runtime::nat64_discovery_host)});
       }
-      transport_.send({report.address, protocol}, request_);
+      transport_.send({report.address, protocol}, directory::encode_status_request(nonce_));
     }
   }
 
@@ -102,13 +98,9 @@ class StatusQuery {
         std::ranges::find(reports_, datagram.source.address, &ReplicaReport::address);
     if (report != reports_.end() && !report->status) {
       report->status = directory::parse_status_reply(datagram.bytes, nonce_);
-      const auto reply =
-          directory::parse_network_datagram(directory::DatagramType::network_reply, datagram.bytes);
-      if (reply && reply->nonce == nonce_) {
-        report->signed_network = to_bytes(reply->body);
-      }
     }
-    if (std::ranges::all_of(reports_, has_answered)) {
+    if (std::ranges::all_of(reports_,
+                            [](const ReplicaReport& entry) { return entry.status.has_value(); })) {
       loop_.stop();
     }
   }
@@ -126,7 +118,6 @@ class StatusQuery {
   }
 
   const std::uint64_t nonce_ = crypto::SecureRandom()();
-  const Bytes request_;
   std::vector<ReplicaReport> reports_;
   runtime::EventLoop loop_;
   runtime::SocketTransport transport_{loop_, {.accepts_tcp = false}};
@@ -138,13 +129,7 @@ class StatusQuery {
 }  // namespace
 
 NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout) {
-  return summarize_reports(
-      StatusQuery(network, directory::encode_status_request).collect_reports(timeout));
-}
-
-std::vector<ReplicaReport> query_signed_networks(const overlay::NetworkConfig& network,
-                                                 Duration timeout) {
-  return StatusQuery(network, directory::encode_network_request).collect_reports(timeout);
+  return summarize_reports(StatusQuery(network).collect_reports(timeout));
 }
 
 }  // namespace cedarline::status

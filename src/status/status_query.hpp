@@ -11,8 +11,6 @@ struct ReplicaReport {
   std::optional<directory::ReplicaStatus> status;  ///< Absent if the replica did not answer.
   std::string host;                                ///< Empty if it was given by address.
   std::string local_error;                         ///< Why this machine could not ask it, if so.
-  /// Set by query_signed_networks. Empty if the replica's network has never been signed.
-  std::optional<Bytes> signed_network;
 };
 
 /// The pool as the most current replica sees it, and admission over all serving replicas.
@@ -27,9 +25,5 @@ struct NetworkStatus {
 /// Resolves host names, asks every replica, and blocks until all have answered or `timeout` has
 /// passed, the lookups included.
 NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout = 1s);
-
-/// Asks in the same way for the configuration that each replica publishes.
-std::vector<ReplicaReport> query_signed_networks(const overlay::NetworkConfig& network,
-                                                 Duration timeout = 1s);
 
 }  // namespace cedarline::status

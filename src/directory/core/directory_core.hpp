@@ -17,6 +17,7 @@ struct DirectoryCore {
                 std::uint64_t proposer_id, ReplicatedLog& log, KeyValueStore& store)
       : suite(crypto_suite),
         replica_index(config.replica_index),
+        network_id(derive_network_id(suite, config.keys.root_secret)),
         state(now, store, config.replica_index, config.replica_count, config.contact_table_size_max,
               {config.boot_clock_id, proposer_id}),
         authority(suite, config.keys),
@@ -49,7 +50,8 @@ struct DirectoryCore {
   ReplicaStatus get_status(TimePoint now) const {
     ReplicaStatus status{.replica_index = replica_index,
                          .is_serving = proposer.has_recent_commit(now),
-                         .telemetry = telemetry.sum_recent_reports(now)};
+                         .telemetry = telemetry.sum_recent_reports(now),
+                         .network_id = network_id};
     admission.fill_status(now, status);
     const auto lock = state.lock_for_reading();
     status.revision = to_underlying(state.get_revision());
@@ -59,6 +61,7 @@ struct DirectoryCore {
 
   const crypto::Suite& suite;
   const std::uint32_t replica_index;
+  const std::uint64_t network_id;
   ReplicatedState state;
   Authority authority;
   Admission admission;

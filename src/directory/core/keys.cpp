@@ -4,6 +4,11 @@
 
 namespace cedarline::directory {
 
+std::uint64_t derive_network_id(const crypto::Suite& suite, const crypto::Key& root_secret) {
+  const crypto::Key key = suite.derive_key(root_secret, "network id", {});
+  return wire::Reader(key).read<std::uint64_t>() | 1;
+}
+
 KeyGeneration derive_key_generation(const crypto::Suite& suite, const crypto::Key& seed) {
   const crypto::ExchangeKeyPair exchange_keys =
       suite.derive_exchange_keys(suite.derive_key(seed, "directory exchange key", {}));

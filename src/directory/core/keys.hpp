@@ -29,6 +29,8 @@ struct DirectoryKeys {
   Bytes signed_network;
 };
 
+/// Public, and never 0, which stands for no id.
+std::uint64_t derive_network_id(const crypto::Suite& suite, const crypto::Key& root_secret);
 KeyGeneration derive_key_generation(const crypto::Suite& suite, const crypto::Key& seed);
 DirectoryKeys derive_directory_keys(const crypto::Suite& suite, const crypto::Key& seed);
 

@@ -2,12 +2,8 @@
 #pragma once
 
 #include "directory/protocol/envelope.hpp"
-#include "protocol/network/signed_network.hpp"
 
 namespace cedarline::directory {
-
-/// No answer is larger than its request, so requests cannot multiply the load on an uplink.
-inline constexpr ByteArray<network::signed_form_size_max> network_request_padding{};
 
 struct NetworkDatagram {
   std::uint64_t nonce = 0;
@@ -20,12 +16,6 @@ inline wire::Writer encode_network_datagram(DatagramType type, const NetworkData
   wire::write_header(writer, wire::Family::directory, type);
   writer.write(datagram.nonce).write_bytes(datagram.body);
   return writer;
-}
-
-inline Bytes encode_network_request(std::uint64_t nonce) {
-  return to_bytes(
-      encode_network_datagram(DatagramType::network_request, {nonce, network_request_padding})
-          .get_view());
 }
 
 inline std::optional<NetworkDatagram> parse_network_datagram(DatagramType type, ByteView datagram) {

@@ -37,7 +37,7 @@ Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
   const RecentTelemetry& telemetry = status.telemetry;
   writer.write(telemetry.success_count, telemetry.failure_count, telemetry.unanswered_count,
                telemetry.client_time_ms, telemetry.unattached_time_ms);
-  writer.write(advice.copy_count);
+  writer.write(advice.copy_count, status.network_id);
   return to_bytes(writer.get_view());
 }
 
@@ -68,10 +68,12 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
                       .unanswered_count = reader.read<std::uint32_t>(),
                       .client_time_ms = reader.read<std::uint64_t>(),
                       .unattached_time_ms = reader.read<std::uint64_t>()};
-  // An earlier version sends no copy_count.
-  if (const ByteView rest = reader.read_remaining(); status.recovery_advice && !rest.empty()) {
-    status.recovery_advice->copy_count = rest.front();
+  // An earlier version sends none of these fields, which then read as 0.
+  wire::Reader extension(reader.read_remaining());
+  if (const auto copy_count = extension.read<std::uint8_t>(); status.recovery_advice) {
+    status.recovery_advice->copy_count = copy_count;
   }
+  status.network_id = extension.read<std::uint64_t>();
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
 }
 

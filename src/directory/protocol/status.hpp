@@ -55,6 +55,9 @@ struct ReplicaStatus {
   /// Of the reports that this replica received. Each goes to one replica.
   RecentTelemetry telemetry;
 
+  /// 0 from an earlier version.
+  std::uint64_t network_id = 0;
+
   bool operator==(const ReplicaStatus&) const = default;
 };
 

@@ -4,7 +4,9 @@
 
 #include "config/network_file.hpp"
 #include "config/values.hpp"
+#include "directory/recovery/history.hpp"
 #include "directory/replica/key_file.hpp"
+#include "directory/replica/origin.hpp"
 #include "directory/replica/replica_config.hpp"
 #include "protocol/network/signed_network.hpp"
 #include "runtime/files.hpp"
@@ -108,38 +110,38 @@ void replace_replicas(const std::vector<std::string>& replicas, overlay::Network
   }
 }
 
-bool is_own_replica(const overlay::NetworkConfig& network, const status::ReplicaReport& report) {
-  return report.signed_network &&
-         (report.signed_network->empty() ||
-          network::verify_config(crypto::get_sodium_suite(), network, *report.signed_network));
+bool is_own_replica(const status::ReplicaReport& report, const ReplicaConfig& config) {
+  return report.status &&
+         !recovery::is_foreign(report.status->network_id, load_network_id(config.key_directory));
 }
 
 /// Release 0.1 did not need the addresses in a replica's network file, so they may be outdated.
-void check_replicas_answer(const overlay::NetworkConfig& network, const fs::path& network_file) {
-  for (const status::ReplicaReport& report : status::query_signed_networks(network)) {
-    if (!is_own_replica(network, report)) {
-      throw InputError(fmt::format(
-          "{} lists {}, where no replica answers for this network; give the present address of "
-          "every replica with "
-          "`sign-network --replica`",
-          network_file.string(), config::format_named_address({report.address, report.host})));
+void check_replicas_answer(const overlay::NetworkConfig& network, const ReplicaConfig& config) {
+  for (const status::ReplicaReport& report : status::query_network_status(network).replicas) {
+    if (!is_own_replica(report, config)) {
+      throw InputError(
+          fmt::format("{} lists {}, where no replica answers for this network; give the present "
+                      "address of every replica with "
+                      "`sign-network --replica`",
+                      config.network_file.string(),
+                      config::format_named_address({report.address, report.host})));
     }
   }
 }
 
-bool has_answering_replica(const overlay::NetworkConfig& network) {
-  return std::ranges::any_of(status::query_signed_networks(network),
-                             [&](const auto& report) { return is_own_replica(network, report); });
+bool has_answering_replica(const overlay::NetworkConfig& network, const ReplicaConfig& config) {
+  return std::ranges::any_of(status::query_network_status(network).replicas,
+                             [&](const auto& report) { return is_own_replica(report, config); });
 }
 
 /// Clients that lose every running replica cannot fetch a correction.
-void check_address_change(const overlay::NetworkConfig& network, const fs::path& network_file) {
+void check_address_change(const overlay::NetworkConfig& network, const ReplicaConfig& config) {
   const auto last_signed =
       network::verify_config(crypto::get_sodium_suite(), network, network.signed_form);
   const overlay::NetworkConfig previous =
-      last_signed ? *last_signed : config::load_unresolved_network_file(network_file);
+      last_signed ? *last_signed : config::load_unresolved_network_file(config.network_file);
   if (config::format_replicas(network) != config::format_replicas(previous) &&
-      !has_answering_replica(network) && has_answering_replica(previous)) {
+      !has_answering_replica(network, config) && has_answering_replica(previous, config)) {
     throw InputError(
         fmt::format("no replica answers for this network at {}, so clients would lose the "
                     "directory; until the replicas have "
@@ -170,7 +172,7 @@ SigningResult sign_network(const SigningOptions& options) {
   if (!options.replicas.empty()) {
     replace_replicas(options.replicas, network);
   } else if (config::lacks_signing_key(network)) {
-    check_replicas_answer(network, config.network_file);
+    check_replicas_answer(network, config);
   }
   // Clients that adopted mistyped names would lose the directory. A rotation must not wait for DNS.
   if (!options.rotation_step) {
@@ -188,7 +190,7 @@ SigningResult sign_network(const SigningOptions& options) {
                     "newest files",
                     config.network_file.string(), network.serial, file.serial));
   }
-  check_address_change(network, config.network_file);
+  check_address_change(network, config);
   if (options.rotation_step) {
     advance_rotation(*options.rotation_step, key_file);
     set_public_keys(key_file, network);

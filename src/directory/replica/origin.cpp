@@ -2,15 +2,11 @@
 
 #include "directory/replica/key_file.hpp"
 #include "directory/store/rocks_store.hpp"
-#include "wire/codec.hpp"
 
 namespace cedarline::directory {
 
 std::uint64_t load_network_id(const std::filesystem::path& key_directory) {
-  const crypto::Key key = crypto::get_sodium_suite().derive_key(
-      load_key_file(key_directory).root_secret, "network id", {});
-  // 0 stands for no id.
-  return wire::Reader(key).read<std::uint64_t>() | 1;
+  return derive_network_id(crypto::get_sodium_suite(), load_key_file(key_directory).root_secret);
 }
 
 void install_origin(const DataDirectory& data_directory, const std::filesystem::path& store_path,

@@ -15,6 +15,8 @@ constexpr Rate request_rate{.units_per_second = 2, .burst_units = 3};
 constexpr Duration poll_interval_max = 40s;
 constexpr Duration poll_attempt_interval = 2s;
 constexpr int poll_attempts_max = overlay::replicas_max;
+/// No answer is larger than its request, so requests cannot multiply the load on an uplink.
+constexpr ByteArray<network::signed_form_size_max> padding{};
 
 static_assert(poll_interval_max + poll_attempts_max * poll_attempt_interval < 1min);
 static_assert(network::signed_form_size_max <= link::payload_size_max);
@@ -104,9 +106,8 @@ void NetworkUpdater::handle_network_serial(TimePoint now, std::uint32_t serial,
 }
 
 void NetworkUpdater::request_from_supernode(TimePoint now, const Address& supernode) {
-  port_.send_request(now, port_.connect(now, supernode), link::Channel::network_update,
-                     directory::network_request_padding, command_timeout,
-                     [this](TimePoint now, std::optional<ByteView> response) {
+  port_.send_request(now, port_.connect(now, supernode), link::Channel::network_update, padding,
+                     command_timeout, [this](TimePoint now, std::optional<ByteView> response) {
                        if (response) {
                          adopt_config(now, *response);
                        }
@@ -118,12 +119,13 @@ void NetworkUpdater::request_from_replicas(TimePoint now, std::span<const Addres
     nonce_ = context_.random() | 1;
     first_request_time_ = now;
   }
-  const Bytes request = directory::encode_network_request(nonce_);
+  const wire::Writer request =
+      directory::encode_network_datagram(DatagramType::network_request, {nonce_, padding});
   for (const Protocol protocol : context_.links.get_protocol_selector().select_protocols(
            now, link::ServerKind::replica, context_.links.get_preferred_protocol(),
            now - first_request_time_)) {
     for (const Address& replica : replicas) {
-      context_.transport.send({replica, protocol}, request);
+      context_.transport.send({replica, protocol}, request.get_view());
     }
   }
 }
