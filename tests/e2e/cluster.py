@@ -9,6 +9,7 @@ import secrets
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -62,23 +63,29 @@ class Replica:
 
     def start_process(self) -> None:
         assert not self.process
+        command = [*self.command_prefix, CEDARLINE, "directory", "--config", self.config_file]
+        # The signal follows the end of the starting thread, not that of its process.
+        if threading.current_thread() is threading.main_thread():
+            command = ["setpriv", "--pdeathsig=KILL", *command]
         with open(self.log_file, "ab") as log:
-            self.process = subprocess.Popen(
-                [*self.command_prefix, CEDARLINE, "directory", "--config", self.config_file],
-                stdout=log, stderr=log, start_new_session=True)
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
 
     def stop_process(self, signal_number: int = signal.SIGKILL) -> int | None:
         """Signal only the supervisor, and wait until its children have exited too."""
         if not self.process:
             return None
-        child_pids = self.list_child_pids() if self.process.poll() is None else []
-        self.process.send_signal(signal_number)
-        status = self.process.wait(RECOVERY_TIMEOUT)
-        # A child that was stopped before it set its parent-death signal exits once it runs.
-        with contextlib.suppress(ProcessLookupError):
-            self.signal_group(signal.SIGCONT)
-        self.process = None
-        wait_until(lambda: not any(map(is_running, child_pids)))
+        try:
+            child_pids = self.list_child_pids() if self.process.poll() is None else []
+            self.process.send_signal(signal_number)
+            status = self.process.wait(RECOVERY_TIMEOUT)
+            # A child that was stopped before it set its parent-death signal exits once it runs.
+            with contextlib.suppress(ProcessLookupError):
+                self.signal_group(signal.SIGCONT)
+            wait_until(lambda: not any(map(is_running, child_pids)))
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                self.signal_group(signal.SIGKILL)
+            self.process = None
         return status
 
     def list_child_pids(self) -> list[int]:
@@ -151,11 +158,12 @@ def start_replicas(replicas: list[Replica]) -> None:
 
 def kill_replicas(replicas: list[Replica]) -> None:
     """Kill them at one instant, as a power loss does."""
-    for replica in replicas:
-        if replica.process and replica.process.poll() is None:
-            replica.signal_group(signal.SIGSTOP)
-    for replica in replicas:
-        replica.stop_process()
+    with contextlib.ExitStack() as stack:
+        for replica in reversed(replicas):
+            stack.callback(replica.stop_process)
+        for replica in replicas:
+            if replica.process and replica.process.poll() is None:
+                replica.signal_group(signal.SIGSTOP)
 
 
 class Cluster(contextlib.ExitStack):
