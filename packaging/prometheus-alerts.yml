@@ -34,6 +34,18 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: A replica has not returned or joined. Another failure may stop the directory.}
+      - alert: ReplicaUnstable
+        expr: changes(cedarline_directory_serving[10m]) > 6
+        labels: {severity: warning}
+        annotations: {summary: A replica keeps losing its service.}
+      - alert: ReplicaLinkDown
+        # Unless all replicas run, ReplicaNotServing fires instead.
+        expr: >-
+          cedarline_directory_reachable_replicas < cedarline_directory_replicas
+          and on () count(cedarline_directory_serving) == max(cedarline_directory_replicas)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: A replica gets no answer from another that runs.}
       - alert: ReplicaDiskLow
         expr: cedarline_directory_free_disk_bytes < 10 * 2^30
         for: 5m

@@ -159,3 +159,37 @@ tests:
         eval_time: 11m
         exp_samples:
           - {labels: '{alertname="ReplicaNotServing"}', value: 1}
+  - name: one replica serves only now and then
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving{instance="restarted twice"}'
+        values: 1x10 0 1x10 0 1x77
+      - series: 'cedarline_directory_serving{instance="evicted"}'
+        values: 1x15 0x4 1 0x4 1 0x4 1 0x4 1x60
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="ReplicaUnstable", instance="evicted"}', value: 1}
+  - name: all replicas serve, but one link between them is cut
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving{instance="0"}'
+        values: 1x99
+      - series: 'cedarline_directory_serving{instance="1"}'
+        values: 1x99
+      - series: 'cedarline_directory_serving{instance="2"}'
+        values: 1x99
+      - series: 'cedarline_directory_replicas{instance="0"}'
+        values: 3x99
+      - series: 'cedarline_directory_replicas{instance="1"}'
+        values: 3x99
+      - series: 'cedarline_directory_reachable_replicas{instance="0"}'
+        values: 3x99
+      - series: 'cedarline_directory_reachable_replicas{instance="1"}'
+        values: 2x99
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="ReplicaLinkDown", instance="1"}', value: 1}
