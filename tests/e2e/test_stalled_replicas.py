@@ -25,12 +25,13 @@ IMPORTED_REVISION = 1
 VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 
 
-def test_replica_whose_disk_hangs_is_removed(tmp_path: Path) -> None:
+@pytest.mark.parametrize("hung_path", [".", "log/member/wal", ETCD_DATABASE])
+def test_replica_whose_disk_hangs_is_removed(tmp_path: Path, hung_path: str) -> None:
     with Cluster(tmp_path) as cluster:
         _, restarted, hung = cluster.replicas
         disk = MockDisk(hung)
         start_replicas(cluster.replicas)
-        disk.hang_operations(hung.data_directory)
+        disk.hang_operations(hung.data_directory / hung_path)
         wait_for_removal(cluster, 2)
         hung.wait_for_state("the disk does not respond")
         restarted.stop_process()

@@ -19,7 +19,7 @@ ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
       data_directory(options.data_directory),
       host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory),
            options.thread_count),
-      disk_probe(options.data_directory) {
+      disk_probe(options.data_directory, data_directory.get_log_path()) {
   if (recovery::ReplicaStatus stored;
       read_record_file(options.runtime_directory / used_address_file_name, stored)) {
     used_address_count = stored.used_address_count();
