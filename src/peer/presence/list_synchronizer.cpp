@@ -18,6 +18,8 @@ constexpr Duration read_delay_during_changes = 2s;
 /// Of all open list_contacts commands together. Offline they expire at once, and their replies must
 /// be built between command_timeout and reply_deadline.
 constexpr std::size_t listed_contacts_max = 16 * contacts_max;
+constexpr Rate delayed_list_rate{.units_per_second = listed_contacts_max / (command_timeout / 1.0s),
+                                 .burst_units = listed_contacts_max};
 /// Each replaced key makes the user's contacts read theirs, so a rotation is spread over this time.
 constexpr Duration key_check_interval_max = 24h;
 
@@ -88,8 +90,19 @@ std::shared_ptr<ListSynchronizer::CachedList> ListSynchronizer::share_cached_lis
 }
 
 void ListSynchronizer::list_contacts(TimePoint now, CommandId id, const std::string& owner_name) {
+  // These start at their deadlines, so few are ever open together. A refusal loads no table.
+  if (context_.command_queue_delay > command_timeout / 2 &&
+      !delayed_list_limiter_.try_consume(now, delayed_list_rate, listed_contact_count_)) {
+    context_.fail_command(
+        id,
+        {ErrorCode::limit_exceeded,
+         fmt::format("the waiting list_contacts commands exceed the limit of {} contacts in total",
+                     listed_contacts_max)});
+    return;
+  }
   const auto cached = share_cached_list(crypto::derive_user_id(owner_name));
   const std::size_t contact_count = cached->table ? cached->table->get_header().contact_count : 0;
+  listed_contact_count_ = static_cast<std::uint32_t>(contact_count);
   if (cached->open_count * contact_count >= listed_contacts_max) {
     context_.fail_command(
         id, {ErrorCode::limit_exceeded,

@@ -75,6 +75,8 @@ class ListSynchronizer {
   /// Advances when a session ends, which voids the results that are still due to it.
   std::uint32_t generation_ = 0;
   std::uint32_t open_change_count_ = 0;
+  /// At the latest list_contacts.
+  std::uint32_t listed_contact_count_ = 0;
   std::uint8_t read_failure_count_ = 0;
   bool is_reading_list_ = false;
   TimePoint list_read_time_ = no_deadline;
@@ -82,6 +84,8 @@ class ListSynchronizer {
   TimePoint check_time_ = no_deadline;
   TimePoint key_check_time_ = no_deadline;
   RateLimiter access_limiter_;
+  /// Counts the contacts of list_contacts commands that have waited for their start.
+  RateLimiter delayed_list_limiter_;
   /// Shared by the open list_contacts commands.
   std::weak_ptr<CachedList> cached_list_;
 };

@@ -41,6 +41,25 @@ TEST_F(LongListTest, LoadsThroughATunnelWithoutBlockingCommands) {
                                 deadline - network.now));
 }
 
+TEST_F(LongListTest, ReadsThatWaitForASignInAreLimitedToo) {
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  cut_off_peer(device);
+  for (int round = 0; round < 2; ++round) {
+    device.replies.clear();
+    device.submit_command(make_sign_in("ann"));
+    for (int read_count = 0; read_count < 100; ++read_count) {
+      device.submit_command({list_contacts});
+      network.run_for(1ms);
+    }
+    network.run_for(reply_deadline);
+    EXPECT_EQ(device.replies.size(), 101);
+    EXPECT_THAT(std::ranges::count_if(device.replies,
+                                      [](const auto& entry) { return entry.second.is_cached; }),
+                testing::AnyOf(16, 17));
+  }
+}
+
 TEST_F(LongListTest, ReadsContinueAtTheRateLimit) {
   network.one_way_delay = 1ms;
   WholePeer& device = add_user("ann");
