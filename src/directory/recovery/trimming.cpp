@@ -5,6 +5,21 @@
 #include <limits>
 
 namespace cedarline::directory::recovery {
+namespace {
+
+/// etcd finds a revision by a linear search from the newest, so a catch-up takes quadratic time
+/// (journal/suspected-membership-bugs.md).
+constexpr std::uint64_t retained_entry_count_max = 200'000;
+
+bool is_within_retention(const ReplicaStatus& own, std::uint64_t retention_size) {
+  // It is 0 until a new member has looked it up.
+  const std::uint64_t trimmed_revision = own.member().trimmed_revision();
+  return own.member().log_size() < retention_size &&
+         (trimmed_revision == 0 ||
+          own.store().position().revision() < trimmed_revision + retained_entry_count_max);
+}
+
+}  // namespace
 
 std::uint64_t choose_trim_revision(const ClusterView& view, std::uint32_t voter_count,
                                    std::uint64_t retention_size) {
@@ -21,7 +36,9 @@ std::uint64_t choose_trim_revision(const ClusterView& view, std::uint32_t voter_
       if (waits_for_catch_up) {
         needed_revision = std::min(needed_revision, store.position().revision());
       }
-    } else if (store.is_downloading() ? waits_for_catch_up : own.log_size() < retention_size) {
+    } else if (store.is_downloading()
+                   ? waits_for_catch_up
+                   : is_within_retention(view.get_own_status(), retention_size)) {
       return 0;
     }
   }

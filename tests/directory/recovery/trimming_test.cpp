@@ -42,6 +42,15 @@ TEST_F(TrimmingTest, RetainsMoreForADownloadThanForAnAbsentReplica) {
   EXPECT_EQ(choose_at_size(catch_up_log_size_max), store_revision);
 }
 
+TEST_F(TrimmingTest, RetainsALimitedEntryCountForAnAbsentReplica) {
+  constexpr std::uint64_t revision = 1'000'000;
+  get_member(view, 0).set_trimmed_revision(1);
+  view.statuses[2].reset();
+  get_store(view, 0).mutable_position()->set_revision(revision);
+  get_store(view, 1).mutable_position()->set_revision(revision);
+  EXPECT_EQ(choose_at_size(retention_size - 1), revision);
+}
+
 TEST_F(TrimmingTest, StoreBehindTheLogNeedsAVerifiedCheckpoint) {
   for (auto& status : view.statuses) {
     status->set_target_replica_count(view.get_replica_count());
