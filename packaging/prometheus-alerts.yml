@@ -99,11 +99,20 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations: {summary: Clients report that over 5% of calls fail.}
+      - record: cedarline:failed_calls:increase10m
+        # Includes as many unanswered calls as the clients' time without a supernode explains.
+        expr: >-
+          sum(increase(cedarline_client_calls_total{result="failure"}[10m])) + (clamp_max(
+            sum(increase(cedarline_client_calls_total{result="success"}[10m]))
+            / (sum(rate(cedarline_client_signed_in_seconds_total[10m]))
+               / sum(rate(cedarline_client_unattached_seconds_total[10m])) - 1) >= 0,
+            scalar(sum(increase(cedarline_client_calls_total{result="unanswered"}[10m])))
+          ) or vector(0))
       - alert: CallFailureRateHigh
         expr: >-
-          sum(rate(cedarline_client_calls_total{result="failure"}[10m]))
-          / sum(rate(cedarline_client_calls_total{result!="unanswered"}[10m])) > 0.01
-          and sum(increase(cedarline_client_calls_total{result="failure"}[10m])) >= 10
+          cedarline:failed_calls:increase10m / (cedarline:failed_calls:increase10m
+          + sum(increase(cedarline_client_calls_total{result="success"}[10m]))) > 0.01
+          and cedarline:failed_calls:increase10m >= 10
         for: 10m
         labels: {severity: warning}
         annotations: {summary: Clients report that over 1% of calls fail.}

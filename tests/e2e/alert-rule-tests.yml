@@ -193,3 +193,23 @@ tests:
         eval_time: 11m
         exp_samples:
           - {labels: '{alertname="ReplicaLinkDown", instance="1"}', value: 1}
+  - name: 5% of the clients have no supernode, and calls to them are unanswered
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 1x99
+      - series: 'cedarline_client_calls_total{result="success"}'
+        values: 0+95x99
+      - series: 'cedarline_client_calls_total{result="failure"}'
+        values: 0x99
+      - series: 'cedarline_client_calls_total{result="unanswered"}'
+        values: 0+50x99
+      - series: 'cedarline_client_signed_in_seconds_total'
+        values: 0+15000x99
+      - series: 'cedarline_client_unattached_seconds_total'
+        values: 0+750x99
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="CallFailureRateHigh"}', value: 1}
