@@ -1,0 +1,17 @@
+# A replica on which only etcd's files hung was never removed
+
+**Found by.** A model, as a tester.
+
+**Symptom.** With I/O hanging on one follower's WAL or database, the restart of another replica stopped the directory.
+
+**Cause.** The probe of [the earlier fix](bug-hung-disk-replica-never-removed.md) synced only `data_dir` itself.
+
+**Fix.** It also syncs the newest WAL file and the database, and so waits for the same write as etcd.
+
+**Not fixed.** By the code, the probe sees neither a read that hangs while writes work, nor a hang of only a file of the
+store.
+
+**Test.** The two new cases of `test_replica_whose_disk_hangs_is_removed` failed before the fix. The tester's script
+passes.
+
+**Cost.** Two more syncs every 2 s.

@@ -1,0 +1,22 @@
+# An election timeout that was too short for the round trips stopped the directory
+
+**Found by.** A model, as a tester.
+
+**Symptom.** No write succeeded after an election, if the round trips had grown to 540 ms, or if a replica 400 ms away
+had been down when the others started.
+
+**Cause.** etcd fixes the timeout at a member's start. A member whose timeout is shorter than the round trip wins
+elections first, and resigns before any acknowledgement arrives.
+
+**Fix.** `runtime_dir` keeps the last round trip to each replica. A member whose nearest majority is farther than two
+thirds of its timeout is replaced: one at a time while a voter is spare, or after 10 s without a lasting leader.
+
+**Not fixed.** If only one replica's link slows down, the near ones keep their timeouts, because [replacing them caused
+outages](bug-slow-follower-link-stops-healthy-voters.md). If one of them then dies, the remaining two elect no lasting
+leader.
+
+**Test.** `test_near_and_distant_replica_serve_without_the_third` and
+`test_directory_serves_after_the_round_trip_has_grown` fail at ff51f76.
+`test_slow_link_carries_the_quorum_after_a_crash` is expected to fail.
+
+**Cost.** A rejoin of each such member, the file `round-trips`, and a new field.
