@@ -118,6 +118,8 @@ struct Environment {
   std::map<std::uint64_t, AppliedState> applied_hashes;
   /// The hash after the last entry that any store has applied, by history number.
   std::map<std::uint32_t, std::uint64_t> last_hashes;
+  /// The generations that `recover` formed from a minority of the replicas.
+  std::set<std::uint64_t> minority_generation_ids;
   std::optional<std::string> violation;
 };
 

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include <fmt/format.h>
+
+#include "directory/recovery/configuration.hpp"
+
 namespace cedarline::directory::simulation {
 namespace {
 
@@ -16,6 +20,10 @@ constexpr double message_loss_probability = 0.2;
 
 void FakeMember::run_until_exit(const MemberStart& start) {
   slot_ = start.slot;
+  if (start.is_forced &&
+      start.members.size() < recovery::get_majority_size(start.generation.configuration())) {
+    environment_.minority_generation_ids.insert(start.generation.id());
+  }
   environment_.wait_for_disk(replica_index_);
   if (has_exited_ || (!environment_.machines[replica_index_].disk.member && !join_cluster(start))) {
     has_exited_ = true;
@@ -186,12 +194,34 @@ void FakeMember::replicate_log() {
     if (database_.has_quorum(
             [&](const Member& member) { return progress_[member.id].match_count >= count; })) {
       commit_count_ = count;
+      check_copy_count();
     }
   }
   if (!database_.has_quorum([&](const Member& member) {
         return tick_time_ - progress_[member.id].contact_time < 2 * election_timeout;
       })) {
     follow_leader(files.term, 0);
+  }
+}
+
+void FakeMember::check_copy_count() {
+  const recovery::Generation& generation =
+      environment_.machines[replica_index_].disk.generation.value();
+  const auto& applied = database_.configuration_record.configuration;
+  const recovery::Configuration& configuration =
+      applied && applied->generation_number() == generation.number() ? *applied
+                                                                     : generation.configuration();
+  recovery::ReplicaSet holders;
+  for (const Member& member : database_.members) {
+    if (progress_[member.id].match_count >= commit_count_) {
+      holders.set(member.address.replica_index);
+    }
+  }
+  if (holders.count() < recovery::get_majority_size(configuration) && !environment_.violation &&
+      !environment_.minority_generation_ids.contains(generation.id())) {
+    environment_.violation =
+        fmt::format("generation {} committed on {} of {} replicas", generation.number(),
+                    holders.count(), configuration.replica_count());
   }
 }
 

@@ -50,6 +50,8 @@ class FakeMember {
   void follow_leader(std::uint64_t term, std::uint64_t leader_id);
   void run_election();
   void replicate_log();
+  /// Sets `violation` unless a majority of the replica count has the committed entries.
+  void check_copy_count();
   void send_entries(FakeMember& follower);
   void apply_entries();
 
