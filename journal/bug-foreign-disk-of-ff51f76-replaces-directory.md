@@ -16,5 +16,4 @@ it is withheld, and the others serve. A disk with the id is no longer taken for 
 **Test.** Both cases of `ForeignSingleReplicaTest`, and `WithoutANetworkIdReplacesNothing`, failed before the fix. The
 tester's script passes.
 
-**Cost.** At the upgrade, a disk that missed a `restore` of the old version and every generation of its backup has to be
-emptied by the operator.
+**Cost.** If no majority has the id, the replicas wait until the operator empties the foreign disk.

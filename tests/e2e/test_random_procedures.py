@@ -14,13 +14,14 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
 
 from cluster import (CLIENT_PORT, WRITER, Cluster, Replica, kill_replicas, start_replicas,
                      wait_until_serving)
-from driver import run_cedarline, run_successfully
+from driver import run_cedarline, run_successfully, wait_until
 from test_histories import create_backup, make_restore_command
 from test_key_files import KEY_FILE, STEPS, is_reload_accepted
 from test_resize import add_replicas, remove_replicas
@@ -28,6 +29,7 @@ from test_resize import add_replicas, remove_replicas
 SEEDS = range(*map(int, os.environ.get("CEDARLINE_PROCEDURE_SEEDS", "0 1").split()))
 SIGNED_FILES = (KEY_FILE, "network.toml")
 WRITE_INTERVAL = 0.2
+EPOCH_FLOOR_ORIGIN = datetime(2025, 1, 1, tzinfo=UTC).timestamp()
 
 
 def copy_directory(source: Path, target: Path) -> None:
@@ -121,6 +123,10 @@ class ProcedureRun:
         assert all(map(is_reload_accepted, self.replicas))
         shutil.copy(first.directory / "network.toml", self.cluster.directory)
 
+    def wait_for_epoch_floor(self) -> None:
+        """The floor assumes under one sign-in a second, which check_replicas can exceed."""
+        wait_until(lambda: time.time() - EPOCH_FLOOR_ORIGIN > self.epoch + 1, 120)
+
     def back_up(self) -> None:
         with self.write_concurrently():
             contacts = self.cluster.acknowledged_contacts.copy()
@@ -129,6 +135,7 @@ class ProcedureRun:
 
     def restore_backup(self) -> None:
         backup, contacts = self.random.choice(self.backups)
+        self.wait_for_epoch_floor()
         kill_replicas(self.replicas)
         for replica in self.random.sample(self.replicas, len(self.replicas)):
             run_successfully(*make_restore_command(replica, backup), "--replace")
@@ -142,6 +149,7 @@ class ProcedureRun:
         if not excluded:
             return
         survivors = self.list_other_replicas(excluded)
+        self.wait_for_epoch_floor()
         # Each replica has just shown these.
         applied_contacts = self.cluster.acknowledged_contacts.copy()
         self.cluster.write_contacts(excluded[0], 3)

@@ -104,11 +104,15 @@ std::vector<std::uint64_t> list_generation_ids(const ReplicaStatus& disk) {
   return ids;
 }
 
+bool have_common_generation(const ReplicaStatus& disk, const ReplicaStatus& other) {
+  const std::vector<std::uint64_t> ids = list_generation_ids(disk);
+  return std::ranges::find_first_of(ids, list_generation_ids(other)) != ids.end();
+}
+
 /// Whether `disk` has entries, and no generation in common with `other`.
 bool has_unrelated_entries(const ReplicaStatus& disk, const ReplicaStatus& other) {
-  const std::vector<std::uint64_t> ids = list_generation_ids(disk);
   const std::vector<std::uint64_t> other_ids = list_generation_ids(other);
-  return std::ranges::find_first_of(ids, other_ids) == ids.end() &&
+  return !have_common_generation(disk, other) &&
          std::ranges::any_of(list_applied_positions(disk), [&](const StorePosition* position) {
            // An earlier version gave each import a random id.
            return position->revision() > (position->network_id() == 0 ? imported_revision : 0) &&
@@ -149,18 +153,17 @@ bool has_confirmed_quorum(const ClusterView& view, const std::vector<std::uint32
   return !has_ended && voters.size() >= get_majority_size(generation.configuration());
 }
 
-/// Replicas that were removed have no leader, and only a minority can have missed their removal.
-bool is_unlisted_directory(const ClusterView& view, const MemberStatus& member) {
-  const Configuration& configuration = member.generation().configuration();
-  std::uint32_t member_count = 0;
-  for (const auto& [index, status] : view.unlisted_statuses) {
-    const Configuration& other = status.member().generation().configuration();
-    if (other.replica_count() <= view.get_replica_count() && is_older(configuration, other)) {
-      return false;
-    }
-    member_count += index < std::min(other.replica_count(), configuration.replica_count()) ? 1 : 0;
-  }
-  return member.has_leader() || member_count >= get_majority_size(configuration);
+/// Whether the unlisted replica `index` may belong to a directory in which the listed replicas are
+/// a minority. One that has missed its removal cannot be told from such a one.
+bool may_belong_to_majority(const ClusterView& view, std::uint32_t index,
+                            const Configuration& configuration) {
+  const auto shows_removal = [&](const auto& entry) {
+    const Configuration& other = entry.second.member().generation().configuration();
+    return other.replica_count() <= index && is_older(configuration, other);
+  };
+  return index < configuration.replica_count() &&
+         view.get_replica_count() < get_majority_size(configuration) &&
+         std::ranges::none_of(view.unlisted_statuses, shows_removal);
 }
 
 template <typename Predicate>
@@ -239,7 +242,11 @@ std::optional<std::uint32_t> find_superseding_replica(const ClusterView& view,
 std::optional<std::uint32_t> find_unrelated_replica(const ClusterView& view,
                                                     std::uint32_t source_index) {
   const ReplicaStatus& source = *view.statuses[source_index];
-  if (!lacks_network_id(source)) {
+  const auto is_related = [&](const auto& status) {
+    return status && have_common_generation(*status, source);
+  };
+  if (!lacks_network_id(source) ||
+      std::ranges::count_if(view.statuses, is_related) > view.get_replica_count() / 2) {
     return std::nullopt;
   }
   // Only a minority can have missed the generations that the source no longer lists.
@@ -270,7 +277,8 @@ std::optional<std::uint32_t> find_unlisted_member(const ClusterView& view) {
                                 ? !is_older(generation.configuration(), newest.configuration())
                                 : get_history_number(generation) > get_history_number(newest);
     // The history of a restored origin counts only once a majority of the directory was restored.
-    if (((is_current || (newest.is_origin() && is_unlisted_directory(view, status.member()))) &&
+    if (((is_current || (newest.is_origin() &&
+                         may_belong_to_majority(view, index, generation.configuration()))) &&
          generation.configuration().replica_count() > view.get_replica_count()) ||
         has_entries_of_larger_directory(status, view.network_id, newest)) {
       return index;
@@ -281,7 +289,8 @@ std::optional<std::uint32_t> find_unlisted_member(const ClusterView& view) {
 
 std::string describe_unlisted_member(std::uint32_t index) {
   return fmt::format(
-      "replica.toml is outdated: peer_addresses lacks replica {}; copy the list from that replica",
+      "replica.toml is outdated: peer_addresses lacks replica {}; copy the list from that replica"
+      ", or if that was removed, stop it and restart this one",
       index);
 }
 

@@ -53,8 +53,9 @@ std::optional<std::string> find_replacement_objection(const ReplicaStatus& disk,
 std::optional<std::uint32_t> find_superseding_replica(const ClusterView& view,
                                                       const Generation& generation);
 
-/// If the disk of replica `source_index` has no network id, returns a replica whose entries share
-/// no generation with it. One of the two may be foreign, so their numbers decide nothing.
+/// If the disk of replica `source_index` has no network id, and no majority shares a generation
+/// with it, returns a replica whose entries share none. One of the two may be foreign, so their
+/// numbers decide nothing.
 std::optional<std::uint32_t> find_unrelated_replica(const ClusterView& view,
                                                     std::uint32_t source_index);
 std::string describe_conflict(std::uint32_t index, std::uint32_t source_index);

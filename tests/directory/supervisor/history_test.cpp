@@ -150,6 +150,18 @@ TEST_P(ForeignDataTest, WithoutANetworkIdBlocksAMinorityThatHasOne) {
   expect_service_with({0, 1, 2}, written);
 }
 
+// A disk from before a restore may share no generation with the restored ones either.
+TEST_P(ForeignDataTest, OfAnEarlierHistoryDoesNotBlockAMajorityWithoutANetworkId) {
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  get_disk(2) = foreign_disk;
+  remove_network_id(get_disk(2), GetParam());
+  remove_network_id(get_disk(0), 4001);
+  remove_network_id(get_disk(1), 4001);
+  tier.start_replica(2);
+  expect_service_with({0, 1}, written);
+}
+
 INSTANTIATE_TEST_SUITE_P(Generation, ForeignDataTest, testing::Values(1, 3),
                          testing::PrintToStringParamName());
 
@@ -206,13 +218,13 @@ TEST_F(GrowthFromOneTest, RestoredMachineWithOneAddressDoesNotReplaceTheMajority
   run_service({0});
   resize_tier(3);
   const StoreState backup = run_service({0, 1, 2});
-  for (const bool has_leader : {true, false}) {
+  for (const Indexes& restarted : {Indexes{}, Indexes{1, 2}, Indexes{1}}) {
     const StoreState written = run_service({0, 1, 2});
     commands.restore_backup(0, backup);
     tier.machines[0].address_count = 1;
-    if (!has_leader) {
+    if (!restarted.empty()) {
       kill_replicas({1, 2});
-      start_replicas({1, 2});
+      start_replicas(restarted);
     }
     expect_wait({0}, "peer_addresses lacks replica 1");
     roll_back_machine(0, get_disk(0), 3);
