@@ -6,7 +6,8 @@ Found by a model, as a tester. At round trips of 700 to 800 ms, contacts saw `of
 round trips.
 
 **Fix.** The delay is five round trips of the presence bound, 4 s. A supernode cannot tell a sign-out from a
-replaced session's detachment, or a recent record from one of after the takeover, so all get that delay.
+replaced session's detachment, or a recent record from one of after the takeover, so all get that delay,
+except [a fresh record](bug-replaced-presence-shown-too-long.md).
 
 A replaced session can still use a supernode that has not heard of its successor. Preventing that takes a directory
 request for each attachment, which the tickets exist to avoid in a storm. It cannot ring, dial or write.

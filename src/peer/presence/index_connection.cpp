@@ -11,6 +11,7 @@ namespace {
 /// be published again at once.
 constexpr Duration incomplete_record_delay = 1s;
 constexpr Backoff failover_backoff{500ms, 4s};
+constexpr int incomplete_servers_max = 2;
 
 }  // namespace
 
@@ -66,7 +67,14 @@ void IndexConnection::handle_check(TimePoint now, const Address& supernode,
   if (state_.has_unpublished_standby && !state_.is_index_backlogged) {
     mark_changed(now, Granularity::leases);
   }
-  state_.server_lease = make_lease(supernode, check.incarnation());
+  const Lease lease = make_lease(supernode, check.incarnation());
+  if (std::exchange(state_.server_lease, lease) != lease) {
+    state_.incomplete_server_count =
+        std::min(state_.incomplete_server_count + 1, incomplete_servers_max);
+  }
+  if (!check.is_incomplete()) {
+    state_.incomplete_server_count = 0;
+  }
   state_.poll_time = now + client_check_interval + check_delay_max;
   if (state_.publications_in_flight_count == 0 &&
       (check.published_revision() != state_.version.revision ||
@@ -112,8 +120,12 @@ void IndexConnection::handle_timeout(TimePoint now) {
   Subscription& subscription = state_.subscription;
   while ((std::exchange(is_poll_due, false) || subscription.has_changes()) &&
          subscription.can_send()) {
-    send_request(now, subscription.take_request(
-                          [this](UserId user) { return owner_.get_held_version(user); }));
+    pb::Request request =
+        subscription.take_request([this](UserId user) { return owner_.get_held_version(user); });
+    request.mutable_subscribe()->set_is_overdue(request.subscribe().sequence() == 0 &&
+                                                state_.incomplete_server_count ==
+                                                    incomplete_servers_max);
+    send_request(now, request);
   }
 }
 

@@ -66,6 +66,8 @@ class IndexConnection {
     std::optional<Granularity> change;
     std::uint8_t publications_in_flight_count = 0;
     std::uint8_t failure_count = 0;
+    /// The servers since the last complete Check.
+    std::uint8_t incomplete_server_count = 0;
     /// While set, changes that can wait cause neither a record nor a new subscription.
     bool is_index_backlogged = false;
     bool has_unpublished_standby = false;

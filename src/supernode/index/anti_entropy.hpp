@@ -29,6 +29,7 @@ class AntiEntropy {
   bool is_cold_start() const {
     return !has_loaded_source_ && membership_.is_handover_open(maintenance_time_);
   }
+  void end_cold_start() { has_loaded_source_ = true; }
 
  private:
   struct Bucket {

@@ -18,6 +18,10 @@ constexpr Rate ticket_rate{.units_per_second = 200, .burst_units = 200};
 /// A sign-out may come from a replaced session, and must not overtake its successor's first record.
 /// That follows the grant, a handshake, an attachment and a subscription.
 constexpr Duration sign_out_report_delay = 5 * bound::round_trip;
+/// A replaced device that returns may publish just before it learns of the takeover. That record is
+/// false, and must be gone 5 s after the return.
+constexpr Duration fresh_record_age_max = 3s;
+constexpr Duration fresh_record_report_delay = 2s;
 
 SubscriberKey make_key(UserId user) { return SubscriberKey{to_underlying(user)}; }
 
@@ -48,8 +52,12 @@ void ClientService::handle_client_attached(TimePoint now, const overlay::Attache
 void ClientService::handle_client_detached(TimePoint now, const overlay::AttachedClient& client,
                                            overlay::DetachReason reason) {
   const link::SessionId& session = client.session;
+  Duration report_delay = sign_out_report_delay;
   if (const auto entry = clients_.find(session.user);
       entry != clients_.end() && entry->second.epoch == session.epoch) {
+    if (now < entry->second.publication_time + fresh_record_age_max) {
+      report_delay = fresh_record_report_delay;
+    }
     // A client that still hears this supernode would otherwise learn of it at its next poll.
     if (const StreamId stream = feed_.get_stream(make_key(session.user));
         stream != StreamId{} && reason == overlay::DetachReason::timed_out) {
@@ -60,14 +68,14 @@ void ClientService::handle_client_detached(TimePoint now, const overlay::Attache
     // A recent record may be from after the takeover, so it must not stand for a whole handover.
     if (reason == overlay::DetachReason::superseded &&
         now < entry->second.publication_time + handover_duration) {
-      publications_.withdraw_record(session, now + sign_out_report_delay);
+      publications_.withdraw_record(session, now + report_delay);
     }
     release_client(now, session);
     clients_.erase(entry);
   }
   if (reason == overlay::DetachReason::timed_out || reason == overlay::DetachReason::signed_out) {
     publications_.withdraw_record(
-        session, reason == overlay::DetachReason::signed_out ? now + sign_out_report_delay : now);
+        session, reason == overlay::DetachReason::signed_out ? now + report_delay : now);
   }
 }
 

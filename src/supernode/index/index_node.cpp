@@ -36,6 +36,16 @@ std::optional<pb::Response> IndexNode::handle_supernode_request(TimePoint now, c
   }
 }
 
+std::optional<pb::Response> IndexNode::handle_client_request(TimePoint now,
+                                                             const link::Message& message,
+                                                             const pb::Request& request) {
+  // A pool that keeps restarting would otherwise never report a record absent.
+  if (request.subscribe().is_overdue()) {
+    member.get_anti_entropy().end_cold_start();
+  }
+  return clients.handle_request(now, message, request);
+}
+
 void IndexNode::send_pending(TimePoint now) {
   constexpr Duration cpu_shortage_delay = 20ms;
   UplinkBudget& budget = messenger.get_budget();

@@ -13,9 +13,7 @@ struct IndexNode final : Messenger::Owner {
   std::optional<pb::Response> handle_supernode_request(TimePoint now, const Sender& sender,
                                                        const pb::Request& request) override;
   std::optional<pb::Response> handle_client_request(TimePoint now, const link::Message& message,
-                                                    const pb::Request& request) override {
-    return clients.handle_request(now, message, request);
-  }
+                                                    const pb::Request& request) override;
   void send_pending(TimePoint now) override;
   /// Returns false if nothing is due.
   bool send_next(TimePoint now);

@@ -130,7 +130,8 @@ TEST_F(TakeoverNoticeTest, DeviceWithdrawsThePresenceThatItPublishedBeforeItLear
   ASSERT_TRUE(wait_until_shown(Presence::busy, presence_lag_max));
   network.filter = nullptr;
   ASSERT_TRUE(wait_for_event(*old_device, EventKind::superseded));
-  EXPECT_TRUE(wait_until_shown(Presence::offline, takeover_deadline));
+  // The rest of the deadline is for the device to learn of the takeover, also under loss.
+  EXPECT_TRUE(wait_until_shown(Presence::offline, takeover_deadline - 2s));
 }
 
 // A supernode cannot tell whether a recent record precedes the takeover.

@@ -83,5 +83,38 @@ TEST_F(PresenceBacklogTest, LongSubscriptionLoadsOverASlowPath) {
   EXPECT_EQ(ann.shown_presence.size(), devices.size() - 1);
 }
 
+/// Returns how many contacts are not shown online 60 s after 120 mutual contacts have attached to
+/// one supernode.
+std::size_t count_late_contacts(std::uint32_t uplink_kbps) {
+  constexpr std::size_t user_count = 120;
+  PresenceNetwork world;
+  world.config.supernode.uplink_kbps = uplink_kbps;
+  world.add_supernodes(1);
+  world.network.run_for(20s);
+  for (std::size_t index = 0; index < user_count; ++index) {
+    for (std::size_t other = index + 1; other < user_count; ++other) {
+      world.link_accounts("user" + std::to_string(index), "user" + std::to_string(other));
+    }
+    world.add_device("user" + std::to_string(index));
+  }
+  world.network.run_for(presence_lag_max);
+  std::size_t late_count = user_count * (user_count - 1);
+  for (const PresenceDevice& device : world.devices) {
+    for (const auto& [contact, presence] : device.shown_presence) {
+      late_count -= presence == Presence::online ? 1 : 0;
+    }
+  }
+  return late_count;
+}
+
+TEST(PresenceUplinkTest, OneMegabitShowsArrivingClientsInTime) {
+  EXPECT_EQ(count_late_contacts(1000), 0);
+}
+
+// journal/bug-K16.md
+TEST(PresenceUplinkTest, ExpectedFailureQuarterMegabitShowsArrivingClientsInTime) {
+  EXPECT_EQ(count_late_contacts(256), 0);
+}
+
 }  // namespace
 }  // namespace cedarline::test

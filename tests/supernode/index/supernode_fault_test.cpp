@@ -139,6 +139,30 @@ TEST_P(RestartTest, ClientsStayOnlineWhileTheWholePoolRestarts) {
   expect_everyone_stayed_online();
 }
 
+TEST_P(RestartTest, StoppedUserGoesOfflineWhileTheWholePoolKeepsRestarting) {
+  PresenceDevice& watcher = add_contact_at(0);
+  PresenceDevice& stopped = add_contact_at(1);
+  for (std::size_t index = 1; index < GetParam(); ++index) {
+    link_accounts("watcher" + std::to_string(index), stopped.name);
+    add_device("watcher" + std::to_string(index), {index});
+  }
+  network.run_for(20s);
+  ASSERT_EQ(watcher.shown_presence[stopped.name], Presence::online);
+  stopped.host.node = nullptr;
+  for (std::size_t round = 0; round < 6; ++round) {
+    for (std::size_t index = 0; index < GetParam(); ++index) {
+      restart_supernode(round * GetParam() + index);
+    }
+    for (PresenceDevice& device : devices) {
+      if (device.is_running()) {
+        attach_again(device);
+      }
+    }
+    network.run_for(presence_lag_max / 6);
+  }
+  EXPECT_EQ(watcher.shown_presence[stopped.name], Presence::offline);
+}
+
 /// One group at the bound's round-trip time, with a watcher at each member.
 struct LostBroadcastTest : testing::Test, PresenceNetwork {
   /// Returns the longest lag of changes whose broadcast reaches no member.

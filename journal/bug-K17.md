@@ -1,0 +1,14 @@
+# A record that only one member holds has no fixed bound (K17)
+
+Known from [the design](presence-replication.md). Such a record spreads by random pulls.
+
+**How it shows.** In a simulated group of 16 at round trips of 800 ms, the publishing member was cut off for 1 s at each of 20 changes. The last
+watcher saw them after 14 to 38 s, where `lag_bound.hpp` allows 15.35 s for a delivery and one repair. With the detection of a crash, that is still under 60 s.
+
+**Attempt.** A member that found newer versions in a repair request took its sender as the next partner. The longest lag fell to 23 s,
+which still misses the bound. It was not kept, since a member could then make itself everyone's partner. Acknowledged broadcasts would double the
+group's datagrams, and were not tried.
+
+The run with 8 million clients has not been repeated.
+
+**Tests.** `LostBroadcastTest.ExpectedFailureRecordSpreadsWithinTheBoundOfOneRepair` and `RecordSpreadsInTimeForTheReportOfACrash`.
