@@ -1,6 +1,5 @@
 #include "console/output.hpp"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <climits>
@@ -10,6 +9,7 @@
 #include <utility>
 
 #include "runtime/clock.hpp"
+#include "runtime/log_output.hpp"
 #include "runtime/termination_signal.hpp"
 
 namespace cedarline::console {
@@ -18,19 +18,9 @@ namespace {
 /// For each stream, over all writes after a termination signal.
 constexpr Duration shutdown_wait_max = 2s;
 
-/// A writable terminal may take only one byte without blocking. O_NONBLOCK needs a new description,
-/// because the shell shares that of `descriptor`.
-int reopen_if_terminal(int descriptor) {
-  const std::string path = "/proc/self/fd/" + std::to_string(descriptor);
-  const int reopened = isatty(descriptor) != 0
-                           ? open(path.c_str(), O_WRONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC)
-                           : -1;
-  return reopened >= 0 ? reopened : descriptor;
-}
-
 class OutputStream {
  public:
-  explicit OutputStream(int descriptor) : descriptor_(reopen_if_terminal(descriptor)) {}
+  explicit OutputStream(int descriptor) : descriptor_(runtime::reopen_if_terminal(descriptor)) {}
 
   /// Returns the error of the first write of a series that fails.
   std::error_code write_text(std::string_view text) {

@@ -17,10 +17,11 @@ namespace {
 constexpr Duration stall_timeout = 100ms;
 
 bool try_write(std::string_view text, Duration timeout) {
-  while (!text.empty() && wait_until_writable(STDERR_FILENO, timeout)) {
+  static const int descriptor = reopen_if_terminal(STDERR_FILENO);
+  while (!text.empty() && wait_until_writable(descriptor, timeout)) {
     // A writable pipe takes this much without blocking.
     const ssize_t size = TEMP_FAILURE_RETRY(
-        write(STDERR_FILENO, text.data(), std::min<std::size_t>(text.size(), PIPE_BUF)));
+        write(descriptor, text.data(), std::min<std::size_t>(text.size(), PIPE_BUF)));
     if (size < 0) {
       break;
     }
@@ -39,6 +40,14 @@ void forward_output(const Descriptor& read_end) {
 }
 
 }  // namespace
+
+int reopen_if_terminal(int descriptor) {
+  const std::string path = "/proc/self/fd/" + std::to_string(descriptor);
+  const int reopened = isatty(descriptor) != 0
+                           ? open(path.c_str(), O_WRONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC)
+                           : -1;
+  return reopened >= 0 ? reopened : descriptor;
+}
 
 void write_log(std::string_view text) {
   static std::mutex mutex;

@@ -11,10 +11,10 @@ from driver import CEDARLINE, wait_until
 FORMATION_TIMEOUT = 15.0
 
 
-def restart_with_log_pipe(replica: Replica) -> int:
+def restart_with_log_pipe(replica: Replica, is_terminal: bool = False) -> int:
     """Return the read end of the pipe that is the replica's standard error."""
     replica.stop_process()
-    read_end, write_end = os.pipe()
+    read_end, write_end = os.openpty() if is_terminal else os.pipe()
     replica.process = subprocess.Popen([CEDARLINE, "directory", "--config", replica.config_file],
                                        stderr=write_end, start_new_session=True)
     os.close(write_end)
@@ -29,6 +29,13 @@ def fill_pipe(read_end: int) -> None:
         while True:
             os.write(write_end, b"\n")
     os.close(write_end)
+
+
+def fail_handshakes(replica: Replica, count: int) -> None:
+    """gRPC logs each, on the thread that finds the request."""
+    for _ in range(count):
+        with socket.create_connection((replica.host, PEER_PORT)) as connection:
+            connection.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
 
 
 def restart_together(replicas: list[Replica]) -> None:
@@ -46,10 +53,7 @@ def test_stalled_log_reader_of_one_replica_blocks_no_formation(cluster: Cluster)
     read_end = restart_with_log_pipe(first)
     cluster.callback(os.close, read_end)
     fill_pipe(read_end)
-    # gRPC logs each failed handshake, on the thread that finds the request.
-    for _ in range(20):
-        with socket.create_connection((first.host, PEER_PORT)) as connection:
-            connection.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
+    fail_handshakes(first, 20)
     restart_together(others)
     wait_until(lambda: are_serving(others), FORMATION_TIMEOUT)
 
@@ -60,3 +64,11 @@ def test_replica_rejoins_after_its_log_reader_has_exited(cluster: Cluster) -> No
     restart_together(others)
     wait_until_serving(others)
     wait_until(lambda: are_serving([first]), FORMATION_TIMEOUT)
+
+
+def test_replica_rejoins_while_its_terminal_is_not_read(cluster: Cluster) -> None:
+    first, *others = cluster.replicas
+    cluster.callback(os.close, restart_with_log_pipe(first, is_terminal=True))
+    fail_handshakes(first, 1000)
+    restart_together(others)
+    wait_until(lambda: are_serving(cluster.replicas), FORMATION_TIMEOUT)
