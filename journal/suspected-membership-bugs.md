@@ -1,0 +1,41 @@
+# Suspected bugs of membership and packaging
+
+Models suspected these from reading the code. Each figure is from one run, on four cores that also ran other tests.
+
+## etcd may need over 60 s to start on a log of 2 GiB
+
+Not reproduced. A separate etcd with 8.3 million revisions of 128 keys, in 2 GiB, answered 17 s after its start, and
+19 s with the file out of the page cache. A machine that is three times slower would reach `member_stall_timeout`. No
+replica was run with such a log.
+
+## A long catch-up is quadratic
+
+Real. One of three replicas was stopped, while `cedarline load` ran with `batch_interval_ms = 1`.
+
+| Missed entries | Log | Time in `applying the log` |
+|---|---|---|
+| 25,000 | 7 MiB | 2.6 s |
+| 100,000 | 27 MiB | 21 s |
+| 300,000 | 80 MiB | 155 s |
+
+The log is the history of one key, and etcd finds a revision by a linear search from the newest (`keyIndex.get`). At
+that rate, with a larger `log_retention_mib`, a replica would read more slowly than new entries arrive.
+
+The leader now keeps at most 200,000 entries for an absent replica, which otherwise downloads a checkpoint.
+`RetainsALimitedEntryCountForAnAbsentReplica` failed before that. The read itself is still quadratic, and the entries
+that accumulate during a download have no such limit.
+
+## Replacing the machine of a single replica leaves it waiting
+
+Real, as a mistake in the manual, which said to copy the files without `data/`. The replica then reported "1 of 1 disks
+are empty or damaged". With `data/` copied to the new address, it served every write. The procedure now says so.
+
+## The services' sandbox
+
+Neither point was run under systemd, and the units are unchanged. Both follow from the units' text.
+
+- `ProtectSystem=strict` makes a `data_dir` outside `/var/lib/cedarline` read-only. That is its purpose, so the manual
+  now names `ReadWritePaths=`.
+- A supernode runs as the replica's user, and `InaccessiblePaths=` hides only a directory that exists at its start. That
+  matters only to an attacker who already runs code in the supernode. The manual now says to use separate hosts. The
+  real fix is a second user, with a migration of the files' owner, which remains to be done.
