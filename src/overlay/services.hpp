@@ -29,6 +29,8 @@ struct PoolSample {
   std::vector<Address> partners;
   /// An estimate of the serving supernodes in the whole network.
   std::uint32_t supernode_count = 0;
+  /// The same for candidates; 0 from a replica of commit ff51f76.
+  std::uint32_t candidate_count = 0;
   /// The reporter's validated UDP source. Only in reply to report_role.
   Address observed_address;
 };
@@ -159,6 +161,9 @@ class AttachmentService {
 
   /// Reports that `supernode` did not answer. If it is an attachment, it is probed at once.
   virtual void report_unresponsive(TimePoint now, const Address& supernode) = 0;
+
+  /// Reports that a connected call has no path, and that a request for a relay has failed.
+  virtual void report_missing_relay(TimePoint now) = 0;
 };
 
 /// The signed-in user's lists, as this device holds them.

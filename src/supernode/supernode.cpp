@@ -452,7 +452,8 @@ void Supernode::handle_sample(TimePoint now) {
     reachability_.start_round(now, list_dial_back_partners(now));
   }
   if (now < std::exchange(mass_failure_deadline_, TimePoint::min()) && !service_ && may_serve() &&
-      reachability_.is_reachable() && election_.evaluate_mass_failure(now)) {
+      reachability_.is_reachable() &&
+      election_.evaluate_mass_failure(now, reporter_.compute_supernodes_per_candidate())) {
     start_serving(now);
   }
 }

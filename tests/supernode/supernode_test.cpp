@@ -78,6 +78,19 @@ TEST_F(ElectionTest, CandidatesReplaceALostPoolWithin4Seconds) {
   EXPECT_THAT(count_promoted(candidates), testing::AllOf(testing::Ge(3), testing::Le(20)));
 }
 
+TEST_F(ElectionTest, FewCandidatesReplaceALostPoolWithin4Seconds) {
+  config.supernode.capacity = 400;
+  const Machines supernodes = add_supernodes(10);
+  const Machines candidates = add_stable_peers(15);
+  network.run_for(90s);
+  ASSERT_EQ(count_promoted(candidates), 0);
+  for (Machine* supernode : supernodes) {
+    supernode->peer.reset();
+  }
+  network.run_for(4s);
+  EXPECT_GE(count_promoted(candidates), 10);
+}
+
 TEST_F(ElectionTest, CandidatesReplaceAPoolWhoseMembersRestartAndRefuse) {
   config.supernode.capacity = 400;
   const Machines supernodes = add_supernodes(4);

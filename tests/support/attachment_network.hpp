@@ -22,6 +22,7 @@ struct PoolRegistry {
     for (const auto& [address, report] : reports) {
       if (report.role != Role::supernode) {
         sample.partners.push_back(address);
+        sample.candidate_count += report.role == Role::candidate ? 1 : 0;
       } else if (network.now - report.time < 15s) {
         sample.supernodes.push_back(address);
       }

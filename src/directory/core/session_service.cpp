@@ -408,6 +408,7 @@ proto::Response SessionService::sample_pool(AddressSample supernodes) const {
   proto::Response response;
   add_addresses(*response.mutable_pool()->mutable_supernodes(), supernodes);
   response.mutable_pool()->set_supernode_count(pool.get_supernode_count());
+  response.mutable_pool()->set_candidate_count(pool.get_candidate_count());
   response.mutable_pool()->set_network_serial(context_.authority.get_keys().network_serial);
   return response;
 }

@@ -151,7 +151,7 @@ std::uint32_t SupernodePool::get_supernode_count() const {
 
 void SupernodePool::fill_status(ReplicaStatus& status) const {
   status.supernode_count = static_cast<std::uint32_t>(supernodes_.size());
-  status.candidate_count = static_cast<std::uint32_t>(candidate_report_times_.size());
+  status.candidate_count = get_candidate_count();
   status.primary_client_count = primary_client_count_;
   status.free_slot_count = free_slot_count_;
 }

@@ -30,6 +30,9 @@ class SupernodePool {
     return report_times_.contains(address.to_integer());
   }
   std::uint32_t get_supernode_count() const;
+  std::uint32_t get_candidate_count() const {
+    return static_cast<std::uint32_t>(candidate_report_times_.size());
+  }
   void fill_status(ReplicaStatus& status) const;
 
   /// A part of the pool, which a restarted replica hands out until all have reported again.

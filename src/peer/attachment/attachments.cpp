@@ -121,6 +121,13 @@ void Attachments::report_unresponsive(TimePoint now, const Address& supernode) {
   }
 }
 
+void Attachments::report_missing_relay(TimePoint now) {
+  if (is_active_) {
+    directory_fallback_.expedite_fetch(now);
+    deadline_ = std::min(deadline_, directory_fallback_.poll_timeout());
+  }
+}
+
 void Attachments::handle_message(TimePoint now, const link::Message& message) {
   const auto body = wire::parse_message<attachment::ClientMessage>(message.payload);
   if (!body) {

@@ -33,6 +33,7 @@ class Attachments final : public overlay::Component,
   const overlay::AddressList& get_attachments() const override { return published_; }
   std::vector<Address> sample_supernodes(std::size_t count) override;
   void report_unresponsive(TimePoint now, const Address& supernode) override;
+  void report_missing_relay(TimePoint now) override;
 
   bool has_primary() const { return has_primary_; }
   /// get_attachments also lists silent ones, until they are replaced.

@@ -21,6 +21,7 @@ constexpr Duration hint_update_delay = 150ms;
 /// Matters only if every supernode of the new hint fails too.
 constexpr Duration hint_update_interval = 3s;
 constexpr Duration failed_request_delay = 2s;
+constexpr Duration expedited_fetch_interval = 2s;
 
 }  // namespace
 
@@ -70,6 +71,13 @@ void DirectoryFallback::handle_overlay_response(TimePoint now) {
   }
 }
 
+void DirectoryFallback::expedite_fetch(TimePoint now) {
+  if (fetch_time_ != no_deadline) {
+    fetch_time_ = fetch_time_limit_ =
+        std::min(fetch_time_, std::max(now, request_time_ + expedited_fetch_interval));
+  }
+}
+
 void DirectoryFallback::update_requests(TimePoint now) {
   const bool is_attached = attachments_.count_entries(&Attachment::is_healthy) > 0;
   if (is_attached) {
@@ -104,6 +112,7 @@ void DirectoryFallback::send_request(TimePoint now) {
     }
   }
   is_request_open_ = true;
+  request_time_ = now;
   fetch_time_ = hint_update_time_ = no_deadline;
   fetch_count_ += fetch_count_ < UINT8_MAX ? 1 : 0;
   directory_.fetch_supernodes(

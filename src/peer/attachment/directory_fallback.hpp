@@ -23,6 +23,9 @@ class DirectoryFallback {
   /// A peer of the overlay has answered. It knows of any supernode that the directory knows of.
   void handle_overlay_response(TimePoint now);
 
+  /// Skips the delay of a pending request for supernodes, which a silent call cannot afford.
+  void expedite_fetch(TimePoint now);
+
   /// Ends the back-off of requests that failed while the client was cut off.
   void handle_reconnection() { earliest_request_time_ = TimePoint::min(); }
 
@@ -44,6 +47,7 @@ class DirectoryFallback {
   TimePoint fetch_time_limit_ = no_deadline;
   TimePoint hint_update_time_ = no_deadline;
   TimePoint earliest_request_time_ = TimePoint::min();
+  TimePoint request_time_ = TimePoint::min();
   /// Until then, the pool's size bounds the back-off.
   TimePoint replacement_deadline_ = TimePoint::min();
   /// The largest that the directory has reported since the client last had a healthy attachment.

@@ -124,6 +124,9 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
     if (!response) {
       context_.attachments.report_unresponsive(now, supernode);
     }
+    if (purpose_ == call::Reservation::RECOVERY) {
+      context_.attachments.report_missing_relay(now);
+    }
   }
 }
 

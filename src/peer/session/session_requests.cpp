@@ -38,6 +38,7 @@ overlay::PoolSample convert_pool(TimePoint /*now*/, const proto::Response& respo
   sample.supernodes = convert_addresses<std::vector<Address>>(pool.supernodes());
   sample.partners = convert_addresses<std::vector<Address>>(pool.partners());
   sample.supernode_count = pool.supernode_count();
+  sample.candidate_count = pool.candidate_count();
   sample.observed_address = wire::to_address(pool.observed_address());
   return sample;
 }

@@ -23,9 +23,13 @@ constexpr double own_demand_min = 0.1;
 constexpr double empty_pool_promotion_rate = 0.015;
 constexpr Duration empty_pool_doubling_time = 2s;
 /// If a share f of the pool fails at once, f^3 of the candidates lose all three attachments, about
-/// 10 s before the gossiped load shows it. Five candidates for each supernode then replace a whole
-/// pool.
-constexpr double mass_failure_promotion_probability = 0.2;
+/// 10 s before the gossiped load shows it. Each promotes itself with the probability at which
+/// all usable candidates would replace the whole pool, and at least this one.
+constexpr double mass_failure_probability_min = 0.2;
+/// Of those that the directory counts. The failure takes some, and others' uplinks are too slow.
+constexpr double usable_candidate_share = 1.0 / 3;
+/// For this long after a failure, the directory counts both the dead and their replacements.
+constexpr Duration mass_failure_duration = 15s;
 
 // The reliability threshold
 
@@ -167,10 +171,15 @@ bool Election::evaluate_empty_pool(TimePoint now) {
 }
 
 // The survivors are too congested to answer gossip, so the failure itself lowers the threshold.
-bool Election::evaluate_mass_failure(TimePoint now) {
+bool Election::evaluate_mass_failure(TimePoint now, double supernodes_per_candidate) {
   shortage_seconds_ += to_seconds(promotion_time_constant);
   pool_uplink_kbps_ /= 2;
-  return is_qualified(now) && random_.draw_bernoulli(mass_failure_promotion_probability);
+  double probability = mass_failure_probability_min;
+  if (now >= mass_failure_end_time_) {
+    mass_failure_end_time_ = now + mass_failure_duration;
+    probability = std::clamp(supernodes_per_candidate / usable_candidate_share, probability, 1.0);
+  }
+  return is_qualified(now) && random_.draw_bernoulli(probability);
 }
 
 bool Election::evaluate_surplus(TimePoint now, const PoolLoad& mean_load, std::size_t pool_size) {

@@ -49,8 +49,9 @@ class Election {
   bool evaluate_observation(TimePoint now, const PoolObservation& observation,
                             std::size_t pool_size);
   bool evaluate_empty_pool(TimePoint now);
-  /// All of this peer's own attachments have failed together.
-  bool evaluate_mass_failure(TimePoint now);
+  /// All of this peer's own attachments have failed together. `supernodes_per_candidate` is 0 if it
+  /// is unknown.
+  bool evaluate_mass_failure(TimePoint now, double supernodes_per_candidate = 0);
   /// `waiting_load` is that of the clients that remember this peer as a supernode and ask it.
   bool evaluate_own_demand(TimePoint now, double waiting_load, Duration elapsed);
 
@@ -85,6 +86,7 @@ class Election {
   Duration surplus_duration_{};
   std::optional<TimePoint> evaluation_time_;
   TimePoint term_start_time_;
+  TimePoint mass_failure_end_time_ = TimePoint::min();
   TimePoint backoff_end_time_ = TimePoint::min();
 };
 

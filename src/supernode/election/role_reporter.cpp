@@ -46,6 +46,11 @@ std::size_t RoleReporter::count_listed_supernodes(TimePoint now) const {
   return has_reported() && now - sample_time_ <= listing_lifetime ? sample_.supernodes.size() : 0;
 }
 
+double RoleReporter::compute_supernodes_per_candidate() const {
+  const double supernode_count = previous_supernode_count_;
+  return sample_.candidate_count == 0 ? 0 : supernode_count / sample_.candidate_count;
+}
+
 void RoleReporter::handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result) {
   is_request_open_ = false;
   if (!result) {
@@ -59,6 +64,7 @@ void RoleReporter::handle_result(TimePoint now, Role role, Result<overlay::PoolS
   failure_count_ = 0;
   reported_role_ = role;
   sample_time_ = now;
+  previous_supernode_count_ = sample_.supernode_count;
   sample_ = *std::move(result);
   std::erase(sample_.supernodes, sample_.observed_address);
   std::erase(sample_.partners, sample_.observed_address);

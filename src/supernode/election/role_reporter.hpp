@@ -25,6 +25,9 @@ class RoleReporter {
   /// Returns how many supernodes the sample lists, or 0 once the directory would have dropped any
   /// that has died since.
   std::size_t count_listed_supernodes(TimePoint now) const;
+  /// Returns 0 if no candidate is known. The supernodes are those of the sample before the last,
+  /// because drains and promotions change their count at once.
+  double compute_supernodes_per_candidate() const;
 
  private:
   void handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result);
@@ -33,6 +36,7 @@ class RoleReporter {
   Random& random_;
   SampleHandler handle_sample_;
   overlay::PoolSample sample_;
+  std::uint32_t previous_supernode_count_ = 0;
   std::optional<Role> reported_role_;
   TimePoint report_time_;
   TimePoint sample_time_;

@@ -133,6 +133,7 @@ TEST_F(SupernodePoolTest, ReportReturnsObservedAddressAndCandidatesBeforeClients
   ASSERT_TRUE(report_role(devices[3], Role::supernode));
   const overlay::PoolSample sample = report_role(devices[4], Role::client).value();
   EXPECT_EQ(sample.observed_address, devices[4].host.address);
+  EXPECT_EQ(sample.candidate_count, 1);
   EXPECT_THAT(sample.partners, ElementsAre(devices[1].host.address, devices[0].host.address));
   EXPECT_THAT(sample.supernodes, ElementsAre(devices[3].host.address, devices[2].host.address));
 }

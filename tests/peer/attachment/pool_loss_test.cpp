@@ -41,6 +41,17 @@ TEST_F(PoolLossTest, ClientsBackOffFromTheDirectoryInALongOutage) {
   EXPECT_LE(fetch_count, 8 * std::ssize(clients));
 }
 
+TEST_F(PoolLossTest, ClientWhoseCallFindsNoRelayAsksTheDirectoryAtOnce) {
+  Machine& client = *start_and_kill_pool().front();
+  const Machine& replacement = *add_machines(1, overlay::SupernodeMode::always).front();
+  for (Duration elapsed{}; elapsed < 3500ms; elapsed += 100ms) {
+    client.peer->attachments.report_missing_relay(network.now);
+    network.run_for(100ms);
+  }
+  EXPECT_TRUE(client.is_attached_to(replacement));
+  EXPECT_LE(fetch_count, 2);
+}
+
 TEST_F(PoolLossTest, CandidatesServeBeforeADrainingPoolHasExited) {
   const Machines supernodes = add_supernodes(4);
   add_stable_peers(40);
