@@ -339,9 +339,7 @@ void Supernode::update_service(TimePoint now) {
     start_draining(now, handover_timeout);
   } else if (reachability_.is_unreachable() || (may_serve() && is_untested_and_unused(now))) {
     start_draining(now, unreachable_drain_timeout);
-  } else if ((election_.evaluate_surplus(now, gossip_.compute_mean_load(), get_pool_size(now)) ||
-              should_shed_clients) &&
-             !is_operator_run()) {
+  } else if ((evaluate_surplus(now) || should_shed_clients) && !is_operator_run()) {
     start_draining(now, surplus_drain_timeout);
   }
   if (now >= drain_deadline_ || (host.is_draining() && service_->is_ready_to_exit())) {
@@ -349,6 +347,12 @@ void Supernode::update_service(TimePoint now) {
   } else if (may_serve() && is_gossip_due(now)) {
     exchange_gossip(now);
   }
+}
+
+// Any account can gossip false loads, so this supernode's own must agree.
+bool Supernode::evaluate_surplus(TimePoint now) {
+  return election_.evaluate_surplus(now, gossip_.compute_mean_load(), get_pool_size(now)) &&
+         gossip_.get_own_load().value_or(PoolLoad{}).slot_load < 1;
 }
 
 bool Supernode::is_gossip_due(TimePoint now) const {
@@ -367,6 +371,9 @@ void Supernode::exchange_gossip(TimePoint now) {
       gossip_.start_exchange(now, partner, !service_ && election_.is_qualified(now));
     }
   };
+  if (const auto unconfirmed = gossip_.get_filter().take_unconfirmed_address()) {
+    start_exchange({&*unconfirmed, 1});
+  }
   const auto known = gossip_.get_view().sample_addresses(context_.random, 1);
   const std::vector<Address>& listed = reporter_.get_sample().supernodes;
   if (known.empty() || gossip_.get_unanswered_count() > 0) {
@@ -447,6 +454,7 @@ void Supernode::handle_sample(TimePoint now) {
   }
   if (service_) {
     service_->get_host().set_supernode_count(sample.supernode_count);
+    gossip_.get_filter().set_directory_sample(now, sample.supernode_count, sample.supernodes);
   }
   if (!is_operator_run() && reachability_.is_round_due(now)) {
     reachability_.start_round(now, list_dial_back_partners(now));
@@ -513,6 +521,7 @@ void Supernode::start_draining(TimePoint now, Duration timeout) {
 
 void Supernode::stop_serving(TimePoint now) {
   service_.reset();
+  gossip_.get_filter().clear_directory_sample();
   gossip_.set_own_load(std::nullopt, 0);
   observation_time_ = now;
   if (!is_shutting_down_) {

@@ -59,6 +59,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   std::vector<Address> sample_reflectors();
   void update_candidacy(TimePoint now, Duration elapsed);
   void update_service(TimePoint now);
+  bool evaluate_surplus(TimePoint now);
   bool is_gossip_due(TimePoint now) const;
   void exchange_gossip(TimePoint now);
   void report_role(TimePoint now);

@@ -105,6 +105,14 @@ TEST_F(FirewallTest, FirewalledDialersDoNotDemoteAReachablePeer) {
   EXPECT_THAT(helpers[0]->peer->roles, testing::ElementsAre(Role::candidate));
 }
 
+TEST_F(FirewallTest, FirewalledPeersDoNotPollTheDirectoryWhileThePoolIsEmpty) {
+  add_firewalled_peers(40);
+  network.run_for(3min);
+  EXPECT_LE(std::ranges::count_if(
+                reports, [&](const auto& report) { return network.now - report.second.time < 3s; }),
+            4);
+}
+
 TEST_F(FirewallTest, ReachablePeerServesAlthoughAFirewalledOneIsListed) {
   const Machine& firewalled = *add_firewalled_peers(1).front();
   network.run_for(60s);

@@ -20,8 +20,13 @@ constexpr std::size_t snapshot_size_max = 256;
 /// A sample is the better half of the draws, which bounds the bias toward any one supernode.
 constexpr std::size_t draw_count = 2 * sample_size_max;
 
-std::uint16_t saturate_count(std::uint32_t count) {
-  return static_cast<std::uint16_t>(std::min<std::uint32_t>(count, UINT16_MAX));
+/// Any account can report any counts, so each counts for at most the default capacity in the pool's
+/// free slots, and for the clients of which that is the 5% at which `SupernodePoolFull` fires.
+constexpr std::uint16_t free_slot_count_max = 400;
+constexpr std::uint16_t primary_client_count_max = 20 * free_slot_count_max;
+
+std::uint16_t saturate_count(std::uint32_t count, std::uint16_t count_max) {
+  return static_cast<std::uint16_t>(std::min<std::uint32_t>(count, count_max));
 }
 
 }  // namespace
@@ -31,8 +36,9 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
       .user = user,
       .report_time = time_,
       .address = wire::to_address(report.address()),
-      .primary_client_count = saturate_count(report.report().primary_client_count()),
-      .free_slot_count = saturate_count(report.report().free_slot_count()),
+      .primary_client_count =
+          saturate_count(report.report().primary_client_count(), primary_client_count_max),
+      .free_slot_count = saturate_count(report.report().free_slot_count(), free_slot_count_max),
       .role = static_cast<Role>(report.report().role())};
   remove_supernode(user);
   if (member.role == Role::supernode) {

@@ -66,6 +66,11 @@ void PoolGossip::set_own_load(const std::optional<PoolLoad>& load, double waitin
   }
 }
 
+void PoolGossip::erase_expired_entries(TimePoint now) {
+  view_.erase_expired_entries(now);
+  filter_.erase_expired_entries(now);
+}
+
 void PoolGossip::suspect_supernode(TimePoint now, const Address& supernode) {
   if (view_.contains_address(supernode)) {
     view_.merge_entry({supernode, now, std::nullopt});
@@ -96,7 +101,8 @@ void PoolGossip::handle_response(TimePoint now, const Address& partner,
     return;
   }
   unanswered_count_ = 0;
-  merge_exchange(now, partner, *response);
+  merge_entries(now, *response);
+  merge_sender(now, partner, *response);
   if (response->has_load()) {
     handle_observation_(
         now, {compute_mean_load(), from_permille(response->waiting_permille(), waiting_load_max),
@@ -110,9 +116,7 @@ void PoolGossip::handle_message(TimePoint now, const link::Message& message) {
     ++context_.drops.malformed;
     return;
   }
-  // Over TCP, the source is not the address on which the sender listens.
-  const bool is_udp = message.source.protocol == Protocol::udp;
-  merge_exchange(now, is_udp ? std::optional(message.source.address) : std::nullopt, *request);
+  merge_request(now, message, *request);
   if (request->has_load()) {
     unanswered_count_ =
         0;  // Congestion delays the answers, but the overlay still reaches this peer.
@@ -147,18 +151,42 @@ pool::Exchange PoolGossip::build_exchange(TimePoint now) const {
   return exchange;
 }
 
-void PoolGossip::merge_exchange(TimePoint now, const std::optional<Address>& sender,
-                                const pool::Exchange& exchange) {
-  for (int index = 0; index < std::min(exchange.entries_size(), exchange_entries_max); ++index) {
-    const pool::Entry& entry = exchange.entries(index);
-    if (const Address address = wire::to_address(entry.address()); address != own_address_) {
-      view_.merge_entry({address, now - hop_age - entry.age_ms() * 1ms, decode_load(entry.load())});
+void PoolGossip::merge_request(TimePoint now, const link::Message& message,
+                               const pool::Exchange& request) {
+  // Over TCP, the source is not the address on which the sender listens.
+  const Address& sender = message.source.address;
+  if (message.source.protocol != Protocol::udp || !message.session) {
+    return;
+  }
+  if (request.has_load()) {
+    const GossipFilter::Verdict verdict = filter_.admit_request(now, message.session->user, sender);
+    if (verdict == GossipFilter::Verdict::nothing) {
+      return;
+    }
+    if (verdict == GossipFilter::Verdict::all_entries) {
+      merge_entries(now, request);
     }
   }
-  if (sender && exchange.has_load() && sender != own_address_) {
-    view_.merge_entry({*sender, now, decode_load(exchange.load())});
-  } else if (sender) {
-    suspect_supernode(now, *sender);
+  merge_sender(now, sender, request);
+}
+
+void PoolGossip::merge_sender(TimePoint now, const Address& sender,
+                              const pool::Exchange& exchange) {
+  if (exchange.has_load() && sender != own_address_) {
+    filter_.confirm_address(now, sender);
+    view_.merge_entry({sender, now, decode_load(exchange.load())});
+  } else {
+    suspect_supernode(now, sender);
+  }
+}
+
+void PoolGossip::merge_entries(TimePoint now, const pool::Exchange& exchange) {
+  for (int index = 0; index < std::min(exchange.entries_size(), exchange_entries_max); ++index) {
+    const pool::Entry& entry = exchange.entries(index);
+    const Address address = wire::to_address(entry.address());
+    if (address != own_address_ && filter_.admit_address(address)) {
+      view_.merge_entry({address, now - hop_age - entry.age_ms() * 1ms, decode_load(entry.load())});
+    }
   }
   view_.erase_expired_entries(now);
 }

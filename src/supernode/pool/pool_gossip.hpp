@@ -4,6 +4,7 @@
 
 #include "base/rate_limiter.hpp"
 #include "overlay/component.hpp"
+#include "supernode/pool/gossip_filter.hpp"
 #include "supernode/pool/pool_view.hpp"
 
 namespace cedarline::pool {
@@ -35,13 +36,15 @@ class PoolGossip final : private link::Handler {
 
   /// `load` is absent unless this peer admits clients.
   void set_own_load(const std::optional<PoolLoad>& load, double waiting_load);
+  const std::optional<PoolLoad>& get_own_load() const { return own_load_; }
 
-  void erase_expired_entries(TimePoint now) { view_.erase_expired_entries(now); }
+  void erase_expired_entries(TimePoint now);
   void start_exchange(TimePoint now, const Address& partner, bool is_candidate);
 
   /// Stops recommending `supernode` until there is newer news of it.
   void suspect_supernode(TimePoint now, const Address& supernode);
 
+  GossipFilter& get_filter() { return filter_; }
   const PoolView& get_view() const { return view_; }
   PoolLoad compute_mean_load() const { return view_.compute_mean_load(own_load_); }
 
@@ -53,13 +56,15 @@ class PoolGossip final : private link::Handler {
   void handle_message(TimePoint now, const link::Message& message) override;
   void handle_response(TimePoint now, const Address& partner, std::optional<ByteView> payload);
   pool::Exchange build_exchange(TimePoint now) const;
-  void merge_exchange(TimePoint now, const std::optional<Address>& sender,
-                      const pool::Exchange& exchange);
+  void merge_request(TimePoint now, const link::Message& message, const pool::Exchange& request);
+  void merge_sender(TimePoint now, const Address& sender, const pool::Exchange& exchange);
+  void merge_entries(TimePoint now, const pool::Exchange& exchange);
 
   overlay::Context& context_;
   link::Port port_;
   ObservationHandler handle_observation_;
   PoolView view_;
+  GossipFilter filter_;
   Address own_address_;
   std::optional<PoolLoad> own_load_;
   double waiting_load_ = 0;

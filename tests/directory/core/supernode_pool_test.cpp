@@ -138,6 +138,18 @@ TEST_F(SupernodePoolTest, ReportReturnsObservedAddressAndCandidatesBeforeClients
   EXPECT_THAT(sample.supernodes, ElementsAre(devices[3].host.address, devices[2].host.address));
 }
 
+TEST_F(SupernodePoolTest, OneAccountAddsAtMostTheDefaultCapacityToTheFreeSlots) {
+  ASSERT_TRUE(report_role(add_signed_in_device("ann"), Role::supernode, 1'000'000));
+  EXPECT_EQ(cluster.replicas[2].directory->get_status(network.now).free_slot_count,
+            SupernodeConfig{}.capacity);
+}
+
+// The directory has no evidence that tells an operator's supernode from any other account.
+TEST_F(SupernodePoolTest, ExpectedFailureNewAccountIsNotHandedOutAsASupernodeAtOnce) {
+  add_supernodes(1);
+  EXPECT_THAT(add_signed_in_device("ann").granted_supernodes, testing::IsEmpty());
+}
+
 TEST_F(SupernodePoolTest, DrainingAndSilentSupernodesLeaveThePool) {
   add_supernodes(2);
   ASSERT_TRUE(report_role(devices[0], Role::draining));

@@ -1,0 +1,17 @@
+# Any account can serve at once, and claim any capacity (partly open)
+
+Known from the threat model, which a model wrote. One account raised the directory's free slots from 798 to 66,331,
+which silences `SupernodePoolFull`.
+
+**Fix.** The directory counts at most 400 free slots and 8,000 clients for an account. Its samples never weighed
+capacity, and gossip already bounded each entry's weight. [An account's gossip](bug-one-account-fills-pool-view.md) is
+now bounded too.
+
+**Open.** A new account with `--supernode always` is handed out at once. Its reports equal those of an operator's
+new supernode, which a new network needs at once, so no rule on today's data separates them. That takes a list of the
+operator's accounts, which was not built.
+
+**Tests.** `SupernodePoolTest.OneAccountAddsAtMostTheDefaultCapacityToTheFreeSlots` failed without the fix.
+`ExpectedFailureNewAccountIsNotHandedOutAsASupernodeAtOnce` shows what remains.
+
+**Cost.** `status` understates a supernode with a larger `--supernode-capacity`, so the alert can fire early.

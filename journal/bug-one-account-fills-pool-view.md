@@ -1,0 +1,20 @@
+# One account's gossip filled the pool's views
+
+**Found by** a model tester. A client sent 40 exchanges a second, each with 24 unused addresses. Supernodes then referred
+clients only to those, and 30 s after half of the pool died, 11 of 12 clients lacked attachments.
+
+**Cause.** A supernode merged the entries of every request, and a view keeps the newest.
+
+**Fix** (`GossipFilter`). A request counts only if its sender states a load. An account has one address in the view, and its
+entries are merged once in 60 s, or 5 s in a pool of up to 32. In such a pool, a supernode takes an address only if it
+has itself stated a load, or the directory lists it; it tries one unknown address with each exchange.
+
+False loads could still demote a needed pool down to three of its members. A supernode now leaves for a surplus only
+while its own load is below its target.
+
+**Tests.** `FalseGossipTest`; all six cases failed without the fix.
+
+**Cost.** A supernode of a small pool may start two exchanges in place of one.
+
+**Not covered.** An account that claims the role is chosen as a partner like any supernode, and its responses are merged
+in a large pool, and by peers that do not serve. The test bounds the false share of a large pool's view at a third.
