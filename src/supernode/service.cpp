@@ -35,6 +35,8 @@ void Service::set_pool_utilization(double utilization) {
   components_->relay.set_pool_utilization(utilization);
 }
 
+void Service::set_recovery_reserve(double share) { components_->relay.set_recovery_reserve(share); }
+
 void Service::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   if (CallRouter::is_signal(datagram)) {
     components_->call_router.handle_datagram(now, source, datagram);

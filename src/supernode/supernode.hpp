@@ -10,6 +10,7 @@
 #include "supernode/election/role_reporter.hpp"
 #include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/pool_gossip.hpp"
+#include "supernode/pool/recovery_reserve.hpp"
 #include "supernode/tunnel/directory_tunnel.hpp"
 #include "supernode/uplink/estimator.hpp"
 
@@ -92,6 +93,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   Reachability reachability_;
   PoolGossip gossip_;
   RoleReporter reporter_;
+  RecoveryReserve recovery_reserve_;
   /// Absent without Context::uplink.
   std::optional<uplink::Estimator> estimator_;
   /// Of the clients that ask while this peer does not serve.

@@ -80,7 +80,7 @@ void CallConnection::reveal_address(TimePoint now) {
   if (!state_.local.owns_all_relays) {
     state_.accept_remote_relays(now, paths_);
     router_.get_signals().set_address_hidden(false);
-    punches_before_ring_ = get_typical_rtt().get_rtt() > prompt_rtt_max;
+    punches_before_ring_ = get_typical_rtt().get_rtt() > prompt_rtt_max || reserver_.is_pool_full();
   }
 }
 

@@ -63,6 +63,8 @@ class CallConnection {
   bool is_confirmed() const { return start_time_ != no_deadline; }
   /// Returns whether audio would follow an answer promptly, or as promptly as it ever will.
   bool is_ready_for_audio(Schedule& schedule) const;
+  /// Returns whether an answer would take the uplink that relays keep for calls in progress.
+  bool is_refused_by_relays() const { return reserver_.is_pool_full() && !has_media_path(); }
   const RttEstimator& get_typical_rtt() const { return paths_.get_typical_rtt(); }
   CallQuality get_quality() const { return audio_.get_quality(); }
   bool is_lost(Schedule& schedule);
@@ -125,6 +127,7 @@ class CallConnection {
   /// The first relay carried the invite reply, and has not denied the reservation.
   bool is_first_relay_trusted_;
   /// A distant call has prompt audio only on the direct path, so its punch starts at the permit.
+  /// So does that of a call that relays refuse.
   bool punches_before_ring_ = false;
   bool remote_uses_tcp_ = false;
 };

@@ -148,7 +148,8 @@ bool IncomingCall::can_notify_caller(TimePoint now) const {
 // long as its own deadline allows.
 bool IncomingCall::is_ring_due(Schedule& schedule) const {
   return permits_.can_start_ring(schedule.now) && is_fresh() && can_notify_caller(schedule.now) &&
-         (connection->is_ready_for_audio(schedule) || schedule.is_due(dial_time_ + ring_delay_max));
+         (connection->is_ready_for_audio(schedule) ||
+          (schedule.is_due(dial_time_ + ring_delay_max) && !connection->is_refused_by_relays()));
 }
 
 // The caller may not have the first reply yet, and would need another round trip to learn the end.

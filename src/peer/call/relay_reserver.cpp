@@ -120,6 +120,7 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
     path->remote.protocol = result->observed_address() != 0 ? Protocol::udp : Protocol::tcp;
   } else if (path->receive_time == never) {
     paths_.erase_path(id);
+    is_pool_full_ = is_pool_full_ || (result && result->holds_recovery_reserve());
     alternative_ = result ? wire::to_address(result->alternative()) : Address{};
     if (!response) {
       context_.attachments.report_unresponsive(now, supernode);

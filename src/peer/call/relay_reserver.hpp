@@ -37,6 +37,8 @@ class RelayReserver {
   void request_reservation(TimePoint now, Path& path);
   void release_relays(TimePoint now);
   void update_reservations(Schedule& schedule, const Demand& demand);
+  /// Returns whether a pool that cannot grow has refused a reservation.
+  bool is_pool_full() const { return is_pool_full_; }
 
  private:
   using PathList = absl::InlinedVector<Path*, offers_per_end_max>;
@@ -67,6 +69,7 @@ class RelayReserver {
   /// Since enough relays last worked, or the call lost its last path.
   int attempt_count_ = 0;
   bool has_had_relay_ = false;
+  bool is_pool_full_ = false;
   call::Reservation::Purpose purpose_ = call::Reservation::FIRST_PATH;
   TimePoint attempt_time_ = never;
   /// When there was last no supernode left to try.

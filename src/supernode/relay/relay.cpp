@@ -174,6 +174,7 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
     call::ReservationResult result;
     result.set_is_granted(is_admitted || is_owner);
     if (!result.is_granted()) {
+      result.set_holds_recovery_reserve(recovery_reserve_share_ > 0);
       result.set_alternative(host_.select_other_relay().value_or(Address{}).to_integer());
     }
     if (message.source.protocol == Protocol::udp) {
@@ -201,6 +202,11 @@ bool Relay::can_admit(call::Reservation::Purpose purpose) const {
 bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
   const double load_kbps = purpose == call::Reservation::STANDBY ? load_kbps_ : active_load_kbps_;
   const RelayBudget budget = get_budget();
+  // The slowest uplinks carry one call, and a reserve would leave them none.
+  if (purpose == call::Reservation::FIRST_PATH && active_count_ > 0 &&
+      load_kbps + active_charge_kbps > (1 - recovery_reserve_share_) * budget.ceiling_kbps) {
+    return false;
+  }
   return load_kbps + active_charge_kbps <=
          (purpose == call::Reservation::RECOVERY || (purpose == call::Reservation::FIRST_PATH &&
                                                      pool_utilization_ >= full_pool_utilization)

@@ -172,6 +172,16 @@ TEST_F(RelayTest, CallsMayUseTheUplinkThatControlTrafficLeaves) {
   EXPECT_FALSE(reserve_relay(owner, {5}, call::Reservation::RECOVERY));
 }
 
+TEST_F(RelayTest, NewCallsLeaveTheRecoveryReserveToTheCallsOfLostRelays) {
+  world.config.supernode.uplink_kbps = 1000;
+  supernode.relay.set_recovery_reserve(1.0 / 3);
+  for (std::uint8_t index = 0; index < 5; ++index) {
+    ASSERT_EQ(reserve_relay(owner, {index}, call::Reservation::FIRST_PATH), index < 3);
+    ASSERT_TRUE(reserve_relay(owner, {index}, call::Reservation::RECOVERY));
+    start_call(index);
+  }
+}
+
 TEST_F(RelayTest, SmallerUplinkTellsOnlyTheExcessCallsToMoveAndThenStopsCarryingThem) {
   for (std::uint8_t index = 0; index < 3; ++index) {
     ASSERT_TRUE(reserve_relay(owner, {index}));

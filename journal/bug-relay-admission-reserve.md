@@ -1,0 +1,24 @@
+# Relays admitted calls until the pool was full
+
+**Found by** a model tester. Four supernodes of 1,000 kbit/s, with no candidate, carried 18 calls. One restarted, and
+three calls ended.
+
+**Cause.** The only reserve for a storm was promotion.
+
+**First attempt.** Relays admitted `FIRST_PATH` only up to two thirds of their ceiling. The tester's script still
+connected 18 calls and lost three: a callee rings after 2.5 s without any path, and after the answer asks for
+`RECOVERY`.
+
+**Fix.** While the directory counts fewer candidates than supernodes, relays keep that third, less what the last 20
+minutes have already taken from the pool (`RecoveryReserve`). Their refusals say so (`holds_recovery_reserve`, a new field).
+The callee then punches before the ring, and rings only once some path works.
+
+**Tests.** `FullPoolTest.EveryAdmittedCallSurvivesTheLossOfAQuarterOfTheRelays`, `CallThatNeedsARelayFailsWithoutARing`
+and `RelayTest.NewCallsLeaveTheRecoveryReserveToTheCallsOfLostRelays` failed without the reserve.
+
+**Cost.** Such a pool admits a third fewer relayed calls: 12 in the script, not 18. `scenarios/cases/relay-capacity.toml`
+runs near its pool's physical limit, and now misses its bound of 0.5% failed calls: 2.3% and 0.9% with seeds 3 and 4,
+against none before. Seed 5 meets it. No call dropped either way. The bound is unchanged.
+
+**Not covered.** A relay always admits one call, so uplinks below about 350 kbit/s have no reserve. Calls that ring at
+the same time, direct calls that later need a relay, and callees of commit ff51f76 can take from the reserve.
