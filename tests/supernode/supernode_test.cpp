@@ -190,6 +190,48 @@ TEST_F(ElectionTest, SupernodeWithAStandingQueueHandsItsClientsOver) {
   }
 }
 
+/// The owner's upload fills a supernode's buffer of 2 s at once.
+struct SuddenUploadTest : ElectionTest {
+  SuddenUploadTest() {
+    measures_uplinks = true;
+    config.supernode.uplink_kbps = 2000;
+    add_stable_peers(20);
+    clients = add_clients(30);
+    network.run_for(60s);
+    congested = get_supernodes().front();
+    network.filter = [this](Packet& packet) {
+      packet.extra_delay = packet.source == congested->host.address ? 2s : 0s;
+      return true;
+    };
+  }
+
+  std::ptrdiff_t count_primary_clients() const {
+    return std::ranges::count_if(clients, [this](const Machine* client) {
+      return !client->get_attachments().empty() &&
+             client->get_attachments().front() == congested->host.address;
+    });
+  }
+
+  Machines clients;
+  const Machine* congested = nullptr;
+};
+
+TEST_F(SuddenUploadTest, ClientsMoveAndStayCallable) {
+  ASSERT_GT(count_primary_clients(), 0);
+  network.run_for(40s);
+  EXPECT_EQ(count_primary_clients(), 0);
+  for (const Machine* client : clients) {
+    EXPECT_EQ(client->peer->detachment_count, 0);
+  }
+}
+
+// The supernode sees the queue no sooner than its clients do (journal/bug-K19.md).
+TEST_F(SuddenUploadTest, ExpectedFailureSupernodeDrainsBeforeAClientLeaves) {
+  const std::ptrdiff_t client_count = count_primary_clients();
+  network.run_until([&] { return count_primary_clients() < client_count; }, 40s);
+  EXPECT_EQ(congested->get_role(), Role::draining);
+}
+
 TEST_F(ElectionTest, PromotesNoFlakyPeerWhileStableOnesRemain) {
   add_supernodes(4);
   const Machines flaky = add_flaky_peers(12);
