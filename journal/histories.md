@@ -62,8 +62,11 @@ rotates none, and its commands are models of the real ones. With the old rules, 
 
 The first long run, of 500 seeds, lost nothing, but four seeds stalled for 60 s. In the three that were traced, the watchdog counted
 a withheld disk as a voter, or took an initial voter's quorum from a count that had just fallen to 1. Both are fixed.
+Seeds 1,000 to 1,999 then passed, with a check at each commit that a majority of the replica count has the entry. A
+generation that `recover` forms from a minority is exempt from that check.
 
-`test_upgrade.py` opens the files of release 0.1 and of commit ff51f76, including that commit's `restore` and `recover`.
+`test_upgrade.py` opens the files of release 0.1 and of commit ff51f76, including that commit's `restore` and `recover`,
+its logs of added replicas, an unfinished rotation, and every file of a peer's state directory.
 
 ## Cost
 

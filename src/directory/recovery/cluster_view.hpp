@@ -40,6 +40,8 @@ struct ClusterView {
   std::map<std::uint32_t, ReplicaStatus> unlisted_statuses;
   /// For each status that is known only through another replica, the index of that replica.
   std::map<std::uint32_t, std::uint32_t> relay_indexes;
+  /// They answer with another state_machine_version, so their statuses are absent.
+  ReplicaSet incompatible_replicas;
 
   const ReplicaStatus& get_own_status() const { return *statuses[own_index]; }
   std::uint32_t get_replica_count() const { return static_cast<std::uint32_t>(statuses.size()); }

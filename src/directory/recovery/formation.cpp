@@ -218,6 +218,11 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
   if (const ReplicaSet missing =
           is_forced ? participants & ~offering : find_missing_replicas(view, offering);
       missing.any()) {
+    if (const ReplicaSet incompatible = missing & view.incompatible_replicas; incompatible.any()) {
+      return tl::unexpected(
+          fmt::format("no quorum: replica {} runs another version; install the same one on all",
+                      list_indexes(incompatible).front()));
+    }
     // A running member stops only once the unreachable replicas answer.
     const ReplicaSet unreachable = missing & ~view.get_reachable_replicas();
     return tl::unexpected(describe_missing_replicas(unreachable.any() ? unreachable : missing));

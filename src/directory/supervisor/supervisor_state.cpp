@@ -41,6 +41,7 @@ recovery::ReplicaStatus SupervisorState::get_own_status() const {
     status.mutable_member()->clear_is_leader();
   }
   *status.mutable_store() = store_status.load();
+  status.set_state_machine_version(state_machine_version);
   status.set_target_replica_count(target_replica_count);
   status.set_used_address_count(used_address_count);
   const std::vector<std::string> addresses = peer_address_texts.load();
@@ -52,6 +53,12 @@ recovery::ClusterView SupervisorState::get_view() const {
   recovery::ClusterView view = get_peer_view();
   view.statuses[view.own_index] = get_own_status();
   add_relayed_statuses(view);
+  for (const std::uint32_t index : recovery::list_indexes(view.get_reachable_replicas())) {
+    if (view.statuses[index]->state_machine_version() != state_machine_version) {
+      view.statuses[index].reset();
+      view.incompatible_replicas.set(index);
+    }
+  }
   view.network_id = network_id;
   view.is_polled = read_clock() < request_expiry_time_.load();
   view.unlisted_statuses = unlisted_statuses_.load();

@@ -355,6 +355,21 @@ TEST_F(HistoryOfThreeTest, MachineThatNobodyPollsDownloadsNothing) {
   EXPECT_EQ(tier.machines[2].download_count, 0);
 }
 
+TEST_F(HistoryOfThreeTest, ReplicasOfDifferentVersionsNeverServeTogether) {
+  const auto start_earlier_version = [&] {
+    tier.restart_replica(2);
+    tier.machines[2].supervisor->state_machine_version = 0;
+  };
+  start_earlier_version();
+  expect_wait({0, 1, 2}, "replica 2 runs another version");
+  tier.restart_replica(2);
+  run_service({0, 1, 2});
+  start_earlier_version();
+  expect_wait({2}, "");
+  kill_replicas({0, 1});
+  run_service({0, 1});
+}
+
 class ExclusionTest : public HistoryOfThreeTest {
  protected:
   /// Returns what replica 2 has written after `recover` excluded the participants 0 and 1.
