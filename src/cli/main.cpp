@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <cstdio>
 #include <exception>
@@ -8,6 +11,19 @@ namespace cedarline::cli {
 namespace {
 
 constexpr int bad_input_status = 2;
+
+/// The next file that is opened would otherwise become a standard stream that is closed.
+void reserve_standard_descriptors() {
+  for (int descriptor = STDIN_FILENO; descriptor <= STDERR_FILENO; ++descriptor) {
+    if (fcntl(descriptor, F_GETFD) < 0) {
+      open("/dev/null", O_RDWR);
+    }
+  }
+}
+
+// The initializers of shared libraries open descriptors before main.
+[[gnu::section(".preinit_array"), gnu::used]] constexpr auto descriptor_initializer =
+    &reserve_standard_descriptors;
 
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("Cedarline's sign-in and call-setup network", "cedarline");

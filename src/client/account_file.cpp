@@ -70,13 +70,18 @@ void establish_session(Client& client, const Account& account,
       }
       // The client is resuming or retrying by itself.
       delay = status_poll_interval;
-    } else if (const std::optional<Error> error = create_and_sign_in(client, account); !error) {
-      return;
-    } else if (is_final(error->code, runtime::read_boot_clock() - start_time)) {
-      throw InputError(fmt::format("cannot sign in as {}: {}", account.user, error->message));
-    } else {
-      delay = std::max<Duration>(error->retry_after, retry_delay_min);
+      continue;
     }
+    // The caller may stop because of what has just ended the session.
+    const std::optional<Error> error =
+        sleep_for({}) ? create_and_sign_in(client, account) : std::nullopt;
+    if (!error) {
+      return;
+    }
+    if (is_final(error->code, runtime::read_boot_clock() - start_time)) {
+      throw InputError(fmt::format("cannot sign in as {}: {}", account.user, error->message));
+    }
+    delay = std::max<Duration>(error->retry_after, retry_delay_min);
   }
 }
 

@@ -66,6 +66,17 @@ def test_two_instances_get_correct_answers_while_the_leader_is_killed(
         assert events["interval"]["start_s"] == 1
 
 
+def test_long_lists_are_read_in_time_while_a_replica_is_down(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster:
+        run_successfully("load-import", ACCOUNTS_OPTION, "--contacts-mean=400",
+                         *(f"--config={replica.config_file}" for replica in cluster.replicas))
+        start_replicas(cluster.replicas)
+        generator = Generator(cluster)
+        cluster.list_leader_first()[-1].stop_process()
+        counts = generator.read_events()["measured"]["list_read"]
+        assert counts["succeeded"] == counts["offered"] > 0
+
+
 def test_threads_share_the_sign_in_capacity(cluster: Cluster) -> None:
     for replica in cluster.replicas:
         replica.set_config_value("threads", 4)

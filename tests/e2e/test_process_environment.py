@@ -98,6 +98,13 @@ def test_interrupt_stops_a_script_after_its_open_command(network: Network, tmp_p
     assert process.wait(SHUTDOWN_TIMEOUT) == 0
 
 
+def test_closed_input_is_at_its_end(tmp_path: Path) -> None:
+    Cluster(tmp_path, 1)
+    subprocess.run(["sh", "-c", 'exec "$@" --json <&-', "-",
+                    *make_peer_command(tmp_path / "network.toml", tmp_path / "ann")],
+                   timeout=SHUTDOWN_TIMEOUT, check=True)
+
+
 def test_exit_status_of_a_child_is_read_although_sigchld_was_ignored(tmp_path: Path) -> None:
     replica, = Cluster(tmp_path, 1).replicas
     result = subprocess.run(["env", "--ignore-signal=CHLD", f"PATH={tmp_path}", CEDARLINE,

@@ -10,7 +10,7 @@ from driver import DEFAULT_TIMEOUT, REPOSITORY, Peer, make_password, run_success
 pytestmark = pytest.mark.parametrize("cluster", [1], indirect=True)
 
 
-def start_supernode(cluster: Cluster) -> Peer:
+def start_unattended_peer(cluster: Cluster) -> Peer:
     account_file = cluster.directory / "account.toml"
     account_file.write_text(f'user = "relay"\npassword = "{make_password("relay")}"\n')
     account_file.chmod(0o600)
@@ -18,6 +18,11 @@ def start_supernode(cluster: Cluster) -> Peer:
                 "--account-file", account_file, "--supernode", "always",
                 "--listen", f"{cluster.subnet}.21:7500")
     cluster.callback(peer.stop_process, signal.SIGKILL)
+    return peer
+
+
+def start_supernode(cluster: Cluster) -> Peer:
+    peer = start_unattended_peer(cluster)
     peer.wait_for_event("signed_in")
     peer.wait_for_event("role_changed", role="supernode")
     return peer
@@ -43,3 +48,12 @@ def test_superseded_supernode_exits_and_displaces_nobody(cluster: Cluster) -> No
     unit = (REPOSITORY / "packaging/cedarline-supernode.service").read_text()
     assert f"RestartPreventExitStatus={exit_status}\n" in unit
     successor.run_command("get_profile")
+
+
+def test_supernode_whose_resume_is_superseded_exits_once(cluster: Cluster) -> None:
+    start_supernode(cluster).stop_process(signal.SIGKILL)
+    successor = cluster.start_peer(cluster.replicas[0])
+    successor.sign_in("relay")
+    assert start_unattended_peer(cluster).process.wait(DEFAULT_TIMEOUT) == 3
+    successor.run_command("get_profile")
+    start_supernode(cluster)

@@ -57,7 +57,7 @@ void accept_grant(LoadUser& user, const directory::SignInGrant& grant) {
   user.list_version = grant.list_version;
   user.epoch_uncertainty = 0;
   // The first grant after a restore names no version.
-  user.list_version_uncertainty = grant.list_version == 0 ? INT32_MAX : 0;
+  user.list_version_uncertainty = grant.list_version == 0 && epoch > 1 ? INT32_MAX : 0;
 }
 
 void set_busy(const Operation& operation, bool is_busy) {
@@ -322,7 +322,9 @@ void UserOperations::read_page(const Operation& operation, std::uint32_t offset,
       }
     }
     if (end < response.contact_count()) {
-      read_page(operation, end, found);
+      Operation next_step = operation;
+      next_step.route = requests_.get_answered_route();
+      read_page(next_step, end, found);
       return false;
     }
     check_answer(((found ^ user.listed_contacts) & user.known_contacts) == 0,
