@@ -18,3 +18,5 @@ its `list_contacts` kept the old key, and a contact's new device never saw it on
 
 **Cost.** ff51f76 cannot apply the new marker. A later `restore` or `recover` still replaces every key, so clients of ff51f76 must then
 restart: the directory cannot tell whether a running owner has its new key, and those clients ask only for the current one.
+An offset for each account, raised at its owner's next read, might fix that and was not tried
+(`RestoreTest.ExpectedFailureListHasTheKeyOfAContactThatKeptRunning`).

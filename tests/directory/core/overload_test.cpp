@@ -180,6 +180,13 @@ TEST_F(OverloadTest, ExcessThatCanBeRefusedIsAnsweredWhateverTheBufferSize) {
   EXPECT_GT(refusal_count, 0);
 }
 
+// journal/bug-K26.md
+TEST_F(OverloadTest, ExpectedFailureExcessLoadCostsNoGrants) {
+  is_open_loop = true;
+  measure_goodput(1.5, 10s);
+  EXPECT_GT(grant_count, 9 * capacity);
+}
+
 TEST_F(OverloadTest, LoadBelowTheCapacityIsNotRefusedAfterAFlood) {
   measure_goodput(10, 1s);
   refusal_count = 0;

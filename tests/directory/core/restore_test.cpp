@@ -135,6 +135,18 @@ TEST_F(RestoreTest, FloorOfAnEarlierReleaseChangesNoVersionOrPresenceKey) {
   EXPECT_EQ(after.own_presence_key.key, before.own_presence_key.key);
 }
 
+// A client of commit ff51f76 uses no other key than that of its list.
+TEST_F(RestoreTest, ExpectedFailureListHasTheKeyOfAContactThatKeptRunning) {
+  SessionDevice& ann = add_signed_in_device("ann");
+  SessionDevice& bob = add_signed_in_device("bob");
+  CEDARLINE_CHECK(change_list(bob, CommandKind::add_contact, "ann").has_value());
+  const auto key = change_list(ann, CommandKind::add_contact, "bob").value().own_presence_key;
+  create_backup();
+  restore_backup();
+  EXPECT_EQ(fetch_list(bob).value().contacts.at(0).access.presence_key.value().version,
+            key.version);
+}
+
 TEST_F(RestoreTest, RetrySlotOfTheLostHistoryDelaysNoSignIn) {
   create_backup();
   network.run_for(20min);
