@@ -96,7 +96,8 @@ void LogClock::begin_era(TimePoint now, const BatchHeader& header) {
   wire::Writer value;
   store_.put_value(encode_store_key(KeyPrefix::clock_era, 0),
                    value.write(format_version, era_.load()).get_view());
-  last_batch_time_ = Duration(header.log_time_ns);
+  // Logins may have committed since the batch was stamped, and their dates must not look forged.
+  last_batch_time_ = std::max(last_batch_time_, Duration(header.log_time_ns));
   search_duration_ = {};
   set_exact(header.proposer_id == identity_.proposer_id);
   if (!is_exact_) {

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "directory/core/epoch_floor.hpp"
+#include "directory/core/log_clock.hpp"
+#include "directory/core/login_order.hpp"
 #include "directory/core/login_times.hpp"
 #include "support/directory_world.hpp"
 
@@ -143,6 +145,28 @@ TEST_F(LoginOrderTest, StoredDateInTheFutureLocksNobodyOut) {
     directory::LoginTimes(replica.store).record_login(crypto::derive_user_id("ann"), {1, 24h});
   }
   EXPECT_FALSE(newer.run_command(sign_in).error);
+}
+
+TEST(LogClockTest, DelayedBatchThatStartsAnEraLetsNoOlderLoginWin) {
+  using directory::ClockStatus;
+  const TimePoint now{1h};
+  MemoryKeyValueStore store;
+  directory::LogClock clock(now, store, {.proposer_id = 1});
+  const auto apply_batch = [&](ClockStatus status, Duration time) {
+    directory::BatchHeader header{};
+    header.proposer_id = 2;
+    header.log_time_ns = time.count();
+    header.clock_era = clock.get_era();
+    header.clock_status = status;
+    clock.apply_header(now, header);
+  };
+  apply_batch(ClockStatus::next_era, 0s);
+  apply_batch(ClockStatus::exact, 100s);
+  const directory::StoredLogin stored{{clock.get_era(), 100s}};
+  apply_batch(ClockStatus::next_era, 55s);
+  directory::proto::ChallengeRequest older;
+  older.set_command_age_ms(20'000);
+  EXPECT_FALSE(date_command({clock.get_era(), clock.get_time(now)}, 0s, older, stored));
 }
 
 TEST_P(LoginOrderTest, ChallengeBeforeRebootOfAllHostsProvesThatLoginIsOlder) {
