@@ -65,6 +65,11 @@ a withheld disk as a voter, or took an initial voter's quorum from a count that 
 Seeds 1,000 to 1,999 then passed, with a check at each commit that a majority of the replica count has the entry. A
 generation that `recover` forms from a minority is exempt from that check.
 
+`test_random_procedures.py` runs the real commands, key rotation included, on real processes between crashes, rolled-back
+machines, and removed and foreign replicas. CI runs one seed. A first run of 28 seeds lost no write, but three saw an epoch
+repeat after `restore`: since a `recover` under a minute earlier, the checker had signed one user in more than once a second,
+which the floor from the wall clock excludes. The test now waits for that clock, and seeds 0 to 23 pass.
+
 `test_upgrade.py` opens the files of release 0.1 and of commit ff51f76, including that commit's `restore` and `recover`,
 its logs of added replicas, an unfinished rotation, and every file of a peer's state directory.
 
