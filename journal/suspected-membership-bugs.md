@@ -1,6 +1,6 @@
 # Suspected bugs of membership and packaging
 
-Models suspected these from reading the code. Each figure is from one run, on four cores that also ran other tests.
+Models suspected most of these from reading the code. Each figure is from one run, on four cores that also ran other tests.
 
 ## etcd may need over 60 s to start on a log of 2 GiB
 
@@ -29,6 +29,19 @@ that accumulate during a download have no such limit.
 
 Real, as a mistake in the manual, which said to copy the files without `data/`. The replica then reported "1 of 1 disks
 are empty or damaged". With `data/` copied to the new address, it served every write. The procedure now says so.
+
+## A snapshot may reuse the inode of a verified database
+
+Real in a unit test, and not shown on real processes. If a snapshot was verified before its installation, `SnapshotGate`
+went on trusting the inode of the replaced database. It now forgets deleted files.
+`ClosesForASnapshotWithTheInodeOfADeletedDatabase` failed before that.
+
+## A restarted replica stays a learner if a voter's `log/generation` hangs
+
+A tester saw this, and it was reproduced for 100 s. It is not fixed. The first write that hangs is that of the
+configuration which admits the learner. By then two voters are left, and a promotion needs that configuration on both
+disks. This is [K25](bug-K25.md): a second replica fails before the first has rejoined. No write failed meanwhile, and the
+faulty replica's `/health` said `blocked` after 30 s.
 
 ## The services' sandbox
 

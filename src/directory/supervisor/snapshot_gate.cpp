@@ -37,7 +37,8 @@ void SnapshotGate::stop_watching() {
 
 bool SnapshotGate::is_closed() {
   const std::scoped_lock lock(mutex_);
-  if (std::ranges::includes(verified_, read_databases())) {
+  if (Databases databases = read_databases(); std::ranges::includes(verified_, databases)) {
+    verified_ = std::move(databases);  // A later snapshot may reuse the inode of a deleted one.
     return is_marked_ && directory_;
   }
   if (!std::exchange(is_marked_, true)) {
