@@ -78,6 +78,6 @@ its logs of added replicas, an unfinished rotation, and every file of a peer's s
 - A formation of one or two replicas starts no earlier than 1 s after the process.
 - After an import into a minority, service waits for one download.
 - Conflicting disks, and a disk that has missed over 128 generations (16 before the upgrade), need an operator.
-- An abandoned store stays in `replaced-N` until the operator deletes it, unless the download needs its space.
+- An abandoned store stays in `replaced-N` until the operator deletes it. Without room for both, the replica waits.
 - New protobuf fields in `log/generation`, the store's commit record and the replicas' messages. No version changed.
   Each status request grows by one status, which was not measured.

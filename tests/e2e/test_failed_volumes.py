@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from cluster import RECOVERY_TIMEOUT, Cluster, kill_replicas, start_replicas, wait_until_serving
-from driver import wait_until
+from driver import run_successfully, wait_until
 
 
 @pytest.mark.parametrize("path", ["data", "."])
@@ -22,6 +22,26 @@ def test_others_form_with_the_log_of_a_read_only_disk(cluster: Cluster, path: st
     start_replicas(healthy)
     faulty.stop_process(signal.SIGTERM)
     cluster.check_durability()
+
+
+def test_abandoned_store_is_kept_on_a_disk_without_room_for_two(cluster: Cluster) -> None:
+    survivor, _, excluded = cluster.replicas
+    survivor.stop_process()
+    cluster.write_contacts(excluded)
+    kill_replicas(cluster.replicas)
+    survivor.start_process()
+    survivor.wait_for_state("waiting for")
+    run_successfully("recover", "--config", survivor.config_file, "--without", 1, 2,
+                     "--accept-data-loss")
+    # The working directory stays on the file system that the mount covers.
+    excluded.command_prefix = [
+        "unshare", "--mount", "--map-root-user", "sh", "-ec",
+        'cd "$0"; mount -t tmpfs -o size=300m tmpfs "$0"; cp -r log store "$0"; exec "$@"',
+        excluded.data_directory]
+    excluded.start_process()
+    wait_until(lambda: excluded.count_events("transfer_finished")
+               or "abandoned store" in str(excluded.list_events("store_failed")))
+    assert not excluded.count_events("transfer_finished")
 
 
 def test_replica_whose_data_dir_is_deleted_while_it_runs_rejoins(cluster: Cluster) -> None:

@@ -41,10 +41,20 @@ void SystemStoreIo::download_store(std::uint32_t source_index, bool archives_sto
     fs::remove_all(download_path, ignored);
   };
   const auto prepare_space = [&](std::uint64_t size) {
-    if (data_directory.get_free_space() < size + free_space_min) {
-      fs::remove_all(data_directory.get_store_path());
+    checkpoint_size_ = size;
+    if (data_directory.get_free_space() >= size + free_space_min) {
+      return;
     }
+    if (archives_store) {
+      throw std::runtime_error(
+          "data_dir has no room for a checkpoint beside the abandoned store: free space, or stop "
+          "the replica and move store/ away");
+    }
+    fs::remove_all(data_directory.get_store_path());
   };
+  if (archives_store) {
+    prepare_space(checkpoint_size_);  // Or each attempt would cost the source a checkpoint.
+  }
   state_.get_peer(source_index)
       .get_client()
       ->download_checkpoint(

@@ -23,6 +23,8 @@ class SystemStoreIo final : public StoreIo {
   ReplicaState& state_;
   ServiceState& service_;
   std::optional<RedirectLoop> redirect_loop_;
+  /// Of the last checkpoint that a source has offered.
+  std::uint64_t checkpoint_size_ = 0;
 };
 
 }  // namespace cedarline::directory

@@ -19,7 +19,7 @@ class StoreIo {
   /// Answers clients without a store, until the next serve_from_store. It does not block.
   virtual void redirect_clients() = 0;
   /// Atomically replaces the store with a verified checkpoint of replica `source_index`. With
-  /// `archives_store`, the previous one is moved aside if the disk has room for both.
+  /// `archives_store`, the previous one is moved aside, so the disk needs room for both.
   virtual void download_store(std::uint32_t source_index, bool archives_store,
                               const std::stop_token& stop_token) = 0;
 };
