@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 
-from cluster import Cluster, Replica, start_replicas
-from driver import wait_until
+from cluster import Cluster, Replica, kill_replicas, start_replicas
+from driver import run_successfully, wait_until
 from mock_disk import TEST_PROGRAMS
 
 
@@ -28,10 +28,11 @@ def test_differing_store_answers_no_client(cluster: Cluster) -> None:
     cluster.start_peer(faulty).sign_in("user1999")
 
 
-def test_opened_store_waits_while_only_one_other_digest_is_known(cluster: Cluster) -> None:
-    _, absent, faulty = cluster.list_leader_first()
+def test_disputed_store_neither_serves_nor_is_copied(cluster: Cluster) -> None:
+    # Replica 2 tries replica 0 first.
+    faulty, _, absent = cluster.replicas
     cluster.write_contacts(faulty)
-    absent.stop_process()
+    absent.wipe_disk()
     wait_until(lambda: faulty.get_metric("participants") == 2)
     faulty.stop_process()
     erase_account(faulty)
@@ -40,8 +41,17 @@ def test_opened_store_waits_while_only_one_other_digest_is_known(cluster: Cluste
     wait_until(lambda: faulty.count_events("digest_mismatch") > 5
                or faulty.get_health().get("state") == "serving")
     assert "state digest" in faulty.get_health()["state"]
+    backup = cluster.directory / "backup"
+    run_successfully("backup", "--config", faulty.config_file, "--out", backup)
     absent.start_process()
     faulty.wait_for_state("serving")
+    cluster.start_peer(faulty).sign_in("user1999")
+    assert list(faulty.data_directory.glob("replaced-*"))
+
+    kill_replicas(cluster.replicas)
+    for replica in cluster.replicas:
+        run_successfully("restore", "--replace", "--config", replica.config_file, "--from", backup)
+    start_replicas(cluster.replicas)
     cluster.start_peer(faulty).sign_in("user1999")
 
 

@@ -11,4 +11,10 @@ class CorruptStoreError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// A majority has another state digest.
+class OutvotedStoreError : public CorruptStoreError {
+ public:
+  using CorruptStoreError::CorruptStoreError;
+};
+
 }  // namespace cedarline::directory

@@ -54,6 +54,15 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view) {
       sources.indexes.push_back(index);
     }
   }
+  // A copy of a store that differs would give it a second vote. Digests are compared through the
+  // log.
+  if (std::ranges::any_of(sources.indexes, [&](std::uint32_t index) {
+        return view.statuses[index]->member().has_leader();
+      })) {
+    std::erase_if(sources.indexes, [&](std::uint32_t index) {
+      return view.statuses[index]->store().is_comparison_pending();
+    });
+  }
   return sources;
 }
 

@@ -42,7 +42,8 @@ std::uint64_t download_from_any_replica(const ReplicaConfig& config, const DataD
   for (std::uint32_t offset = 0; offset < config.peer_addresses.size(); ++offset) {
     const std::uint32_t index = (config.index + offset) % config.peer_addresses.size();
     const auto status = query_status(config, index);
-    if (!status || !status->member().has_leader() || !status->store().is_caught_up()) {
+    if (!status || !status->member().has_leader() || !status->store().is_caught_up() ||
+        status->store().is_comparison_pending()) {
       continue;
     }
     try {

@@ -78,7 +78,7 @@ bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
                                     {"other_replica", digest_entry->replica_index}});
       break;
     case DigestVerdict::outvoted:
-      throw CorruptStoreError(
+      throw OutvotedStoreError(
           fmt::format("the state digest at revision {} differs from that of a majority",
                       digest_entry->request_revision));
   }

@@ -37,6 +37,9 @@ void StoreSupervisor::run_store(const std::stop_token& stop_token) {
       }
     } catch (const StoreMediaError& error) {
       report_damage(error, state_.read_clock() + reopen_delay);
+    } catch (const OutvotedStoreError& error) {
+      report_damage(error, no_deadline);
+      is_outvoted_ = true;
     } catch (const CorruptStoreError& error) {
       report_damage(error, no_deadline);
     } catch (const ForeignStoreError&) {
@@ -80,7 +83,8 @@ void StoreSupervisor::replace_store(const std::stop_token& stop_token) {
   const std::uint32_t source_index = sources[(view.own_index + download_count_++) % sources.size()];
   state_.store_status.modify([](auto& status) { status.set_is_downloading(true); });
   log_event("transfer_started", {{"source_replica", source_index}});
-  io_.download_store(source_index, is_store_abandoned, stop_token);
+  io_.download_store(source_index, is_store_abandoned || is_outvoted_, stop_token);
+  is_outvoted_ = false;
   closed_position_.reset();
   state_.store_status.modify([](auto& status) { status.clear_closed_position(); });
   is_new_checkpoint_ = true;
