@@ -20,12 +20,18 @@ Result<json> parse_json_object(std::string_view line) try {
     return make_syntax_error(fmt::format("a NUL at byte {}", offset + 1));
   }
   std::size_t key_count = 0;
-  json object = json::parse(line, [&](int depth, json::parse_event_t event, json&) {
+  json last_key;
+  json object = json::parse(line, [&](int depth, json::parse_event_t event, json& value) {
     // With a callback, the parser needs quadratic time for an array of objects.
     if (event == json::parse_event_t::object_start && depth > 0) {
-      throw InputError("an object inside a value");
+      throw InputError(
+          "an object inside a value" +
+          (key_count == 0 ? "" : fmt::format(" of {:.64}", last_key.dump(-1, ' ', true))));
     }
-    key_count += event == json::parse_event_t::key && depth == 1 ? 1 : 0;
+    if (event == json::parse_event_t::key && depth == 1) {
+      ++key_count;
+      last_key = value;
+    }
     return true;
   });
   if (!object.is_object()) {

@@ -22,7 +22,7 @@ class LoopDisk(contextlib.ExitStack):
     def __init__(self, mount_point: Path) -> None:
         super().__init__()
         self._mount_point = mount_point
-        image_file = mount_point.with_suffix(".img")
+        self._image_file = image_file = mount_point.with_suffix(".img")
         self._mount_command: list[str | Path] = ["mount", "-o", MOUNT_OPTIONS, image_file,
                                                  mount_point]
         mount_point.mkdir(exist_ok=True)
@@ -41,4 +41,8 @@ class LoopDisk(contextlib.ExitStack):
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(descriptor)
         subprocess.check_call(["umount", self._mount_point])
+        # A mount namespace that was created meanwhile keeps the old file's superblock alive.
+        copy_file = self._image_file.with_suffix(".copy")
+        subprocess.check_call(["cp", "--sparse=always", self._image_file, copy_file])
+        copy_file.replace(self._image_file)
         subprocess.check_call(self._mount_command)

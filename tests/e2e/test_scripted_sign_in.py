@@ -6,14 +6,14 @@ from pathlib import Path
 
 import pytest
 
-from driver import DEFAULT_TIMEOUT, Network
+from driver import DEFAULT_TIMEOUT, Message, Network
 from test_process_environment import make_peer_command
 
 
 def format_json_script(password: object, padding_count: int = 0) -> str:
-    requests = [{"command": "sign_in", "user": "bob", "password": password},
-                *[{"command": "get_status"}] * padding_count,
-                {"command": "update_profile", "display_name": "Bob"}]
+    requests: list[Message] = [{"command": "sign_in", "user": "bob", "password": password},
+                               *[{"command": "get_status"}] * padding_count,
+                               {"command": "update_profile", "display_name": "Bob"}]
     return "".join(json.dumps({"id": index, **request}) + "\n"
                    for index, request in enumerate(requests))
 
