@@ -11,7 +11,8 @@ connected 18 calls and lost three: a callee rings after 2.5 s without any path, 
 
 **Fix.** While the directory counts fewer candidates than supernodes, relays keep that third, less what the last 20
 minutes have already taken from the pool (`RecoveryReserve`). Their refusals say so (`holds_recovery_reserve`, a new field).
-The callee then punches before the ring, and rings only once some path works.
+The callee then punches before the ring, and rings only once some path works. A single supernode keeps no
+reserve, which would protect nothing; at first it did, and `test_uplink.py` failed at its fourth call.
 
 **Tests.** `FullPoolTest.EveryAdmittedCallSurvivesTheLossOfAQuarterOfTheRelays`, `CallThatNeedsARelayFailsWithoutARing`
 and `RelayTest.NewCallsLeaveTheRecoveryReserveToTheCallsOfLostRelays` failed without the reserve.

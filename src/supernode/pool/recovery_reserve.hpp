@@ -18,7 +18,8 @@ class RecoveryReserve {
       peak_count_ = sample.supernode_count;
       peak_time_ = now;
     }
-    if (sample.candidate_count >= sample.supernode_count) {
+    // The only supernode has no other whose calls it could take.
+    if (sample.supernode_count <= 1 || sample.candidate_count >= sample.supernode_count) {
       return 0;
     }
     // The supernodes that the current storm has taken need no reserve any more.

@@ -15,5 +15,9 @@ TEST(RecoveryReserveTest, CoversWhatAStormCanStillTakeAndNoCandidateReplaces) {
   EXPECT_NEAR(reserve.update_share(now + 21min, {.supernode_count = 7}), 0.333, 0.001);
 }
 
+TEST(RecoveryReserveTest, OnlySupernodeHoldsNone) {
+  EXPECT_EQ(RecoveryReserve().update_share(TimePoint{1h}, {.supernode_count = 1}), 0);
+}
+
 }  // namespace
 }  // namespace cedarline::supernode
