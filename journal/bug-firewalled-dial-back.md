@@ -19,6 +19,11 @@ reachable. Each failed round doubled the wait.
 - A peer that cannot be tested and has no attachment serves after 20 s even if the directory lists a supernode, which
   may be firewalled itself. An untested one without clients leaves after a minute if another is listed.
 
+At first no request counted if this peer had contacted its IP, since a symmetric NAT changes the port. In `swarm`, all
+peers of a machine share one, and one run elected nobody. A request now names the address that the directory lists
+(`sender`, a new field), and counts if it comes from there; `ReachablePeersAreElectedAlthoughAllPeersShareTwoIps`
+failed without that.
+
 **Tests.** In `FirewallTest`, `FewReachablePeersAreElectedWithoutAnyOperatorRunSupernode`,
 `SingleReachablePeerIsElectedAndKeepsItsRole`, `RestartOfAnUnreachablePeerAddsNoTestToAStorm` and
 `ReachablePeerServesAlthoughAFirewalledOneIsListed` failed without the fix.

@@ -12,6 +12,9 @@ address. If it restarts at that address without a stored verdict of reachable, e
 
 **Test.** `FirewallTest.FlowsOfThePreviousRunDoNotPassTheTest`, which failed without the fix.
 
+A second model tester found that the restart which upgrades a peer still passed, because an older record has no address.
+Such a record now counts as having the same one (`FlowsOfARunThatStoredNoAddressDoNotPassTheTest`, which failed before).
+
 **Cost.** A public peer that restarts before its first verdict is tested 5 minutes later. `uptime_history` has version 3.
 
 **Not covered.** A peer that loses its state directory and returns on the same port within its firewall's timeout

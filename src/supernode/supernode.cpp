@@ -407,6 +407,7 @@ void Supernode::report_role(TimePoint now) {
 void Supernode::handle_address_change(TimePoint now, const Address& address) {
   const bool is_first_address = gossip_.get_own_address() == Address{};
   gossip_.set_own_address(address);
+  reachability_.set_own_address(address);
   // After a mass restart most dial-back partners are still down, so the last verdict stands.
   UptimeTracker& tracker = election_.get_uptime_tracker();
   const UptimeHistory& history = tracker.get_history();
@@ -414,7 +415,7 @@ void Supernode::handle_address_change(TimePoint now, const Address& address) {
   if (!is_first_address || !reachability_.is_unreachable()) {
     reachability_.reset_verdict(now, is_known_address);
   }
-  if (is_first_address && !is_known_address && history.public_address == address) {
+  if (is_first_address && !is_known_address && tracker.may_have_used_address(address)) {
     reachability_.get_contact_log().add_unknown_contacts(start_time_);
     reachability_.get_contact_log().erase_expired_contacts(now);
   }

@@ -50,6 +50,22 @@ TEST_F(FirewallTest, FewReachablePeersAreElectedWithoutAnyOperatorRunSupernode) 
   expect_no_promotion(firewalled);
 }
 
+TEST_F(FirewallTest, ReachablePeersAreElectedAlthoughAllPeersShareTwoIps) {
+  const Machines peers = add_stable_peers(200);
+  const Machines firewalled(peers.begin() + 5, peers.end());
+  for (std::uint16_t port = 1; Machine * machine : peers) {
+    machine->host.address = {1U + port % 2, port};
+    machine->start_peer();
+    ++port;
+  }
+  for (const Machine* machine : firewalled) {
+    firewalled_addresses.insert(machine->host.address);
+  }
+  network.run_for(45s);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+  expect_no_promotion(firewalled);
+}
+
 TEST_F(FirewallTest, SingleReachablePeerIsElectedAndKeepsItsRole) {
   const Machines firewalled = add_firewalled_peers(40);
   const Machine& reachable = *add_stable_peers(1).front();
@@ -76,6 +92,24 @@ TEST_F(FirewallTest, FlowsOfThePreviousRunDoNotPassTheTest) {
   supernodes[0]->peer.reset();
   network.run_for(10min);
   expect_no_promotion(firewalled);
+}
+
+TEST_F(FirewallTest, FlowsOfARunThatStoredNoAddressDoNotPassTheTest) {
+  add_supernodes(4);
+  add_stable_peers(12);
+  network.run_for(20s);
+  Machine& machine = *add_firewalled_peers(1).front();
+  for (const Machine& other : machines) {
+    flow_times[{machine.host.address, other.host.address}] = network.now;
+  }
+  // Version 2 lacks the last 7 bytes.
+  Bytes record = encode_uptime_history({.runs = {8, {5h, true}}});
+  record.front() = 2;
+  record.resize(record.size() - 7);
+  machine.store.store_record(overlay::StateKey::uptime_history, record);
+  machine.start_peer();
+  network.run_for(10min);
+  expect_no_promotion({&machine});
 }
 
 TEST_F(FirewallTest, RestartOfAnUnreachablePeerAddsNoTestToAStorm) {

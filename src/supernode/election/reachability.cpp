@@ -141,6 +141,7 @@ void Reachability::request_dial_back(TimePoint now, const Address& intermediary,
   contact_log_.add_contact(now, intermediary);
   reachability::DialBackRequest request;
   request.set_nonce(dial_backs_.back().nonce);
+  request.set_sender(own_address_.to_integer());
   request.set_dialer(dialer.to_integer());
   request.mutable_padding()->resize(padding_size);
   port_.send_request(now, port_.connect(now, intermediary), link::Channel::reachability,
@@ -163,7 +164,7 @@ void Reachability::handle_message(TimePoint now, const link::Message& message) {
     ++context_.drops.malformed;
     return;
   }
-  handle_inbound_request(message);
+  handle_inbound_request(message, wire::to_address(request->sender()));
   // Over TCP, the source is not the address on which the tested peer listens.
   if ((request->has_dialer() && message.source.protocol != Protocol::udp) ||
       !assistance_limiter_.try_consume(now, assistance_rate)) {
@@ -187,6 +188,7 @@ void Reachability::forward_request(TimePoint now, const link::Message& message,
   contact_log_.add_contact(now, dialer);
   reachability::DialBackRequest forwarded;
   forwarded.set_nonce(request.nonce());
+  forwarded.set_sender(own_address_.to_integer());
   forwarded.set_target(message.source.address.to_integer());
   port_.send_request(now, port_.connect(now, dialer), link::Channel::reachability,
                      wire::serialize_message(forwarded),
@@ -204,11 +206,12 @@ void Reachability::forward_request(TimePoint now, const link::Message& message,
 }
 
 // A symmetric NAT shows the sender with another port than the one that this peer may have
-// contacted.
-void Reachability::handle_inbound_request(const link::Message& message) {
+// contacted. Without one, other peers at the same IP do not matter.
+void Reachability::handle_inbound_request(const link::Message& message,
+                                          const Address& listed_address) {
   const Address& sender = message.source.address;
   if (!is_reachable_ && !is_unreachable_ && message.source.protocol == Protocol::udp &&
-      !contact_log_.contains_ip(sender.ip) && !is_contacted(sender)) {
+      (sender == listed_address || !contact_log_.contains_ip(sender.ip)) && !is_contacted(sender)) {
     add_witness(sender);
   }
 }

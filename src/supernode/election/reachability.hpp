@@ -40,6 +40,7 @@ class Reachability final : private link::Handler {
   bool is_round_due(TimePoint now) const { return dial_backs_.empty() && now >= next_round_time_; }
 
   void start_round(TimePoint now, const Partners& partners);
+  void set_own_address(const Address& address) { own_address_ = address; }
 
   ContactLog& get_contact_log() { return contact_log_; }
 
@@ -50,8 +51,9 @@ class Reachability final : private link::Handler {
 
   /// Takes the datagrams of wire::Family::reachability.
   void handle_datagram(const Endpoint& source, ByteView datagram);
-  /// Takes a request of any channel, as evidence if its sender is a stranger.
-  void handle_inbound_request(const link::Message& message);
+  /// Takes a request of any channel, as evidence if its sender is a stranger. `listed_address` is
+  /// the one that the directory knows the sender by, if it has said so.
+  void handle_inbound_request(const link::Message& message, const Address& listed_address = {});
 
   /// Call about once a second during a round.
   void handle_tick(TimePoint now);
@@ -76,6 +78,7 @@ class Reachability final : private link::Handler {
 
   overlay::Context& context_;
   link::Port port_;
+  Address own_address_;
   /// Of the open round.
   std::vector<DialBack> dial_backs_;
   ContactLog contact_log_;

@@ -47,6 +47,8 @@ Bytes encode_uptime_history(const UptimeHistory& history) {
   return to_bytes(writer.get_view());
 }
 
+bool lacks_public_address(ByteView record) { return !record.empty() && record.front() <= 2; }
+
 std::optional<UptimeHistory> decode_uptime_history(ByteView record) {
   wire::Reader reader(record);
   const auto version = reader.read<std::uint8_t>();

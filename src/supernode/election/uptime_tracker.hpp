@@ -20,6 +20,10 @@ class UptimeTracker {
   void set_reachable_address(TimePoint now, const Address& address, std::uint32_t uplink_kbps);
 
   const UptimeHistory& get_history() const { return history_; }
+  /// Of the previous run. Call before set_public_address.
+  bool may_have_used_address(const Address& address) const {
+    return is_previous_address_unknown_ || history_.public_address == address;
+  }
   Duration get_uptime(TimePoint now) const { return now - start_time_; }
 
  private:
@@ -30,6 +34,7 @@ class UptimeTracker {
   TimePoint start_time_;
   TimePoint next_store_time_ = no_deadline;
   bool is_finished_ = false;
+  bool is_previous_address_unknown_ = false;
 };
 
 }  // namespace cedarline::supernode
