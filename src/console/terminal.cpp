@@ -12,8 +12,8 @@ namespace cedarline::console {
 bool LineReader::is_terminal() const { return isatty(descriptor_) != 0; }
 
 std::size_t LineReader::get_written_size() const {
-  // Half of a pipe's capacity.
-  constexpr std::size_t backlog_max = std::size_t{32} << 10;
+  // Half of what FIONREAD reports at most for a terminal, or for a pipe.
+  const std::size_t backlog_max = is_terminal() ? 2U << 10 : 32U << 10;
   unsigned queued_size = 0;
   ioctl(descriptor_, FIONREAD, &queued_size);
   return unread_.size() + queued_size > backlog_max ? SIZE_MAX : read_size_ + queued_size;

@@ -1,6 +1,7 @@
 """Input that was written before the refusal of its sign_in could be read."""
 
 import json
+import os
 import subprocess
 from pathlib import Path
 
@@ -43,6 +44,18 @@ def test_commands_after_a_refused_sign_in_spare_the_previous_user(network: Netwo
             if ann.run_command("get_profile")["display_name"] != "Ann":
                 failed_cases.append((name, shell_command))
     assert not failed_cases
+
+
+def test_text_that_is_pasted_into_a_terminal_spares_the_previous_user(network: Network) -> None:
+    network.start_user("ann").stop_process()
+    master, terminal = os.openpty()
+    network.callback(os.close, master)
+    network.callback(os.close, terminal)
+    os.write(master, b"sign_in bob password\n" + b"get_status\n" * 500
+             + b"update_profile Bob\nquit\n")
+    subprocess.run(make_peer_command(network.network_file, network.directory / "ann"),
+                   stdin=terminal, stdout=subprocess.DEVNULL, timeout=DEFAULT_TIMEOUT, check=True)
+    assert network.start_peer("ann").run_command("get_profile")["display_name"] == ""
 
 
 @pytest.mark.parametrize("password", ["password", 1234])

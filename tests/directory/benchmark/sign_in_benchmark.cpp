@@ -50,7 +50,7 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
   void add_password_sign_in(std::size_t index) {
     const std::uint32_t generation = generations_[index]++;
     const ChallengeTag tag = authority_.derive_challenge_tag(
-        keys_.generations[0], get_device(index), generation, {.era = 1},
+        keys_.generations[0], get_device(index), /*epoch_floor=*/0, generation, {.era = 1},
         derive_password_verifier(suite_, PasswordProof{}), false);
     proto::PasswordRequest request;
     request.set_user_name(get_user_name(index));
