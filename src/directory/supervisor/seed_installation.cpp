@@ -5,6 +5,12 @@
 namespace cedarline::directory {
 namespace {
 
+void publish_seed(SupervisorState& state, MemberIo& io, const recovery::Generation& generation) {
+  rpc::Manifest manifest = io.export_seed(generation.id());
+  *manifest.mutable_generation() = generation;
+  state.seed_manifest.store(std::move(manifest));
+}
+
 recovery::Generation export_seed(SupervisorState& state, MemberIo& io,
                                  const recovery::FormationPlan& plan) {
   const auto epoch_floor =
@@ -14,9 +20,7 @@ recovery::Generation export_seed(SupervisorState& state, MemberIo& io,
   if (!generation) {
     throw OutdatedLogError("a store is ahead of this replica's log");
   }
-  rpc::Manifest manifest = io.export_seed(plan.id);
-  *manifest.mutable_generation() = *generation;
-  state.seed_manifest.store(std::move(manifest));
+  publish_seed(state, io, *generation);
   return *generation;
 }
 
@@ -25,15 +29,25 @@ recovery::Generation download_seed(SupervisorState& state, MemberIo& io,
                                    const std::stop_token& stop_token) {
   rpc::SeedRequest request;
   request.set_generation_id(plan.id);
-  while (true) {
-    const rpc::Manifest manifest = io.request_seed(plan.source_index, request);
+  for (std::uint32_t server_index = plan.source_index;;) {
+    // A relay stops relaying statuses once its member runs, but it has published the seed by then.
+    const recovery::ClusterView view = state.get_view();
+    if (const auto relay = view.relay_indexes.find(plan.source_index);
+        view.statuses[plan.source_index]) {
+      server_index = relay != view.relay_indexes.end() ? relay->second : plan.source_index;
+    }
+    const rpc::Manifest manifest = io.request_seed(server_index, request);
     if (manifest.has_generation()) {
-      io.download_seed(plan.source_index, manifest, stop_token);
+      io.download_seed(server_index, manifest, stop_token);
+      if (view.get_own_status().member().is_relaying()) {
+        publish_seed(state, io, manifest.generation());
+      }
       return manifest.generation();
     }
-    const recovery::ClusterView view = state.get_view();
-    const auto& status = view.statuses[plan.source_index];
-    if (!status || status->member().plan_id() != plan.id ||
+    const auto has_plan = [&](std::uint32_t index) {
+      return view.statuses[index] && view.statuses[index]->member().plan_id() == plan.id;
+    };
+    if (!has_plan(plan.source_index) || !has_plan(server_index) ||
         !state.sleep_unless_stopped(stop_token, state_poll_interval)) {
       throw std::runtime_error("the source replica abandoned the formation plan");
     }

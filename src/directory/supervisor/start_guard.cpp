@@ -46,6 +46,14 @@ bool is_override_contradicted(const recovery::ClusterView& view) {
   return false;
 }
 
+/// A relay has the seed only if it becomes a voter itself.
+bool can_get_seed(const recovery::ClusterView& view, const recovery::FormationPlan& plan) {
+  const auto relay = view.relay_indexes.find(plan.source_index);
+  return relay == view.relay_indexes.end() ||
+         (std::ranges::count(plan.voters, relay->second) > 0 &&
+          !view.statuses[relay->second]->member().offer().is_disk_full());
+}
+
 }  // namespace
 
 std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& stop_token) {
@@ -292,8 +300,7 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
     set_activity(disk_full_activity);
   }
   // A full disk may hold the only copy of a write, so it still provides the seed if that fits.
-  // A seed is not relayed.
-  const bool is_voter = !offer_.is_disk_full() && !view.relay_indexes.contains(plan.source_index) &&
+  const bool is_voter = !offer_.is_disk_full() && can_get_seed(view, plan) &&
                         std::ranges::count(plan.voters, own_index) > 0;
   // Any other participant keeps its log and its offer, and later joins as a learner.
   if (is_voter) {

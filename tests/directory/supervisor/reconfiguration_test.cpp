@@ -333,6 +333,22 @@ TEST_F(AbsenceOfFiveTest, LeaderWhoseSupervisorIsBlockedDoesNotKeepAReplicaFromJ
   EXPECT_TRUE(tier.scheduler.run_until([&] { return tier.is_serving(1); }, service_timeout));
 }
 
+TEST_F(AbsenceOfFiveTest, LastThreeRestartWithAnyOneLinkCut) {
+  kill_until_removed({3, 4});
+  for (const std::uint32_t index : {0, 1, 2}) {
+    kill_replicas({0, 1, 2});
+    tier.disconnect_pair(index, (index + 1) % 3);
+    start_replicas({0, 1, 2});
+    const std::uint32_t connected_index = (index + 2) % 3;
+    ASSERT_TRUE(
+        tier.scheduler.run_until([&] { return tier.is_serving(connected_index); }, service_timeout))
+        << tier.describe_replicas();
+    tier.clear_faults();
+    expect_service();
+    kill_until_removed({3, 4});
+  }
+}
+
 TEST_F(AbsenceOfFiveTest, VoterWhoseSupervisorIsBlockedIsRemoved) {
   tier.machines[4].disk_latency_max = 1h;
   restart_replicas({0});
