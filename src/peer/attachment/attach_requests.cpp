@@ -167,6 +167,9 @@ void Attachments::handle_admission(TimePoint now, Attachment& entry,
   entry.id = response.attachment_id();
   entry.is_primary = entry.is_primary_requested = is_primary;
   entry.is_overdue = entry.is_suspected = false;
+  if (response.should_leave() && !entry.is_asked_to_leave) {
+    directory_fallback_.count_failed_attachment();
+  }
   entry.is_asked_to_leave =
       response.should_leave() || (response.is_surplus_standby() && entries_.can_spare(entry));
   entry.load_permille = std::min<std::uint32_t>(response.load_permille(), UINT16_MAX);

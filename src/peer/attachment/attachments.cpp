@@ -394,6 +394,10 @@ Duration Attachments::draw_search_delay() {
 }
 
 void Attachments::remove_entry(TimePoint now, Address address, Duration retry_delay) {
+  if (const Attachment* entry = entries_.find_entry(address);
+      entry != nullptr && entry->is_confirmed() && entry->is_overdue) {
+    directory_fallback_.count_failed_attachment();
+  }
   entries_.erase_entry(address);
   cache_.add_supernodes(now, {&address, 1});
   cache_.defer_supernode(address, now + retry_delay);

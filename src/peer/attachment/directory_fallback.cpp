@@ -51,6 +51,7 @@ void DirectoryFallback::set_location_hint(overlay::AddressList held,
     }
   }
   attachments_.location_hint = std::move(held);
+  failure_count_ = 0;
 }
 
 Duration DirectoryFallback::draw_fetch_delay(TimePoint now) const {
@@ -89,8 +90,14 @@ void DirectoryFallback::update_requests(TimePoint now) {
     fetch_time_ = now + draw_fetch_delay(now);
     fetch_time_limit_ = fetch_time_ + fetch_postponement_max;
   }
-  const bool is_hint_stale = is_attached && context_.config.policy.location_hints &&
-                             attachments_.count_locatable_entries(now) == 0;
+  // While supernodes keep failing, the index may answer too late for a takeover's notice.
+  const auto is_hinted = [this](const Attachment& entry) {
+    return entry.is_healthy() && absl::c_linear_search(attachments_.location_hint, entry.address);
+  };
+  const bool is_hint_stale =
+      is_attached && context_.config.policy.location_hints &&
+      (failure_count_ < attachments_max ? attachments_.count_locatable_entries(now)
+                                        : attachments_.count_entries(is_hinted)) == 0;
   hint_update_time_ =
       is_hint_stale ? std::min(hint_update_time_, now + hint_update_delay) : no_deadline;
   if (now >= poll_timeout()) {

@@ -23,6 +23,9 @@ class DirectoryFallback {
   /// A peer of the overlay has answered. It knows of any supernode that the directory knows of.
   void handle_overlay_response(TimePoint now);
 
+  /// An attachment was given up for its silence, or has begun to drain.
+  void count_failed_attachment() { failure_count_ += failure_count_ < attachments_max ? 1 : 0; }
+
   /// Skips the delay of a pending request for supernodes, which a silent call cannot afford.
   void expedite_fetch(TimePoint now);
 
@@ -54,6 +57,8 @@ class DirectoryFallback {
   std::uint32_t supernode_count_ = 0;
   std::uint32_t session_count_ = 0;
   std::uint8_t fetch_count_ = 0;
+  /// Since the hint was set.
+  std::uint8_t failure_count_ = 0;
   bool is_request_open_ = false;
 };
 

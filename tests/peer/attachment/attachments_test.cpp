@@ -70,6 +70,20 @@ TEST_F(AttachmentsTest, UpdatesTheLocationHintOnceWhenAllOfItIsDead) {
   EXPECT_EQ(fetch_count, 1);
 }
 
+// A takeover's notice goes to the hint, and the index may not answer in time.
+TEST_F(AttachmentsTest, UpdatesAHintWhoseSupernodesItHasLostOneByOne) {
+  add_supernodes(8);
+  Machine& client = add_attached_client();
+  for (const Address& address : overlay::AddressList(client.get_attachments())) {
+    EXPECT_EQ(fetch_count, 0);
+    get_machine(address).peer.reset();
+    network.run_for(3min);
+  }
+  EXPECT_EQ(fetch_count, 1);
+  EXPECT_THAT(last_fetch_attachments,
+              testing::Contains(testing::AnyOfArray(client.get_attachments())));
+}
+
 TEST_F(AttachmentsTest, WorksWithASingleSupernode) {
   add_supernodes(1);
   Machine& client = add_attached_client();
