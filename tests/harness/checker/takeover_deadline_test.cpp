@@ -39,8 +39,24 @@ TEST_F(TakeoverDeadline, PartyMustEndTheCallOfADeviceThatIsCutOff) {
 TEST_F(TakeoverDeadline, DeviceMustLearnAfterItsSupernodeIsReconnected) {
   add_cut_off(2, 12s, 20s);
   expect_violation("single_session", "its session still continues");
-  add_record(45s, 1, record::Superseded{});
+  add_record(24'900ms, 1, record::Superseded{});
   expect_pass();
+  records.back().time = 25'100ms;
+  expect_violation("single_session", "its session still continues");
+}
+
+TEST_F(TakeoverDeadline, DirectoryFaultExtendsOnlyTheDeadlineOfAReturningDevice) {
+  add_record(12s, no_device, record::DirectoryFaultChanged{0, DirectoryFault::pause, true});
+  add_record(45s, 1, record::Superseded{});
+  expect_violation("single_session", "its session still continues");
+  add_cut_off(1, 9s, 20s);
+  expect_pass();
+}
+
+TEST_F(TakeoverDeadline, ExpectedFailurePrimaryThatIsCutOffFromTheDirectoryIsNoExcuse) {
+  add_record(4s, 0, record::RoleChanged{Role::supernode});
+  add_record(5s, 2, record::ImpairmentChanged{.is_cut_off_from_directory = true});
+  expect_violation("single_session", "its session still continues");
 }
 
 }  // namespace

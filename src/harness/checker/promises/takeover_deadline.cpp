@@ -9,8 +9,8 @@ namespace cedarline::harness::checker {
 namespace {
 
 constexpr Duration notice_time_max = 5s;
-/// A device learns that its path has changed only at its next keepalive or retry.
-constexpr Duration reattach_time_max = 30s;
+/// A returning device may have missed every notice. It then asks the directory, with a back-off.
+constexpr Duration validation_retry_time_max = 30s;
 constexpr Duration check_interval = 50ms;
 
 }  // namespace
@@ -98,8 +98,14 @@ bool TakeoverDeadline::check_obligation(Obligation& obligation) {
     return true;
   }
   obligation.path_start = std::max(obligation.path_start, std::min(get_path_start(device), now));
+  const Device* primary = state_.find_device(device.primary.supernode);
+  if (!state_.get_directory_faults().empty() || device.impairment.is_cut_off_from_directory ||
+      (primary != nullptr && primary->impairment.is_cut_off_from_directory)) {
+    obligation.retry_time = validation_retry_time_max;
+  }
   const Duration deadline =
-      std::max(obligation.replaced_at, obligation.path_start + reattach_time_max) + notice_time_max;
+      std::max(obligation.replaced_at, obligation.path_start + obligation.retry_time) +
+      notice_time_max;
   if (now <= deadline + state_.get_clock_error(device, *obligation.new_device)) {
     return false;
   }

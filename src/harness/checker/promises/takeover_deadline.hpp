@@ -10,7 +10,8 @@ namespace cedarline::harness::checker {
 /// replaced device reports `superseded`, after which it has no presence, and its call ends.
 ///
 /// That holds wherever the news can reach: at each end that stays attached over an unimpaired path.
-/// For one that regains such a path, the 5 s start 30 s later.
+/// For one that regains such a path, the 5 s start then, or 30 s later if the directory has
+/// meanwhile had a fault or been out of its or its primary's reach.
 class TakeoverDeadline : public Analyzer {
  public:
   TakeoverDeadline(const RunState& state, PromiseResult& result)
@@ -32,6 +33,8 @@ class TakeoverDeadline : public Analyzer {
     Duration replaced_at{};
     /// Since when the news has been able to reach the device.
     Duration path_start = infinite_past;
+    /// Allowed after a regained path.
+    Duration retry_time{};
   };
 
   /// Returns when the device or its primary supernode last regained its path, or infinite_future.
