@@ -71,7 +71,7 @@ void answer_renewal(const ServiceContext& context, const Requester& requester,
                     const PendingRenewal& renewal) {
   const SessionRow row = read_row(context.state, renewal.device.user);
   if (std::ranges::count(renewal.owner_ids, row.owner_id) == 0) {
-    context.sender.send_failure(requester, {context.state.get_ownership_error(row.epoch)});
+    context.sender.send_failure(requester, context.state.get_ownership_error(row.epoch));
     return;
   }
   const KeyGeneration& generation = *requester.generation;

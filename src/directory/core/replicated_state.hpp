@@ -57,9 +57,11 @@ class ReplicatedState {
   Duration get_log_time(TimePoint now) const { return clock_.get_time(now); }
 
   /// Returns the error for a device that does not own the user's row, which has `epoch`. If nobody
-  /// has signed in since `restore` or `recover`, the device's login may be among what was lost.
-  ErrorCode get_ownership_error(std::uint32_t epoch) const {
-    return epoch > epoch_floor_ ? ErrorCode::superseded : ErrorCode::not_signed_in;
+  /// has signed in since `restore` or `recover`, the device's login may be among what was lost,
+  /// so the device compares `epoch` with that of its last grant.
+  Failure get_ownership_error(std::uint32_t epoch) const {
+    return epoch > epoch_floor_ ? Failure{ErrorCode::superseded}
+                                : Failure{.code = ErrorCode::not_signed_in, .stored_epoch = epoch};
   }
 
   /// Counts the replicas that have lately committed an entry; at least 1.

@@ -248,7 +248,7 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
     }
     if (!is_current) {
       context_.sender.send_failure(
-          sign_in.requester, {context_.state.get_ownership_error(row != nullptr ? row->epoch : 0)});
+          sign_in.requester, context_.state.get_ownership_error(row != nullptr ? row->epoch : 0));
       continue;
     }
     sign_in.commit_time = sign_in.commit_time.value_or(now);

@@ -76,6 +76,9 @@ struct Failure {
   Duration retry_after{};
   /// For the write of a replaced session: an earlier transmission may have been applied.
   bool is_outcome_unknown = false;
+  /// With not_signed_in for a resume or renewal: the epoch of the user's stored session. If it is
+  /// 0, the encoding omits it, as earlier releases always do. Their clients ignore it.
+  std::uint32_t stored_epoch = 0;
 };
 
 /// A reply without a failure continues with a SignInGrant or a proto::Response.

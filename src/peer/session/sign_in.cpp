@@ -34,6 +34,13 @@ bool is_final(ErrorCode code) {
          code == ErrorCode::login_order_unknown || is_ownership_error(code);
 }
 
+/// A login that `restore` or `recover` has lost has a higher epoch than the stored session, so a
+/// lower `granted_epoch` proves a replacement. A `granted_epoch` of 0 is unknown.
+ErrorCode resolve_error_code(const directory::Failure& failure, Epoch granted_epoch) {
+  const bool is_replaced = granted_epoch != Epoch{} && granted_epoch < Epoch{failure.stored_epoch};
+  return is_replaced ? ErrorCode::superseded : failure.code;
+}
+
 }  // namespace
 
 void SignIn::start_resume(TimePoint now) {
@@ -468,15 +475,16 @@ void SignIn::resume_with_next_token(TimePoint now) {
 
 void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
   if (is_final(failure.code)) {
-    Error error = make_directory_error(failure.code, default_retry_after).value();
-    if (failure.code == ErrorCode::not_signed_in) {
+    const ErrorCode code = resolve_error_code(failure, device_store_.get_record().epoch);
+    Error error = make_directory_error(code, default_retry_after).value();
+    if (code == ErrorCode::not_signed_in) {
       error.message =
           "the directory was restored from data that lacks this device; sign in with the password";
     }
     report_refusal(now, error);
     const bool was_resume = progress_->is_resume();
     cancel_sign_in(now);
-    owner_.handle_final_refusal(now, failure.code, was_resume);
+    owner_.handle_final_refusal(now, code, was_resume);
     return;
   }
   Duration retry_after = failure.retry_after;

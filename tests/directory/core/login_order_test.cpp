@@ -243,23 +243,25 @@ TEST_F(LoginOrderTest, SlowLogDoesNotMakeLoginLookNewer) {
 
 TEST_F(LoginOrderTest, ResumeOfUnknownDeviceClaimsNewerSessionOnlyIfOneFollowedTheLoss) {
   ASSERT_FALSE(older.run_command(sign_in).error);
+  const auto backup = cluster.replicas[0].store.values;
   ASSERT_FALSE(newer.run_command(sign_in).error);
   for (DirectoryCluster::Replica& replica : cluster.replicas) {
+    replica.store.values = backup;
     directory::raise_epoch_floor(replica.store, 1000);
   }
   cluster.restart_replicas();
-  const auto session_record = older.session_record;
-  older.restart_process();
+  const auto session_record = newer.session_record;
+  newer.restart_process();
   network.run_for(60s);
-  EXPECT_EQ(older.events.back().error.code, ErrorCode::not_signed_in);
-  EXPECT_EQ(older.count_events(EventKind::sign_in_refused), 1);
-  EXPECT_EQ(older.get_session().get_user_name(), "");
+  EXPECT_EQ(newer.events.back().error.code, ErrorCode::not_signed_in);
+  EXPECT_EQ(newer.count_events(EventKind::sign_in_refused), 1);
+  EXPECT_EQ(newer.get_session().get_user_name(), "");
 
   add_signed_in_device("ann");
-  older.session_record = session_record;
-  older.restart_process();
+  newer.session_record = session_record;
+  newer.restart_process();
   network.run_for(reply_deadline);
-  EXPECT_EQ(older.count_events(EventKind::superseded), 1);
+  EXPECT_EQ(newer.count_events(EventKind::superseded), 1);
 }
 
 }  // namespace

@@ -63,6 +63,38 @@ TEST_F(RestoreTest, SignInOfARestoredAccountGetsANewChallenge) {
   EXPECT_TRUE(device.wait_until_signed_in(60s));
 }
 
+TEST_F(RestoreTest, DeviceReplacedBeforeTheBackupIsSuperseded) {
+  SessionDevice& older = add_signed_in_device("ann");
+  const auto session_record = older.session_record;
+  add_signed_in_device("ann");
+  create_backup();
+  restore_backup();
+  for (const bool needs_renewal : {false, true}) {
+    if (needs_renewal) {
+      cluster.keys.generations = {directory::derive_key_generation(cluster.suite, {2})};
+      cluster.config.network.directory_key = cluster.keys.generations[0].exchange_keys.public_key;
+      cluster.restart_replicas();
+    }
+    older.session_record = session_record;
+    older.events.clear();
+    older.restart_process();
+    network.run_for(60s);
+    EXPECT_EQ(older.count_events(EventKind::superseded), 1) << "needs_renewal=" << needs_renewal;
+  }
+}
+
+TEST_F(RestoreTest, DeviceWhosePasswordChangeWasLostIsNotSuperseded) {
+  SessionDevice& device = add_signed_in_device("ann");
+  create_backup();
+  const Command change{
+      .kind = CommandKind::change_password, .password = password, .new_password = "new"};
+  ASSERT_FALSE(device.run_command(change).error);
+  restore_backup();
+  device.restart_process();
+  ASSERT_FALSE(device.wait_until_signed_in(60s));
+  EXPECT_EQ(device.events.back().error.code, ErrorCode::not_signed_in);
+}
+
 TEST_F(RestoreTest, NewAccountOfALostNameHasAnotherPresenceKey) {
   create_backup();
   const auto fetch_new_key = [&] {
