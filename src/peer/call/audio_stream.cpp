@@ -29,10 +29,6 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant,
   const Path* send_path = choose_main_path(now);
   main_path_ = send_path != nullptr ? send_path->id : main_path_;
   const bool is_searching = state_.find_send_path(paths_) == nullptr;
-  if (skips_frames && is_searching) {
-    send_on_next_path(now, frame.get_view());
-    return;
-  }
   const bool sends_copies = is_congested(now) && send_path != nullptr
                                 ? is_searching && sent_frame_count_ % congested_frames_per_copy == 0
                                 : is_searching || is_redundant || now < redundancy_expiry_;
@@ -45,23 +41,19 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant,
            (is_searching ? ++copy_counts.at(path.is_own ? 1 : 0) <= copies_per_owner_max
                          : !path.is_draining && !path.is_degraded && ++copy_counts.front() == 1);
   };
+  const bool sends_in_turn = skips_frames && is_searching;
+  absl::InlinedVector<Path*, 4> targets;
   for (Path& path : paths_) {
-    if (&path == send_path || (sends_copies && path.may_deliver() && takes_copy(path))) {
-      paths_.send_frame(now, path, path.remote, frame.get_view(), state_.get_relay_type(path));
+    if (&path == send_path ||
+        (path.may_deliver() && (sends_in_turn || (sends_copies && takes_copy(path))))) {
+      targets.push_back(&path);
     }
   }
-}
-
-void AudioStream::send_on_next_path(TimePoint now, ByteView frame) {
-  absl::InlinedVector<Path*, 4> candidates;
-  for (Path& path : paths_) {
-    if (path.may_deliver()) {
-      candidates.push_back(&path);
-    }
-  }
-  if (!candidates.empty()) {
-    Path& path = *candidates[rotation_count_++ % candidates.size()];
-    paths_.send_frame(now, path, path.remote, frame, state_.get_relay_type(path));
+  // A full buffer has room only for the first copy, which must not always be that of a dead path.
+  rotation_count_ += targets.size() > 1 ? 1 : 0;
+  for (std::size_t index = 0; index < targets.size() && (index == 0 || !sends_in_turn); ++index) {
+    Path& path = *targets[(rotation_count_ + index) % targets.size()];
+    paths_.send_frame(now, path, path.remote, frame.get_view(), state_.get_relay_type(path));
   }
 }
 

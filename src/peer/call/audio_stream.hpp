@@ -35,8 +35,6 @@ class AudioStream {
 
  private:
   bool is_congested(TimePoint now) const;
-  /// Sends one copy, on each path in turn.
-  void send_on_next_path(TimePoint now, ByteView frame);
   /// Returns the path that carries every frame, or null if all do.
   const Path* choose_main_path(TimePoint now) const;
 

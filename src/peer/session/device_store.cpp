@@ -111,9 +111,14 @@ void DeviceStore::repeat_write(TimePoint now) {
                        [](TimePoint /*now*/, const Result<>& /*result*/) {});
 }
 
-void DeviceStore::erase_record(TimePoint now, TimePoint deadline, const CommitCallback& callback) {
+void DeviceStore::schedule_erasure(TimePoint write_time) {
   record_ = {};
   erasure_ = Erasure::pending;
+  repeat_time_ = write_time;
+}
+
+void DeviceStore::erase_record(TimePoint now, TimePoint deadline, const CommitCallback& callback) {
+  schedule_erasure(now);
   commit_until_durable(now, deadline, callback);
 }
 

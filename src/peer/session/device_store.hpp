@@ -47,6 +47,8 @@ class DeviceStore {
   void commit_record(TimePoint now, const DeviceRecord& record, TimePoint deadline,
                      const CommitCallback& callback);
   void erase_record(TimePoint now, TimePoint deadline, const CommitCallback& callback);
+  /// Erases it in memory now, and on disk at `write_time`, unless an enrollment has replaced it.
+  void schedule_erasure(TimePoint write_time);
   /// Returns whether the disk may still hold a record that has been erased.
   bool is_erasure_pending() const { return erasure_ == Erasure::pending; }
 

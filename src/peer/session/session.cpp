@@ -167,10 +167,12 @@ void Session::handle_superseded(TimePoint now) {
   const Event event{.kind = EventKind::superseded,
                     .user = get_user_name(),
                     .epoch = device_store_.get_record().epoch};
-  discard_record(now);
+  // Until the event is emitted, the stored record lets the next start emit it.
+  device_store_.schedule_erasure(now + own_grant_wait);
   end_session(now, Change::superseded);
   const std::string* next_user = get_password_sign_in_user();
   if (next_user == nullptr || *next_user != event.user) {
+    discard_record(now);
     context_.emit_event(now, event);
     return;
   }

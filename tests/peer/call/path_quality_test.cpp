@@ -112,6 +112,18 @@ TEST_F(PathQualityTest, TcpEndWhoseUplinkHoldsOneCopySendsOne) {
   EXPECT_LT(to_milliseconds(queue_delay_max).count(), 1500);
 }
 
+TEST_F(PathQualityTest, CopiesForADeadRelayDoNotTakeEverySlotOfAFullUplink) {
+  connect_call();
+  supernodes.at(caller.path.relays.front()).host.node = nullptr;
+  filter = [&, send_time = TimePoint()](const Packet& packet) mutable {
+    // Only the first packet of each burst finds room.
+    return packet.source != caller.host.address ||
+           std::exchange(send_time, network.now) != network.now;
+  };
+  stream_audio(10s);
+  expect_gaps_below(500ms);
+}
+
 TEST_F(PathQualityTest, PausesInSpeechDoNotLookLikeLoss) {
   connect_call();
   filter = [](const Packet& packet) {

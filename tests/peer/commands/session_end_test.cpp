@@ -95,6 +95,23 @@ TEST_F(SessionEndTest, RepeatedSignInOnASlowDiskReportsNoOtherDevice) {
   }
 }
 
+TEST_F(SessionEndTest, DeviceThatIsKilledBeforeItsRepeatedGrantReportsTheLostSession) {
+  add_supernode();
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  network.filter = [&](Packet& packet) {
+    if (packet.destination.address == device.host.address && cluster.is_replica(packet.source)) {
+      packet.extra_delay = 500ms;
+    }
+    return true;
+  };
+  device.submit_command(make_sign_in("ann"));
+  ASSERT_TRUE(network.run_until([&] { return !device.get_status().is_signed_in; }, reply_deadline));
+  restart_peer(device);
+  network.run_for(reply_deadline);
+  EXPECT_EQ(device.count_events(EventKind::superseded), 1);
+}
+
 TEST_F(SessionEndTest, TakeoverDuringARefusedSignInIsReported) {
   add_supernode();
   WholePeer& device = add_user("ann");
