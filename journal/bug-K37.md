@@ -13,6 +13,7 @@ carry 41% or 35% of the frames, one every 57 ms. The link forces loss, but no si
 2. Each symptom caused more traffic: copies, probes every 100 ms, signals through three routers, and new relays. That
    alone exceeded the link. With two slow ends on UDP, it never ended.
 3. Reservations timed out by round trips from before the queue. The replacements then released the only working relay.
+4. Copies left in a fixed order, so the first took each free slot of the buffer, even if its relay was dead.
 
 **Fix.**
 
@@ -21,20 +22,21 @@ carry 41% or 35% of the frames, one every 57 ms. The link forces loss, but no si
   gaps start no search. It returns to all frames within 14 s, or within 3 s after brief reports.
 - For a minute after a report, both ends repeat probes after 0.7 s (2 s over TCP) and signals after 3 s. They replace a
   relay at most every 8 s while a path works, and wait 3 s for a reservation. Without a path they send five frames a second.
-- The relay that delivered last is released last.
+- The relay that delivered last is released last. The order of copies rotates.
 
 **Results.** With `SlowUplinkFixture`: 27 kbit/s for 100 s, on 18 links with buffers of 0.1 to 1 s. Each cell has the
 longest silence, the mean share of frames that arrived from the slow caller, and the calls that ended.
 
 | Slow end | Before | After |
 |---|---|---|
-| One, relayed over UDP | 0.3 s, 38%, 0 | 1.0 s, 40%, 0 |
-| The same, and its relay dies | 7.2 s, 37%, 0 | 3.7 s, 39%, 0 |
-| One, over TCP | 50 s, 6%, 0 | 2.8 s, 28%, 0 |
-| The same, and its relay dies | 60 s, 6%, 1 | 3.9 s, 28%, 0 |
-| Both, over UDP | 91 s, 34%, 2 | 1.5 s, 38%, 0 |
-| The same, and their relay dies | 91 s, 18%, 15 | 5.6 s, 36%, 0 |
-| Both, one over TCP, and their relay dies | 96 s, 4%, 12 | **11.6 s**, 17%, 0 |
+| One, relayed over UDP | 0.3 s, 38%, 0 | 0.9 s, 40%, 0 |
+| The same, and its relay dies | 7.2 s, 37%, 0 | 3.8 s, 39%, 0 |
+| One, over TCP | 50 s, 6%, 0 | 3.0 s, 28%, 0 |
+| The same, and its relay dies | 60 s, 6%, 1 | 5.6 s, 27%, 0 |
+| Both, over UDP | 91 s, 34%, 2 | 1.6 s, 37%, 0 |
+| The same, and their relay dies | 91 s, 18%, 15 | 4.5 s, 37%, 0 |
+| Both, one over TCP | 96 s, 5%, 2 | **13.0 s**, 18%, 0 |
+| The same, and their relay dies | 96 s, 4%, 12 | **11.5 s**, 17%, 0 |
 
 K18 (20 s of silence in one direction) fits these causes, but its history is gone, so that is not proven.
 
@@ -43,10 +45,10 @@ buffer from the bursts of probes. Limiting on any loss with delay starved a path
 after 8 s. A slow return after every report raised the impaired seconds of seed 90419 from 0.16% to 0.28%.
 
 **Tests.** `SlowUplinkTest.TcpEndSendsOnlyTheFramesThatFit` and `TwoSlowEndsStayAudibleAndOutliveTheirRelay` failed
-without the fix.
+without the fix, and `PathQualityTest.CopiesForADeadRelayDoNotTakeEverySlotOfAFullUplink` without the rotation.
 
 **Cost.** `EndState` has a new field; an older end ignores it and sends none. A queue at both relays also causes skipped
 frames and a slower failover. While frames are skipped, their receiver notices a dead path only after 2.3 s.
 
-**Open.** At 20 kbit/s no call ended, but silences reached 15 s over TCP, and 24 s with two slow ends.
+**Open.** On 54 links at each rate from 20 kbit/s up, no call ended, but silences reached 16 s over TCP, and 32 s with two slow ends.
 `VerySlowUplinkTest.ExpectedFailureTcpEndIsNeverSilentFor10Seconds` shows it at 15 kbit/s, where the call ends.

@@ -8,5 +8,8 @@ Models suspected these, from the code or from one observation.
 | `reject` ends a connected call that both ends dialled | [Fixed earlier](bug-redial-after-hang-up-gets-busy.md); `EndReasonTest.CrossedDialsCannotBeRejectedOnceConnected` passes |
 | A restart during a password change leaves a copy of the state valid | Reproduced. [Fixed](bug-copied-state-survives-password-change.md) after a lost request, and open after a `storage_failure` |
 | A kill after a cancelled `sign_in` starts as that user | Reproduced. [Fixed](bug-refused-sign-in-replaces-stored-session.md), unless the directory is unreachable too |
+| After a kill during a repeated `sign_in`, the device starts signed out, with no event | Reproduced by `DeviceThatIsKilledBeforeItsRepeatedGrantReportsTheLostSession`. The replaced record now stays on disk while its event is deferred, so the start emits `superseded`. It needs the password, because the grant died with the process |
+| A command after an invalid `sign_in` reaches the user of an earlier one that still retries | Reproduced, and [fixed](bug-write-after-invalid-sign-in-reaches-retrying-user.md) |
+| Without the directory, a blocked caller's error says that the callee "replied" | Reproduced by `ErrorWithoutTheDirectoryDoesNotShowThatTheCalleeIsOnline`. There is now one message. A modified client still sees the reply |
 
 [leads-sign-in.md](leads-sign-in.md) has the six leads in `src/peer/session`.

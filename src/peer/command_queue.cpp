@@ -81,7 +81,7 @@ void CommandQueue::handle_reply(CommandId id) {
 }
 
 void CommandQueue::handle_event(const Event& event) {
-  if (event.kind == EventKind::signed_in && event.user == refused_user_) {
+  if (event.kind == EventKind::signed_in && !is_refusal_final_ && event.user == refused_user_) {
     refusal_time_ = TimePoint::min();
   } else if (event.kind == EventKind::sign_in_refused && event.user != session_.get_user_name()) {
     refusal_time_ = TimePoint(event.time);
@@ -164,15 +164,18 @@ Result<> CommandQueue::check_start(TimePoint now, const WaitingCommand& entry) c
 void CommandQueue::start_command(TimePoint now, WaitingCommand entry) {
   const CommandKind kind = entry.command.kind;
   if (const Result<> result = check_start(now, entry); !result) {
-    if (kind == sign_in && entry.command.user != session_.get_user_name()) {
+    const std::string* next_user = session_.get_password_sign_in_user();
+    if (kind == sign_in &&
+        entry.command.user != (next_user != nullptr ? *next_user : session_.get_user_name())) {
       refusal_time_ = now;
-      refused_user_ = entry.command.user;
+      is_refusal_final_ = true;
     }
     context_.fail_command(entry.id, result.error());
     return;
   }
   if (is_session_change(kind)) {
     owner_.cancel_dial(now);
+    is_refusal_final_ = false;
   }
   State& state = state_.get_mutable();
   state.open.emplace(entry.id, OpenCommand{kind, entry.command.user});

@@ -78,6 +78,8 @@ class CommandQueue {
   /// that were given before this time are meant for that user.
   TimePoint refusal_time_ = TimePoint::min();
   std::string refused_user_;
+  /// That sign_in never started, so the success of an earlier one does not undo the refusal.
+  bool is_refusal_final_ = false;
 };
 
 }  // namespace cedarline::peer

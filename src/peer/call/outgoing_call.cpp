@@ -223,10 +223,8 @@ Error OutgoingCall::describe_failure(EndCause cause) const {
     return {ErrorCode::unavailable, "the sign-in did not complete before the call's deadline",
             retry_after};
   }
-  return {ErrorCode::unreachable,
-          user + (reply_.empty() ? " did not reply before the deadline"
-                                 : " replied, but did not ring before the deadline"),
-          retry_after};
+  // Mentioning a reply would tell a blocked caller that the user is online.
+  return {ErrorCode::unreachable, user + " did not ring before the deadline", retry_after};
 }
 
 OutgoingCall* find_dial(const CallContext& context, UserId user) {

@@ -130,6 +130,19 @@ TEST_F(EndReasonTest, SignOutThatOnlyTheDirectoryReportsIsAHangUp) {
   EXPECT_EQ(wait_for_end(callee), CallEndReason::remote_hung_up);
 }
 
+TEST_F(EndReasonTest, ErrorWithoutTheDirectoryDoesNotShowThatTheCalleeIsOnline) {
+  sign_in_both();
+  world.is_directory_up = false;
+  const auto get_error_message = [&] {
+    const CommandId id = dial_callee(caller);
+    EXPECT_EQ(wait_for_reply(caller, id), ErrorCode::unreachable);
+    return caller.replies.at(id).error.value().message;
+  };
+  const std::string online_message = get_error_message();
+  callee.host.node = nullptr;
+  EXPECT_EQ(get_error_message(), online_message);
+}
+
 TEST_F(EndReasonTest, CrossedDialsCannotBeRejectedOnceConnected) {
   sign_in_both();
   dial_callee(caller);

@@ -169,5 +169,20 @@ TEST_F(CommandOrderTest, HangUpCancelsACallThatWaitsForASignIn) {
               ElementsAre(ok, ErrorCode::cancelled, ok));
 }
 
+TEST_F(CommandOrderTest, WriteAfterAnInvalidSignInDoesNotReachAnEarlierOneThatRetries) {
+  for (const char* user : {"carl", "ann"}) {
+    WholePeer& device = add_user("ann");
+    cut_off_peer(device);
+    ASSERT_TRUE(device.run_command(make_sign_in("bob")).error);
+    ASSERT_TRUE(device.run_command(make_sign_in(user, "")).error);
+    network.run_for(20s);
+    network.filter = nullptr;
+    Command update = make_update("Not Bob");
+    update.is_pipelined = true;
+    EXPECT_EQ(get_outcome(device.run_command(update)), ErrorCode::not_signed_in) << user;
+    EXPECT_NE(get_account("bob").display_name, "Not Bob");
+  }
+}
+
 }  // namespace
 }  // namespace cedarline::test
