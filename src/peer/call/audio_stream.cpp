@@ -49,11 +49,16 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant,
       targets.push_back(&path);
     }
   }
-  // A full buffer has room only for the first copy, which must not always be that of a dead path.
+  send_copies(now, frame.get_view(), targets, sends_in_turn ? 1 : targets.size());
+}
+
+// A full buffer has room only for the first copy, which must not always be that of a dead path.
+void AudioStream::send_copies(TimePoint now, ByteView frame, std::span<Path* const> targets,
+                              std::size_t count_max) {
   rotation_count_ += targets.size() > 1 ? 1 : 0;
-  for (std::size_t index = 0; index < targets.size() && (index == 0 || !sends_in_turn); ++index) {
+  for (std::size_t index = 0; index < std::min(targets.size(), count_max); ++index) {
     Path& path = *targets[(rotation_count_ + index) % targets.size()];
-    paths_.send_frame(now, path, path.remote, frame.get_view(), state_.get_relay_type(path));
+    paths_.send_frame(now, path, path.remote, frame, state_.get_relay_type(path));
   }
 }
 

@@ -34,6 +34,8 @@ class AudioStream {
   CallQuality get_quality() const;
 
  private:
+  void send_copies(TimePoint now, ByteView frame, std::span<Path* const> targets,
+                   std::size_t count_max);
   bool is_congested(TimePoint now) const;
   /// Returns the path that carries every frame, or null if all do.
   const Path* choose_main_path(TimePoint now) const;
