@@ -18,13 +18,13 @@ carry 41% or 35% of the frames, one every 57 ms. The link forces loss, but no si
 **Fix.**
 
 - The receiver reports a *backlog*, with the rate of frames: a queue above 300 ms that grows or drains, or one with 25%
-  loss. The sender goes to 70% of that rate, in one copy. It marks the frames as following a pause, so that the
+  loss. [Unless the queue delivers everything](bug-upload-makes-call-skip-frames.md), the sender goes to 70% of that rate, in one copy. It marks the frames as following a pause, so that the
   gaps start no search. It returns to all frames within 14 s, or within 3 s after brief reports.
 - For a minute after a report, both ends repeat probes after 0.7 s (2 s over TCP) and signals after 3 s. They replace a
   relay at most every 8 s while a path works, and wait 3 s for a reservation. Without a path they send five frames a second.
 - The relay that delivered last is released last. The order of copies rotates.
 
-**Results.** With `SlowUplinkFixture`: 27 kbit/s for 100 s, on 18 links with buffers of 0.1 to 1 s. Each cell has the
+**Results,** before that exception. With `SlowUplinkFixture`: 27 kbit/s for 100 s, on 18 links with buffers of 0.1 to 1 s. Each cell has the
 longest silence, the mean share of frames that arrived from the slow caller, and the calls that ended.
 
 | Slow end | Before | After |
@@ -37,6 +37,10 @@ longest silence, the mean share of frames that arrived from the slow caller, and
 | The same, and their relay dies | 91 s, 18%, 15 | 4.5 s, 37%, 0 |
 | Both, one over TCP | 96 s, 5%, 2 | **13.0 s**, 18%, 0 |
 | The same, and their relay dies | 96 s, 4%, 12 | **11.5 s**, 17%, 0 |
+
+Simulated `real-morning` dropped no call on seeds 1 to 12, 101 and 90419, before cause 4 and the exception were handled.
+Five seeds had a silence above 2.4 s between running ends. One was the start of the cross traffic in seed 90419 (4.1 s). In the
+others, of up to 5.7 s, the relay of a slow end died. Eight seeds missed `audio_gap_p99`, which is the longest gap of about 100.
 
 K18 (20 s of silence in one direction) fits these causes, but its history is gone, so that is not proven.
 

@@ -110,6 +110,14 @@ void Connections::evict_links(bool is_anonymous) {
   });
 }
 
+void Connections::reset_suspected_link(const Address& address) {
+  Link* link = links_.find_initiated_link(address);
+  if (link != nullptr && link->state != Link::State::awaiting_cookie &&
+      link->remote.protocol == Protocol::udp && protocol_selector_.is_udp_block_suspected()) {
+    links_.reset_link(*link);
+  }
+}
+
 void Connections::handle_unanswered_request(TimePoint now, Link& link) {
   if (link.is_initiator && link.state != Link::State::awaiting_cookie &&
       now - link.receive_time >= nat_timeout_min) {

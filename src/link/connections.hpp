@@ -94,6 +94,8 @@ class Connections {
     }
   }
 
+  /// Makes the link to `address` choose its protocol again, if it uses UDP and that may be blocked.
+  void reset_suspected_link(const Address& address);
   /// Makes a long-silent link choose its protocol and keys again.
   void handle_unanswered_request(TimePoint now, Link& link);
 

@@ -32,6 +32,8 @@ class LinkTable final : public Node, private Connections::Owner {
     connections_.prepare_to_send(now, connections_.connect(now, address));
   }
 
+  void reset_suspected_link(const Address& address) { connections_.reset_suspected_link(address); }
+
   void set_hello_rate(float hellos_per_second) { connections_.set_hello_rate(hellos_per_second); }
 
   /// Returns whether this peer has initiated a link to `address` that has not yet expired.

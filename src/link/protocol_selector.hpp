@@ -30,6 +30,8 @@ class ProtocolSelector {
   void handle_supernode_answer(TimePoint now, Protocol protocol);
   /// Until a supernode next answers over UDP, TCP is tried as early as at a start.
   void suspect_udp_block() { supernode_udp_expiry_ = TimePoint::min(); }
+  /// Also holds after a route change.
+  bool is_udp_block_suspected() const { return supernode_udp_expiry_ == TimePoint::min(); }
 
   /// Returns whether a replica must be probed over UDP, since TCP may have answered first by
   /// chance.

@@ -95,8 +95,10 @@ void AudioStream::handle_frame(TimePoint now, const Path& path, const AudioFrame
   }
 }
 
-void AudioStream::detect_backlog(Schedule& schedule, bool is_redundant) {
-  backlog_detector_.update_measurement(schedule, !is_redundant && !paths_.is_paced(schedule.now));
+void AudioStream::detect_backlog(Schedule& schedule, bool is_redundant, bool remote_uses_tcp) {
+  backlog_detector_.update_measurement(
+      schedule, {.uses_tcp = remote_uses_tcp,
+                 .awaits_search = !is_redundant && !paths_.is_paced(schedule.now)});
   if (backlog_detector_.get_frame_rate(schedule.now) != 0) {
     paths_.start_pacing(schedule.now);
   }

@@ -24,7 +24,7 @@ class AudioStream {
   /// Skips frames for a while, because the uplink delivers only `frame_rate` a second.
   void handle_backlog(TimePoint now, std::uint32_t frame_rate);
   void handle_frame(TimePoint now, const Path& path, const AudioFrame& frame);
-  void detect_backlog(Schedule& schedule, bool is_redundant);
+  void detect_backlog(Schedule& schedule, bool is_redundant, bool remote_uses_tcp);
   const BacklogDetector& get_backlog_detector() const { return backlog_detector_; }
 
   bool is_streaming(TimePoint now) const { return now < pause_time_; }

@@ -10,6 +10,7 @@ static_assert(first_echo_delay_max < hedge_interval_min);
 constexpr Duration search_overdue_margin = 1s;
 /// An isolated end with working UDP normally meets the other at a spare relay within this time.
 constexpr Duration udp_suspicion_delay = 1s;
+constexpr Duration paced_udp_suspicion_delay = 3s;
 /// Ends a call, after more than a year of audio, before a nonce could repeat.
 constexpr std::uint32_t packets_per_path_max = std::uint32_t{1} << 31;
 
@@ -320,7 +321,7 @@ bool CallConnection::is_lost(Schedule& schedule) {
 
 void CallConnection::update_paths(Schedule& schedule) {
   if (is_confirmed()) {
-    audio_.detect_backlog(schedule, is_redundant());
+    audio_.detect_backlog(schedule, is_redundant(), remote_uses_tcp_);
     selector_.update_selection(
         schedule,
         {get_heartbeat_interval(!paths_.is_caller(), get_remote_phase()), is_redundant()});
@@ -354,11 +355,13 @@ void CallConnection::update_paths(Schedule& schedule) {
 
 // A call cannot wait until the last keepalive has ceased to vouch for UDP.
 void CallConnection::detect_udp_block(Schedule& schedule) {
-  if (!selector_.is_isolated() || paths_.is_paced(schedule.now)) {
+  if (!selector_.is_isolated()) {
     udp_suspicion_time_.reset();
     return;
   }
-  udp_suspicion_time_ = udp_suspicion_time_.value_or(schedule.now + udp_suspicion_delay);
+  udp_suspicion_time_ = udp_suspicion_time_.value_or(schedule.now + (paths_.is_paced(schedule.now)
+                                                                         ? paced_udp_suspicion_delay
+                                                                         : udp_suspicion_delay));
   if (schedule.is_due(*udp_suspicion_time_)) {
     udp_suspicion_time_ = no_deadline;
     context_.peer.links.get_protocol_selector().suspect_udp_block();

@@ -15,6 +15,8 @@ constexpr Duration backlog_delay_min = 300ms;
 constexpr Duration sudden_backlog_delay_min = 600ms;
 /// A constant delay is that of a longer route, unless loss shows a full buffer.
 constexpr Duration delay_change_min = 40ms;
+/// Routers rarely buffer more.
+constexpr Duration buffer_delay_max = 2s;
 constexpr Duration full_buffer_delay_min = 50ms;
 constexpr double overflow_loss = 0.25;
 constexpr double recovered_loss = 0.12;
@@ -26,6 +28,8 @@ constexpr Duration overflow_duration_max = 8s;
 constexpr Duration search_duration = 1s;
 
 constexpr double full_frame_rate = 1.0s / audio_frame_interval;
+constexpr std::uint32_t unlimited_frame_rate = 127;
+constexpr double deficient_frame_rate = 0.8 * full_frame_rate;
 constexpr double frame_rate_min = 2.5;
 /// The rest drains the backlog.
 constexpr double delivered_rate_share = 0.7;
@@ -46,11 +50,11 @@ void BacklogDetector::add_frame(TimePoint now, const PathQuality& quality) {
   sent_packet_sum_ += lost_count + 1;
 }
 
-void BacklogDetector::update_measurement(Schedule& schedule, bool awaits_search) {
+void BacklogDetector::update_measurement(Schedule& schedule, const Sender& sender) {
   if (!schedule.is_due(window_end_)) {
     return;
   }
-  evaluate_window(schedule.now, awaits_search);
+  evaluate_window(schedule.now, sender);
   window_end_ = no_deadline;
   previous_window_end_ = schedule.now;
   frame_count_ = 0;
@@ -59,7 +63,7 @@ void BacklogDetector::update_measurement(Schedule& schedule, bool awaits_search)
   sent_packet_sum_ *= loss_decay;
 }
 
-void BacklogDetector::evaluate_window(TimePoint now, bool awaits_search) {
+void BacklogDetector::evaluate_window(TimePoint now, const Sender& sender) {
   const bool had_queue = previous_delay_min_ > full_buffer_delay_min;
   const bool is_changing =
       delay_min_ > (had_queue ? backlog_delay_min : sudden_backlog_delay_min) &&
@@ -81,18 +85,32 @@ void BacklogDetector::evaluate_window(TimePoint now, bool awaits_search) {
   frame_rate_ = is_changing || overflow_start_ == no_deadline ? frame_rate
                                                               : std::max(frame_rate_, frame_rate);
   backlog_start_ = std::min(backlog_start_, now);
-  overflow_start_ = std::min(overflow_start_, now);
-  if ((!awaits_search || backlog_start_ + search_duration <= now) &&
-      (is_changing || now < overflow_start_ + overflow_duration_max)) {
+  overflow_start_ = is_overflowing ? std::min(overflow_start_, now) : overflow_start_;
+  // Another program's upload fills a queue too, and takes whatever the call gives up. So a queue
+  // alone limits the frames only if no buffer bounds it.
+  const bool is_unbounded =
+      is_changing && (delay_min_ > buffer_delay_max ||
+                      (sender.uses_tcp && frame_rate < deficient_frame_rate &&
+                       delay_min_ - previous_delay_min_ > (now - start_time) / 5));
+  requires_limit_ =
+      is_unbounded || (is_overflowing && now < overflow_start_ + overflow_duration_max);
+  if ((!sender.awaits_search || backlog_start_ + search_duration <= now) &&
+      (is_changing || requires_limit_)) {
     detection_time_ = now;
   }
 }
 
 std::uint32_t BacklogDetector::get_frame_rate(TimePoint now) const {
-  return now < detection_time_ + window_duration ? frame_rate_ : 0;
+  if (now >= detection_time_ + window_duration) {
+    return 0;
+  }
+  return requires_limit_ ? frame_rate_ : unlimited_frame_rate;
 }
 
 void FrameRateLimiter::handle_backlog(TimePoint now, std::uint32_t delivered_frame_rate) {
+  if (delivered_frame_rate >= unlimited_frame_rate) {
+    return;
+  }
   initial_frame_rate_ = std::clamp(delivered_rate_share * delivered_frame_rate, frame_rate_min,
                                    get_frame_rate_max(now));
   first_report_time_ = now < report_time_ + report_lifetime ? first_report_time_ : now;

@@ -13,18 +13,23 @@ namespace cedarline::peer {
 /// At the receiver: measures the rate at which frames leave a queue.
 class BacklogDetector {
  public:
+  struct Sender {
+    bool uses_tcp = false;
+    /// A backlog counts only once a search has had the time to leave a relay that causes it.
+    bool awaits_search = false;
+  };
+
   /// Takes the first copy of each frame, as the last packet of `quality`.
   void add_frame(TimePoint now, const PathQuality& quality);
-  /// With `awaits_search`, a backlog counts only once a search has had the time to leave a relay
-  /// that causes it.
-  void update_measurement(Schedule& schedule, bool awaits_search);
-  /// Returns the frames per second that the bottleneck delivers, or 0 if it has no backlog.
+  void update_measurement(Schedule& schedule, const Sender& sender);
+  /// Returns the frames per second that the bottleneck delivers, or 0 if it has no backlog. A rate
+  /// far above that of the audio reports a queue that needs no limit.
   std::uint32_t get_frame_rate(TimePoint now) const;
   /// Returns when a backlog was last measured.
   TimePoint get_detection_time() const { return detection_time_; }
 
  private:
-  void evaluate_window(TimePoint now, bool awaits_search);
+  void evaluate_window(TimePoint now, const Sender& sender);
 
   /// A window starts with a frame.
   TimePoint window_end_ = no_deadline;
@@ -38,6 +43,7 @@ class BacklogDetector {
   Duration previous_delay_min_{};
   std::uint32_t frame_count_ = 0;
   std::uint32_t frame_rate_ = 0;
+  bool requires_limit_ = false;
   /// Both decay with each window.
   double lost_packet_sum_ = 0;
   double sent_packet_sum_ = 0;

@@ -16,6 +16,8 @@ constexpr Duration exhaustion_pause = 1s;
 constexpr Duration paced_attempt_interval = 8s;
 /// The round trips of links were measured before the queue formed.
 constexpr Duration paced_timeout_min = 3s;
+/// Covers two unanswered hellos, and then the handshakes over TCP.
+constexpr Duration fallback_timeout_min = 1500ms;
 constexpr int parallel_request_count = 3;
 constexpr std::size_t sample_size = 32;
 constexpr std::size_t tried_supernodes_max = 24;
@@ -89,6 +91,9 @@ void RelayReserver::request_reservation(TimePoint now, Path& path) {
   record_attempt(now, path.remote.address);
   path.is_provisional = path.is_spare = path.is_dormant = false;
   path.creation_time = now;
+  context_.peer.links.reset_suspected_link(path.remote.address);
+  const bool is_udp_suspected =
+      context_.peer.links.get_protocol_selector().is_udp_block_suspected();
   // A new link takes one round trip, and a new TCP connection up to two more.
   const int handshake_count = context_.uses_tcp() ? 3 : 1;
   const bool has_link = context_.peer.links.has_link_to(path.remote.address);
@@ -99,7 +104,8 @@ void RelayReserver::request_reservation(TimePoint now, Path& path) {
                            2 * rtt.get_retransmit_timeout() + get_hedge_interval(rtt);
   context_.port.send_request(
       now, link, link::Channel::relay_server, encode_reservation(path, purpose_),
-      std::max(timeout, get_timeout_min(now)),
+      std::max(
+          {timeout, get_timeout_min(now), is_udp_suspected ? fallback_timeout_min : Duration{}}),
       callbacks_.wrap_callback(std::bind_front(&RelayReserver::handle_result, this, path.id)));
 }
 

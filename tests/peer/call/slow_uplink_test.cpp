@@ -67,6 +67,30 @@ TEST_P(SlowUplinkTest, RandomLossOnALongerRouteLimitsNoFramesForLong) {
 INSTANTIATE_TEST_SUITE_P(Links, SlowUplinkTest,
                          testing::Combine(testing::Values(15, 90), testing::Values(191, 1000)));
 
+/// The parameter is whether the caller has no UDP.
+struct SharedQueueTest : SlowUplinkFixture, testing::WithParamInterface<bool> {};
+
+TEST_P(SharedQueueTest, QueueOfAnUploadCostsNoFrame) {
+  if (GetParam()) {
+    block_udp_of_caller();
+  }
+  connect_call();
+  // The queue grows to 1.5 s at 150 ms a second, and then oscillates between that and 0.9 s.
+  filter = [&, start_time = network.now](Packet& packet) {
+    if (packet.source == caller.host.address) {
+      const Duration growth = (network.now - start_time) * 15 / 100;
+      packet.extra_delay =
+          std::min<Duration>(growth, 900ms + std::chrono::abs(growth % 1200ms - 600ms));
+    }
+    return true;
+  };
+  stream_voice(60s);
+  EXPECT_GT(callee.audio_frames.size(), 2900);
+  EXPECT_EQ(callee.audio_frames.size(), callee.audio_frames.rbegin()->first + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(UsesTcp, SharedQueueTest, testing::Bool());
+
 using VerySlowUplinkTest = SlowUplinkFixture;
 
 // The probes and signals of two searching ends fill such a link, and TCP backs off for each drop.

@@ -40,5 +40,33 @@ TEST_P(UdpOutageTest, CallStaysOnUdpAfterAnOutageOfBothProtocols) {
 
 INSTANTIATE_TEST_SUITE_P(IsDirect, UdpOutageTest, testing::Bool());
 
+using SmallPoolTest = CallTest;
+
+TEST_F(SmallPoolTest, DirectCallMovesToTcpAlthoughEverySupernodeHasAUdpLink) {
+  can_punch = true;
+  network.one_way_delay = 15ms;
+  world.supernode_addresses.resize(3);
+  for (CallClient* client : {&caller, &callee}) {
+    client->sign_in(list_supernodes(0));
+    client->publish_location();
+  }
+  network.run_for(2s);
+  ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+  ASSERT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
+  stream_audio(7s);
+  filter = [&](const Packet& packet) {
+    // The callee's reservations fail, so the call depends on the caller's links.
+    if (packet.source == callee.host.address &&
+        wire::parse_header(packet.datagram)->family == wire::Family::link) {
+      return false;
+    }
+    return packet.destination.protocol != Protocol::udp ||
+           (packet.source != caller.host.address &&
+            packet.destination.address != caller.host.address);
+  };
+  stream_audio(60s);
+  expect_gaps_below(4s);
+}
+
 }  // namespace
 }  // namespace cedarline::test
