@@ -24,7 +24,7 @@ Limited to times when no supernode reaches the directory, `tests/mutants/scenari
 to 13 s after the takeover. In each, the few supernodes that reached the directory had just returned or been promoted.
 
 **Tests.** `TakeoverDeadline.DeviceMustLearnAfterItsSupernodeIsReconnected` failed with the old rule.
-`AttachmentsTest.UpdatesAHintWhoseSupernodesItHasLostOneByOne` covers the hint.
+`AttachmentsTest.UpdatesAHintWhoseSupernodesItHasLostOneByOne` failed without the new rule for hints.
 `TakeoverDeadline.ExpectedFailurePrimaryThatIsCutOffFromTheDirectoryIsNoExcuse` shows the remaining excuse.
 
 **Cost.** More updates of hints in a storm, as in the table.

@@ -21,5 +21,10 @@ and `RelayTest.NewCallsLeaveTheRecoveryReserveToTheCallsOfLostRelays` failed wit
 runs near its pool's physical limit, and now misses its bound of 0.5% failed calls: 2.3% and 0.9% with seeds 3 and 4,
 against none before. Seed 5 meets it. No call dropped either way. The bound is unchanged.
 
-**Not covered.** A relay always admits one call, so uplinks below about 350 kbit/s have no reserve. Calls that ring at
+**Unequal uplinks.** A second model tester lost 4 of 19 calls when the supernode of 3,000 kbit/s left three of 1,000. The
+reserve is now the largest gossiped uplink's share if that exceeds a third, and at most half, because gossip can be false.
+`RecoveryReserveTest.CoversTheLargestSupernode` failed without that.
+
+**Not covered.** The loss of more uplink than that (`ExpectedFailureCoversASupernodeWithMostOfTheUplink`).
+A relay always admits one call, so uplinks below about 350 kbit/s have no reserve. Calls that ring at
 the same time, direct calls that later need a relay, and callees of commit ff51f76 can take from the reserve.

@@ -455,7 +455,8 @@ void Supernode::handle_sample(TimePoint now) {
   }
   if (service_) {
     service_->get_host().set_supernode_count(sample.supernode_count);
-    service_->set_recovery_reserve(recovery_reserve_.update_share(now, sample));
+    service_->set_recovery_reserve(recovery_reserve_.update_share(
+        now, sample, gossip_.get_view().compute_largest_uplink_share(gossip_.get_own_load())));
     gossip_.get_filter().set_directory_sample(now, sample.supernode_count, sample.supernodes);
   }
   if (!is_operator_run() && reachability_.is_round_due(now)) {

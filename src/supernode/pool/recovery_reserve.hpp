@@ -7,12 +7,15 @@
 namespace cedarline::supernode {
 
 /// The share of each relay that a pool without enough candidates keeps from new calls, so that it
-/// carries every admitted call after a storm has taken a third of it.
+/// carries every admitted call after a storm has taken a third of it, or its largest member.
 class RecoveryReserve {
  public:
-  /// Takes each sample of the directory, and returns the share.
-  double update_share(TimePoint now, const overlay::PoolSample& sample) {
-    constexpr double surviving_share = 2.0 / 3;
+  /// Takes each sample of the directory, and returns the share. `largest_uplink_share` is that of
+  /// one supernode in the pool.
+  double update_share(TimePoint now, const overlay::PoolSample& sample,
+                      double largest_uplink_share = 0) {
+    // The upper limit bounds what a falsely gossiped uplink can take from new calls.
+    const double surviving_share = 1 - std::clamp(largest_uplink_share, 1.0 / 3, 0.5);
     constexpr Duration storm_duration = 20min;
     if (sample.supernode_count >= peak_count_ || now - peak_time_ > storm_duration) {
       peak_count_ = sample.supernode_count;
@@ -23,7 +26,9 @@ class RecoveryReserve {
       return 0;
     }
     // The supernodes that the current storm has taken need no reserve any more.
-    return std::max(1 - surviving_share * peak_count_ / sample.supernode_count, 0.0);
+    const double share = 1 - surviving_share * peak_count_ / sample.supernode_count;
+    constexpr double rounding_error_max = 1e-9;
+    return share > rounding_error_max ? share : 0;
   }
 
  private:
