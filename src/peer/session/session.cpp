@@ -163,7 +163,7 @@ void Session::discard_record(TimePoint now) {
                              [](TimePoint /*now*/, const Result<>& /*result*/) {});
 }
 
-void Session::handle_superseded(TimePoint now) {
+void Session::handle_superseded(TimePoint now, std::optional<Epoch> replacing_epoch) {
   const Event event{.kind = EventKind::superseded,
                     .user = get_user_name(),
                     .epoch = device_store_.get_record().epoch};
@@ -183,13 +183,14 @@ void Session::handle_superseded(TimePoint now) {
     }
   });
   deferred_event_ = std::make_unique<Event>(event);
+  replacing_epoch_ = replacing_epoch.value_or(Epoch{to_underlying(event.epoch) + 1});
 }
 
 bool Session::is_replaced_by_own_grant() const {
   const directory::SignInGrant* grant = sign_in_.get_enrolled_grant();
   return deferred_event_ && grant != nullptr &&
          *get_password_sign_in_user() == deferred_event_->user &&
-         to_underlying(deferred_event_->epoch) + 1 == to_underlying(grant->ticket.claims.epoch);
+         replacing_epoch_ == grant->ticket.claims.epoch;
 }
 
 void Session::emit_deferred_event(TimePoint now) {
@@ -200,7 +201,7 @@ void Session::emit_deferred_event(TimePoint now) {
 
 void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
   if (deferred_event_ && deferred_event_->user == get_user_name() &&
-      to_underlying(deferred_event_->epoch) + 1 == to_underlying(grant.ticket.claims.epoch)) {
+      replacing_epoch_ == grant.ticket.claims.epoch) {
     deferred_event_.reset();
   }
   emit_deferred_event(now);
@@ -339,7 +340,7 @@ void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) 
 void Session::handle_session_seen(TimePoint now, const link::SessionId& session) {
   if (active_ && session.user == active_->info.ticket.claims.user &&
       session.epoch > active_->info.ticket.claims.epoch) {
-    handle_superseded(now);
+    handle_superseded(now, session.epoch);
   }
 }
 

@@ -97,7 +97,7 @@ class Session final : public overlay::Component,
   void replace_session(TimePoint now);
   void end_session(TimePoint now, overlay::Change change);
   void choose_replica(TimePoint now);
-  void handle_superseded(TimePoint now);
+  void handle_superseded(TimePoint now, std::optional<Epoch> replacing_epoch = {});
   /// Returns whether a grant that waits for the disk has caused `deferred_event_`.
   bool is_replaced_by_own_grant() const;
   void emit_deferred_event(TimePoint now);
@@ -130,6 +130,8 @@ class Session final : public overlay::Component,
   std::unique_ptr<KeyRenewal> renewal_;
   /// A `superseded` event that waits for the end of a password sign-in of the same user.
   std::unique_ptr<Event> deferred_event_;
+  /// Of the login that caused it. After a restore, that is not the next epoch.
+  Epoch replacing_epoch_{};
 };
 
 }  // namespace cedarline::peer

@@ -41,6 +41,23 @@ TEST_F(LongListTest, LoadsThroughATunnelWithoutBlockingCommands) {
                                 deadline - network.now));
 }
 
+TEST_F(LongListTest, ExpectedFailureLoadsThroughATunnelWhileItsUserChangesIt) {
+  add_supernode();
+  add_user("bob");
+  WholePeer& device = add_user("carl");
+  CEDARLINE_CHECK(device.wait_until_attached(2s));
+  network.filter = [&](const Packet& packet) {
+    return packet.source != device.host.address || !cluster.is_replica(packet.destination.address);
+  };
+  CEDARLINE_CHECK(!device.run_command(make_sign_in("ann")).error);
+  for (int change_count = 0; change_count < 6; ++change_count) {
+    network.run_for(20s);
+    CEDARLINE_CHECK(
+        !device.run_command({change_count % 2 == 0 ? block_user : unblock_user, "dora"}).error);
+  }
+  EXPECT_GT(device.count_events(EventKind::presence_changed), 0);
+}
+
 TEST_F(LongListTest, ReadsThatWaitForASignInAreLimitedToo) {
   WholePeer& device = add_user("ann");
   network.run_for(30s);

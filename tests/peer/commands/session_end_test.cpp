@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "command_world.hpp"
+#include "directory/core/epoch_floor.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -110,6 +111,27 @@ TEST_F(SessionEndTest, DeviceThatIsKilledBeforeItsRepeatedGrantReportsTheLostSes
   restart_peer(device);
   network.run_for(reply_deadline);
   EXPECT_EQ(device.count_events(EventKind::superseded), 1);
+}
+
+TEST_F(SessionEndTest, RepeatedSignInAfterARestoreReportsNoOtherDevice) {
+  add_supernode();
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  for (DirectoryCluster::Replica& replica : cluster.replicas) {
+    directory::raise_epoch_floor(replica.store, 1000);
+  }
+  cluster.restart_replicas();
+  network.run_for(30s);
+  // The notice overtakes the grant.
+  network.filter = [&](Packet& packet) {
+    if (packet.destination.address == device.host.address && cluster.is_replica(packet.source)) {
+      packet.extra_delay = 500ms;
+    }
+    return true;
+  };
+  ASSERT_GT(device.run_command(make_sign_in("ann")).epoch, Epoch{1000});
+  network.run_for(10s);
+  EXPECT_EQ(device.count_events(EventKind::superseded), 0);
 }
 
 TEST_F(SessionEndTest, TakeoverDuringARefusedSignInIsReported) {
