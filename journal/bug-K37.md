@@ -40,7 +40,8 @@ longest silence, the mean share of frames that arrived from the slow caller, and
 
 Simulated `real-morning` dropped no call on seeds 1 to 12, 101 and 90419, before cause 4 and the exception were handled.
 Five seeds had a silence above 2.4 s between running ends. One was the start of the cross traffic in seed 90419 (4.1 s). In the
-others, of up to 5.7 s, the relay of a slow end died. Eight seeds missed `audio_gap_p99`, which is the longest gap of about 100.
+others, of up to 5.7 s, the relay of a slow end died. Eight seeds missed `audio_gap_p99`, which is the longest gap of about 100. The final code dropped none on seeds 13, 14 and 90419, whose
+longest such gaps were **2.2**, 1.0 and **4.0** s. No storm was repeated on real processes for this entry.
 
 K18 (20 s of silence in one direction) fits these causes, but its history is gone, so that is not proven.
 
