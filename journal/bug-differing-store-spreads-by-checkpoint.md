@@ -11,6 +11,7 @@ it, so the sound store was outvoted and deleted. A backup lacked the account too
 `replaced-N`, since a store that comes to differ while it runs can still be copied.
 
 **Test.** `test_disputed_store_neither_serves_nor_is_copied` failed before the fix.
+`test_two_stores_that_differ_need_no_operator` is expected to fail, and shows the cost.
 
 **Cost.** If only two stores exist, differ and were both opened since, the directory waits for an operator. A download
 from the only store starts up to 1 s later.

@@ -66,3 +66,17 @@ def test_last_store_answers_no_client_if_it_differs(cluster: Cluster) -> None:
         shutil.rmtree(replica.data_directory / "store")
     start_replicas(cluster.replicas)
     cluster.start_peer(faulty).sign_in("user1999")
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows which of the two stores is sound")
+def test_two_stores_that_differ_need_no_operator(cluster: Cluster) -> None:
+    faulty, sound, empty = cluster.replicas
+    cluster.write_contacts(faulty)
+    empty.wipe_disk()
+    wait_until(lambda: all(replica.get_metric("participants") == 2 for replica in (faulty, sound)))
+    kill_replicas(cluster.replicas)
+    erase_account(faulty)
+    for replica in (faulty, sound):
+        replica.start_process()
+    wait_until(lambda: sound.count_events("digest_mismatch") > 20)
+    assert sound.get_health()["is_serving"]
