@@ -136,8 +136,18 @@ TimePoint Device::get_peer_deadline() const {
 }
 
 void Device::send_command(CommandId id, Command command) {
-  submit_input([this, id, command = std::move(command), submit_time = now_]() mutable {
+  const bool is_dial = command.kind == CommandKind::call;
+  auto input = [this, id, command = std::move(command), submit_time = now_]() mutable {
     peer_->handle_command(get_peer_time(), id, std::move(command), now_ - submit_time);
+  };
+  submit_input([this, is_dial, input = std::move(input)]() mutable {
+    if (!is_dial || !busy_queue_) {
+      input();
+      return;
+    }
+    // The dial would itself start a ring that is due, too late for send_command_first.
+    busy_queue_->inputs.emplace_front(now_, std::move(input));
+    run_peer_timers();
   });
 }
 
