@@ -57,12 +57,11 @@ struct FalseGossiper final : link::Handler {
   int real_count = 0;
 };
 
-/// The parameter says whether the account also claims to be a supernode.
-struct FalseGossipTest : testing::TestWithParam<bool>, test::AttachmentNetwork {
+struct FalseSupernodeTest : testing::Test, test::AttachmentNetwork {
   /// Sends 20 exchanges a second to each of `targets` in turn.
   std::unique_ptr<FalseGossiper> run_false_gossip(const Machines& targets,
                                                   std::size_t exchange_count = 800) {
-    auto gossiper = std::make_unique<FalseGossiper>(*add_clients(1).front(), GetParam());
+    auto gossiper = std::make_unique<FalseGossiper>(*add_clients(1).front(), claims_role);
     network.run_for(1s);
     for (std::size_t index = 0; index < exchange_count; ++index) {
       gossiper->send_exchange(network.now, targets[index % targets.size()]->host.address);
@@ -70,6 +69,17 @@ struct FalseGossipTest : testing::TestWithParam<bool>, test::AttachmentNetwork {
     }
     return gossiper;
   }
+
+  bool claims_role = true;
+};
+
+TEST_F(FalseSupernodeTest, ExpectedFailureLargePoolPassesNoFalseAddressOn) {
+  EXPECT_EQ(run_false_gossip({add_supernodes(60).front()})->false_count, 0);
+}
+
+/// The parameter says whether the account also claims to be a supernode.
+struct FalseGossipTest : FalseSupernodeTest, testing::WithParamInterface<bool> {
+  FalseGossipTest() { claims_role = GetParam(); }
 };
 
 TEST_P(FalseGossipTest, SmallPoolPassesNoFalseAddressOn) {

@@ -112,6 +112,18 @@ TEST_F(FirewallTest, FlowsOfARunThatStoredNoAddressDoNotPassTheTest) {
   expect_no_promotion({&machine});
 }
 
+TEST_F(FirewallTest, ExpectedFailureFlowsOfARunWhoseStateIsLostDoNotPassTheTest) {
+  add_supernodes(4);
+  add_stable_peers(12);
+  network.run_for(20s);
+  Machine& machine = *add_firewalled_peers(1).front();
+  for (const Machine& other : machines) {
+    flow_times[{machine.host.address, other.host.address}] = network.now;
+  }
+  network.run_for(1min);
+  expect_no_promotion({&machine});
+}
+
 TEST_F(FirewallTest, RestartOfAnUnreachablePeerAddsNoTestToAStorm) {
   add_supernodes(16);
   Machine& machine = *add_firewalled_peers(1).front();

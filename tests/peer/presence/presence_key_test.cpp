@@ -114,6 +114,13 @@ TEST_F(PresenceKeyTest, BlockListIsKnownOnlyWhileItIsCurrent) {
   EXPECT_TRUE(ann->client.may_be_blocked(user));
 }
 
+TEST_F(PresenceKeyTest, ExpectedFailureIdleClientsNoticeAContactThatARestoreHasLost) {
+  PresenceAccounts backup = accounts;
+  backup["ann"].contacts.erase("bob");
+  restore_backup(backup, 1000);
+  EXPECT_TRUE(bob->wait_until_shown("ann", offline, presence_lag_max));
+}
+
 /// The parameter is the new epoch floor. The lost history has three changes, so the versions that
 /// follow the restore are lower than its own, equal or higher.
 struct RestoredDirectoryTest : PresenceKeyTest, testing::WithParamInterface<std::uint32_t> {
