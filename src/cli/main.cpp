@@ -65,6 +65,8 @@ int run_command_line(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   // If a parent has left it ignored, the kernel discards the exit status of each child.
   std::signal(SIGCHLD, SIG_DFL);
+  // A write past RLIMIT_FSIZE then fails with EFBIG, and is handled like one to a full disk.
+  std::signal(SIGXFSZ, SIG_IGN);
   try {
     return cedarline::cli::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {

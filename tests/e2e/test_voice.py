@@ -7,6 +7,8 @@ import math
 import wave
 from pathlib import Path
 
+import psutil
+
 from driver import Network, connect_call, wait_for_audio
 
 # Each tone has a whole number of periods in a frame, so the tones are orthogonal there.
@@ -66,3 +68,20 @@ def test_speech_survives_the_death_of_its_relay(network: Network, tmp_path: Path
     lost_duration = FRAME_SECONDS * (len(FREQUENCIES) * FRAMES_PER_TONE - len(audible_indices))
     print(f"longest gap {gap:.2f} s, lost audio {lost_duration:.2f} s")
     assert gap <= AUDIO_GAP_MAX and lost_duration <= AUDIO_GAP_MAX
+
+
+def test_call_survives_the_file_size_limit_of_its_recording(network: Network,
+                                                            tmp_path: Path) -> None:
+    size_limit = 100_000
+    recording = tmp_path / "received.wav"
+    write_tones(tmp_path / "spoken.wav")
+    ann = network.start_user("ann", "--audio-input", tmp_path / "spoken.wav")
+    bob = network.start_user("bob", "--audio-output", recording)
+    psutil.Process(bob.process.pid).rlimit(psutil.RLIMIT_FSIZE, (size_limit, size_limit))
+    connect_call(ann, bob)
+    wait_for_audio(bob, 4 * FRAMES_PER_TONE)
+
+    assert recording.stat().st_size == size_limit
+    assert not bob.list_events("call_ended")
+    assert bob.stop_process() == 0
+    assert FREQUENCIES[0] in detect_tones(recording)
