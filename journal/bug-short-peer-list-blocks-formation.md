@@ -9,6 +9,7 @@ restart of all replicas no generation formed.
 
 **Fix.** Each status carries `peer_addresses`, and the replica adds the missing ones to its file.
 
-**Test.** `test_replica_whose_file_predates_an_addition_gets_the_added_addresses`.
+**Test.** `test_replica_whose_file_predates_an_addition_gets_the_added_addresses` fails with the program of
+the commit before 433ecf8.
 
 **Cost.** One new status field.
