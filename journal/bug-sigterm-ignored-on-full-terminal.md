@@ -7,9 +7,10 @@
 **Cause.** [The fix for pipes](bug-sigterm-ignored-on-full-stdout.md) assumed that a writable descriptor takes 4 KiB. A
 terminal is writable with any room.
 
-**Fix.** A terminal is opened again, non-blocking. Where its permissions forbid that, as after `su`, the write can still
-block, and a second signal kills the peer.
+**Fix.** A terminal is opened again, non-blocking. Where its permissions forbid that, as after `su`, it gets one byte for each
+write. `/dev/tty` was the other option, but `su -c` leaves no controlling terminal.
 
-**Test.** `test_sigterm_ends_a_peer_whose_terminal_is_full` failed before the fix.
+**Test.** `test_sigterm_ends_a_peer_whose_terminal_is_full` failed before the fix, and its `foreign` cases before the
+second part.
 
-**Cost.** None.
+**Cost.** Two system calls for each byte on another user's terminal.

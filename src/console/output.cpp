@@ -2,14 +2,13 @@
 
 #include <unistd.h>
 
-#include <climits>
 #include <mutex>
 #include <system_error>
 #include <tuple>
 #include <utility>
 
 #include "runtime/clock.hpp"
-#include "runtime/log_output.hpp"
+#include "runtime/standard_stream.hpp"
 #include "runtime/termination_signal.hpp"
 
 namespace cedarline::console {
@@ -20,14 +19,13 @@ constexpr Duration shutdown_wait_max = 2s;
 
 class OutputStream {
  public:
-  explicit OutputStream(int descriptor) : descriptor_(runtime::reopen_if_terminal(descriptor)) {}
+  explicit OutputStream(int descriptor) : stream_(descriptor) {}
 
   /// Returns the error of the first write of a series that fails.
   std::error_code write_text(std::string_view text) {
     const std::scoped_lock lock(mutex_);
     while (!text.empty() && wait_until_writable()) {
-      // A writable pipe takes this much without blocking.
-      const ssize_t size = write(descriptor_, text.data(), std::min<size_t>(text.size(), PIPE_BUF));
+      const ssize_t size = stream_.write_prefix(text);
       if (size >= 0) {
         text.remove_prefix(size);
         is_failing_ = false;
@@ -45,17 +43,18 @@ class OutputStream {
     if (remaining_wait_ <= Duration{}) {
       return false;
     }
-    if (runtime::wait_until_writable_or_terminated(descriptor_)) {
+    if (runtime::wait_until_writable_or_terminated(stream_.get_descriptor())) {
       return true;
     }
     const TimePoint start_time = runtime::read_boot_clock();
-    const bool is_writable = runtime::wait_until_writable(descriptor_, remaining_wait_);
+    const bool is_writable =
+        runtime::wait_until_writable(stream_.get_descriptor(), remaining_wait_);
     remaining_wait_ =
         is_writable ? remaining_wait_ - (runtime::read_boot_clock() - start_time) : Duration{};
     return is_writable;
   }
 
-  const int descriptor_;
+  const runtime::StandardStream stream_;
   std::mutex mutex_;
   Duration remaining_wait_ = shutdown_wait_max;
   bool is_failing_ = false;

@@ -3,11 +3,11 @@
 #include <fcntl.h>
 
 #include <array>
-#include <climits>
 #include <mutex>
 
 #include <fmt/format.h>
 
+#include "runtime/standard_stream.hpp"
 #include "runtime/termination_signal.hpp"
 
 namespace cedarline::runtime {
@@ -17,11 +17,9 @@ namespace {
 constexpr Duration stall_timeout = 100ms;
 
 bool try_write(std::string_view text, Duration timeout) {
-  static const int descriptor = reopen_if_terminal(STDERR_FILENO);
-  while (!text.empty() && wait_until_writable(descriptor, timeout)) {
-    // A writable pipe takes this much without blocking.
-    const ssize_t size = TEMP_FAILURE_RETRY(
-        write(descriptor, text.data(), std::min<std::size_t>(text.size(), PIPE_BUF)));
+  static const StandardStream stream(STDERR_FILENO);
+  while (!text.empty() && wait_until_writable(stream.get_descriptor(), timeout)) {
+    const ssize_t size = TEMP_FAILURE_RETRY(stream.write_prefix(text));
     if (size < 0) {
       break;
     }
@@ -40,14 +38,6 @@ void forward_output(const Descriptor& read_end) {
 }
 
 }  // namespace
-
-int reopen_if_terminal(int descriptor) {
-  const std::string path = "/proc/self/fd/" + std::to_string(descriptor);
-  const int reopened = isatty(descriptor) != 0
-                           ? open(path.c_str(), O_WRONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC)
-                           : -1;
-  return reopened >= 0 ? reopened : descriptor;
-}
 
 void write_log(std::string_view text) {
   static std::mutex mutex;

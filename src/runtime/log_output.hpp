@@ -9,10 +9,6 @@
 
 namespace cedarline::runtime {
 
-/// A writable terminal may take only one byte without blocking. O_NONBLOCK needs a new description,
-/// because the shell shares that of `descriptor`.
-int reopen_if_terminal(int descriptor);
-
 /// Drops `text` if standard error stays full, and says so once it is read again. Thread-safe.
 void write_log(std::string_view text);
 

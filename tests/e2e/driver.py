@@ -21,6 +21,9 @@ Argument = str | int | Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 CEDARLINE = Path(os.environ.get("CEDARLINE", REPOSITORY / "build/release/bin/cedarline")).resolve()
+# A command prefix under which file modes bind root too.
+WITHOUT_MODE_OVERRIDE = (["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
+                         if os.geteuid() == 0 else [])
 REPLY_DEADLINE = 5.0
 PRESENCE_DEADLINE = 60.0
 DEFAULT_TIMEOUT = 30.0

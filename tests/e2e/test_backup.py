@@ -11,10 +11,8 @@ import psutil
 import pytest
 
 from cluster import Cluster, kill_replicas, start_replicas
-from driver import CEDARLINE, REPOSITORY, run_cedarline, run_successfully, wait_until
-
-WITHOUT_MODE_OVERRIDE = (["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
-                         if os.geteuid() == 0 else [])
+from driver import (CEDARLINE, REPOSITORY, WITHOUT_MODE_OVERRIDE, run_cedarline, run_successfully,
+                    wait_until)
 
 
 def check_restored_backup(cluster: Cluster, backup: Path) -> None:

@@ -12,7 +12,8 @@ import psutil
 import pytest
 
 from cluster import Cluster
-from driver import CEDARLINE, DEFAULT_TIMEOUT, Network, make_password, wait_until
+from driver import (CEDARLINE, DEFAULT_TIMEOUT, WITHOUT_MODE_OVERRIDE, Network, make_password,
+                    wait_until)
 
 SHUTDOWN_TIMEOUT = 15.0
 
@@ -65,11 +66,15 @@ def test_sigterm_hangs_up_while_the_output_is_full(network: Network, options: li
     bob.wait_for_event("call_ended", reason="remote_hung_up")
 
 
+@pytest.mark.parametrize("mode", [0o600, 0], ids=["own", "foreign"])
 @pytest.mark.parametrize("id_size", [1, 3000])
-def test_sigterm_ends_a_peer_whose_terminal_is_full(tmp_path: Path, id_size: int) -> None:
+def test_sigterm_ends_a_peer_whose_terminal_is_full(tmp_path: Path, id_size: int,
+                                                    mode: int) -> None:
     Cluster(tmp_path, 1)
     master, terminal = os.openpty()
-    with subprocess.Popen([*make_peer_command(tmp_path / "network.toml", tmp_path / "ann"),
+    os.fchmod(terminal, mode)
+    with subprocess.Popen([*WITHOUT_MODE_OVERRIDE,
+                           *make_peer_command(tmp_path / "network.toml", tmp_path / "ann"),
                            "--json"], stdin=subprocess.PIPE, stdout=terminal,
                           bufsize=0) as process, open(master, "rb", 0) as output:
         os.close(terminal)
