@@ -15,10 +15,12 @@ struct PresenceAccount {
   std::uint32_t key_version = 0;
   std::set<std::string> contacts;
   std::set<std::string> blocked_users;
-  /// Both versions are reported with it added.
   std::uint32_t epoch_floor = 0;
+  /// Both versions are reported with it added. The owner's read or change sets it to the floor.
+  std::uint32_t version_offset = 0;
 
-  std::uint32_t get_reported_list_version() const { return epoch_floor + list_version; }
+  std::uint32_t get_reported_list_version() const { return version_offset + list_version; }
+  std::uint32_t get_granted_list_version() const { return epoch_floor + list_version; }
 };
 
 using PresenceAccounts = std::map<std::string, PresenceAccount>;
@@ -33,7 +35,8 @@ class PresenceDirectory final : public overlay::DirectoryService {
   void fetch_contact_list(TimePoint now,
                           overlay::Callback<overlay::ContactList> callback) override {
     ++list_read_count;
-    const PresenceAccount& account = accounts_[session->user_name];
+    PresenceAccount& account = accounts_[session->user_name];
+    raise_version_offset(account);
     overlay::ContactList list{.list_version = account.get_reported_list_version(),
                               .own_presence_key = get_key(session->user_name),
                               .epoch_floor = account.epoch_floor};
@@ -61,9 +64,10 @@ class PresenceDirectory final : public overlay::DirectoryService {
                    overlay::Callback<overlay::ListChangeResult> callback) override {
     using enum CommandKind;
     PresenceAccount& account = accounts_[session->user_name];
+    raise_version_offset(account);
     auto& names =
         kind == add_contact || kind == remove_contact ? account.contacts : account.blocked_users;
-    if (error_code.value_or(ErrorCode::outcome_unknown) == ErrorCode::outcome_unknown &&
+    if (is_request_applied() &&
         (kind == add_contact || kind == block_user ? names.insert(user_name).second
                                                    : names.erase(user_name) > 0)) {
       ++account.list_version;
@@ -104,12 +108,27 @@ class PresenceDirectory final : public overlay::DirectoryService {
   int access_read_count = 0;
 
  private:
+  bool is_request_applied() const {
+    return error_code.value_or(ErrorCode::outcome_unknown) == ErrorCode::outcome_unknown;
+  }
+
+  void raise_version_offset(PresenceAccount& account) const {
+    if (is_request_applied()) {
+      account.version_offset = account.epoch_floor;
+    }
+  }
+
   overlay::PresenceKey get_key(const std::string& name, std::uint32_t requested_version = 0) {
-    const std::uint32_t floor = accounts_[name].epoch_floor;
-    const std::uint32_t current_version = floor + accounts_[name].key_version;
+    const PresenceAccount& account = accounts_[name];
+    const std::uint32_t current_version = account.version_offset + account.key_version;
     const std::uint32_t version =
-        requested_version > floor ? std::min(requested_version, current_version) : current_version;
-    return {version, SeededRandom(hash_integers(crypto::derive_user_id(name), version, floor))
+        requested_version != 0
+            ? std::min(requested_version, std::max(current_version, account.epoch_floor))
+            : current_version;
+    // A real floor exceeds every lost key version. Tests use lower ones, which repeat no key
+    // either.
+    const std::uint32_t offset = version >= account.version_offset ? account.version_offset : 0;
+    return {version, SeededRandom(hash_integers(crypto::derive_user_id(name), version, offset))
                          .draw_bytes<sizeof(crypto::ShortKey)>()};
   }
 

@@ -169,7 +169,7 @@ struct PresenceDevice final : PresenceNode, overlay::AttachmentService, link::Ha
   void start_session() {
     directory.session = {.user_name = name,
                          .ticket = ticket,
-                         .list_version = world.accounts[name].get_reported_list_version()};
+                         .list_version = world.accounts[name].get_granted_list_version()};
     client.handle_change(world.network.now, overlay::Change::signed_in);
   }
 

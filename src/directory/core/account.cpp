@@ -27,6 +27,9 @@ Account decode_account(ByteView value) {
   if (reader.get_remaining_size() > 0) {
     account.presence_salt = reader.read<std::uint64_t>();
   }
+  if (reader.get_remaining_size() > 0) {
+    account.version_offset = reader.read<std::uint32_t>();
+  }
   check_stored_value(reader.is_complete(), "an account");
   return account;
 }
@@ -47,11 +50,14 @@ Bytes encode_account(const Account& account) {
                static_cast<std::uint16_t>(account.blocked.size()));
   Bytes value;
   value.reserve(header.size() + sizeof(account.password_salt) + sizeof(account.presence_salt) +
+                sizeof(account.version_offset) +
                 (account.contacts.size() + account.blocked.size()) * sizeof(UserId));
   append_elements(value, header.get_view());
   append_elements(value, account.contacts);
   append_elements(value, account.blocked);
-  if (account.presence_salt != 0) {
+  if (account.version_offset != 0) {
+    append_values(value, account.password_salt, account.presence_salt, account.version_offset);
+  } else if (account.presence_salt != 0) {
     append_values(value, account.password_salt, account.presence_salt);
   } else if (account.password_salt != 0) {
     append_values(value, account.password_salt);

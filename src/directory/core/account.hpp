@@ -24,6 +24,7 @@ struct AccountSummary {
   /// The account lists the reader as a contact, and has not blocked it.
   bool grants_access = false;
   std::uint64_t presence_salt = 0;
+  std::uint32_t version_offset = 0;
 
   bool operator==(const AccountSummary&) const = default;
 };
@@ -80,14 +81,20 @@ struct Account {
   std::uint32_t presence_key_version = 1;
   /// See Authority::derive_presence_salt. 0 until the account's first.
   std::uint64_t presence_salt = 0;
+  /// See VersionOffsets.
+  std::uint32_t version_offset = 0;
   std::vector<UserId> contacts;  ///< Sorted.
   std::vector<UserId> blocked;   ///< Sorted.
 
   bool has_contact(UserId user) const { return std::ranges::binary_search(contacts, user); }
   bool has_blocked(UserId user) const { return std::ranges::binary_search(blocked, user); }
   AccountSummary summarize_for(UserId reader) const {
-    return {name, list_version, presence_key_version, has_contact(reader) && !has_blocked(reader),
-            presence_salt};
+    return {name,
+            list_version,
+            presence_key_version,
+            has_contact(reader) && !has_blocked(reader),
+            presence_salt,
+            version_offset};
   }
 };
 

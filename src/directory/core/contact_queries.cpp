@@ -8,19 +8,22 @@ namespace cedarline::directory {
 
 proto::Response ContactQueries::create_response() const {
   proto::Response response;
-  response.set_epoch_floor(epoch_floor_);
+  response.set_epoch_floor(offsets_.latest);
   return response;
 }
 
-// With the floor added, a loss looks like a list change and a key rotation of every account.
+// To clients, a higher offset is a list change that has rotated the presence key.
 proto::Access ContactQueries::evaluate_access(UserId other_user, const AccountSummary& summary,
                                               bool is_contact, std::uint32_t key_version) const {
   proto::Access access;
-  access.set_list_version(epoch_floor_ + summary.list_version);
+  const std::uint32_t offset = std::max(offsets_.minimum, summary.version_offset);
+  access.set_list_version(offset + summary.list_version);
   if (other_user == user_ || (is_contact && summary.grants_access)) {
-    const std::uint32_t current_version = epoch_floor_ + summary.presence_key_version;
+    const std::uint32_t current_version = offset + summary.presence_key_version;
+    // The keys of a lost history are below the latest offset, and all future keys above it.
     const std::uint32_t version =
-        key_version != 0 ? std::min(key_version, current_version) : current_version;
+        key_version != 0 ? std::min(key_version, std::max(current_version, offsets_.latest))
+                         : current_version;
     const crypto::ShortKey key =
         authority_.derive_presence_key(other_user, version, summary.presence_salt);
     access.set_presence_key_version(version);

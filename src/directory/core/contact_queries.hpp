@@ -2,6 +2,7 @@
 
 #include "directory/core/account.hpp"
 #include "directory/core/authority.hpp"
+#include "directory/core/epoch_floor.hpp"
 #include "directory/protocol/messages.pb.h"
 
 namespace cedarline::directory {
@@ -11,8 +12,8 @@ namespace cedarline::directory {
 class ContactQueries {
  public:
   ContactQueries(const AccountStore& accounts, const Authority& authority,
-                 std::uint32_t epoch_floor, UserId user)
-      : accounts_(accounts), authority_(authority), epoch_floor_(epoch_floor), user_(user) {}
+                 const VersionOffsets& offsets, UserId user)
+      : accounts_(accounts), authority_(authority), offsets_(offsets), user_(user) {}
 
   std::optional<proto::Response> get_page(const proto::PageRequest& request) const;
   /// Gives the current key unless `key_version` names an earlier one. A contact that has not
@@ -30,7 +31,7 @@ class ContactQueries {
 
   const AccountStore& accounts_;
   const Authority& authority_;
-  std::uint32_t epoch_floor_;
+  VersionOffsets offsets_;
   UserId user_;
 };
 

@@ -17,8 +17,9 @@ constexpr std::size_t allocation_overhead_percent = 10;
 /// Three standard deviations of a user's position in the longest list.
 constexpr std::size_t search_margin_max = 106;
 
-struct RecordHeader {
+struct [[gnu::packed]] RecordHeader {
   std::uint64_t presence_salt;
+  std::uint32_t version_offset;
   std::uint32_t list_version;
   std::uint32_t presence_key_version;
   std::uint16_t contact_count;
@@ -64,7 +65,8 @@ class RecordView {
             .presence_key_version = header_.presence_key_version,
             .grants_access = contains_row(get_contacts(), reader, reader_index) &&
                              !contains_row(get_blocked(), reader, reader_index),
-            .presence_salt = header_.presence_salt};
+            .presence_salt = header_.presence_salt,
+            .version_offset = header_.version_offset};
   }
 
  private:
@@ -94,6 +96,7 @@ void ContactTable::store_account(UserId user, const Account& account, bool repla
 
 ContactTable::Record ContactTable::encode_record(const Account& account) {
   const RecordHeader header{.presence_salt = account.presence_salt,
+                            .version_offset = account.version_offset,
                             .list_version = account.list_version,
                             .presence_key_version = account.presence_key_version,
                             .contact_count = static_cast<std::uint16_t>(account.contacts.size()),

@@ -1,5 +1,8 @@
 #include "directory/core/epoch_floor.hpp"
 
+#include <algorithm>
+
+#include "base/ids.hpp"
 #include "directory/core/store_format.hpp"
 
 namespace cedarline::directory {
@@ -7,31 +10,42 @@ namespace {
 
 /// For a wall clock that has not advanced: more sign-ins than a user makes between two restores.
 constexpr std::uint32_t floor_increment = 1'000'000;
-constexpr std::uint64_t offset_key_number = 1;
+
+enum class FloorKey : std::uint8_t { epoch_floor, minimum_offset, latest_offset };
+
+std::uint32_t load_floor(KeyValueStore& store, FloorKey key) {
+  const auto value = store.get_value(encode_store_key(KeyPrefix::epoch_floor, to_underlying(key)));
+  return value ? open_versioned_value(*value, "the epoch floor").read<std::uint32_t>() : 0;
+}
+
+void put_floor(KeyValueStore& store, FloorKey key, std::uint32_t floor) {
+  wire::Writer value;
+  value.write(format_version, floor);
+  store.put_value(encode_store_key(KeyPrefix::epoch_floor, to_underlying(key)), value.get_view());
+}
 
 }  // namespace
 
 std::uint32_t load_epoch_floor(KeyValueStore& store) {
-  const auto value = store.get_value(encode_store_key(KeyPrefix::epoch_floor, 0));
-  return value ? open_versioned_value(*value, "the epoch floor").read<std::uint32_t>() : 0;
+  return load_floor(store, FloorKey::epoch_floor);
 }
 
 void raise_epoch_floor(KeyValueStore& store, std::uint32_t loss_time) {
   const std::uint32_t floor = load_epoch_floor(store);
-  wire::Writer value;
-  value.write(format_version, loss_time > floor ? loss_time : floor + floor_increment);
-  store.put_value(encode_store_key(KeyPrefix::epoch_floor, 0), value.get_view());
+  put_floor(store, FloorKey::epoch_floor, loss_time > floor ? loss_time : floor + floor_increment);
 }
 
-std::uint32_t load_version_offset(KeyValueStore& store) {
-  const auto value = store.get_value(encode_store_key(KeyPrefix::epoch_floor, offset_key_number));
-  return value ? open_versioned_value(*value, "the version offset").read<std::uint32_t>() : 0;
+VersionOffsets load_version_offsets(KeyValueStore& store) {
+  const std::uint32_t minimum = load_floor(store, FloorKey::minimum_offset);
+  return {minimum, std::max(minimum, load_floor(store, FloorKey::latest_offset))};
+}
+
+void raise_minimum_version_offset(KeyValueStore& store) {
+  put_floor(store, FloorKey::minimum_offset, load_epoch_floor(store));
 }
 
 void raise_version_offset(KeyValueStore& store) {
-  wire::Writer value;
-  value.write(format_version, load_epoch_floor(store));
-  store.put_value(encode_store_key(KeyPrefix::epoch_floor, offset_key_number), value.get_view());
+  put_floor(store, FloorKey::latest_offset, load_epoch_floor(store));
 }
 
 }  // namespace cedarline::directory

@@ -12,10 +12,19 @@ std::uint32_t load_epoch_floor(KeyValueStore& store);
 /// the epoch of each user who has averaged under one sign-in a second since the previous loss.
 void raise_epoch_floor(KeyValueStore& store, std::uint32_t loss_time);
 
-/// Returns what replies add to list versions and presence key versions: the floor, or 0 if a
-/// release without the offset set that, since its clients hold the plain versions.
-std::uint32_t load_version_offset(KeyValueStore& store);
-/// Sets the offset to the floor.
+/// Replies add an offset to the list version and the presence key version of an account, so that
+/// none of a lost history repeats. Each of these is 0 or the floor after some loss.
+struct VersionOffsets {
+  /// Applies to the accounts whose own offset is lower.
+  std::uint32_t minimum = 0;
+  /// An account takes it with the next reply that gives its owner the presence key. Until then,
+  /// a device that kept running publishes under the earlier key.
+  std::uint32_t latest = 0;
+};
+
+VersionOffsets load_version_offsets(KeyValueStore& store);
+/// Each sets one offset to the floor. The first is only for a loss marker of commit 6eebdbf.
+void raise_minimum_version_offset(KeyValueStore& store);
 void raise_version_offset(KeyValueStore& store);
 
 }  // namespace cedarline::directory

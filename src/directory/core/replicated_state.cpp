@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "crypto/user_name.hpp"
-#include "directory/core/epoch_floor.hpp"
 #include "directory/core/store_format.hpp"
 
 namespace cedarline::directory {
@@ -69,7 +68,7 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
       login_times_(store),
       takeovers_(store),
       epoch_floor_(load_epoch_floor(store)),
-      version_offset_(load_version_offset(store)),
+      version_offsets_(load_version_offsets(store)),
       replica_index_(replica_index),
       clock_(now, store, identity),
       replica_entry_times_(replica_count),
@@ -247,6 +246,11 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
     case proto::Command::kSetPresenceSalt:
       apply_presence_salt(row, command.set_presence_salt());
       break;
+    case proto::Command::kRaiseVersionOffset:
+      if (auto account = accounts_.find_account(user); account && raise_account_offset(*account)) {
+        accounts_.put_account(user, *account);
+      }
+      break;
     default:
       apply_write(row, command);
   }
@@ -293,10 +297,19 @@ void ReplicatedState::apply_owner_change(UserId user, const proto::OwnerChange& 
 void ReplicatedState::apply_presence_salt(SessionRow& row, std::uint64_t salt) {
   if (auto account = accounts_.find_account(row.user); account && account->presence_salt != salt) {
     account->presence_salt = salt;
+    raise_account_offset(*account);
     ++account->presence_key_version;
     row.list_version = ++account->list_version;
     accounts_.put_account(row.user, *account);
   }
+}
+
+bool ReplicatedState::raise_account_offset(Account& account) const {
+  if (std::max(account.version_offset, version_offsets_.minimum) >= version_offsets_.latest) {
+    return false;
+  }
+  account.version_offset = version_offsets_.latest;
+  return true;
 }
 
 void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command) {
@@ -311,10 +324,12 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   row.write_sequence = command.sequence();
   Account& account = *stored;
   const std::uint32_t old_list_version = account.list_version;
+  bool is_changed = false;
   for (const proto::ListChange& change : command.change_lists().changes()) {
-    apply_list_change(account, change);
+    // A client takes its presence key only from the result of a change that has succeeded.
+    is_changed |= apply_list_change(account, change) && raise_account_offset(account);
   }
-  bool is_changed = account.list_version != old_list_version;
+  is_changed |= account.list_version != old_list_version;
   if (command.has_update_profile() && account.display_name != command.update_profile()) {
     account.display_name = command.update_profile();
     is_changed = true;
@@ -332,13 +347,13 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   }
 }
 
-void ReplicatedState::apply_list_change(Account& account, const proto::ListChange& change) const {
+bool ReplicatedState::apply_list_change(Account& account, const proto::ListChange& change) const {
   const UserId target = crypto::derive_user_id(change.user_name());
   std::vector<UserId>& list = change.is_block_list() ? account.blocked : account.contacts;
   const auto position = std::ranges::lower_bound(list, target);
   const bool is_listed = position != list.end() && *position == target;
   if (is_listed != change.is_removal()) {
-    return;
+    return true;
   }
   const bool revokes_access =
       change.is_removal() != change.is_block_list() && account.has_contact(target);
@@ -348,10 +363,11 @@ void ReplicatedState::apply_list_change(Account& account, const proto::ListChang
              accounts_.find_summary(change.user_name(), target)) {
     list.insert(position, target);
   } else {
-    return;
+    return false;
   }
   ++account.list_version;
   account.presence_key_version += revokes_access ? 1 : 0;
+  return true;
 }
 
 }  // namespace cedarline::directory

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "directory/core/account.hpp"
+#include "directory/core/epoch_floor.hpp"
 #include "directory/core/log_clock.hpp"
 #include "directory/core/login_times.hpp"
 #include "directory/core/permit_table.hpp"
@@ -52,7 +53,7 @@ class ReplicatedState {
   Revision get_revision() const { return revision_; }
 
   std::uint32_t get_epoch_floor() const { return epoch_floor_; }
-  std::uint32_t get_version_offset() const { return version_offset_; }
+  const VersionOffsets& get_version_offsets() const { return version_offsets_; }
   const LogClock& get_clock() const { return clock_; }
   Duration get_log_time(TimePoint now) const { return clock_.get_time(now); }
 
@@ -77,8 +78,11 @@ class ReplicatedState {
   void apply_verifier_migration(UserId user, const proto::VerifierChange& change);
   void apply_owner_change(UserId user, const proto::OwnerChange& change);
   void apply_presence_salt(SessionRow& row, std::uint64_t salt);
+  /// Returns whether that changes `account`.
+  bool raise_account_offset(Account& account) const;
   void apply_write(SessionRow& row, const proto::Command& command);
-  void apply_list_change(Account& account, const proto::ListChange& change) const;
+  /// Returns false if the change is refused. One without effect succeeds.
+  bool apply_list_change(Account& account, const proto::ListChange& change) const;
 
   mutable std::shared_mutex mutex_;
   /// glibc admits new readers before a waiting writer, so overlapping front ends would stop the
@@ -93,7 +97,7 @@ class ReplicatedState {
   LoginTimes login_times_;
   TakeoverTable takeovers_;
   const std::uint32_t epoch_floor_;
-  const std::uint32_t version_offset_;
+  const VersionOffsets version_offsets_;
 
   std::uint32_t replica_index_;
   LogClock clock_;

@@ -179,6 +179,8 @@ proto::Command SessionService::build_command(const PendingSessionRequest& pendin
       if (request.get_page().offset() == 0 && !request.get_page().is_block_list()) {
         if (const auto salt = find_new_presence_salt(pending.session.user)) {
           command.set_set_presence_salt(*salt);
+        } else if (has_outdated_offset(pending.session.user)) {
+          command.mutable_raise_version_offset();
         }
       }
       break;
@@ -232,6 +234,17 @@ std::optional<std::uint64_t> SessionService::find_new_presence_salt(UserId user)
   return lists && lists->owner.presence_salt != salt ? std::optional(salt) : std::nullopt;
 }
 
+bool SessionService::has_outdated_offset(UserId user) const {
+  const VersionOffsets& offsets = context_.state.get_version_offsets();
+  if (offsets.minimum == offsets.latest) {
+    return false;
+  }
+  const auto lock = context_.state.lock_for_reading();
+  const auto lists = context_.state.get_accounts().find_page(user, {});
+  // This replica may not have applied the account's creation yet.
+  return !lists || lists->owner.version_offset < offsets.latest;
+}
+
 proto::VerifierChange SessionService::build_verifier_change(
     const proto::PasswordChange& change) const {
   const auto derive_verifier = [&](const std::string& proof) {
@@ -281,7 +294,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
   const Request& request = pending.request;
   const AccountStore& accounts = context_.state.get_accounts();
   const auto load_lists = [&] {
-    return ContactQueries(accounts, context_.authority, context_.state.get_version_offset(),
+    return ContactQueries(accounts, context_.authority, context_.state.get_version_offsets(),
                           row.user);
   };
   const auto add_log_time = [&](proto::Response dated) {

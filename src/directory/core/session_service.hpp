@@ -33,6 +33,7 @@ class SessionService {
   proto::Command build_command(const PendingSessionRequest& pending) const;
   /// Returns the salt that the account should have instead of its own, if any.
   std::optional<std::uint64_t> find_new_presence_salt(UserId user) const;
+  bool has_outdated_offset(UserId user) const;
   proto::VerifierChange build_verifier_change(const proto::PasswordChange& change) const;
 
   /// `row` is the requester's, whose session is current.

@@ -293,7 +293,7 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
     claims.push_back(
         {row.user, Epoch{row.epoch}, sign_in->keys.exchange_key, sign_in->keys.signing_key});
   }
-  const std::uint32_t version_offset = context_.state.get_version_offset();
+  const std::uint32_t version_offset = context_.state.get_version_offsets().latest;
   const std::uint32_t supernode_count = context_.count_supernodes();
   const auto tickets =
       crypto::issue_tickets(context_.suite, generation.ticket_keys, context_.secure_random, claims);

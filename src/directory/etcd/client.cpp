@@ -140,6 +140,8 @@ std::optional<std::uint32_t> Entry::get_loss_time() const {
 
 bool Entry::raises_version_offset() const { return data.size() == loss_marker_size; }
 
+bool Entry::raises_minimum_version_offset() const { return data.size() == loss_marker_size - 1; }
+
 std::uint64_t Client::read_last_revision() {
   return state_->count_entries(0, false).header().revision();
 }

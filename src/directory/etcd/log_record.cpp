@@ -48,7 +48,7 @@ std::uint32_t get_entry_checksum(std::string_view value) {
 }
 
 std::string encode_loss_marker(std::uint32_t loss_time) {
-  return encode_entry_value(wire::Writer().write(loss_time, std::uint8_t{0}).get_view());
+  return encode_entry_value(wire::Writer().write(loss_time, std::uint16_t{0}).get_view());
 }
 
 bool is_loss_marker(const LogRecord& record) {

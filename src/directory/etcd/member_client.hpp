@@ -23,8 +23,10 @@ struct Entry {
 
   /// Returns nothing unless the entry is a loss marker.
   std::optional<std::uint32_t> get_loss_time() const;
-  /// False for a loss marker that commit ff51f76 or release 0.1 wrote.
+  /// True for a loss marker of this version.
   bool raises_version_offset() const;
+  /// True for a loss marker of commit 6eebdbf.
+  bool raises_minimum_version_offset() const;
 };
 
 /// The entries up to `last_revision`. A revision that holds a configuration has no entry.

@@ -181,6 +181,8 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
       raise_epoch_floor(store_, *loss_time);
       if (entry.raises_version_offset()) {
         raise_version_offset(store_);
+      } else if (entry.raises_minimum_version_offset()) {
+        raise_minimum_version_offset(store_);
       }
       store_.commit_revision(revision);
       has_ended_ = true;

@@ -33,6 +33,7 @@ Account draw_account(Random& random) {
                               static_cast<char>('a' + random.draw_below(26))),
           .list_version = static_cast<std::uint32_t>(random()),
           .presence_key_version = static_cast<std::uint32_t>(random()),
+          .version_offset = static_cast<std::uint32_t>(random()),
           .contacts = draw_list(random, 100),
           .blocked = draw_list(random, 10)};
 }

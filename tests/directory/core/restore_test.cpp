@@ -145,6 +145,10 @@ TEST_F(RestoreTest, OnlyACurrentContactGetsTheKeyThatARunningDeviceHasFromTheLos
     return response.contacts(0);
   };
   EXPECT_EQ(fetch_access(old_version).presence_key(), as_string_view(old_key));
+  EXPECT_EQ(fetch_access(0).presence_key_version(), 1);
+  EXPECT_EQ(fetch_access(1001).presence_key_version(), 1000);
+  ASSERT_TRUE(fetch_list(ann));
+  EXPECT_EQ(fetch_access(old_version).presence_key(), as_string_view(old_key));
   for (const std::uint32_t version : {0U, 1002U}) {
     EXPECT_EQ(fetch_access(version).presence_key_version(), 1001);
   }
@@ -167,16 +171,66 @@ TEST_F(RestoreTest, FloorOfAnEarlierReleaseChangesNoVersionOrPresenceKey) {
   EXPECT_EQ(after.own_presence_key.key, before.own_presence_key.key);
 }
 
-// A client of commit ff51f76 uses no other key than that of its list.
-TEST_F(RestoreTest, ExpectedFailureListHasTheKeyOfAContactThatKeptRunning) {
+/// Ann and Bob are mutual contacts, and both keep running through a restore.
+class RunningContactTest : public RestoreTest {
+ protected:
+  RunningContactTest() {
+    CEDARLINE_CHECK(change_list(bob, CommandKind::add_contact, "ann").has_value());
+    old_key = change_list(ann, CommandKind::add_contact, "bob").value().own_presence_key;
+    create_backup();
+    restore_backup();
+  }
+
+  overlay::ContactAccess fetch_access() { return fetch_list(bob).value().contacts.at(0).access; }
+  crypto::ShortKey fetch_key() { return fetch_access().presence_key.value().key; }
+
   SessionDevice& ann = add_signed_in_device("ann");
   SessionDevice& bob = add_signed_in_device("bob");
-  CEDARLINE_CHECK(change_list(bob, CommandKind::add_contact, "ann").has_value());
+  overlay::PresenceKey old_key;
+};
+
+// A client of commit ff51f76 uses no other key than that of its list, and reads another only if
+// both versions in a record are higher.
+TEST_F(RunningContactTest, ListHasTheKeyThatTheContactLastRead) {
+  const overlay::ContactAccess before = fetch_access();
+  EXPECT_EQ(before.presence_key.value().version, old_key.version);
+  EXPECT_EQ(before.presence_key.value().key, old_key.key);
+  const overlay::ContactList list = fetch_list(ann).value();
+  EXPECT_GT(list.list_version, before.list_version);
+  EXPECT_GT(list.own_presence_key.version, old_key.version);
+  EXPECT_NE(list.own_presence_key.key, old_key.key);
+  cluster.restart_replicas();
+  EXPECT_EQ(fetch_key(), list.own_presence_key.key);
+}
+
+TEST_F(RunningContactTest, OnlyAChangeThatSucceedsReplacesTheKey) {
+  ASSERT_FALSE(change_list(ann, CommandKind::add_contact, "nobody"));
+  EXPECT_EQ(fetch_key(), old_key.key);
   const auto key = change_list(ann, CommandKind::add_contact, "bob").value().own_presence_key;
+  EXPECT_NE(key.key, old_key.key);
+  EXPECT_EQ(fetch_key(), key.key);
+}
+
+TEST_F(RunningContactTest, KeyOfOneLossLastsUntilTheReadAfterTheNext) {
+  const auto key = fetch_list(ann).value().own_presence_key;
   create_backup();
-  restore_backup();
-  EXPECT_EQ(fetch_list(bob).value().contacts.at(0).access.presence_key.value().version,
-            key.version);
+  restore_backup(2000);
+  EXPECT_EQ(fetch_key(), key.key);
+  EXPECT_EQ(fetch_list(ann).value().own_presence_key.version, key.version + 1000);
+}
+
+TEST_F(RunningContactTest, OffsetOfCommit6eebdbfAppliesToEveryAccount) {
+  for (DirectoryCluster::Replica& replica : cluster.replicas) {
+    replica.store.values = backup;
+    directory::raise_epoch_floor(replica.store, 1000);
+    directory::raise_minimum_version_offset(replica.store);
+  }
+  cluster.restart_replicas();
+  EXPECT_EQ(fetch_access().presence_key.value().version, old_key.version + 1000);
+  EXPECT_EQ(fetch_list(ann).value().own_presence_key.version, old_key.version + 1000);
+  create_backup();
+  restore_backup(2000);
+  EXPECT_EQ(fetch_access().presence_key.value().version, old_key.version + 1000);
 }
 
 TEST_F(RestoreTest, RetrySlotOfTheLostHistoryDelaysNoSignIn) {
