@@ -96,7 +96,10 @@ Result<> Session::start_command(TimePoint now, CommandId id, const Command& comm
 
 void Session::sign_out(TimePoint now, CommandId id) {
   const auto state = std::make_shared<SignOut>(SignOut{context_.observer, id});
-  const TimePoint deadline = context_.get_command_deadline(now);
+  // Only a pause of the process makes it wait that long, and the erasure still needs time.
+  const TimePoint deadline = context_.command_queue_delay >= reply_deadline
+                                 ? now + command_timeout
+                                 : context_.get_command_deadline(now);
   if (is_replaced_by_own_grant()) {
     deferred_event_.reset();
   }
@@ -177,8 +180,9 @@ void Session::handle_superseded(TimePoint now, std::optional<Epoch> replacing_ep
     return;
   }
   // The newer login may be this device's own, which its grant will show.
-  timers_.schedule_callback(now + own_grant_wait, [this](TimePoint now) {
-    if (!is_replaced_by_own_grant()) {
+  timers_.schedule_callback(now + own_grant_wait, [this, event](TimePoint now) {
+    if (deferred_event_ && deferred_event_->user == event.user &&
+        deferred_event_->epoch == event.epoch && !is_replaced_by_own_grant()) {
       emit_deferred_event(now);
     }
   });

@@ -103,6 +103,18 @@ TEST_F(CommandOrderTest, SignOutBehindUnansweredWritesErasesTheSessionInTime) {
   EXPECT_EQ(device.get_status().user, "");
 }
 
+TEST_F(CommandOrderTest, SignOutThatWaitedThroughAPauseSucceeds) {
+  WholePeer& device = add_user("ann");
+  device.write_duration = 10ms;
+  device.host.node = nullptr;
+  device.submit_command({get_profile});
+  const CommandId id = device.submit_command({sign_out});
+  network.run_for(reply_deadline + 1s);
+  device.host.node = &device;
+  network.run_for(1s);
+  EXPECT_EQ(get_outcome(device.replies.at(id)), ok);
+}
+
 TEST_F(CommandOrderTest, SignOutDuringAResumeRevokesCopiesOfTheState) {
   WholePeer& device = add_user("ann");
   restart_peer(device);

@@ -83,6 +83,20 @@ TEST_P(RepeatedSignInTest, EndsTheCallAsSupersededAndReportsNoOtherDevice) {
 
 INSTANTIATE_TEST_SUITE_P(IsGrantFirst, RepeatedSignInTest, testing::Bool());
 
+TEST_F(SessionEndTest, ConsecutiveRepeatedSignInsReportNoOtherDevice) {
+  add_supernode();
+  WholePeer& ann = add_user("ann");
+  WholePeer& bob = add_user("bob");
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(ann.wait_until_attached(2s));
+    // The ring's permit delays the grant, which the notice therefore precedes.
+    ASSERT_FALSE(bob.run_command({call, "ann"}).error);
+    ASSERT_FALSE(ann.run_command(make_sign_in("ann")).error);
+    network.run_for(100ms);
+  }
+  EXPECT_EQ(ann.count_events(EventKind::superseded), 0);
+}
+
 TEST_F(SessionEndTest, RepeatedSignInOnASlowDiskReportsNoOtherDevice) {
   add_supernode();
   WholePeer& device = add_user("ann");

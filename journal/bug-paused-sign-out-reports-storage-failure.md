@@ -1,0 +1,13 @@
+# A `sign_out` that waited through a pause failed with `storage_failure`
+
+**Found by.** A model, as a tester, in a random history. It is a regression of [the order of commands](command-order.md).
+
+**Symptom.** A peer was stopped for 6 s while its `sign_out` waited for an earlier command. The disk was sound.
+
+**Cause.** The command started after its deadline, so neither the erasure nor the revocation had any time.
+
+**Fix.** A `sign_out` that has waited for over 5 s, which takes a pause, gets a whole timeout.
+
+**Test.** `SignOutThatWaitedThroughAPauseSucceeds` failed before the fix.
+
+**Cost.** None: that reply is late in any case.
