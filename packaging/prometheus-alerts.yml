@@ -46,6 +46,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: A replica gets no answer from another that runs.}
+      - alert: ReplicaNeedsFiles
+        expr: cedarline_directory_needs_files == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: A replica needs the newest key file and network.toml.}
       - alert: ReplicaDiskLow
         expr: cedarline_directory_free_disk_bytes < 10 * 2^30
         for: 5m

@@ -124,6 +124,7 @@ std::string format_status_json(const NetworkStatus& status) {
     }
     if (report.status) {
       replicas.back().update({{"revision", report.status->revision},
+                              {"needs_files", report.needs_files},
                               {"admission", describe_admission(*report.status)}});
     }
   }
@@ -151,7 +152,8 @@ std::string format_status_text(const NetworkStatus& status) {
     text +=
         fmt::format("  {}  {:<21}  {}", index, format_address(report), get_replica_state(report));
     text += report.local_error.empty() ? "" : ": " + report.local_error;
-    text += report.status ? fmt::format(", revision {}\n", report.status->revision) : "\n";
+    text += report.status ? fmt::format(", revision {}", report.status->revision) : "";
+    text += report.needs_files ? ", needs the newest key file and network.toml\n" : "\n";
   }
   const directory::ReplicaStatus& totals = status.totals;
   if (!totals.is_serving) {

@@ -11,6 +11,18 @@ namespace {
 
 constexpr Duration retransmit_interval = 250ms;
 
+void mark_outdated_replicas(std::uint32_t newest_serial, std::span<ReplicaReport> reports) {
+  for (const ReplicaReport& report : reports) {
+    if (report.status) {
+      newest_serial = std::max(newest_serial, report.status->network_serial.value_or(0));
+    }
+  }
+  for (ReplicaReport& report : reports) {
+    report.needs_files =
+        report.status && report.status->network_serial.value_or(newest_serial) < newest_serial;
+  }
+}
+
 NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
   NetworkStatus summary{.replicas = std::move(reports)};
   std::vector<directory::ReplicaStatus> statuses;
@@ -129,7 +141,9 @@ class StatusQuery {
 }  // namespace
 
 NetworkStatus query_network_status(const overlay::NetworkConfig& network, Duration timeout) {
-  return summarize_reports(StatusQuery(network).collect_reports(timeout));
+  std::vector<ReplicaReport> reports = StatusQuery(network).collect_reports(timeout);
+  mark_outdated_replicas(network.serial, reports);
+  return summarize_reports(std::move(reports));
 }
 
 }  // namespace cedarline::status

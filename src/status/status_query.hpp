@@ -11,6 +11,8 @@ struct ReplicaReport {
   std::optional<directory::ReplicaStatus> status;  ///< Absent if the replica did not answer.
   std::string host;                                ///< Empty if it was given by address.
   std::string local_error;                         ///< Why this machine could not ask it, if so.
+  /// Another replica or the queried network file has a newer configuration.
+  bool needs_files = false;
 };
 
 /// The pool as the most current replica sees it, and admission over all serving replicas.

@@ -145,6 +145,23 @@ tests:
         eval_time: 11m
         exp_samples:
           - {labels: '{alertname="NoSupernodes"}', value: 1}
+  - name: one replica gets a signed configuration a minute late, and another never
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 1x99
+      - series: 'cedarline_directory_needs_files{instance="late"}'
+        values: 0x40 1x4 0x54
+      - series: 'cedarline_directory_needs_files{instance="outdated"}'
+        values: 0x40 1x59
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="ReplicaNeedsFiles"}', value: 1}
   - name: an addition stays pending
     interval: 15s
     input_series:

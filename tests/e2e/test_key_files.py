@@ -1,5 +1,6 @@
 """Outdated, damaged and leftover key files, for `init`, the signing commands and a replica."""
 
+import json
 import shutil
 import signal
 import subprocess
@@ -8,7 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster import CLIENT_PORT, PEER_PORT, Cluster, Replica, replace_toml_value, start_replicas
+from cluster import (CLIENT_PORT, PEER_PORT, UNUSED_PORT, Cluster, Replica, replace_toml_value,
+                     start_replicas)
 from driver import (CEDARLINE, Argument, Network, make_password, run_cedarline, run_successfully,
                     wait_until)
 from test_directory_operations import check_refusal
@@ -31,6 +33,13 @@ def is_reload_accepted(replica: Replica) -> bool:
     replica.process.send_signal(signal.SIGHUP)
     wait_until(lambda: count_results() != counts)
     return count_results()[1] == counts[1]
+
+
+def publish_files(source: Replica, replicas: list[Replica]) -> None:
+    for replica in replicas:
+        for name in (KEY_FILE, "network.toml"):
+            shutil.copy(source.directory / name, replica.directory / name)
+    assert all(map(is_reload_accepted, [source, *replicas]))
 
 
 def run_until_killed(command: list[Argument], rename_number: int) -> bool:
@@ -173,18 +182,11 @@ def test_list_of_another_network_is_not_signed(cluster: Cluster, tmp_path: Path)
 def test_replica_that_missed_a_step_refuses_the_retired_keys(cluster: Cluster,
                                                              received_step_count: int) -> None:
     first, second, outdated = cluster.replicas
-
-    def publish_files(replicas: list[Replica]) -> None:
-        for replica in replicas:
-            for name in (KEY_FILE, "network.toml"):
-                shutil.copy(first.directory / name, replica.directory / name)
-        assert all(map(is_reload_accepted, [first, *replicas]))
-
     rotate_keys(first, *STEPS[:received_step_count])
-    publish_files([second, outdated])
+    publish_files(first, [second, outdated])
     outdated.stop_process()
     rotate_keys(first, *STEPS[received_step_count:])
-    publish_files([second])
+    publish_files(first, [second])
     outdated.start_process()
     wait_until(lambda: outdated.get_health().get("state", "").startswith(("serving", "retired")))
 
@@ -193,5 +195,59 @@ def test_replica_that_missed_a_step_refuses_the_retired_keys(cluster: Cluster,
                                                      password=make_password("user1"))
     assert reply["ok"] == (received_step_count > 0)
     assert not reply["ok"] or list(cluster.directory.glob("device-*/network"))
-    publish_files([outdated])
+    publish_files(first, [outdated])
     cluster.write_contacts(outdated)
+
+
+def list_replicas_that_need_files(network_file: Path) -> list[int]:
+    status = json.loads(run_cedarline("status", "--json", "--network", network_file).stdout)
+    return [replica["index"] for replica in status["replicas"] if replica["needs_files"]]
+
+
+def test_replica_that_missed_begin_is_reported_and_stops_at_activate(cluster: Cluster) -> None:
+    first, second, outdated = cluster.replicas
+    for step, state in (("begin", "serving, but it needs"), ("activate", "retired keys")):
+        rotate_keys(first, step)
+        publish_files(first, [second])
+        wait_until(lambda: outdated.get_health()["state"].startswith(state), 5)
+        assert outdated.get_health()["is_serving"] == (step == "begin")
+        wait_until(lambda: [replica.get_metric("needs_files") for replica in cluster.replicas]
+                   == [0, 0, 1])
+        assert list_replicas_that_need_files(cluster.directory / "network.toml") == [2]
+    publish_files(first, [outdated])
+    wait_until(lambda: outdated.get_health()["state"] == "serving")
+    rotate_keys(first, "finish")
+    assert list_replicas_that_need_files(first.directory / "network.toml") == [0, 1, 2]
+
+
+def test_replica_without_a_store_reports_its_keys(cluster: Cluster) -> None:
+    first, *others = cluster.replicas
+    first.stop_process()
+    rotate_keys(first, *STEPS)
+    # It cannot download a store, because it dials nobody. The others still ask for its status.
+    first.wipe_disk()
+    first.set_config_value("peer_addresses", [f"{replica.host}:{UNUSED_PORT}"
+                                              for replica in cluster.replicas])
+    first.start_process()
+    for replica in others:
+        wait_until(lambda: replica.get_health()["state"].startswith("retired keys"), 10)
+
+
+def test_withdrawn_files_retire_no_key(cluster: Cluster) -> None:
+    first, *others = cluster.replicas
+    rotate_keys(first, *STEPS)
+    publish_files(first, [])
+    for replica in others:
+        replica.wait_for_state("retired keys")
+    first.stop_process()
+    for name in (KEY_FILE, "network.toml"):
+        shutil.copy(others[0].directory / name, first.directory / name)
+    start_replicas([first])
+    cluster.write_contacts(others[0])
+
+
+def test_signing_lists_the_key_file_of_an_interrupted_rotation_step(tmp_path: Path) -> None:
+    replica, = Cluster(tmp_path, 1).replicas
+    assert run_until_killed(["rotate-keys", "--config", replica.config_file, "begin"], 3)
+    assert "next_seed" in (replica.directory / KEY_FILE).read_text()
+    assert KEY_FILE in run_successfully("sign-network", "--config", replica.config_file)

@@ -51,7 +51,8 @@ struct DirectoryCore {
     ReplicaStatus status{.replica_index = replica_index,
                          .is_serving = proposer.has_recent_commit(now),
                          .telemetry = telemetry.sum_recent_reports(now),
-                         .network_id = network_id};
+                         .network_id = network_id,
+                         .network_serial = authority.get_keys().network_serial};
     admission.fill_status(now, status);
     const auto lock = state.lock_for_reading();
     status.revision = to_underlying(state.get_revision());

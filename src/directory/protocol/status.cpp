@@ -38,6 +38,8 @@ Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
   writer.write(telemetry.success_count, telemetry.failure_count, telemetry.unanswered_count,
                telemetry.client_time_ms, telemetry.unattached_time_ms);
   writer.write(advice.copy_count, status.network_id);
+  writer.write(static_cast<std::uint8_t>(status.network_serial.has_value()),
+               status.network_serial.value_or(0));
   return to_bytes(writer.get_view());
 }
 
@@ -74,6 +76,9 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
     status.recovery_advice->copy_count = copy_count;
   }
   status.network_id = extension.read<std::uint64_t>();
+  if (extension.read<std::uint8_t>() != 0) {
+    status.network_serial = extension.read<std::uint32_t>();
+  }
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
 }
 

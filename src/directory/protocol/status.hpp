@@ -57,6 +57,8 @@ struct ReplicaStatus {
 
   /// 0 from an earlier version.
   std::uint64_t network_id = 0;
+  /// Of the configuration that it has loaded. Absent from an earlier version.
+  std::optional<std::uint32_t> network_serial;
 
   bool operator==(const ReplicaStatus&) const = default;
 };

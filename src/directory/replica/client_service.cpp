@@ -211,7 +211,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
   ServiceState& service_;
   RocksStore& store_;
   const ReplicaConfig initial_config_;
-  RetiredKeyFilter key_filter_;
+  RetiredKeyFilter key_filter_{service_.reported_keys};
   /// Follows the store's status, and is read for each datagram.
   std::atomic<bool> is_up_to_date_ = false;
   std::atomic<std::uint64_t> apply_duration_us_ = 0;

@@ -61,6 +61,8 @@ void add_replication_metrics(MetricList& list, const ReplicaState& state,
   list.add_gauge("serving", "1 while the replica answers clients.", health.is_serving);
   list.add_gauge("lagging", "1 while it redirects clients because it lags behind a majority.",
                  own.store().is_lagging());
+  list.add_gauge("needs_files", "1 while it needs another replica's key file and network.toml.",
+                 own.store().keys().is_outdated());
   list.add_gauge("voter", "1 while its etcd member votes.", health.is_voter);
   list.add_gauge("leader", "1 while its etcd member leads.", health.is_leader);
   list.add_gauge("member_stall_share", "The share of the last second in which etcd was stalled.",
@@ -154,6 +156,9 @@ ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& servi
   } else {
     health.is_serving = store.is_caught_up() && status.is_serving;
     health.state = health.is_serving ? "serving" : "applying the log";
+    if (health.is_serving && store.keys().is_outdated()) {
+      health.state += ", but it needs the key file and network.toml of another replica";
+    }
   }
   return health;
 }

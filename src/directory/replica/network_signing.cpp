@@ -208,6 +208,9 @@ SigningResult sign_network(const SigningOptions& options) {
   if (options.rotation_step) {
     key_file.signed_network = network.signed_form;
     write_key_file(config.key_directory, key_file);
+  }
+  // An interrupted rotation step may have changed it without saying so.
+  if (!key_file.signed_network.empty()) {
     result.changed_files.push_back(config.key_directory / key_file_name);
   }
   config::write_network_file(config.network_file, network);

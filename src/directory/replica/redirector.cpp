@@ -56,7 +56,8 @@ void Redirector::refresh_view(TimePoint now) {
   status_ = {.replica_index = view.own_index,
              .revision = view.get_own_status().store().position().revision(),
              .recovery_advice = find_recovery_advice(view),
-             .network_id = view.network_id};
+             .network_id = view.network_id,
+             .network_serial = service_.keys.load()->network_serial};
   targets_.clear();
   for (const std::uint32_t index : recovery::list_active_voters(view)) {
     if (index != view.own_index && recovery::is_up_to_date(view.statuses[index]->store())) {

@@ -193,6 +193,10 @@ class Replica {
     maintenance_timer_.set_deadline(now + maintenance_interval);
     add_missing_peer_addresses(now);
     peer_resolver_.resolve_addresses();
+    // Without a store too: this may be the only voter with the newest keys.
+    state_.store_status.modify([keys = service_.keys.load()](recovery::StoreStatus& status) {
+      describe_keys(*keys, *status.mutable_keys());
+    });
     const ReplicaHealth health = assess_health(state_, service_);
     if (health.state != logged_health_.state || health.is_leader != logged_health_.is_leader) {
       log_event("state_changed", {{"state", health.state}, {"is_leader", health.is_leader}});

@@ -7,10 +7,21 @@
 
 namespace cedarline::directory {
 
-/// Keeps a replica that has missed a step of a rotation from accepting the keys that it retired.
+/// What each replica has last reported, by index. An entry outlasts its replica's absence, or the
+/// retired keys would be valid again, but not its replica's next report.
+using ReportedKeys = std::vector<recovery::KeyStatus>;
+
+/// Sets the serial, the generations and the network id of `status`.
+void describe_keys(const DirectoryKeys& keys, recovery::KeyStatus& status);
+
+/// Keeps a replica that has missed a step of a rotation from accepting the keys that it retired,
+/// and from serving without those that it activated.
 class RetiredKeyFilter {
  public:
-  /// Returns whether get_keys has changed. `loaded_keys` are those of the replica's files.
+  explicit RetiredKeyFilter(ReportedKeys& reported_keys) : reported_keys_(reported_keys) {}
+
+  /// Returns whether get_keys or get_status may have changed. `loaded_keys` are those of the
+  /// replica's files.
   bool update_keys(const std::shared_ptr<const DirectoryKeys>& loaded_keys,
                    const recovery::ClusterView& view);
 
@@ -20,8 +31,9 @@ class RetiredKeyFilter {
   const recovery::KeyStatus& get_status() const { return status_; }
 
  private:
+  ReportedKeys& reported_keys_;
   std::shared_ptr<const DirectoryKeys> loaded_keys_;
-  /// Of the highest serial that any replica has reported.
+  /// Of the highest serial in reported_keys_.
   recovery::KeyStatus newest_status_;
   DirectoryKeys keys_;
   recovery::KeyStatus status_;

@@ -7,6 +7,7 @@
 #include "directory/core/telemetry_collector.hpp"
 #include "directory/protocol/status.hpp"
 #include "directory/replica/replica_config.hpp"
+#include "directory/replica/retired_key_filter.hpp"
 #include "directory/supervisor/guarded.hpp"
 
 namespace cedarline::directory {
@@ -23,6 +24,8 @@ struct ServiceState {
   Guarded<std::shared_ptr<const DirectoryKeys>> keys;
   Guarded<ReplicaConfig> config;
   Guarded<ServiceReport> report;
+  /// Only the client service uses it. It outlasts that service's restarts.
+  ReportedKeys reported_keys;
 };
 
 }  // namespace cedarline::directory
