@@ -1,7 +1,7 @@
 /*
  * The rule for giving up a disk's data (docs/recovery.md, "Histories"), for three replicas, under
- * `recover`, `restore`, and a disk that is foreign, deployed again, or rolled back together with a
- * replica.toml of one address. A write that the newest history acknowledged stays on some disk, and
+ * `recover`, `restore`, and a disk that is foreign, deployed again, or rolled back or restored with
+ * a replica.toml of one address. A write that the newest history acknowledged stays on some disk, and
  * a directory that forms from all disks without an operator serves it.
  *
  * recovery.pml shows that a formation and an admission act as one step, which they are here. Every
@@ -13,6 +13,8 @@
  *   NO_NETWORK_ID       a foreign disk counts as one of this network
  *   NUMBER_AS_HISTORY   any higher generation number counts as an operator's choice
  *   SOUND_ORIGINS       a disk from `init` or `restore` counts as sound beside a log
+ *   UNCONTESTED_HISTORY a history that one machine started alone replaces every earlier one
+ *   JOIN_WITHOUT_THIRD  such a history admits a second replica without asking the third
  */
 
 #define N 3
@@ -36,7 +38,11 @@ byte history[GENERATIONS_MAX + 1];
 byte quorum_size[GENERATIONS_MAX + 1];
 /* It was formed by a rolled-back machine or by excluded replicas, or descends from such a one. */
 bool is_stale[GENERATIONS_MAX + 1];
+/* Its history was started with one address, and has admitted no second replica. */
+bool is_unconfirmed[GENERATIONS_MAX + 1];
 byte last_generation = FIRST;
+byte last_history = 1;
+/* Of the operator's last command on the whole directory. */
 byte newest_history = 1;
 
 byte generation[N] = FIRST;
@@ -61,6 +67,7 @@ hidden byte log_count;
 hidden byte is_allowed;
 
 #define REVISION(i) COUNT(writes[i])
+#define IS_STOPPED(set) ((running & (set)) == 0)
 #define IS_CURRENT(i) (history[generation[i]] == newest_history && !is_stale[generation[i]])
 #ifdef NO_NETWORK_ID
 #define IS_FOREIGN(i) false
@@ -72,8 +79,10 @@ hidden byte is_allowed;
                                REVISION(i)))
 #ifdef NUMBER_AS_HISTORY
 #define IS_CHOSEN(i, target) (number[generation[i]] < number[target])
-#else
+#elif defined(UNCONTESTED_HISTORY)
 #define IS_CHOSEN(i, target) (history[generation[i]] < history[target])
+#else
+#define IS_CHOSEN(i, target) (history[generation[i]] < history[target] && !is_unconfirmed[target])
 #endif
 
 /* Clears is_allowed unless `target`, whose log ends at `last_revision`, may replace disk i. */
@@ -126,6 +135,8 @@ inline start_generation(set, new_history, new_quorum_size, new_is_stale) {
   history[last_generation] = new_history;
   quorum_size[last_generation] = new_quorum_size;
   is_stale[last_generation] = new_is_stale;
+  is_unconfirmed[last_generation] =
+      (new_history == history[generation[best]] -> is_unconfirmed[generation[best]] : new_is_stale);
   generation[best] = last_generation;
   for (k : 0 .. N - 1) {
     if
@@ -144,7 +155,6 @@ inline find_group(i) {
   skip
 }
 
-#define IS_STOPPED(set) ((running & (set)) == 0)
 #define CAN_FORM(set) (IS_STOPPED(set) && last_generation < GENERATIONS_MAX)
 /* The disks that `recover` excluded count as faulty until they have joined. */
 #define CAN_FAIL(i) (IS_STOPPED(1 << (i)) && fault_count < FAULTS_MAX)
@@ -182,7 +192,8 @@ inline recover_directory(set) {
   find_source(set);
   if
   :: log_count > 0 ->
-     newest_history++;
+     last_history++;
+     newest_history = last_history;
      acknowledged = writes[best];
      participants[best] = ALL;
      faulty = faulty | (ALL & ~(set));
@@ -197,13 +208,22 @@ inline join_generation(i, j) {
 #ifndef UNCHECKED_JOIN
   check_replacement(i, generation[j], WRITES_MAX);
 #endif
+#ifndef JOIN_WITHOUT_THIRD
+  if
+  :: is_unconfirmed[generation[j]] ->
+     check_replacement(N - i - j, generation[j], WRITES_MAX);
+     is_allowed = is_allowed && IS_STOPPED(1 << (N - i - j))
+  :: else
+  fi;
+#endif
   if
   :: is_allowed ->
      for (k : 0 .. N - 1) {
        participants[k] = participants[k] | (HAS(group, k) << i)
      }
      copy_disk(i, j);
-     quorum_size[generation[i]] = 2
+     quorum_size[generation[i]] = 2;
+     is_unconfirmed[generation[i]] = false
   :: else
   fi
 }
@@ -252,6 +272,13 @@ end:
        HAS(single_address, self) && CAN_FORM(1 << self) ->
        best = self;
        start_generation(1 << self, history[generation[self]], 1, true)
+     }
+  /* The operator runs `restore` or `recover` there, and only replica 0 can list itself alone. */
+  :: d_step {
+       self == 0 && HAS(single_address, self) && CAN_FORM(1 << self) ->
+       best = self;
+       last_history++;
+       start_generation(1 << self, last_history, 1, true)
      }
   :: d_step { HAS(single_address, self) -> single_address = 0 }
   :: d_step { IS_STOPPED(1 << self) && HAS(running, left) -> join_generation(self, left) }

@@ -119,6 +119,8 @@ void add_restore_command(CLI::App& app) {
                    "Move the replica's present data into data_dir/replaced-N");
   command.add_flag("--allow-other-network", options->allows_other_network,
                    "Accept the backup of a network whose keys are lost");
+  command.add_flag("--single-replica", options->is_single_replica_confirmed,
+                   "With one peer address: abandon the data of the directory's other replicas");
   add_epoch_floor_option(command, options->epoch_floor);
   command.callback([=] {
     fmt::print("Restored revision {}.\n", directory::restore_backup(*config, *input, *options));

@@ -73,6 +73,45 @@ def test_rolled_back_machine_does_not_serve_beside_the_quorum(cluster: Cluster) 
     cluster.check_durability()
 
 
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_machine_restored_alone_replaces_no_larger_directory(cluster: Cluster) -> None:
+    first, = cluster.replicas
+    old_backup = create_backup(cluster, "old")
+    old_config = first.config_file.read_text()
+    add_replicas(cluster, 3)
+    others = cluster.replicas[1:]
+    cluster.write_contacts(first)
+    backup = create_backup(cluster)
+    config = first.config_file.read_text()
+    kill_replicas(cluster.replicas)
+    first.config_file.write_text(old_config)
+    # The data_dir shows the replica count, and then the backup.
+    for source in (old_backup, backup):
+        result = run_cedarline(*make_restore_command(first, source), "--replace")
+        assert result.returncode == 2 and "had 3 replicas" in result.stderr
+        first.wipe_disk()
+    run_successfully(*make_restore_command(first, old_backup))
+    start_replicas([first])
+    first.stop_process()
+    first.config_file.write_text(config)
+    for replica in cluster.replicas:
+        replica.start_process()
+    for replica in cluster.replicas:
+        replica.wait_for_state("has entries that replica 0 lacks")
+    first.wipe_disk()
+    first.start_process()
+    wait_until_serving(others)
+    cluster.check_durability()
+
+    kill_replicas(cluster.replicas)
+    first.config_file.write_text(old_config)
+    run_successfully(*make_restore_command(first, backup), "--replace", "--single-replica")
+    start_replicas([first])
+    others[0].start_process()
+    others[0].wait_for_state("not a member")
+    assert first.get_health()["is_serving"]
+
+
 def test_recover_claims_no_safety_for_an_import_into_the_excluded_replica(tmp_path: Path) -> None:
     with Cluster(tmp_path) as cluster:
         for replica in cluster.replicas[1:]:

@@ -10,7 +10,8 @@ MODEL_DIRECTORY = Path(__file__).resolve().parents[2] / "models"
 WEAKENED_RULES = [
     ("recovery", "((acknowledged", ["UNGUARDED", "MAJORITY_OFFERS", "UNFENCED", "EARLY_DISCARD"]),
     ("histories", "((acknowledged", ["UNCHECKED_JOIN", "UNCHECKED_FORMATION", "NO_NETWORK_ID",
-                                     "NUMBER_AS_HISTORY", "SOUND_ORIGINS"]),
+                                     "NUMBER_AS_HISTORY", "SOUND_ORIGINS", "UNCONTESTED_HISTORY",
+                                     "JOIN_WITHOUT_THIRD"]),
     ("reconfiguration", "((current", ["ANY_CONFIGURATION", "EARLY_PROMOTION", "UNCONFIRMED_REMOVAL",
                                       "ALL_PARTICIPANTS_VOTE", "INHERITED_REMOVAL",
                                       "SHRINKING_QUORUM"]),

@@ -80,6 +80,28 @@ void assign_numbers(FormationPlan& plan, const Offers& offers) {
   plan.generation_number += source.has_operator_override() ? forced_generation_step : 1;
 }
 
+/// A start that was unconfirmed stays so when the lone replica repeats a command.
+std::optional<UnconfirmedStart> find_unconfirmed_start(const FormationPlan& plan) {
+  const Offer& source = plan.source_offer;
+  if (plan.needs_loss_marker() && (plan.configuration.replica_count() > 1 ||
+                                   source.generation().is_single_replica_confirmed())) {
+    return std::nullopt;
+  }
+  const StorePosition end = source.has_log()
+                                ? make_position(source.generation(), get_last_revision(source))
+                                : source.store();
+  if (end.has_unconfirmed_start()) {
+    return end.unconfirmed_start();
+  }
+  if (!plan.needs_loss_marker()) {
+    return std::nullopt;
+  }
+  UnconfirmedStart start;
+  start.set_previous_history_number(get_history_number(end));
+  start.set_revision(end.revision());
+  return start;
+}
+
 std::vector<StorePosition> list_store_ancestors(const Offers& offers, const StorePosition& store) {
   for (const Offer* offer : offers) {
     const auto& ancestors = offer->generation().ancestors();
@@ -201,6 +223,9 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
   if (const auto index = find_unlisted_member(view)) {
     return tl::unexpected(describe_unlisted_member(*index));
   }
+  if (const auto conflict = find_contested_history(view)) {
+    return tl::unexpected(*conflict);
+  }
   FormationPlan plan{.network_id = view.network_id,
                      .configuration = find_newest_configuration(view)};
   ReplicaSet offering;
@@ -252,6 +277,7 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
   if (is_forced) {
     plan.configuration = make_full_configuration(plan.generation_number, view.get_replica_count());
   }
+  plan.unconfirmed_start = find_unconfirmed_start(plan);
   plan.id = hash_plan(offers, plan.configuration);
   for (const Offer* offer : offers) {
     if (offer->has_store()) {
@@ -289,6 +315,9 @@ std::optional<Generation> derive_generation(const FormationPlan& plan,
   generation.set_number(plan.generation_number);
   generation.set_id(plan.id);
   generation.set_history_number(plan.history_number);
+  if (plan.unconfirmed_start) {
+    *generation.mutable_unconfirmed_start() = *plan.unconfirmed_start;
+  }
   generation.set_network_id(plan.network_id);
   *generation.mutable_configuration() = plan.configuration;
   if (!source.has_log()) {

@@ -49,18 +49,90 @@ bool precedes_ancestors(const StorePosition& position, const Generation& generat
          });
 }
 
-/// A file without a network id may be foreign, so it proves nothing about a running directory.
-bool has_run_later_history(const ReplicaStatus& status, std::uint64_t network_id,
-                           std::uint32_t history_number) {
-  const Generation& generation = status.member().generation();
-  if (status.member().has_leader() && generation.network_id() == network_id &&
-      get_history_number(generation) > history_number) {
-    return true;
+template <typename Predicate>
+std::optional<std::uint32_t> find_replica(const ClusterView& view, const Predicate& predicate) {
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    if (view.statuses[index] && predicate(*view.statuses[index])) {
+      return index;
+    }
   }
-  return std::ranges::any_of(list_applied_positions(status), [&](const StorePosition* position) {
-    return position->network_id() == network_id && position->generation_number() != 0 &&
-           get_history_number(*position) > history_number;
-  });
+  for (const auto& [index, status] : view.unlisted_statuses) {
+    if (predicate(status)) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+/// Whether some replica has a later configuration than `generation`, without replica `index`.
+bool is_removal_known(const ClusterView& view, std::uint32_t index, const Generation& generation,
+                      std::uint32_t history_number_end) {
+  return find_replica(view,
+                      [&](const ReplicaStatus& status) {
+                        const Generation& other = status.member().generation();
+                        return other.has_configuration() &&
+                               !is_foreign(other.network_id(), view.network_id) &&
+                               other.configuration().replica_count() <= index &&
+                               get_history_number(other) < history_number_end &&
+                               is_older(generation.configuration(), other.configuration());
+                      })
+      .has_value();
+}
+
+/// `history` is a Generation or a StorePosition.
+template <typename History>
+std::optional<std::uint32_t> find_contestant(const ClusterView& view, const History& history) {
+  if (!history.has_unconfirmed_start()) {
+    return std::nullopt;
+  }
+  const std::uint32_t history_number = get_history_number(history);
+  const std::pair start(history.unconfirmed_start().previous_history_number(),
+                        history.unconfirmed_start().revision());
+  const auto is_beyond_start = [&](const StorePosition* position) {
+    return !is_foreign(position->network_id(), view.network_id) &&
+           get_history_number(*position) < history_number &&
+           std::pair(get_history_number(*position), position->revision()) > start;
+  };
+  std::optional<std::uint32_t> contestant;
+  for (std::uint32_t index = 0; index < ReplicaSet().size(); ++index) {
+    const auto unlisted = view.unlisted_statuses.find(index);
+    const ReplicaStatus* const status =
+        unlisted != view.unlisted_statuses.end() ? &unlisted->second : view.find_status(index);
+    if (status == nullptr || !status->member().generation().has_configuration() ||
+        is_foreign(status->member().generation().network_id(), view.network_id)) {
+      continue;
+    }
+    const Generation& generation = status->member().generation();
+    const Configuration& configuration = generation.configuration();
+    if (get_history_number(generation) > history_number && !generation.has_unconfirmed_start()) {
+      return std::nullopt;
+    }
+    if (get_history_number(generation) == history_number) {
+      // By lacks_third_replica, three replicas have had its store, which is a majority of any
+      // count.
+      if (index > 0 || configuration.participants() != make_replica_range(1)) {
+        return std::nullopt;
+      }
+    } else if (!contestant && index > 0 && index < configuration.replica_count() &&
+               std::ranges::any_of(list_applied_positions(*status), is_beyond_start) &&
+               !is_removal_known(view, index, generation, history_number)) {
+      contestant = index;
+    }
+  }
+  return contestant;
+}
+
+/// A file without a network id may be foreign, so it proves nothing about a running directory.
+bool has_run_later_history(const ClusterView& view, const ReplicaStatus& status,
+                           std::uint32_t history_number) {
+  const auto is_later = [&](const auto& history) {
+    return history.network_id() == view.network_id &&
+           get_history_number(history) > history_number && !find_contestant(view, history);
+  };
+  return (status.member().has_leader() && is_later(status.member().generation())) ||
+         std::ranges::any_of(list_applied_positions(status), [&](const StorePosition* position) {
+           return position->generation_number() != 0 && is_later(*position);
+         });
 }
 
 /// A store that was downloaded ahead of its disk's generation says nothing about that generation.
@@ -156,29 +228,10 @@ bool has_confirmed_quorum(const ClusterView& view, const std::vector<std::uint32
 /// Whether the unlisted replica `index` may belong to a directory in which the listed replicas are
 /// a minority. One that has missed its removal cannot be told from such a one.
 bool may_belong_to_majority(const ClusterView& view, std::uint32_t index,
-                            const Configuration& configuration) {
-  const auto shows_removal = [&](const auto& entry) {
-    const Configuration& other = entry.second.member().generation().configuration();
-    return other.replica_count() <= index && is_older(configuration, other);
-  };
-  return index < configuration.replica_count() &&
-         view.get_replica_count() < get_majority_size(configuration) &&
-         std::ranges::none_of(view.unlisted_statuses, shows_removal);
-}
-
-template <typename Predicate>
-std::optional<std::uint32_t> find_replica(const ClusterView& view, const Predicate& predicate) {
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    if (view.statuses[index] && predicate(*view.statuses[index])) {
-      return index;
-    }
-  }
-  for (const auto& [index, status] : view.unlisted_statuses) {
-    if (predicate(status)) {
-      return index;
-    }
-  }
-  return std::nullopt;
+                            const Generation& generation) {
+  return index < generation.configuration().replica_count() &&
+         view.get_replica_count() < get_majority_size(generation.configuration()) &&
+         !is_removal_known(view, index, generation, UINT32_MAX);
 }
 
 }  // namespace
@@ -190,6 +243,9 @@ StorePosition make_position(const Generation& generation, std::uint64_t revision
   position.set_generation_number(generation.number());
   position.set_history_number(get_history_number(generation));
   position.set_network_id(generation.network_id());
+  if (generation.has_unconfirmed_start()) {
+    *position.mutable_unconfirmed_start() = generation.unconfirmed_start();
+  }
   return position;
 }
 
@@ -231,10 +287,24 @@ std::optional<std::string> find_replacement_objection(const ReplicaStatus& disk,
   return std::nullopt;
 }
 
+std::optional<std::string> find_contested_history(const ClusterView& view) {
+  for (const std::uint32_t index : list_indexes(view.get_reachable_replicas())) {
+    const Offer& offer = view.statuses[index]->member().offer();
+    if (const auto contestant = offer.has_generation() ? find_contestant(view, offer.generation())
+                                                       : find_contestant(view, offer.store())) {
+      return describe_conflict(*contestant, index);
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<std::uint32_t> find_superseding_replica(const ClusterView& view,
                                                       const Generation& generation) {
+  if (const auto index = find_contestant(view, generation)) {
+    return index;
+  }
   return find_replica(view, [&](const ReplicaStatus& status) {
-    return has_run_later_history(status, view.network_id, get_history_number(generation)) ||
+    return has_run_later_history(view, status, get_history_number(generation)) ||
            has_entries_of_larger_directory(status, view.network_id, generation);
   });
 }
@@ -271,14 +341,17 @@ std::optional<std::uint32_t> find_unlisted_member(const ClusterView& view) {
   }
   const Generation* const known = find_newest_generation(view);
   const Generation& newest = known != nullptr ? *known : Generation::default_instance();
+  if (const auto index = find_contestant(view, newest);
+      index && *index >= view.get_replica_count()) {
+    return index;
+  }
   for (const auto& [index, status] : view.unlisted_statuses) {
     const Generation& generation = status.member().generation();
     const bool is_current = get_history_number(generation) == get_history_number(newest)
                                 ? !is_older(generation.configuration(), newest.configuration())
                                 : get_history_number(generation) > get_history_number(newest);
     // The history of a restored origin counts only once a majority of the directory was restored.
-    if (((is_current || (newest.is_origin() &&
-                         may_belong_to_majority(view, index, generation.configuration()))) &&
+    if (((is_current || (newest.is_origin() && may_belong_to_majority(view, index, generation))) &&
          generation.configuration().replica_count() > view.get_replica_count()) ||
         has_entries_of_larger_directory(status, view.network_id, newest)) {
       return index;

@@ -48,8 +48,14 @@ bool contains_entries(const Generation& generation, const StorePosition& positio
 std::optional<std::string> find_replacement_objection(const ReplicaStatus& disk,
                                                       const Generation& replacement);
 
-/// Returns a replica which proves that `generation` must not serve: it has run a later history, or
-/// has entries of a larger directory from which a rolled-back machine forked `generation`.
+/// A history with an UnconfirmedStart is contested by a replica of a larger directory that has
+/// entries beyond that start. It then does not serve, and replaces nothing. Describes the conflict
+/// if a replica offers a disk of such a history.
+std::optional<std::string> find_contested_history(const ClusterView& view);
+
+/// Returns a replica which proves that `generation` must not serve: it has run a later history,
+/// contests this one, or has entries of a larger directory from which a rolled-back machine forked
+/// `generation`.
 std::optional<std::uint32_t> find_superseding_replica(const ClusterView& view,
                                                       const Generation& generation);
 

@@ -26,6 +26,9 @@ bool is_abandoned(const Offer& offer, const Offer& source) {
 }  // namespace
 
 std::optional<std::string> find_forced_conflict(const ClusterView& view) {
+  if (auto conflict = find_contested_history(view)) {
+    return conflict;
+  }
   const std::optional<Source> source = find_forced_source(view);
   const auto index = source ? find_unrelated_replica(view, source->offer_index) : std::nullopt;
   return index ? std::optional(describe_conflict(*index, source->offer_index)) : std::nullopt;

@@ -32,7 +32,8 @@ std::uint64_t download_backup(const ReplicaConfig& config, std::uint32_t source_
       backup, store_path,
       {.network_id = load_network_id(config.key_directory),
        .generation_number = generation.number(),
-       .history_number = std::max(read_loss_time(), recovery::get_history_number(generation))});
+       .history_number = std::max(read_loss_time(), recovery::get_history_number(generation)),
+       .source_configuration = generation.configuration()});
   backup.clean_up();
   return revision;
 }

@@ -6,6 +6,7 @@
 
 #include "base/result.hpp"
 #include "directory/core/epoch_floor.hpp"
+#include "directory/recovery/configuration.hpp"
 #include "directory/recovery/history.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/recovery/loss_bound.hpp"
@@ -144,6 +145,27 @@ std::uint32_t read_history_number(const DataDirectory& data_directory, std::uint
              : 0;
 }
 
+/// Refuses a replica.toml of one address if the backup, or a data_dir with a later configuration,
+/// shows a larger directory.
+void check_single_replica(const recovery::Generation& backup, const DataDirectory& data_directory,
+                          std::uint64_t network_id) {
+  recovery::Configuration configuration;
+  if (!recovery::is_foreign(backup.network_id(), network_id)) {
+    configuration = backup.source_configuration();
+  }
+  if (const auto own = read_generation(data_directory.get_log_path());
+      own && !recovery::is_foreign(own->network_id(), network_id) &&
+      recovery::is_older(configuration, own->configuration())) {
+    configuration = own->configuration();
+  }
+  if (configuration.replica_count() > 1) {
+    throw InputError(fmt::format(
+        "the directory had {} replicas, but peer_addresses lists 1: copy the list from another "
+        "replica, or if the others were removed or are stopped for good, pass --single-replica",
+        configuration.replica_count()));
+  }
+}
+
 /// The copies get the modes of a data_dir, although the backup may be write-protected.
 void copy_store(const fs::path& source, const fs::path& target) {
   runtime::create_private_directory(target);
@@ -179,6 +201,9 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
         config.data_directory.string() +
         " holds data: pass --replace, which moves log/ and store/ into a subdirectory");
   }
+  if (config.peer_addresses.size() == 1 && !options.is_single_replica_confirmed) {
+    check_single_replica(*generation, data_directory, network_id);
+  }
   const fs::path store_path = data_directory.reset_scratch_path("store");
   copy_store(backup.get_store_path(), store_path);
   std::optional<RocksStore> store(store_path);
@@ -205,7 +230,8 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
   install_origin(data_directory, store_path,
                  {.network_id = network_id,
                   .generation_number = generation_number,
-                  .history_number = epoch_floor});
+                  .history_number = epoch_floor,
+                  .is_single_replica_confirmed = options.is_single_replica_confirmed});
   return revision;
 }
 

@@ -12,6 +12,8 @@ struct RestoreOptions {
   /// Otherwise the data_dir must be empty.
   bool replaces_data = false;
   bool allows_other_network = false;
+  /// With one peer address, the restore replaces a directory of more replicas.
+  bool is_single_replica_confirmed = false;
   /// Takes the place of the wall clock's read_loss_time.
   std::optional<std::uint32_t> epoch_floor;
 };

@@ -16,6 +16,10 @@ void install_origin(const DataDirectory& data_directory, const std::filesystem::
   generation.set_history_number(options.history_number);
   generation.set_network_id(options.network_id);
   generation.set_is_origin(true);
+  generation.set_is_single_replica_confirmed(options.is_single_replica_confirmed);
+  if (options.source_configuration) {
+    *generation.mutable_source_configuration() = *options.source_configuration;
+  }
   generation.set_revision_base(RocksStore(store_path).get_position().revision());
   install_directory(store_path, data_directory.get_store_path());
   write_generation(data_directory.get_log_path(), generation);

@@ -13,6 +13,9 @@ struct OriginOptions {
   std::uint64_t generation_number = 0;
   /// If it is above the store's, the log will start with a loss marker.
   std::uint32_t history_number = 0;
+  // As in recovery::Generation.
+  bool is_single_replica_confirmed = false;
+  std::optional<recovery::Configuration> source_configuration;
 };
 
 /// Installs the store at `store_path`, and allows a log to be started from it.

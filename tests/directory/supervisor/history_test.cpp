@@ -232,8 +232,7 @@ TEST_F(GrowthFromOneTest, RestoredMachineWithOneAddressDoesNotReplaceTheMajority
   }
 }
 
-// It cannot tell this from the restore of a directory that has shrunk to one replica.
-TEST_F(GrowthFromOneTest, ExpectedFailureIsolatedRestoredMachineDoesNotReplaceTheMajority) {
+TEST_F(GrowthFromOneTest, IsolatedRestoredMachineDoesNotReplaceTheMajority) {
   run_service({0});
   resize_tier(3);
   const StoreState backup = run_service({0, 1, 2});
@@ -247,6 +246,97 @@ TEST_F(GrowthFromOneTest, ExpectedFailureIsolatedRestoredMachineDoesNotReplaceTh
   tier.clear_faults();
   tier.run_for(service_timeout);
   expect_service_with({1, 2}, written);
+}
+
+/// Replica 0 has started a history alone, and is still cut off from the directory of three.
+class UnconfirmedHistoryTest : public GrowthFromOneTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    const StoreState backup = run_service({0});
+    const Disk copy = get_disk(0);
+    resize_tier(3);
+    run_service({0, 1, 2});
+    roll_back_machine(0, copy, 1);
+    tier.isolate_replica(0);
+    if (GetParam()) {
+      commands.restore_backup(0, backup);
+    } else {
+      get_disk(0).member.reset();
+      expect_wait({0}, "waiting for `cedarline recover`");
+      commands.force_recovery();
+    }
+    unconfirmed = run_service({0});
+    written = run_service({1, 2});
+  }
+
+  StoreState unconfirmed;
+  StoreState written;
+};
+
+TEST_P(UnconfirmedHistoryTest, StopsOnContactAndStopsNoVoterOfTheQuorum) {
+  const std::array members{tier.machines[1].member, tier.machines[2].member};
+  tier.clear_faults();
+  tier.run_for(2s);
+  expect_wait({0}, "peer_addresses lacks replica 1");
+  roll_back_machine(0, get_disk(0), 3);
+  get_disk(0).generation.reset();
+  expect_wait({0}, "data_dir holds entries");
+  EXPECT_EQ(members, (std::array{tier.machines[1].member, tier.machines[2].member}));
+  kill_replicas({1, 2});
+  expect_service_with({1, 2}, written);
+  EXPECT_TRUE(tier.has_prefix(get_disk(0).store->written.hash, unconfirmed.hash));
+  tier.kill_replica(0);
+  get_disk(0) = {};
+  expect_service_with({0, 1, 2}, written);
+}
+
+TEST_P(UnconfirmedHistoryTest, ReplacesNoDiskThatItMeetsWithoutAQuorum) {
+  kill_replicas({1, 2});
+  roll_back_machine(0, get_disk(0), 3);
+  tier.disconnected_pairs.clear();
+  expect_wait({1, 0}, "replica 1 has entries that replica 0 lacks");
+  expect_wait({2, 1, 0}, "replica 1 has entries that replica 0 lacks");
+  EXPECT_TRUE(recovery::find_forced_conflict(tier.machines[1].supervisor->get_view()));
+  commands.force_recovery();
+  expect_wait({0, 1, 2}, "replica 1 has entries that replica 0 lacks");
+  tier.kill_replica(0);
+  get_disk(0) = {};
+  expect_service_with({0, 1, 2}, written);
+}
+
+TEST_P(UnconfirmedHistoryTest, ServesOnceTheOperatorEmptiesTheOtherDisks) {
+  tier.clear_faults();
+  tier.run_for(2s);
+  kill_replicas({0, 1, 2});
+  get_disk(1) = get_disk(2) = {};
+  resize_tier(3);
+  expect_service_with({0, 1, 2}, unconfirmed);
+}
+
+TEST_P(UnconfirmedHistoryTest, StaysUnconfirmedAfterARestoreOfItsOwnBackup) {
+  commands.restore_backup(0, commands.create_backup(0));
+  run_service({0});
+  roll_back_machine(0, get_disk(0), 3);
+  tier.clear_faults();
+  tier.run_for(service_timeout);
+  expect_service_with({1, 2}, written);
+}
+
+INSTANTIATE_TEST_SUITE_P(Command, UnconfirmedHistoryTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "restore" : "recover"; });
+
+TEST_F(HistoryOfThreeTest, ReplicaThatMissedItsRemovalDoesNotStopALaterRestore) {
+  run_service({0, 1, 2});
+  remove_absent_replica(2);
+  EXPECT_TRUE(commands.resize_tier(1, service_timeout));
+  tier.kill_replica(1);
+  const StoreState backup = run_service({0});
+  commands.restore_backup(0, backup);
+  run_service({0});
+  tier.start_replica(2);
+  tier.restart_replica(0);
+  tier.run_for(3s);
+  expect_service_with({0}, backup);
 }
 
 TEST_F(GrowthFromOneTest, RolledBackMachineDoesNotFormBesideTheQuorum) {
