@@ -62,8 +62,8 @@ rotates none, and its commands are models of the real ones. With the old rules, 
 
 The first long run, of 500 seeds, lost nothing, but four seeds stalled for 60 s. In the three that were traced, the watchdog counted
 a withheld disk as a voter, or took an initial voter's quorum from a count that had just fallen to 1. Both are fixed.
-Seeds 1,000 to 1,999 then passed, with a check at each commit that a majority of the replica count has the entry. A
-generation that `recover` forms from a minority is exempt from that check.
+Seeds 1,000 to 1,999 then passed, with a check at each commit that a majority of the replica count has the entry. In a
+generation that `recover` forms from a minority, [each voter must have it](bug-recovered-minority-commits-on-two-of-five.md) until they are a majority.
 
 `test_random_procedures.py` runs the real commands, key rotation included, on real processes between crashes, rolled-back
 machines, and removed and foreign replicas. CI runs one seed. A first run of 28 seeds lost no write, but three saw an epoch

@@ -60,8 +60,13 @@ std::optional<MembershipStep> plan_member_removal(const Membership& membership,
                                                   const MemberSummary& summary,
                                                   ReplicaSet leaving) {
   const std::uint32_t majority_size = get_majority_size(membership.configuration);
-  // Removing a running voter while a stopped one remains could end the quorum.
+  // Removing a running voter while a stopped one or the placeholder remains could end the quorum.
   const ReplicaSet stopped = leaving & summary.with_member & ~summary.with_running_voter;
+  if (summary.has_placeholder && stopped.none() && may_remove_voter(membership, view)) {
+    return claim_removal(
+        membership,
+        std::ranges::find(membership.members, placeholder_address, &Member::address)->id);
+  }
   for (const Member& member : membership.members) {
     const std::uint32_t index = member.address.replica_index;
     if (member.address == placeholder_address || !(stopped.any() ? stopped : leaving)[index]) {
@@ -75,15 +80,10 @@ std::optional<MembershipStep> plan_member_removal(const Membership& membership,
       return AddPlaceholder{};
     }
   }
-  // After `recover`, the voters grow from a minority.
+  // An earlier version let the voters grow from a minority without it.
   if (!summary.has_placeholder && summary.with_running_voter.count() >= majority_size &&
       membership.count_voters() + 1 < membership.configuration.replica_count()) {
     return AddPlaceholder{};
-  }
-  if (summary.has_placeholder && may_remove_voter(membership, view)) {
-    return claim_removal(
-        membership,
-        std::ranges::find(membership.members, placeholder_address, &Member::address)->id);
   }
   return std::nullopt;
 }
@@ -215,9 +215,15 @@ std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
         ReplicaSet(next.participants()).set(learner.address.replica_index).to_ulong());
     return WriteConfiguration{next};
   }
-  if (2 * summarize_members(membership, view).with_configuration.count() <=
-      membership.count_voters()) {
+  const MemberSummary summary = summarize_members(membership, view);
+  if (2 * summary.with_configuration.count() <= membership.count_voters()) {
     return std::nullopt;
+  }
+  // After `recover`, the third voter of five replicas would let any two commit.
+  const std::uint32_t voter_count = membership.count_voters() + 1;
+  if (!summary.has_placeholder &&
+      voter_count / 2 + 1 < std::min(voter_count, get_majority_size(membership.configuration))) {
+    return AddPlaceholder{};
   }
   return PromoteLearner{learner.id};
 }

@@ -118,8 +118,8 @@ struct Environment {
   std::map<std::uint64_t, AppliedState> applied_hashes;
   /// The hash after the last entry that any store has applied, by history number.
   std::map<std::uint32_t, std::uint64_t> last_hashes;
-  /// The generations that `recover` formed from a minority of the replicas.
-  std::set<std::uint64_t> minority_generation_ids;
+  /// For each generation that `recover` formed from a minority, the replicas that have voted in it.
+  std::map<std::uint64_t, std::set<std::uint32_t>> forced_voter_indexes;
   std::optional<std::string> violation;
 };
 

@@ -22,7 +22,7 @@ void FakeMember::run_until_exit(const MemberStart& start) {
   slot_ = start.slot;
   if (start.is_forced &&
       start.members.size() < recovery::get_majority_size(start.generation.configuration())) {
-    environment_.minority_generation_ids.insert(start.generation.id());
+    environment_.forced_voter_indexes.try_emplace(start.generation.id());
   }
   environment_.wait_for_disk(replica_index_);
   if (has_exited_ || (!environment_.machines[replica_index_].disk.member && !join_cluster(start))) {
@@ -217,8 +217,18 @@ void FakeMember::check_copy_count() {
       holders.set(member.address.replica_index);
     }
   }
-  if (holders.count() < recovery::get_majority_size(configuration) && !environment_.violation &&
-      !environment_.minority_generation_ids.contains(generation.id())) {
+  // `recover` lets a minority serve. Each of its replicas then holds each entry.
+  std::size_t expected_count = recovery::get_majority_size(configuration);
+  if (const auto forced = environment_.forced_voter_indexes.find(generation.id());
+      forced != environment_.forced_voter_indexes.end()) {
+    for (const Member& member : database_.members) {
+      if (!member.is_learner && member.address != recovery::placeholder_address) {
+        forced->second.insert(member.address.replica_index);
+      }
+    }
+    expected_count = std::min(expected_count, forced->second.size());
+  }
+  if (holders.count() < expected_count && !environment_.violation) {
     environment_.violation =
         fmt::format("generation {} committed on {} of {} replicas", generation.number(),
                     holders.count(), configuration.replica_count());

@@ -99,6 +99,7 @@ class HistoryTest : public testing::Test {
 };
 
 using HistoryOfThreeTest = HistoryTest<3>;
+using HistoryOfFiveTest = HistoryTest<5>;
 using GrowthFromOneTest = HistoryTest<1, 3>;
 using GrowthFromThreeTest = HistoryTest<3, 5>;
 
@@ -459,6 +460,40 @@ TEST_F(HistoryOfThreeTest, ReplicasOfDifferentVersionsNeverServeTogether) {
   kill_replicas({0, 1});
   run_service({0, 1});
 }
+
+TEST_F(HistoryOfFiveTest, LastThreeReplicasShrinkToOne) {
+  run_service({0, 1, 2, 3, 4});
+  remove_absent_replica(4);
+  remove_absent_replica(3);
+  const StoreState written = run_service({0, 1, 2});
+  EXPECT_TRUE(commands.resize_tier(1, service_timeout)) << tier.describe_replicas();
+  expect_service_with({0}, written);
+  EXPECT_EQ(get_disk(0).generation->number(), 1);
+}
+
+class RecoveredMinorityTest : public HistoryOfFiveTest,
+                              public testing::WithParamInterface<std::uint32_t> {};
+
+// The fake etcd checks the number of copies at each commit.
+TEST_P(RecoveredMinorityTest, CommitsOnAMajorityFromTheThirdVoterOn) {
+  run_service({0, 1, 2, 3, 4});
+  kill_replicas({0, 1, 2, 3, 4});
+  const Indexes survivors = recovery::list_indexes(recovery::make_replica_range(GetParam()));
+  expect_wait(survivors, "waiting for replica");
+  commands.force_recovery();
+  const StoreState written = run_service(survivors);
+  expect_service_with({0, 1}, written);
+  tier.start_replica(2);
+  ASSERT_TRUE(tier.scheduler.run_until(
+      [&] { return tier.get_member_status(2).role() == recovery::ROLE_VOTER; }, service_timeout));
+  tier.isolate_replica(2);
+  tier.run_for(5s);
+  tier.clear_faults();
+  expect_service_with({0, 1, 2, 3, 4}, written);
+}
+
+INSTANTIATE_TEST_SUITE_P(Survivors, RecoveredMinorityTest, testing::Values(1, 2),
+                         testing::PrintToStringParamName());
 
 class ExclusionTest : public HistoryOfThreeTest {
  protected:
