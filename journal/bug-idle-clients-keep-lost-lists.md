@@ -1,12 +1,24 @@
-# After a restore, idle clients show presence by their lost lists (open)
+# After a restore, idle clients showed presence by their lost lists
 
 **Found by.** Two models, as testers of the fixes, on the unchanged programs.
 
-**Symptom.** In 6 of 144 checks, presence still followed the lost contact lists over 60 s after a restore. A list read
-repaired it.
+**Symptom.** In 6 of 144 checks, presence still followed the lost contact lists over 60 s after a restore. So a user
+whom the restored lists remove or block kept seeing it. A list read repaired it.
 
-**Cause.** A running client learns of a loss only from a reply about a list or a key.
+**Cause.** A running client learned of a loss only from a reply about a list or a key.
 
-**Fix.** None has been tried.
+**Fix.** The reply to a role report (every 4 s) carries the epoch floor, and a supernode repeats it in the response to each
+keepalive (8 s). A session check carries it too, for clients whose supernodes are older. A client whose lists are of a lower floor
+reads them, which also [replaces its key](bug-upgrade-after-restore-breaks-presence.md). The claim is unsigned, so it causes at most
+one read a minute, after a burst of three.
 
-**Test.** `PresenceKeyTest.ExpectedFailureIdleClientsNoticeAContactThatARestoreHasLost`.
+The read waits for a random part of the window of a key renewal: 20 ms for each supernode, and at least 5 s. So does the read after
+a contact's key has shown the floor; that one was immediate, and spread from contact to contact as a flood.
+
+**Test.** `RunningPeerRestoreTest.IdlePeers*`, `UnchangedContactsStayShownAndReadsAreSpread` and
+`PeerWithoutASupernodeLearnsOfItFromASessionCheck` failed before.
+
+**Cost.** 5 bytes in each keepalive response of a network that has had a loss. The directory gets 10,000 list reads a second, and a
+read of each new key by each watcher. By calculation, the 60 s hold up to 300,000 clients, and 8M need 800 s: within 60 s they would
+need about 270,000 list reads a second and several times as many key reads, which would delay ring permits.
+A session that is newer than the backup now ends within that time, not at its next check.

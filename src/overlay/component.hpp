@@ -58,6 +58,9 @@ class Listener {
   virtual void handle_call_outcome(TimePoint /*now*/, CallOutcome /*outcome*/,
                                    Duration /*duration*/) {}
 
+  /// A supernode or the directory claims this ContactAccess::epoch_floor. A supernode's may be old.
+  virtual void handle_epoch_floor_claimed(TimePoint /*now*/, std::uint32_t /*epoch_floor*/) {}
+
   /// `supernode`, or else the directory, claims to hold the network configuration with `serial`.
   virtual void handle_network_serial(TimePoint /*now*/, std::uint32_t /*serial*/,
                                      std::optional<Address> /*supernode*/) {}

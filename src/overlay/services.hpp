@@ -33,6 +33,8 @@ struct PoolSample {
   std::uint32_t candidate_count = 0;
   /// The reporter's validated UDP source. Only in reply to report_role.
   Address observed_address;
+  /// See ContactAccess. Only in reply to report_role.
+  std::uint32_t epoch_floor = 0;
 };
 
 struct SessionInfo {
@@ -112,6 +114,10 @@ class DirectoryService {
 
   /// Returns whether a sign-in or resume is in progress or waiting for its retry.
   virtual bool is_signing_in() const = 0;
+
+  /// For a request that every client makes after one event: a random delay that spreads them in
+  /// proportion to the network's size.
+  virtual Duration draw_request_delay() { return {}; }
 
   /// Drops the session and resumes. Only for a policy without ticket_reattach.
   virtual void restart_session(TimePoint now) = 0;

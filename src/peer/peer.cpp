@@ -128,6 +128,10 @@ struct Peer::Components final : overlay::Listener,
     return supernode && supernode->get_role() == Role::supernode ? context.get_uplink_kbps() : 0;
   }
 
+  void handle_epoch_floor_claimed(TimePoint now, std::uint32_t epoch_floor) override {
+    presence.handle_epoch_floor_claimed(now, epoch_floor);
+  }
+
   void handle_takeover_claimed(TimePoint now) override { takeovers.handle_takeover_claimed(now); }
 
   void handle_session_seen(TimePoint now, const link::SessionId& seen_session) override {

@@ -455,6 +455,7 @@ void Supernode::handle_sample(TimePoint now) {
   }
   if (service_) {
     service_->get_host().set_supernode_count(sample.supernode_count);
+    service_->get_host().set_epoch_floor(sample.epoch_floor);
     service_->set_recovery_reserve(recovery_reserve_.update_share(
         now, sample, gossip_.get_view().compute_largest_uplink_share(gossip_.get_own_load())));
     gossip_.get_filter().set_directory_sample(now, sample.supernode_count, sample.supernodes);
@@ -487,7 +488,8 @@ void Supernode::start_serving(TimePoint now) {
       context_, attachment_port_, gossip_,
       AttachmentHost::Parameters{.public_address = sample.observed_address,
                                  .start_time = now,
-                                 .supernode_count = sample.supernode_count});
+                                 .supernode_count = sample.supernode_count,
+                                 .epoch_floor = sample.epoch_floor});
   election_.start_term(now);
   gossip_.reset_unanswered_count();
   drain_deadline_ = no_deadline;

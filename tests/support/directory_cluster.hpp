@@ -7,6 +7,7 @@
 #include "base/ids.hpp"
 #include "directory/core/account_import.hpp"
 #include "directory/core/directory.hpp"
+#include "directory/core/epoch_floor.hpp"
 #include "overlay/config.hpp"
 #include "support/memory_key_value_store.hpp"
 #include "support/test_network.hpp"
@@ -76,6 +77,19 @@ class DirectoryCluster final : private Node {
                                    .boot_clock_id = replica.boot_count},
         directory::DirectoryEnvironment{replica.host, random, suite, replica, replica.store});
     replica.host.node = replica.directory.get();
+  }
+
+  using Backup = std::map<std::string, Bytes>;
+
+  Backup create_backup() const { return replicas[0].store.values; }
+
+  void restore_backup(const Backup& backup, std::uint32_t loss_time = 1000) {
+    for (Replica& replica : replicas) {
+      replica.store.values = backup;
+      directory::raise_epoch_floor(replica.store, loss_time);
+      directory::raise_version_offset(replica.store);
+    }
+    restart_replicas();
   }
 
   void restart_replicas() {

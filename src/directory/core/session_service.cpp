@@ -310,6 +310,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
     case Request::kChangePassword:
       return evaluate_password_change(now, pending, row);
     case Request::kValidateSession:
+      response.set_epoch_floor(context_.state.get_version_offsets().latest);
       if (const SessionRow* party =
               context_.state.get_sessions().find_row(UserId{request.validate_session()})) {
         response.set_epoch(party->epoch);
@@ -341,6 +342,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
     }
     case Request::kReportRole:
       response = sample_pool({});
+      response.set_epoch_floor(context_.state.get_version_offsets().latest);
       response.mutable_pool()->set_observed_address(pending.requester.source.address.to_integer());
       add_addresses(*response.mutable_pool()->mutable_partners(),
                     context_.state.get_pool().sample_partners(context_.sampling_random, row.user));

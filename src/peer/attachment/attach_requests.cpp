@@ -118,6 +118,9 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
   if (response->network_serial() > context_.config.network.serial) {
     context_.broadcast.handle_network_serial(now, response->network_serial(), address);
   }
+  if (response->epoch_floor() != 0) {
+    context_.broadcast.handle_epoch_floor_claimed(now, response->epoch_floor());
+  }
   add_referrals(now, *response);
   directory_fallback_.handle_overlay_response(now);
   if (response->attachment_id() == 0) {

@@ -13,6 +13,8 @@ constexpr std::uint8_t read_backoff_exponent_max = 4;
 constexpr std::size_t access_reads_max = 16;
 /// Bounds the directory load that a contact can cause by publishing false list versions.
 constexpr Rate access_read_rate{.units_per_second = 1, .burst_units = access_reads_max};
+/// Bounds the list reads that false claims of a loss can cause. Supernodes repeat a true one.
+constexpr Rate loss_read_rate{.units_per_second = 1.0 / 60, .burst_units = 3};
 /// Without it, a stream of changes would read the whole list after every batch.
 constexpr Duration read_delay_during_changes = 2s;
 /// Of all open list_contacts commands together. Offline they expire at once, and their replies must
@@ -63,7 +65,7 @@ void ListSynchronizer::end_session(TimePoint now) {
   ++generation_;
   read_failure_count_ = 0;
   is_reading_list_ = false;
-  list_read_time_ = check_time_ = key_check_time_ = no_deadline;
+  list_read_time_ = check_time_ = key_check_time_ = loss_read_time_ = no_deadline;
 }
 
 // It repeats, so the device need not store whether it has missed a rotation.
@@ -208,6 +210,9 @@ void ListSynchronizer::set_own_access(TimePoint now, const OwnAccess& access) {
 
 void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
   set_own_access(now, {list.epoch_floor, list.list_version, list.own_presence_key});
+  if (list.epoch_floor != book_.get_header().epoch_floor) {
+    loss_read_time_ = no_deadline;
+  }
   const std::vector<UserId> old_users = book_.list_users();
   book_.replace_list(now, std::move(list));
   std::vector<UserId> changed_users;
@@ -220,8 +225,10 @@ void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
 }
 
 void ListSynchronizer::handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor) {
-  if (epoch_floor != book_.get_header().epoch_floor) {
-    schedule_list_read(now);
+  // Without a list, a read is due anyway.
+  if (book_.has_list() && epoch_floor != book_.get_header().epoch_floor &&
+      loss_read_time_ == no_deadline) {
+    loss_read_time_ = now + directory_.draw_request_delay();
   }
 }
 
@@ -240,6 +247,13 @@ void ListSynchronizer::handle_timeout(TimePoint now) {
     key_check_time_ = no_deadline;
     schedule_key_check(now);
     schedule_list_read(now);
+  }
+  if (now >= loss_read_time_) {
+    loss_read_time_ = no_deadline;
+    if (!is_reading_list_ && list_read_time_ == no_deadline &&
+        loss_limiter_.try_consume(now, loss_read_rate)) {
+      schedule_list_read(now);
+    }
   }
   if (now >= list_read_time_) {
     list_read_time_ = is_reading_list_ ? now + read_backoff_base : no_deadline;

@@ -33,7 +33,7 @@ class ListSynchronizer {
   void list_contacts(TimePoint now, CommandId id, const std::string& owner_name);
   void change_list(TimePoint now, CommandId id, CommandKind kind, const std::string& user_name);
 
-  /// Takes the floor of a contact's key. After a loss every key has changed, this user's included.
+  /// Reads the lists, after a delay, if they are of another floor. The claim may be false.
   void handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor);
 
   /// Returns the latest that the directory has reported, or nothing before the first.
@@ -42,12 +42,14 @@ class ListSynchronizer {
   bool is_book_current() const;
   /// Returns whether the directory may hold a change that the book lacks.
   bool has_unread_changes() const {
-    return !is_book_current() || is_reading_list_ || list_read_time_ != no_deadline;
+    return !is_book_current() || is_reading_list_ || list_read_time_ != no_deadline ||
+           loss_read_time_ != no_deadline;
   }
 
   void handle_timeout(TimePoint now);
   TimePoint poll_timeout() const {
-    return std::min({list_read_time_, check_time_, key_check_time_, book_.poll_timeout()});
+    return std::min(
+        {list_read_time_, check_time_, key_check_time_, loss_read_time_, book_.poll_timeout()});
   }
 
  private:
@@ -83,6 +85,9 @@ class ListSynchronizer {
   /// When the book is compared with own_access_: after all results of a batch.
   TimePoint check_time_ = no_deadline;
   TimePoint key_check_time_ = no_deadline;
+  /// Set from a claim of another floor until such a list has been read, or its read is due.
+  TimePoint loss_read_time_ = no_deadline;
+  RateLimiter loss_limiter_;
   RateLimiter access_limiter_;
   /// Counts the contacts of list_contacts commands that have waited for their start.
   RateLimiter delayed_list_limiter_;

@@ -77,6 +77,12 @@ void PresenceClient::handle_contact_key(TimePoint now, UserId contact,
   cache_.schedule_store(now);
 }
 
+void PresenceClient::handle_epoch_floor_claimed(TimePoint now, std::uint32_t epoch_floor) {
+  if (epoch_floor > book_.get_header().epoch_floor) {
+    synchronizer_.handle_epoch_floor(now, epoch_floor);
+  }
+}
+
 void PresenceClient::find_user(TimePoint now, UserId user,
                                overlay::Callback<overlay::Location> callback) {
   lookups_.push_back(std::make_shared<presence::LocationLookup>(

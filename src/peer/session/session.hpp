@@ -56,6 +56,7 @@ class Session final : public overlay::Component,
     return active_ ? &active_->info : nullptr;
   }
   bool is_signing_in() const override { return sign_in_.is_in_progress(); }
+  Duration draw_request_delay() override;
   void restart_session(TimePoint now) override;
   void request_permit(TimePoint now, const link::SessionId& caller,
                       overlay::Callback<overlay::RingPermit> callback) override;

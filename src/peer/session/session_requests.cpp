@@ -40,6 +40,7 @@ overlay::PoolSample convert_pool(TimePoint /*now*/, const proto::Response& respo
   sample.supernode_count = pool.supernode_count();
   sample.candidate_count = pool.candidate_count();
   sample.observed_address = wire::to_address(pool.observed_address());
+  sample.epoch_floor = response.epoch_floor();
   return sample;
 }
 
@@ -100,6 +101,10 @@ directory::RequestKey Session::get_request_key() const {
   return {directory::DatagramType::session_request,
           directory::CredentialId{active_->info.ticket.claims.user, active_->credential.id},
           active_->credential.secret};
+}
+
+Duration Session::draw_request_delay() {
+  return KeyRenewal::draw_delay(context_.random, active_ ? active_->supernode_count : 0);
 }
 
 void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoint deadline,
@@ -181,6 +186,9 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t s
   if (const auto serial = response->pool().network_serial();
       serial > context_.config.network.serial) {
     context_.broadcast.handle_network_serial(now, serial, std::nullopt);
+  }
+  if (response->epoch_floor() != 0) {
+    context_.broadcast.handle_epoch_floor_claimed(now, response->epoch_floor());
   }
   return std::move(*response);
 }

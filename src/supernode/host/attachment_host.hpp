@@ -28,6 +28,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
     Address public_address;
     TimePoint start_time;
     std::uint32_t supernode_count = 1;
+    std::uint32_t epoch_floor = 0;
   };
 
   /// `port` is bound to Channel::attachment_server; its owner passes on the messages.
@@ -52,6 +53,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   void pause_rebalancing(TimePoint now);
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
   void set_supernode_count(std::uint32_t count) { parameters_.supernode_count = count; }
+  void set_epoch_floor(std::uint32_t floor) { parameters_.epoch_floor = floor; }
   std::uint32_t get_free_slot_count() const;
   QueueDelayMeter& get_queue_delay_meter() { return queue_delay_meter_; }
   const ClientTable& get_clients() const { return clients_; }

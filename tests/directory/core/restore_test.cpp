@@ -9,16 +9,9 @@ namespace {
 
 class RestoreTest : public testing::Test, public DirectoryWorld {
  protected:
-  void create_backup() { backup = cluster.replicas[0].store.values; }
+  void create_backup() { backup = cluster.create_backup(); }
 
-  void restore_backup(std::uint32_t loss_time = 1000) {
-    for (DirectoryCluster::Replica& replica : cluster.replicas) {
-      replica.store.values = backup;
-      directory::raise_epoch_floor(replica.store, loss_time);
-      directory::raise_version_offset(replica.store);
-    }
-    cluster.restart_replicas();
-  }
+  void restore_backup(std::uint32_t loss_time = 1000) { cluster.restore_backup(backup, loss_time); }
 
   void create_account(const std::string& user, const std::string& new_password = password) {
     CEDARLINE_CHECK(
@@ -34,7 +27,7 @@ class RestoreTest : public testing::Test, public DirectoryWorld {
     return device;
   }
 
-  std::map<std::string, Bytes> backup;
+  DirectoryCluster::Backup backup;
 };
 
 TEST_F(RestoreTest, ChallengeOfALostAccountGrantsNoSession) {

@@ -114,11 +114,14 @@ TEST_F(PresenceKeyTest, BlockListIsKnownOnlyWhileItIsCurrent) {
   EXPECT_TRUE(ann->client.may_be_blocked(user));
 }
 
-TEST_F(PresenceKeyTest, ExpectedFailureIdleClientsNoticeAContactThatARestoreHasLost) {
-  PresenceAccounts backup = accounts;
-  backup["ann"].contacts.erase("bob");
-  restore_backup(backup, 1000);
-  EXPECT_TRUE(bob->wait_until_shown("ann", offline, presence_lag_max));
+TEST_F(PresenceKeyTest, FalseClaimsOfALossCauseFewReads) {
+  bob->directory.list_read_count = 0;
+  for (std::uint32_t epoch_floor = 1; epoch_floor <= 300; ++epoch_floor) {
+    bob->client.handle_epoch_floor_claimed(network.now, epoch_floor);
+    network.run_for(1s);
+  }
+  EXPECT_LE(bob->directory.list_read_count, 8);
+  EXPECT_EQ(bob->event_counts["ann"], 1);
 }
 
 /// The parameter is the new epoch floor. The lost history has three changes, so the versions that

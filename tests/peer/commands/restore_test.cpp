@@ -1,0 +1,90 @@
+// Peers that keep running while the directory is restored from a backup.
+#include <gtest/gtest.h>
+
+#include "command_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using enum CommandKind;
+
+/// Ann and Bob are mutual contacts.
+class RunningPeerRestoreTest : public testing::Test, public CommandWorld {
+ protected:
+  RunningPeerRestoreTest() {
+    add_supernode();
+    ann = &add_user("ann");
+    bob = &add_user("bob");
+    change_list(*ann, add_contact, "bob");
+    change_list(*bob, add_contact, "ann");
+  }
+
+  void change_list(WholePeer& peer, CommandKind kind, const std::string& user) {
+    EXPECT_FALSE(peer.run_command({kind, user}).error);
+    network.run_for(15s);
+  }
+
+  static Presence get_shown_presence(const WholePeer& watcher) {
+    const auto event = std::ranges::find(watcher.events.rbegin(), watcher.events.rend(),
+                                         EventKind::presence_changed, &Event::kind);
+    return event != watcher.events.rend() ? event->presence : Presence::offline;
+  }
+
+  WholePeer* ann = nullptr;
+  WholePeer* bob = nullptr;
+};
+
+TEST_F(RunningPeerRestoreTest, IdlePeersNoticeAContactThatWasLost) {
+  change_list(*ann, remove_contact, "bob");
+  const auto backup = cluster.create_backup();
+  change_list(*ann, add_contact, "bob");
+  ASSERT_EQ(get_shown_presence(*bob), Presence::online);
+  cluster.restore_backup(backup);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(get_shown_presence(*ann), Presence::offline);
+  EXPECT_EQ(get_shown_presence(*bob), Presence::offline);
+}
+
+TEST_F(RunningPeerRestoreTest, IdlePeersFollowABlockThroughSeveralRestores) {
+  const auto unblocked_backup = cluster.create_backup();
+  change_list(*ann, block_user, "bob");
+  const auto blocked_backup = cluster.create_backup();
+  for (std::uint32_t index = 1; index <= 6; ++index) {
+    const bool is_blocked = index % 2 == 0;
+    cluster.restore_backup(is_blocked ? blocked_backup : unblocked_backup, 1000 * index);
+    network.run_for(presence_lag_max);
+    EXPECT_EQ(get_shown_presence(*bob), is_blocked ? Presence::offline : Presence::online) << index;
+  }
+}
+
+TEST_F(RunningPeerRestoreTest, UnchangedContactsStayShownAndReadsAreSpread) {
+  std::vector<std::string> names;
+  for (int index = 0; index < 20; ++index) {
+    cluster.import_account({.name = names.emplace_back("user" + std::to_string(index))}, password);
+    add_user(names.back());
+  }
+  network.run_for(30s);
+  cluster.restore_backup(cluster.create_backup());
+  const auto count_readers = [&] {
+    return std::ranges::count_if(
+        names, [&](const std::string& name) { return get_account(name).version_offset != 0; });
+  };
+  for (int second = 0; second < 30; ++second) {
+    const auto previous_count = count_readers();
+    network.run_for(1s);
+    EXPECT_LT(count_readers() - previous_count, 10) << second;
+  }
+  EXPECT_EQ(count_readers(), names.size());
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(ann->count_events(EventKind::presence_changed), 1);
+  EXPECT_EQ(bob->count_events(EventKind::presence_changed), 1);
+}
+
+TEST_F(RunningPeerRestoreTest, PeerWithoutASupernodeLearnsOfItFromASessionCheck) {
+  peers.front().kill_process();
+  cluster.restore_backup(cluster.create_backup());
+  EXPECT_TRUE(network.run_until([&] { return get_account("ann").version_offset != 0; }, 61min));
+}
+
+}  // namespace
+}  // namespace cedarline::test
