@@ -147,13 +147,21 @@ void Session::end_session(TimePoint now, Change change) {
 }
 
 void Session::restart_session(TimePoint now) {
+  if (active_) {
+    context_.broadcast.handle_change(now, Change::session_replacing);
+  }
+  resume_lost_session(now);
+}
+
+// No newer session exists, so a call must not end as `superseded`.
+void Session::resume_lost_session(TimePoint now) {
   if (!active_) {
     return;
   }
   if (!is_signing_in()) {
     sign_in_.start_resume(now);
   }
-  replace_session(now);
+  end_session(now, Change::signed_out);
 }
 
 void Session::replace_session(TimePoint now) {
@@ -187,7 +195,7 @@ void Session::handle_superseded(TimePoint now, std::optional<Epoch> replacing_ep
     }
   });
   deferred_event_ = std::make_unique<Event>(event);
-  replacing_epoch_ = replacing_epoch.value_or(Epoch{to_underlying(event.epoch) + 1});
+  replacing_epoch_ = replacing_epoch.value_or(sign_in_.predict_epoch(event.epoch));
 }
 
 bool Session::is_replaced_by_own_grant() const {
@@ -337,7 +345,7 @@ void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) 
   } else if (outcome.failure && !active_) {
     discard_record(now);
   } else {
-    restart_session(now);
+    resume_lost_session(now);
   }
 }
 

@@ -95,6 +95,8 @@ class Session final : public overlay::Component,
   void revoke_session(TimePoint now, DirectoryResponseCallback callback);
   /// For a record that the directory refuses, so that a failure does no harm.
   void discard_record(TimePoint now);
+  /// For a session that the directory does not know, as after a restore.
+  void resume_lost_session(TimePoint now);
   void replace_session(TimePoint now);
   void end_session(TimePoint now, overlay::Change change);
   void choose_replica(TimePoint now);

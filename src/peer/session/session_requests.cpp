@@ -171,7 +171,11 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t s
     if (is_session_active && answer.failure->code == ErrorCode::superseded) {
       handle_superseded(now);
     } else if (is_session_active && answer.failure->code == ErrorCode::not_signed_in) {
-      restart_session(now);
+      resume_lost_session(now);
+    } else if (answer.failure->code == ErrorCode::superseded &&
+               !answer.failure->is_outcome_unknown && (active_ || sign_in_.is_resuming())) {
+      // This device's own resume has overtaken the request.
+      return make_directory_error(ErrorCode::not_signed_in);
     }
     return answer.get_error();
   }

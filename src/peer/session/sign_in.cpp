@@ -402,6 +402,7 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
     return ErrorCode::unavailable;
   }
   progress_->challenge = response->challenge();
+  epoch_floor_ = response->challenge().epoch_floor();
   progress_->token = wire::Reader(as_byte_view(response->challenge().admission_token()))
                          .read<directory::AdmissionToken>();
   progress_->unanswered_attempt_count = 0;

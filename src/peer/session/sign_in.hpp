@@ -48,6 +48,11 @@ class SignIn {
     return progress_ ? progress_->enrolled_grant.get() : nullptr;
   }
 
+  /// Returns the epoch of a password sign-in that directly follows the session with `epoch`.
+  Epoch predict_epoch(Epoch epoch) const {
+    return Epoch{std::max<std::uint64_t>(to_underlying(epoch), epoch_floor_) + 1};
+  }
+
   /// Both require is_resuming. The first is for a renewed device secret.
   void repeat_resume(TimePoint now);
   void fail_resume(TimePoint now, const directory::Failure& failure);
@@ -146,6 +151,8 @@ class SignIn {
   /// Shared only so that a callback can detect a cancellation.
   std::shared_ptr<Progress> progress_;
   Lazy<std::vector<SentDate>> sent_dates_;
+  /// Of the latest challenge.
+  std::uint32_t epoch_floor_ = 0;
 };
 
 }  // namespace cedarline::peer

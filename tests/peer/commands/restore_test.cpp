@@ -86,5 +86,77 @@ TEST_F(RunningPeerRestoreTest, PeerWithoutASupernodeLearnsOfItFromASessionCheck)
   EXPECT_TRUE(network.run_until([&] { return get_account("ann").version_offset != 0; }, 61min));
 }
 
+/// Ann's session is newer than the backup. No other device exists.
+class LostSessionTest : public RunningPeerRestoreTest {
+ protected:
+  LostSessionTest() {
+    restart_peer(*ann);
+    network.run_for(30s);
+  }
+
+  void TearDown() override {
+    network.filter = nullptr;
+    network.run_for(presence_lag_max);
+    EXPECT_TRUE(ann->get_status().is_signed_in);
+    for (const WholePeer* peer : {ann, bob}) {
+      EXPECT_EQ(peer->count_events(EventKind::superseded), 0);
+      EXPECT_EQ(std::ranges::count(peer->events, CallEndReason::superseded, &Event::reason), 0);
+    }
+  }
+
+  /// Also keeps the news of the loss from Ann.
+  void cut_off_supernode_from_directory() {
+    network.filter = [this](const Packet& packet) {
+      return packet.source != peers.front().host.address ||
+             !cluster.is_replica(packet.destination.address);
+    };
+  }
+
+  DirectoryCluster::Backup backup = cluster.create_backup();
+};
+
+TEST_F(LostSessionTest, FirstCallFailsAsNotSignedIn) {
+  cut_off_supernode_from_directory();
+  cluster.restore_backup(backup);
+  network.run_for(5s);
+  EXPECT_EQ(get_outcome(ann->run_command({call, "bob"})), ErrorCode::not_signed_in);
+  ASSERT_TRUE(wait_until_signed_in(*ann));
+  EXPECT_EQ(get_outcome(ann->run_command({call, "bob"})), ok);
+}
+
+TEST_F(LostSessionTest, ConnectedCallEndsAsSignedOut) {
+  const CallId call_id = ann->run_command({call, "bob"}).call_id;
+  ASSERT_FALSE(bob->run_command({.kind = answer, .call_id = call_id}).error);
+  network.run_for(3s);
+  cluster.restore_backup(backup);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(std::ranges::count(ann->events, CallEndReason::signed_out, &Event::reason), 1);
+  EXPECT_EQ(bob->count_events(EventKind::call_ended), 1);
+}
+
+TEST_F(LostSessionTest, RequestThatTheResumeOvertakesFailsAsNotSignedIn) {
+  cut_off_supernode_from_directory();
+  cluster.restore_backup(backup);
+  network.run_for(5s);
+  const auto previous_filter = std::exchange(network.filter, [](const Packet&) { return false; });
+  const CommandId id = ann->submit_command({get_profile});
+  network.filter = previous_filter;
+  ann->submit_command({call, "carl"});
+  network.run_for(reply_deadline);
+  EXPECT_EQ(get_outcome(ann->replies.at(id)), ErrorCode::not_signed_in);
+}
+
+TEST_F(RunningPeerRestoreTest, RefusalBeforeTheOwnGrantReportsNoOtherDevice) {
+  cluster.restore_backup(cluster.create_backup());
+  network.run_for(30s);
+  // The grant waits for the disk, no notice arrives, and Ann asks for other supernodes meanwhile.
+  peers.front().kill_process();
+  ann->write_duration = 60s;
+  ann->submit_command(make_sign_in("ann"));
+  ASSERT_TRUE(network.run_until([&] { return !ann->get_status().is_signed_in; }, 50s));
+  ASSERT_TRUE(wait_until_signed_in(*ann, 5min));
+  EXPECT_EQ(ann->count_events(EventKind::superseded), 0);
+}
+
 }  // namespace
 }  // namespace cedarline::test
