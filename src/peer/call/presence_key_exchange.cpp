@@ -9,7 +9,8 @@ constexpr Duration request_interval = 1s;
 }  // namespace
 
 PresenceKeyExchange::Request::Request(CallContext& context, TimePoint now, UserId owner)
-    : owner(owner),
+    : requester(context.directory.get_session()->ticket.claims.user),
+      owner(owner),
       start_time(now),
       signals(context, owner),
       ephemeral_keys(context.generate_ephemeral_keys()),
@@ -18,6 +19,11 @@ PresenceKeyExchange::Request::Request(CallContext& context, TimePoint now, UserI
           {context.directory.get_session()->ticket, owner, ephemeral_keys.public_key})) {
   signals.set_address_hidden(true);
   signals.set_reported_supernodes(context.locations.get_cached_attachments(owner));
+}
+
+bool PresenceKeyExchange::is_of_current_user(const Request& request) const {
+  const overlay::SessionInfo* session = context_.directory.get_session();
+  return session != nullptr && session->ticket.claims.user == request.requester;
 }
 
 void PresenceKeyExchange::request_key(TimePoint now, UserId owner) {
@@ -54,7 +60,7 @@ bool PresenceKeyExchange::handle_datagram(TimePoint now, const Endpoint& source,
                                           const call::MediaDatagram& datagram) {
   const auto request = std::ranges::find(
       requests_, datagram.token, [](const Request& entry) { return entry.signals.get_token(); });
-  if (request == requests_.end()) {
+  if (request == requests_.end() || !is_of_current_user(*request)) {
     return false;
   }
   request->signals.handle_notice(source, datagram);
@@ -69,8 +75,7 @@ bool PresenceKeyExchange::handle_datagram(TimePoint now, const Endpoint& source,
 
 void PresenceKeyExchange::update_requests(Schedule& schedule) {
   requests_.remove_if([&](const Request& request) {
-    return context_.directory.get_session() == nullptr ||
-           schedule.is_due(request.start_time + command_timeout);
+    return !is_of_current_user(request) || schedule.is_due(request.start_time + command_timeout);
   });
   for (Request& request : requests_) {
     // The owner may have moved since its record. A refusal is silent, so the copies are few.

@@ -24,12 +24,16 @@ class PresenceKeyExchange {
   struct Request {
     Request(CallContext& context, TimePoint now, UserId owner);
 
+    UserId requester;
     UserId owner;
     TimePoint start_time;
     SignalSender signals;
     crypto::ExchangeKeyPair ephemeral_keys;
     Bytes payload;
   };
+
+  /// A device can change its user while a request is open.
+  bool is_of_current_user(const Request& request) const;
 
   CallContext& context_;
   std::list<Request> requests_;

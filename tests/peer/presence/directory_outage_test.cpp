@@ -39,5 +39,25 @@ TEST_F(DirectoryOutageTest, ContactThatWasAddedJustBeforeSeesThePresence) {
   EXPECT_EQ(get_shown_presence(*eve), away);
 }
 
+TEST_F(DirectoryOutageTest, KeyThatOneUserRequestedDoesNotReachTheNextUserOfTheDevice) {
+  cluster.import_account({.name = "dan"}, password);
+  ASSERT_FALSE(add_peer("dan", SupernodeMode::never).run_command({add_contact, "ann"}).error);
+  ASSERT_FALSE(ann->run_command({remove_contact, "eve"}).error);
+  bool is_key_requested = false;
+  network.filter = [&](Packet& packet) {
+    is_key_requested |= packet.source == bob->host.address &&
+                        wire::parse_header(packet.datagram)->family == wire::Family::relay;
+    packet.extra_delay = is_key_requested && packet.source == ann->host.address ? 2s : 0s;
+    return is_key_requested || !cluster.is_replica(packet.destination.address);
+  };
+  ASSERT_TRUE(network.run_until([&] { return is_key_requested; }, presence_lag_max));
+  ASSERT_FALSE(bob->run_command(make_sign_in("dan")).error);
+  network.run_for(3s);
+  network.filter = nullptr;
+  network.run_for(3s);
+  choose_presence(busy);
+  EXPECT_NE(get_shown_presence(*bob), busy);
+}
+
 }  // namespace
 }  // namespace cedarline::test
