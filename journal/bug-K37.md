@@ -55,5 +55,39 @@ without the fix, and `PathQualityTest.CopiesForADeadRelayDoNotTakeEverySlotOfAFu
 **Cost.** `EndState` has a new field; an older end ignores it and sends none. A queue at both relays also causes skipped
 frames and a slower failover. While frames are skipped, their receiver notices a dead path only after 2.3 s.
 
-**Open.** On 54 links at each rate from 20 kbit/s up, no call ended, but silences reached 16 s over TCP, and 32 s with two slow ends.
-`VerySlowUplinkTest.ExpectedFailureTcpEndIsNeverSilentFor10Seconds` shows it at 15 kbit/s, where the call ends.
+## The backlog of a TCP connection
+
+The thresholds above were tuned until two tests passed. A sweep of `SlowUplinkFixture` showed what that hid: one-way delays
+of 15, 50 and 90 ms, buffers of 100, 191, 400 and 1,000 ms, one or both ends slow, with and without the death of the relay, two
+seeds, 100 s each. The cells have the calls with a silence of over 10 s, and the longest silence.
+
+| Free uplink, kbit/s | 15 | 20 | 27 | 35 to 100, seven rates |
+|---|---|---|---|---|
+| UDP, 6eebdbf | 0 of 96, 8.5 s | 0 of 96, 8.4 s | 0 of 96, 5.1 s | 0 of 672, 5.1 s |
+| UDP, now | 0, 9.4 s | 0, 8.4 s | 0, 5.1 s | 0, 5.1 s |
+| A TCP end, 6eebdbf | 36, 50 s | 13, 56 s | 7, 22 s | 0, 8.2 s |
+| A TCP end, now | **2**, 12 s | 0, 6.8 s | 0, 5.1 s | 0, 6.3 s |
+
+**Cause.** Only the receiver could notice a backlog, and only from the frames that the backlog held up. Meanwhile the sender queued
+up to 256 KB for each connection, with every state behind it.
+
+**Fix.** A connection with 2 KB unsent drops datagrams to a relay, as a full uplink does over UDP (`exceeds_call_backlog`, in the
+transport and its emulator). With 4 KB, 5 of the 192 TCP calls at 15 and 20 kbit/s were silent for 10 s. While a queue persists, the other end
+also sends one copy, not two, because the slow end must acknowledge each.
+
+**Tests.** `VerySlowUplinkTest.TcpEndIsNeverSilentFor10Seconds` and `SocketTransportTest.BackloggedConnectionDropsOnlyDatagramsToARelay`
+failed without the limit.
+
+**Real TCP gains less.** The emulator has no acknowledgements, and those of the incoming audio take up to 26 kbit/s for each copy.
+With real processes behind `tc tbf`, one run of 90 s each, the longest silence and the share of frames were:
+
+| Rate in kbit/s, buffer in bytes | 20, 3,000 | 30, 3,000 | 45, 3,000 | 45, 15,000 | 70, 5,000 |
+|---|---|---|---|---|---|
+| 6eebdbf | 17.5 s, 3% | 10.0 s, 4% | 3.5 s, 33% | 6.3 s, 25% | 1.4 s, 50% |
+| The limit alone | The call ended | 7.4 s, 4% | 5.8 s, 19% | 5.1 s, 35% | 1.9 s, 51% |
+| And one copy | **11.0 s**, 2% | 7.8 s, 9% | 2.0 s, 31% | 5.1 s, 41% | 2.1 s, 53% |
+
+**Cost.** One `ioctl` for each packet to a relay over TCP. For up to a minute after a backlog, a lost segment is audible.
+
+**Open.** Below about 30 kbit/s over real TCP, or 15 over UDP, a call can be silent for 10 s or end.
+`VerySlowUplinkTest.ExpectedFailureLinkOfFiveFramesASecondIsNeverSilentFor10Seconds` shows it at 8 kbit/s.

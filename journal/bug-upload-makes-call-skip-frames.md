@@ -12,5 +12,29 @@ less than 80% of a TCP sender's frames arrive.
 **Test.** Both cases of `SharedQueueTest.QueueOfAnUploadCostsNoFrame` failed without the fix. The tester's script holds, with 98%.
 
 **Cost.** A backlog over TCP is limited later. In that entry's table, the longest silence of one slow TCP end went from 3.0
-to 4.0 s. With two slow ends, one on TCP, it went from 13 to 7 s, but from 11.5 to **30 s** if their relay dies. An upload
-that fills a buffer of over 2 s still costs frames.
+to 4.0 s. With two slow ends, one on TCP, it went from 13 to 7 s, but from 11.5 to **30 s** if their relay dies.
+
+## Buffers of over 2 s
+
+The same loop remained there: with a buffer of 3 s, 41% of the frames arrived.
+
+**Fix.** A limit drains a queue of the call's own frames. If the delay stands for 2 s of limited frames, the queue is another
+program's, and twice that delay, up to 6 s, causes no limit until it has emptied (`ForeignQueueDetector`).
+
+**What failed.** The first version took the delay from each path. A relay that is reserved behind the queue takes the queue for
+its base delay, so the verdict was reset every 8 s, and a TCP end kept 37% of its frames. The second version also accepted a
+link of 20 kbit/s with an unbounded buffer, whose queue the call's own probes kept up: frames were 70 s old, not 12 s.
+The queue must now have delivered 30 frames a second once.
+
+| Real processes, `tc tbf` at 2 Mbit/s, one CUBIC upload, 90 s, one run each | 6eebdbf | Now |
+|---|---|---|
+| Buffer of 1.5 s | | 98% |
+| 3 s | 40% | 91%; all after 30 s |
+| 4.5 s | | 73%; all after 50 s |
+| 3 s, an end without UDP | 23% | **63%**, with silences of up to 4.7 s (3.2 s before) |
+
+**Test.** `SharedQueueTest.LimitEndsIfItDoesNotDrainADeepQueue` failed without the fix over TCP. Its UDP case passed, because a
+new relay hid the queue. `DeepBufferTest` guards against the second version.
+
+**Cost.** Finding out skips frames once for each upload. A TCP end shares the upload's losses, and each stalls it for a round
+trip of 3 s.

@@ -1,9 +1,12 @@
 #include "runtime/tcp_connections.hpp"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include "runtime/frame_decoder.hpp"
 #include "runtime/routes.hpp"
+#include "wire/datagram.hpp"
 
 namespace cedarline::runtime {
 namespace {
@@ -31,6 +34,12 @@ struct TcpConnections::Connection : std::enable_shared_from_this<Connection> {
         watcher(owner.transport_.loop_, socket.get()),
         timer(owner.transport_.loop_,
               [this, &owner](TimePoint now) { owner.check_deadline(*this, now); }) {}
+
+  std::size_t get_unsent_size() const {
+    int kernel_size = 0;
+    ioctl(socket.get(), SIOCOUTQNSD, &kernel_size);
+    return send_queue.size() + static_cast<std::size_t>(kernel_size);
+  }
 
   Endpoint remote;
   Descriptor socket;
@@ -202,7 +211,8 @@ void TcpConnections::send_datagram(const Endpoint& destination, ByteView datagra
       return;
     }
   }
-  if (connection == nullptr || connection->send_queue.size() >= send_queue_size_max) {
+  if (connection == nullptr || connection->send_queue.size() >= send_queue_size_max ||
+      wire::exceeds_call_backlog(datagram, [&] { return connection->get_unsent_size(); })) {
     ++transport_.counters_.dropped_send_count;
     return;
   }

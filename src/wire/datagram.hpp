@@ -38,4 +38,13 @@ inline std::optional<Header> parse_header(ByteView datagram) {
   return Header{static_cast<Family>(datagram[1]), datagram[2]};
 }
 
+/// Returns whether a TCP sender drops `datagram`, as a full uplink would over UDP. Late audio is
+/// useless, and the call's states would wait behind it. `get_unsent_size` returns the bytes that
+/// the connection has not yet transmitted.
+bool exceeds_call_backlog(ByteView datagram, const auto& get_unsent_size) {
+  constexpr std::size_t call_backlog_size_max = 2048;  // About 0.3 s of voice.
+  const auto header = parse_header(datagram);
+  return header && header->family == Family::relay && get_unsent_size() >= call_backlog_size_max;
+}
+
 }  // namespace cedarline::wire

@@ -8,6 +8,7 @@
 #include "runtime/frame_decoder.hpp"
 #include "runtime/process.hpp"
 #include "runtime/sockets.hpp"
+#include "wire/datagram.hpp"
 
 namespace cedarline::runtime {
 namespace {
@@ -176,6 +177,30 @@ TEST_F(SocketTransportTest, SlowReaderLosesWholeDatagramsOnly) {
   EXPECT_GT(dropped_count, send_count / 2);
   wait_for_messages(server, send_count - dropped_count);
   EXPECT_THAT(server.messages, ::testing::Each(message));
+}
+
+TEST_F(SocketTransportTest, BackloggedConnectionDropsOnlyDatagramsToARelay) {
+  Host server(loop, {.address = first_host});
+  Host client(loop, {.address = second_host});
+  const Endpoint endpoint = server.get_endpoint(Protocol::tcp);
+  const auto try_send = [&](wire::Family family) {
+    wire::Writer datagram;
+    wire::write_header(datagram, family, 0);
+    datagram.pad_to(1000);
+    const std::size_t dropped_count = client.transport.get_counters().dropped_send_count;
+    client.transport.send(endpoint, datagram.get_view());
+    return client.transport.get_counters().dropped_send_count == dropped_count;
+  };
+  // The loop does not run, so the server reads nothing and its receive window closes.
+  std::size_t sent_count = 0;
+  while (try_send(wire::Family::relay)) {
+    ++sent_count;
+  }
+  for (int index = 0; index < 100; ++index, ++sent_count) {
+    ASSERT_TRUE(try_send(wire::Family::link)) << index;
+  }
+  wait_for_messages(server, sent_count);
+  EXPECT_TRUE(try_send(wire::Family::relay));
 }
 
 TEST_F(SocketTransportTest, OneHostCannotOccupyEveryConnection) {

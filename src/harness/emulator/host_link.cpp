@@ -233,7 +233,8 @@ void HostLink::send_tcp(TimePoint now, const Endpoint& destination, ByteView dat
   if (stream.send_queue.empty() && try_send_segment(now, destination, stream, datagram)) {
     return;
   }
-  if (stream.send_queue_size < tcp_send_queue_size_max) {
+  if (stream.send_queue_size < tcp_send_queue_size_max &&
+      !wire::exceeds_call_backlog(datagram, [&] { return stream.send_queue_size; })) {
     stream.send_queue.push_back(to_bytes(datagram));
     stream.send_queue_size += datagram.size();
   }

@@ -88,7 +88,7 @@ void AudioStream::handle_backlog(TimePoint now, std::uint32_t frame_rate) {
 
 void AudioStream::handle_frame(TimePoint now, const Path& path, const AudioFrame& frame) {
   if (received_frames_.try_accept(std::uint64_t{frame.sequence} + 1)) {
-    backlog_detector_.add_frame(now, path.quality);
+    backlog_detector_.add_frame(now, path.quality, frame.follows_pause);
     ++received_frame_count_;
     received_sequence_max_ = std::max(received_sequence_max_, frame.sequence);
     callback_(now, frame);
@@ -99,8 +99,8 @@ void AudioStream::detect_backlog(Schedule& schedule, bool is_redundant, bool rem
   backlog_detector_.update_measurement(
       schedule, {.uses_tcp = remote_uses_tcp,
                  .awaits_search = !is_redundant && !paths_.is_paced(schedule.now)});
-  if (backlog_detector_.get_frame_rate(schedule.now) != 0) {
-    paths_.start_pacing(schedule.now);
+  if (const std::uint32_t frame_rate = backlog_detector_.get_frame_rate(schedule.now)) {
+    paths_.start_pacing(schedule.now, frame_rate < unlimited_frame_rate);
   }
 }
 

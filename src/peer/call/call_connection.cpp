@@ -194,7 +194,7 @@ void CallConnection::handle_state(TimePoint now, PathId path_id, const Endpoint&
   }
   if (frame.backlog_frame_rate != 0) {
     audio_.handle_backlog(now, frame.backlog_frame_rate);
-    paths_.start_pacing(now);
+    paths_.start_pacing(now, frame.backlog_frame_rate < unlimited_frame_rate);
   }
   if (state_.handle_frame(now, frame, paths_)) {
     puncher_.set_advertised_address(now, state_.get_remote().direct_address);
@@ -213,7 +213,9 @@ void CallConnection::handle_state(TimePoint now, PathId path_id, const Endpoint&
 
 void CallConnection::send_audio(TimePoint now, ByteView payload) {
   sender_.set_send_time(now);
-  audio_.send_frame(now, payload, is_redundant(), should_yield_uplink(now));
+  // TCP acknowledges each copy, on the uplink that may be full.
+  audio_.send_frame(now, payload, is_redundant() && !paths_.is_paced(now),
+                    should_yield_uplink(now));
 }
 
 // Stalled TCP connections may deliver too little for the other end to measure a backlog.
@@ -356,14 +358,15 @@ void CallConnection::update_paths(Schedule& schedule) {
 // A call cannot wait until the last keepalive has ceased to vouch for UDP.
 void CallConnection::detect_udp_block(Schedule& schedule) {
   if (!selector_.is_isolated()) {
-    udp_suspicion_time_.reset();
+    isolation_time_ = no_deadline;
+    has_suspected_udp_ = false;
     return;
   }
-  udp_suspicion_time_ = udp_suspicion_time_.value_or(schedule.now + (paths_.is_paced(schedule.now)
-                                                                         ? paced_udp_suspicion_delay
-                                                                         : udp_suspicion_delay));
-  if (schedule.is_due(*udp_suspicion_time_)) {
-    udp_suspicion_time_ = no_deadline;
+  isolation_time_ = std::min(isolation_time_, schedule.now);
+  const Duration delay =
+      paths_.is_paced(schedule.now) ? paced_udp_suspicion_delay : udp_suspicion_delay;
+  if (!has_suspected_udp_ && schedule.is_due(isolation_time_ + delay)) {
+    has_suspected_udp_ = true;
     context_.peer.links.get_protocol_selector().suspect_udp_block();
   }
 }

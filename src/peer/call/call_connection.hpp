@@ -117,11 +117,13 @@ class CallConnection {
   TimePoint receive_time_ = never;
   /// Since when the other end has asked for all paths.
   TimePoint remote_search_time_ = no_deadline;
-  /// Set while this end is isolated.
-  std::optional<TimePoint> udp_suspicion_time_;
+  /// Since when this end has been isolated.
+  TimePoint isolation_time_ = no_deadline;
   TimePoint close_time_ = no_deadline;
   Address observed_address_;
   bool is_closed_ = false;
+  /// During the current isolation.
+  bool has_suspected_udp_ = false;
   /// Stays set once needs_second_relay has held.
   bool has_second_relay_demand_ = false;
   /// The first relay carried the invite reply, and has not denied the reservation.

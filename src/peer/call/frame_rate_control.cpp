@@ -27,8 +27,14 @@ constexpr std::uint32_t counted_losses_max = 6;
 constexpr Duration overflow_duration_max = 8s;
 constexpr Duration search_duration = 1s;
 
+constexpr Duration drain_trial_delay_min = 1s;
+constexpr Duration drain_trial_duration = 2s;
+/// Most of a window's frames. On a slower link, the call's own probes can keep up a queue.
+constexpr std::uint32_t carried_frame_count_min = window_duration / audio_frame_interval * 3 / 5;
+/// Bounds the delay if the call's own queue drains too slowly to be recognized.
+constexpr Duration foreign_delay_max = 6s;
+
 constexpr double full_frame_rate = 1.0s / audio_frame_interval;
-constexpr std::uint32_t unlimited_frame_rate = 127;
 constexpr double deficient_frame_rate = 0.8 * full_frame_rate;
 constexpr double frame_rate_min = 2.5;
 /// The rest drains the backlog.
@@ -41,8 +47,46 @@ constexpr Duration report_lifetime = 30s;
 
 }  // namespace
 
-void BacklogDetector::add_frame(TimePoint now, const PathQuality& quality) {
+void ForeignQueueDetector::add_frame(Duration delay, bool follows_pause) {
+  delay_min_ = std::min(delay_min_, delay);
+  is_sender_limited_ = is_sender_limited_ && follows_pause;
+}
+
+void ForeignQueueDetector::finish_window(TimePoint now, std::uint32_t frame_count) {
+  const Duration delay = std::exchange(delay_min_, Duration::max());
+  const TimePoint previous_time = std::exchange(window_end_, now);
+  base_delay_ = previous_time == never
+                    ? delay
+                    : std::min(delay, base_delay_ + compute_base_delay_drift(now - previous_time));
+  const Duration queue_delay = delay - base_delay_;
+  if (queue_delay < backlog_delay_min || queue_delay > foreign_delay_max) {
+    delay_max_ = {};
+    has_carried_audio_ = false;
+  } else if (frame_count >= carried_frame_count_min) {
+    has_carried_audio_ = true;
+  }
+  if (!std::exchange(is_sender_limited_, true) || !has_carried_audio_ ||
+      queue_delay < drain_trial_delay_min) {
+    trial_start_time_ = no_deadline;
+    return;
+  }
+  if (trial_start_time_ != no_deadline) {
+    const Duration duration = now - trial_start_time_;
+    if (duration < drain_trial_duration) {
+      return;
+    }
+    // At 70% of the delivered rate, the call's own queue drains four times as fast as this.
+    if (trial_start_delay_ - delay < duration / 10) {
+      delay_max_ = std::clamp(2 * queue_delay, delay_max_, foreign_delay_max);
+    }
+  }
+  trial_start_time_ = now;
+  trial_start_delay_ = delay;
+}
+
+void BacklogDetector::add_frame(TimePoint now, const PathQuality& quality, bool follows_pause) {
   window_end_ = std::min(window_end_, now + window_duration);
+  foreign_queue_.add_frame(quality.get_last_delay(), follows_pause);
   ++frame_count_;
   delay_min_ = std::min(delay_min_, quality.get_last_queue_delay());
   const std::uint32_t lost_count = std::min(quality.get_last_lost_count(), counted_losses_max);
@@ -54,6 +98,7 @@ void BacklogDetector::update_measurement(Schedule& schedule, const Sender& sende
   if (!schedule.is_due(window_end_)) {
     return;
   }
+  foreign_queue_.finish_window(schedule.now, frame_count_);
   evaluate_window(schedule.now, sender);
   window_end_ = no_deadline;
   previous_window_end_ = schedule.now;
@@ -88,10 +133,10 @@ void BacklogDetector::evaluate_window(TimePoint now, const Sender& sender) {
   overflow_start_ = is_overflowing ? std::min(overflow_start_, now) : overflow_start_;
   // Another program's upload fills a queue too, and takes whatever the call gives up. So a queue
   // alone limits the frames only if no buffer bounds it.
-  const bool is_unbounded =
-      is_changing && (delay_min_ > buffer_delay_max ||
-                      (sender.uses_tcp && frame_rate < deficient_frame_rate &&
-                       delay_min_ - previous_delay_min_ > (now - start_time) / 5));
+  const bool is_unbounded = is_changing && delay_min_ > foreign_queue_.get_delay_max() &&
+                            (delay_min_ > buffer_delay_max ||
+                             (sender.uses_tcp && frame_rate < deficient_frame_rate &&
+                              delay_min_ - previous_delay_min_ > (now - start_time) / 5));
   requires_limit_ =
       is_unbounded || (is_overflowing && now < overflow_start_ + overflow_duration_max);
   if ((!sender.awaits_search || backlog_start_ + search_duration <= now) &&

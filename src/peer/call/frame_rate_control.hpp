@@ -10,6 +10,33 @@
 
 namespace cedarline::peer {
 
+/// Reported for a queue that needs no limit.
+inline constexpr std::uint32_t unlimited_frame_rate = 127;
+
+/// At the receiver: recognizes a queue that another program fills, because it stands while the
+/// sender skips frames. It spans paths, since a path that starts behind a queue cannot see it.
+class ForeignQueueDetector {
+ public:
+  /// `delay` is the frame's one-way delay, with the offset between the clocks.
+  void add_frame(Duration delay, bool follows_pause);
+  /// `frame_count` is at least 1.
+  void finish_window(TimePoint now, std::uint32_t frame_count);
+  /// Returns the queue delay up to which skipping frames is known to be useless.
+  Duration get_delay_max() const { return delay_max_; }
+
+ private:
+  TimePoint window_end_ = never;
+  Duration delay_min_ = Duration::max();
+  /// Every frame of this window has followed a pause.
+  bool is_sender_limited_ = true;
+  /// The present queue has once delivered most of the audio's rate.
+  bool has_carried_audio_ = false;
+  Duration base_delay_{};
+  TimePoint trial_start_time_ = no_deadline;
+  Duration trial_start_delay_{};
+  Duration delay_max_{};
+};
+
 /// At the receiver: measures the rate at which frames leave a queue.
 class BacklogDetector {
  public:
@@ -20,10 +47,9 @@ class BacklogDetector {
   };
 
   /// Takes the first copy of each frame, as the last packet of `quality`.
-  void add_frame(TimePoint now, const PathQuality& quality);
+  void add_frame(TimePoint now, const PathQuality& quality, bool follows_pause);
   void update_measurement(Schedule& schedule, const Sender& sender);
-  /// Returns the frames per second that the bottleneck delivers, or 0 if it has no backlog. A rate
-  /// far above that of the audio reports a queue that needs no limit.
+  /// Returns the frames per second that the bottleneck delivers, or 0 if it has no backlog.
   std::uint32_t get_frame_rate(TimePoint now) const;
   /// Returns when a backlog was last measured.
   TimePoint get_detection_time() const { return detection_time_; }
@@ -41,6 +67,7 @@ class BacklogDetector {
   TimePoint detection_time_ = never;
   Duration delay_min_ = Duration::max();
   Duration previous_delay_min_{};
+  ForeignQueueDetector foreign_queue_;
   std::uint32_t frame_count_ = 0;
   std::uint32_t frame_rate_ = 0;
   bool requires_limit_ = false;

@@ -11,8 +11,6 @@ constexpr double loss_gain = 1.0 / 50;
 /// The loss before a pause this long says nothing of the path after it.
 constexpr Duration loss_lifetime = 900ms;
 constexpr Duration delay_window = 400ms;
-/// The base delay rises by this share of the elapsed time, to follow clock drift and new routes.
-constexpr double base_delay_drift = 0.005;
 
 constexpr Duration cost_of_total_loss = 2s;
 constexpr double degraded_loss = 0.1;
@@ -26,7 +24,7 @@ void PathQuality::add_packet(TimePoint now, std::uint32_t packet_number, Duratio
     window_start_ = now;
     base_delay_ = previous_delay_min_ = delay_min_ = delay;
   } else if (window_start_ + delay_window <= now) {
-    base_delay_ += from_seconds(base_delay_drift * to_seconds(now - window_start_));
+    base_delay_ += compute_base_delay_drift(now - window_start_);
     window_start_ = now;
     previous_delay_min_ = std::exchange(delay_min_, delay);
   }

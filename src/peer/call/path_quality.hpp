@@ -6,6 +6,11 @@
 
 namespace cedarline::peer {
 
+/// Returns how far the delay without a queue may have risen, by clock drift and new routes.
+inline Duration compute_base_delay_drift(Duration elapsed_time) {
+  return from_seconds(0.005 * to_seconds(elapsed_time));
+}
+
 /// The loss and one-way delay of the packets that arrive on one path. A delay includes the offset
 /// between the two ends' clocks, which is the same for every path of a call.
 class PathQuality {
@@ -18,6 +23,7 @@ class PathQuality {
   Duration get_cost() const;
   /// Returns whether loss or a standing queue makes the path worth leaving.
   bool is_degraded() const;
+  Duration get_last_delay() const { return last_delay_; }
   Duration get_last_queue_delay() const { return last_delay_ - base_delay_; }
   /// Returns the number of packets that are missing directly before the last one.
   std::uint32_t get_last_lost_count() const { return last_lost_count_; }

@@ -9,6 +9,8 @@ constexpr Rate unconfirmed_relay_rate{.units_per_second = 8, .burst_units = 200}
 
 /// Outlasts a limit of the frame rate, at whose end a slow uplink has a backlog again.
 constexpr Duration pacing_duration = 60s;
+/// Spans one lost report of a backlog.
+constexpr Duration pacing_duration_min = 1200ms;
 
 /// A packet decrypts only on the path that it was sent on.
 std::uint64_t compute_nonce(const Path& path, std::uint32_t packet_number) {
@@ -105,7 +107,15 @@ bool PathSet::is_congested(TimePoint now) const {
          });
 }
 
-void PathSet::start_pacing(TimePoint now) { pacing_expiry_ = now + pacing_duration; }
+// A queue that delivers every frame may be one spike of delay, so its pacing outlasts it only by
+// its own duration.
+void PathSet::start_pacing(TimePoint now, bool limits_frames) {
+  pacing_start_time_ = is_paced(now) ? pacing_start_time_ : now;
+  const Duration duration =
+      limits_frames ? pacing_duration
+                    : std::clamp(now - pacing_start_time_, pacing_duration_min, pacing_duration);
+  pacing_expiry_ = std::max(pacing_expiry_, now + duration);
+}
 
 wire::Writer PathSet::encrypt_packet(TimePoint now, Path& path, ByteView frame) const {
   wire::Writer packet;

@@ -124,7 +124,7 @@ class PathSet {
   /// Returns whether audio arrives on several paths, and all of them are degraded.
   bool is_congested(TimePoint now) const;
   /// Records that the uplink of either end may be full. A probe loads both, since it has an echo.
-  void start_pacing(TimePoint now);
+  void start_pacing(TimePoint now, bool limits_frames);
   /// Returns whether repetitions and searches must be few, because they could displace the audio.
   bool is_paced(TimePoint now) const { return now < pacing_expiry_; }
   /// Returns the estimate for a path through any supernode, from both ends' typical round trips.
@@ -153,6 +153,7 @@ class PathSet {
   std::list<Path> paths_;
   PathId highest_remote_relay_ = PathId::direct;
   TimePoint creation_time_;
+  TimePoint pacing_start_time_ = never;
   TimePoint pacing_expiry_ = never;
   RttEstimator typical_rtt_;
   /// Of the last packet, on any path. It resolves the wrap-around of the next timestamp.

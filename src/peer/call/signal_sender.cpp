@@ -114,12 +114,18 @@ void SignalSender::send_signal(Schedule& schedule, Duration interval_min,
     if (sends_directly) {
       context_.send_to_supernode(
           now, link::ServerKind::supernode, route.endpoint, datagram.get_view(),
-          route.cookie ? Duration{} : now - route.timer.get_first_send_time());
+          is_protocol_confirmed(route) ? Duration{} : now - route.timer.get_first_send_time());
     }
     if (sends_directly ? should_forward(now, route) : !attachments.empty()) {
       forward_signal(now, route.endpoint.address, datagram.get_view());
     }
   }
+}
+
+// A router acknowledges no signal that it delivers, so its silence alone does not refute a cookie.
+bool SignalSender::is_protocol_confirmed(const Route& route) const {
+  return route.cookie && (route.endpoint.protocol != Protocol::udp ||
+                          !context_.peer.links.get_protocol_selector().is_udp_block_suspected());
 }
 
 // A peer behind a firewall that allows few ports can attach only on those, so its attachments show
@@ -163,7 +169,8 @@ void SignalSender::handle_notice(const Endpoint& source, const call::MediaDatagr
   route->timer.record_answer();
   route->last_notice = notice.type;
   if (!notice.is_forwarded()) {
-    route->is_due |= notice.type == call::MediaType::challenge && !route->cookie;
+    route->is_due |=
+        notice.type == call::MediaType::challenge && (!route->cookie || route->endpoint != source);
     route->endpoint = source;
     route->cookie = notice.cookie;
   }

@@ -50,6 +50,7 @@ class SignalSender {
 
   void update_routes(TimePoint now);
   TimePoint get_send_deadline(const Route& route, Duration interval_min) const;
+  bool is_protocol_confirmed(const Route& route) const;
   bool should_forward(TimePoint now, const Route& route) const;
   void forward_signal(TimePoint now, const Address& router, ByteView datagram);
 

@@ -68,40 +68,80 @@ INSTANTIATE_TEST_SUITE_P(Links, SlowUplinkTest,
                          testing::Combine(testing::Values(15, 90), testing::Values(191, 1000)));
 
 /// The parameter is whether the caller has no UDP.
-struct SharedQueueTest : SlowUplinkFixture, testing::WithParamInterface<bool> {};
+struct SharedQueueTest : SlowUplinkFixture, testing::WithParamInterface<bool> {
+  /// The queue grows to `delay_max` at 150 ms a second, and then oscillates by 600 ms.
+  void start_call_with_upload(Duration delay_max) {
+    if (GetParam()) {
+      block_udp_of_caller();
+    }
+    connect_call();
+    filter = [this, delay_max, start_time = network.now](Packet& packet) {
+      if (packet.source == caller.host.address) {
+        const Duration growth = (network.now - start_time) * 15 / 100;
+        packet.extra_delay = std::min<Duration>(
+            growth, delay_max - 600ms + std::chrono::abs(growth % 1200ms - 600ms));
+      }
+      return true;
+    };
+  }
+};
 
 TEST_P(SharedQueueTest, QueueOfAnUploadCostsNoFrame) {
-  if (GetParam()) {
-    block_udp_of_caller();
-  }
-  connect_call();
-  // The queue grows to 1.5 s at 150 ms a second, and then oscillates between that and 0.9 s.
-  filter = [&, start_time = network.now](Packet& packet) {
-    if (packet.source == caller.host.address) {
-      const Duration growth = (network.now - start_time) * 15 / 100;
-      packet.extra_delay =
-          std::min<Duration>(growth, 900ms + std::chrono::abs(growth % 1200ms - 600ms));
-    }
-    return true;
-  };
+  start_call_with_upload(1500ms);
   stream_voice(60s);
   EXPECT_GT(callee.audio_frames.size(), 2900);
   EXPECT_EQ(callee.audio_frames.size(), callee.audio_frames.rbegin()->first + 1);
 }
 
+TEST_P(SharedQueueTest, LimitEndsIfItDoesNotDrainADeepQueue) {
+  start_call_with_upload(3s);
+  stream_voice(45s);
+  callee.audio_frames.clear();
+  stream_voice(60s);
+  EXPECT_GT(callee.audio_frames.size(), 2950);
+}
+
 INSTANTIATE_TEST_SUITE_P(UsesTcp, SharedQueueTest, testing::Bool());
 
-using VerySlowUplinkTest = SlowUplinkFixture;
+using DeepBufferTest = SlowUplinkFixture;
+
+TEST_F(DeepBufferTest, QueueOfTheCallsOwnFramesStaysLimited) {
+  connect_call();
+  // A link of free_kbps whose buffer never overflows.
+  filter = [&, idle_time = network.now](Packet& packet) mutable {
+    if (packet.source == caller.host.address) {
+      const auto size = static_cast<double>(packet.datagram.size() + 28);
+      idle_time = std::max(idle_time, network.now) + from_seconds(size * 8 / 1000 / free_kbps);
+      packet.extra_delay = idle_time - network.now;
+    }
+    return true;
+  };
+  stream_voice(60s);
+  frame_age_max = {};
+  stream_voice(5min);
+  EXPECT_LT(to_seconds(frame_age_max), 12);
+}
+
+struct VerySlowUplinkTest : SlowUplinkFixture {
+  void run_slow_tcp_call(double rate_kbps) {
+    block_udp_of_caller();
+    network.one_way_delay = 90ms;
+    start_call(191ms, 1);
+    stream_voice(3s);
+    caller_uplink->set_free_rate(rate_kbps);
+    callee_uplink->set_free_rate(rate_kbps);
+    stream_voice(10min);
+  }
+};
+
+TEST_F(VerySlowUplinkTest, TcpEndIsNeverSilentFor10Seconds) {
+  run_slow_tcp_call(15);
+  expect_gaps_below(10s);
+}
 
 // The probes and signals of two searching ends fill such a link, and TCP backs off for each drop.
-TEST_F(VerySlowUplinkTest, ExpectedFailureTcpEndIsNeverSilentFor10Seconds) {
-  block_udp_of_caller();
-  network.one_way_delay = 90ms;
-  start_call(191ms, 1);
-  stream_voice(3s);
-  caller_uplink->set_free_rate(15);
-  callee_uplink->set_free_rate(15);
-  stream_voice(10min);
+TEST_F(VerySlowUplinkTest, ExpectedFailureLinkOfFiveFramesASecondIsNeverSilentFor10Seconds) {
+  run_slow_tcp_call(8);
   expect_gaps_below(10s);
 }
 

@@ -13,6 +13,12 @@ struct UdpOutageTest : CallTest, testing::WithParamInterface<bool> {
     caller.links.get_protocol_selector().handle_supernode_answer(network.now, Protocol::udp);
   }
 
+  void block_udp() {
+    filter = [this](const Packet& packet) {
+      return !involves_caller(packet) || packet.destination.protocol != Protocol::udp;
+    };
+  }
+
   bool involves_caller(const Packet& packet) const {
     return packet.source == caller.host.address ||
            packet.destination.address == caller.host.address;
@@ -20,9 +26,35 @@ struct UdpOutageTest : CallTest, testing::WithParamInterface<bool> {
 };
 
 TEST_P(UdpOutageTest, CallMovesToTcpWhenUdpIsBlocked) {
-  filter = [&](const Packet& packet) {
-    return !involves_caller(packet) || packet.destination.protocol != Protocol::udp;
+  block_udp();
+  stream_audio(60s);
+  expect_gaps_below(3s);
+}
+
+TEST_P(UdpOutageTest, CallMovesToTcpAfterItsRoutersHaveAnsweredOverUdp) {
+  // Only signals arrive, so each end obtains a cookie from the other's routers.
+  filter = [](const Packet& packet) {
+    return !has_type(packet, wire::Family::media, call::MediaType::packet);
   };
+  stream_audio(1s);
+  filter = nullptr;
+  stream_audio(10s);
+  block_udp();
+  stream_audio(60s);
+  expect_gaps_below(3s);
+}
+
+TEST_P(UdpOutageTest, DelaySpikeDoesNotSlowTheMoveToTcp) {
+  // The delay grows to 800 ms in 1.6 s, and falls as fast.
+  filter = [&, peak_time = network.now + 1600ms](Packet& packet) {
+    if (packet.source == caller.host.address) {
+      packet.extra_delay =
+          std::max<Duration>(0ms, 800ms - std::chrono::abs(network.now - peak_time) / 2);
+    }
+    return true;
+  };
+  stream_audio(5s);
+  block_udp();
   stream_audio(60s);
   expect_gaps_below(3s);
 }
