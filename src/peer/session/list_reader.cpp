@@ -5,6 +5,7 @@
 #include "directory/protocol/plaintext.hpp"
 #include "directory/protocol/tunnel_rate.hpp"
 #include "peer/session/errors.hpp"
+#include "peer/session/list_prefixes.hpp"
 
 namespace cedarline::peer {
 namespace {
@@ -45,10 +46,12 @@ struct ListReader::PageSet {
     std::optional<proto::Response> response;
   };
 
-  explicit PageSet(const proto::Response& first_page) : version(get_version(first_page)), pages(1) {
-    add_pages(false, directory::contacts_per_page,
+  PageSet(const proto::Response& first_page, ListPrefixes known_prefixes)
+      : version(get_version(first_page)), prefixes(std::move(known_prefixes)), pages(1) {
+    add_pages(false, std::max(directory::contacts_per_page, prefixes.get_size(false)),
               std::min<std::size_t>(first_page.contact_count(), contacts_max));
-    add_pages(true, 0, std::min<std::size_t>(first_page.blocked_count(), blocked_users_max));
+    add_pages(true, prefixes.get_size(true),
+              std::min<std::size_t>(first_page.blocked_count(), blocked_users_max));
   }
 
   void add_pages(bool is_block_list, std::size_t offset, std::size_t list_size) {
@@ -62,7 +65,7 @@ struct ListReader::PageSet {
   bool has_version_of(const proto::Response& page) const { return get_version(page) == version; }
 
   bool try_store_page(TimePoint now, std::size_t index, proto::Response page) {
-    if (!has_version_of(page)) {
+    if (pages.empty() || !has_version_of(page)) {
       return false;
     }
     pages[index].response = std::move(page);
@@ -70,7 +73,37 @@ struct ListReader::PageSet {
     return true;
   }
 
+  /// Discards the pages after a missing one, whose offsets a change would shift.
+  void move_pages_to_prefixes() {
+    for (const bool is_block_list : {false, true}) {
+      for (const Page& page : pages) {
+        if (page.request.is_block_list() != is_block_list) {
+          continue;
+        }
+        if (!page.response) {
+          break;
+        }
+        prefixes.append_page(*page.response);
+      }
+    }
+    pages.clear();
+  }
+
+  proto::Response merge_pages() {
+    proto::Response merged;
+    for (const Page& page : pages) {
+      merged.MergeFrom(page.response.value());
+    }
+    if (prefixes.get_size(false) + prefixes.get_size(true) > 0) {
+      prefixes.append_page(merged);
+      prefixes.replace_entries(merged);
+    }
+    return merged;
+  }
+
   ListVersion version;
+  ListPrefixes prefixes;
+  /// Empty from a change until the next first page.
   std::vector<Page> pages;
   TimePoint update_time;
 };
@@ -78,6 +111,13 @@ struct ListReader::PageSet {
 void ListReader::start_read(TimePoint now, TimePoint deadline, DirectoryResponseCallback callback) {
   read_ = std::make_shared<Read>(Read{deadline, std::move(callback)});
   request_pages(now);
+}
+
+void ListReader::handle_changes(const proto::ListChanges& changes, const proto::Response* result) {
+  if (page_set_) {
+    page_set_->move_pages_to_prefixes();
+    page_set_->prefixes.apply_changes(changes, result);
+  }
 }
 
 void ListReader::request_pages(TimePoint now) {
@@ -127,9 +167,12 @@ void ListReader::schedule_requests(TimePoint time) {
 }
 
 void ListReader::handle_first_page(TimePoint now, proto::Response response) {
-  if (!page_set_ || !page_set_->has_version_of(response) ||
-      now > page_set_->update_time + page_set_idle_timeout) {
-    page_set_ = std::make_shared<PageSet>(response);
+  const bool is_recent = page_set_ && now <= page_set_->update_time + page_set_idle_timeout;
+  // Only this session changes the lists, unless the directory loses changes.
+  if (is_recent && page_set_->pages.empty() && page_set_->version.first == response.epoch_floor()) {
+    page_set_ = std::make_shared<PageSet>(response, std::move(page_set_->prefixes));
+  } else if (!is_recent || !page_set_->has_version_of(response)) {
+    page_set_ = std::make_shared<PageSet>(response, ListPrefixes());
   }
   page_set_->try_store_page(now, 0, std::move(response));
   for (std::size_t index = 0; index < page_set_->pages.size(); ++index) {
@@ -163,10 +206,7 @@ void ListReader::handle_page(TimePoint now, std::size_t index, Result<proto::Res
     request_pages(now);
     return;
   }
-  proto::Response merged;
-  for (const PageSet::Page& page : page_set_->pages) {
-    merged.MergeFrom(page.response.value());
-  }
+  proto::Response merged = page_set_->merge_pages();
   page_set_.reset();
   finish_read(now, std::move(merged));
 }

@@ -10,7 +10,7 @@ namespace cedarline::peer {
 
 /// Reads all pages of the contact and block lists at one list version, many at a time, and merges
 /// them in order into one response. A read continues with the pages of one that did not finish,
-/// if the lists have not changed since.
+/// if it has been told of every change since.
 class ListReader {
  public:
   ListReader(SessionChannel& channel, TimerQueue& timers) : channel_(channel), timers_(timers) {}
@@ -19,6 +19,10 @@ class ListReader {
   void start_read(TimePoint now, TimePoint deadline, DirectoryResponseCallback callback);
   /// Discards the callback, as the destructor does.
   void cancel_read() { read_.reset(); }
+  /// For each write of the lists that was or may have been applied, between two reads. `result` is
+  /// null if the outcome is unknown.
+  void handle_changes(const directory::proto::ListChanges& changes,
+                      const directory::proto::Response* result);
 
  private:
   struct Read;

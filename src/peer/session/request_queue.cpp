@@ -131,12 +131,16 @@ void RequestQueue::send_batch(TimePoint now) {
     preemption_time_ = first.deadline > now + command_timeout ? now + read_time_slice : no_deadline;
     list_reader_->start_read(now, first.deadline, callback);
   } else {
-    proto::SessionRequest request;
-    for (const Entry& entry : batch_) {
-      request.MergeFrom(entry.request);
-    }
-    channel_.send_request(now, std::move(request), first.deadline, callback);
+    channel_.send_request(now, merge_batch(), first.deadline, callback);
   }
+}
+
+proto::SessionRequest RequestQueue::merge_batch() const {
+  proto::SessionRequest request;
+  for (const Entry& entry : batch_) {
+    request.MergeFrom(entry.request);
+  }
+  return request;
 }
 
 void RequestQueue::send_empty_write(TimePoint now) {
@@ -168,6 +172,9 @@ void RequestQueue::complete_request(TimePoint now, const Result<proto::Response>
     has_free_list_slots_ =
         result && result->contact_count() + directory::changes_per_write_max <= contacts_max &&
         result->blocked_count() + directory::changes_per_write_max <= blocked_users_max;
+    if (list_reader_ && (result || result.error().code == ErrorCode::outcome_unknown)) {
+      list_reader_->handle_changes(merge_batch().change_lists(), result ? &*result : nullptr);
+    }
   }
   // Marks the request as outstanding while the callbacks run, so that they start no other.
   const std::list<Entry> batch = std::exchange(batch_, std::list<Entry>(1));
@@ -177,7 +184,6 @@ void RequestQueue::complete_request(TimePoint now, const Result<proto::Response>
       proto::Response response;
       response.set_epoch_floor(result->epoch_floor());
       *response.mutable_own_access() = result->own_access();
-      response.set_epoch_floor(result->epoch_floor());
       *response.add_contacts() = result->contacts(index++);
       entry.callback(now, std::move(response));
     } else {

@@ -51,6 +51,7 @@ class RequestQueue {
   bool can_join_batch(const directory::proto::SessionRequest& request) const;
   bool is_reading_list() const;
   void send_batch(TimePoint now);
+  directory::proto::SessionRequest merge_batch() const;
   void send_empty_write(TimePoint now);
   void expire_entries(TimePoint now);
 

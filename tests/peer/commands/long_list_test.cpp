@@ -41,7 +41,7 @@ TEST_F(LongListTest, LoadsThroughATunnelWithoutBlockingCommands) {
                                 deadline - network.now));
 }
 
-TEST_F(LongListTest, ExpectedFailureLoadsThroughATunnelWhileItsUserChangesIt) {
+TEST_F(LongListTest, LoadsThroughATunnelWhileItsUserChangesIt) {
   add_supernode();
   add_user("bob");
   WholePeer& device = add_user("carl");
@@ -57,6 +57,83 @@ TEST_F(LongListTest, ExpectedFailureLoadsThroughATunnelWhileItsUserChangesIt) {
   }
   EXPECT_GT(device.count_events(EventKind::presence_changed), 0);
 }
+
+TEST_F(LongListTest, ReadDropsAContactWhoseRemovalHadAnUnknownOutcome) {
+  add_supernode();
+  WholePeer& device = add_user("carl");
+  ASSERT_TRUE(device.wait_until_attached(2s));
+  const auto is_tunnelled = [&](const Packet& packet) {
+    return packet.source != device.host.address || !cluster.is_replica(packet.destination.address);
+  };
+  network.filter = is_tunnelled;
+  ASSERT_FALSE(device.run_command(make_sign_in("ann")).error);
+  network.run_for(20s);
+  const directory::AccountStore accounts(cluster.replicas[0].store);
+  const std::string name = accounts.find_account(get_account("ann").contacts.at(100)).value().name;
+  network.filter = [&](const Packet& packet) {
+    return is_tunnelled(packet) && !cluster.is_replica(packet.source);
+  };
+  ASSERT_EQ(get_outcome(device.run_command({remove_contact, name})), ErrorCode::outcome_unknown);
+  network.filter = is_tunnelled;
+  ASSERT_TRUE(network.run_until(
+      [&] {
+        return device.records.contains(overlay::StateKey::contacts) &&
+               device.records.at(overlay::StateKey::contacts).size() > contacts_max;
+      },
+      3min));
+  cut_off_peer(device);
+  const Reply reply = device.run_command({list_contacts});
+  EXPECT_EQ(reply.contacts.size(), contacts_max - 1);
+  EXPECT_EQ(std::ranges::count(reply.contacts, name, &Contact::user), 0);
+}
+
+class ChangingListTest : public LongListTest, public testing::WithParamInterface<int> {};
+
+// Each read runs until its deadline and continues with the pages of those before it.
+TEST_P(ChangingListTest, ReadThatSpansChangesEqualsTheStoredLists) {
+  add_supernode();
+  WholePeer& device = add_user("carl");
+  ASSERT_TRUE(device.wait_until_attached(2s));
+  bool is_dropping_replies = false;
+  network.filter = [&](const Packet& packet) {
+    return packet.source == device.host.address
+               ? !cluster.is_replica(packet.destination.address)
+               : !is_dropping_replies || packet.destination.address != device.host.address;
+  };
+  ASSERT_FALSE(device.run_command(make_sign_in("ann")).error);
+  SeededRandom random(GetParam());
+  const auto draw_change = [&] {
+    return Command{
+        std::array{add_contact, remove_contact, block_user, unblock_user}.at(random.draw_below(4)),
+        "filler" + std::to_string(1 + random.draw_below(60))};
+  };
+  Reply reply;
+  for (int round = 0; round < 100 && (reply.contacts.empty() || reply.is_cached); ++round) {
+    std::vector<Command> changes(1 + random.draw_below(12));
+    std::ranges::generate(changes, draw_change);
+    if (round == 4) {
+      network.run_for(2s);
+      is_dropping_replies = true;
+    }
+    run_together(device, changes);
+    is_dropping_replies = false;
+    reply = device.run_command({list_contacts});
+  }
+  ASSERT_FALSE(reply.error || reply.is_cached);
+  std::vector<UserId> contacts;
+  std::vector<UserId> blocked;
+  contacts.reserve(reply.contacts.size());
+  for (const Contact& contact : reply.contacts) {
+    contacts.push_back(crypto::derive_user_id(contact.user));
+  }
+  std::ranges::transform(reply.blocked_users, std::back_inserter(blocked), crypto::derive_user_id);
+  std::ranges::sort(contacts);
+  std::ranges::sort(blocked);
+  EXPECT_EQ(contacts, get_account("ann").contacts);
+  EXPECT_EQ(blocked, get_account("ann").blocked);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ChangingListTest, testing::Range(0, 8));
 
 TEST_F(LongListTest, ReadsThatWaitForASignInAreLimitedToo) {
   WholePeer& device = add_user("ann");
