@@ -9,8 +9,7 @@
 **Fix.** They, and the NAT64 lookup, run inside the query's second. A name without an answer is reported as that
 replica's error.
 
-**Not fixed.** `recover` and the resize commands still wait for the resolver's own timeout. They promise no deadline,
-and must not take a running replica for a stopped one.
+`recover` and the resize commands were [fixed later](bug-commands-wait-for-dns.md).
 
 **Test.** `test_host_network[status_with_silent_dns]` fails at ff51f76. The tester's script passes.
 

@@ -13,8 +13,9 @@ from pathlib import Path
 
 import pytest
 
-from driver import (CEDARLINE, PRESENCE_DEADLINE, Peer, connect_call, make_password, read_clock,
-                    run_cedarline, wait_for_audio, wait_until)
+from cluster import PEER_PORT, Cluster, kill_replicas, replace_toml_value, start_replicas
+from driver import (CEDARLINE, PRESENCE_DEADLINE, Argument, Peer, connect_call, make_password,
+                    read_clock, run_cedarline, wait_for_audio, wait_until)
 from namespaces import run_in_namespaces
 from nat_network import (SERVER_ADDRESS, NatNetwork, add_namespace, configure_root_namespace,
                          make_command_prefix, measure_paths, run_command)
@@ -278,9 +279,38 @@ def check_status_with_silent_dns(network: NatNetwork) -> None:
     assert read_clock() - start_time < 4 and "DNS has not answered" in result.stdout
 
 
+def check_commands_with_one_silent_name(network: NatNetwork) -> None:
+    """A lookup takes 30 s, and each command asks the replicas repeatedly."""
+    (network.directory / "resolv.conf").write_text(
+        f"nameserver {DNS_ADDRESS}\noptions timeout:30 attempts:1\n")
+
+    def run_in_time(cluster: Cluster, *command: Argument) -> None:
+        first, second, _ = cluster.replicas
+        config_file = first.directory / "named.toml"
+        config_file.write_text(replace_toml_value(
+            first.config_file.read_text(), "peer_addresses",
+            [f"{host}:{PEER_PORT}" for host in (first.host, second.host, "lost.test")]))
+        start_time = read_clock()
+        result = run_cedarline(*command, "--config", config_file)
+        assert result.returncode == 0 and read_clock() - start_time < 25, result.stderr
+        assert "Replica 2 cannot be asked" in result.stderr
+
+    with (socket.socket(type=socket.SOCK_DGRAM) as silent_server,
+          Cluster(network.directory / "cluster") as cluster):
+        silent_server.bind((DNS_ADDRESS, 53))
+        start_replicas(cluster.replicas)
+        kill_replicas(cluster.replicas)
+        for replica in cluster.replicas[:2]:
+            replica.start_process()
+            replica.wait_for_state("waiting for replica")
+        run_in_time(cluster, "recover", "--without", 2, "--accept-data-loss")
+        run_in_time(cluster, "remove-replicas", "--keep", 1)
+
+
 CHECKS = {check.__name__.removeprefix("check_"): check for check in (
     check_boot_before_link_and_dns, check_default_route_change, check_small_path_mtu, check_nat64,
-    check_named_replicas_behind_nat, check_status_with_silent_dns)}
+    check_named_replicas_behind_nat, check_status_with_silent_dns,
+    check_commands_with_one_silent_name)}
 
 
 @pytest.mark.parametrize("check_name", CHECKS)

@@ -236,7 +236,7 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
 }
 
 void force_recovery(const fs::path& config_file, RecoveryOptions options, std::ostream& output) {
-  const ReplicaConfig config = load_replica_config(config_file);
+  const ReplicaConfig config = resolve_peer_addresses(load_replica_config(config_file));
   std::ranges::sort(options.excluded_replicas);
   recovery::Override request;
   request.mutable_excluded_replicas()->Add(options.excluded_replicas.begin(),

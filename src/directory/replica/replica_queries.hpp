@@ -7,6 +7,11 @@
 
 namespace cedarline::directory {
 
+/// Returns `config` with each host name in peer_addresses replaced by its address, so that no query
+/// waits for DNS. A name that fails, or takes much longer than the first, is reported on standard
+/// error, and its replica does not answer.
+ReplicaConfig resolve_peer_addresses(ReplicaConfig config);
+
 ControlClient connect_to_replica(const ReplicaConfig& config, std::uint32_t index);
 
 /// Returns nothing if the replica does not answer.

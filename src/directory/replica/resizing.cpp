@@ -54,7 +54,8 @@ std::vector<fs::path> add_replicas(const fs::path& config_file,
   if (const fs::path key = rpc::TlsFiles(config.key_directory).authority_key; !fs::exists(key)) {
     throw InputError(key.string() + " is missing: replace the certificates first (replica.md)");
   }
-  const recovery::ClusterView view = query_view(config);
+  const ReplicaConfig resolved_config = resolve_peer_addresses(config);
+  const recovery::ClusterView view = query_view(resolved_config);
   const std::uint32_t previous_count = get_replica_count(view);
   check_reachable(view, previous_count);
   config.peer_addresses.resize(previous_count);
@@ -67,13 +68,13 @@ std::vector<fs::path> add_replicas(const fs::path& config_file,
     request.add_added_peer_addresses(
         config::format_named_address(replica.peer_addresses[replica.index]));
   }
-  send_request(config, recovery::make_replica_range(previous_count), request);
+  send_request(resolved_config, recovery::make_replica_range(previous_count), request);
   // Only now may they start: the count can rise without a replica that lacks their addresses.
   return install_added_replica_files(added);
 }
 
 void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count) {
-  const ReplicaConfig config = load_replica_config(config_file);
+  const ReplicaConfig config = resolve_peer_addresses(load_replica_config(config_file));
   const recovery::ClusterView view = query_view(config);
   if (const std::uint32_t count = get_replica_count(view); count < remaining_count) {
     throw InputError(
