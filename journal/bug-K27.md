@@ -2,18 +2,33 @@
 
 **Found by.** A model; the manual stated it as a limit.
 
-**Symptom.** EIO in etcd's memory-mapped reads had no test. A damaged `replica.toml`, `network.toml` or key file stops
+**Symptom.** EIO in etcd's memory-mapped reads had no test. A damaged `replica.toml`, `network.toml` or key file stopped
 its replica.
 
 **Cause.** The disk mock intercepts only system calls. Those files are not replicated.
 
-**Result.** A failed read of a mapped page raises SIGBUS, as a read past a truncation does. With the leader's database
-truncated, etcd died of SIGBUS, and the replica rejoined with every write; a real EIO was not injected. The second part
-stays open, with no attempt in code. A replica learns its index and the others' addresses from `replica.toml`, and
-proves its identity with `keys/`, so without those it can fetch nothing. `network.toml` alone could be fetched, which
-would be a new feature. The other replicas keep serving.
+**The mapped file.** A failed read of a mapped page raises SIGBUS, as a read past a truncation does. With the leader's database
+truncated, etcd died of SIGBUS, and the replica rejoined with every write; a real EIO was not injected.
+
+**Fix for `network.toml`.** A replica takes only the signed configuration from it, and checks its keys against it. If the file cannot be
+read or parsed at a start, the replica uses the copy of the last rotation step in its key file, whose signature confirms the
+seeds. Before any rotation there is no copy, and the serial is 0. It then counts as a replica that has
+[missed a configuration](bug-replica-without-new-keys-serves.md), with the same reports and the same refusal of retired keys.
+
+**Open.** The other replicas keep serving in each of these cases.
+
+| Case | Why the replica still stops |
+|---|---|
+| The key file has a `previous_seed` | Only `network.toml` may record that `finish` has retired it |
+| `network.toml` parses, but names other keys | That also describes an outdated key file, with leaked keys |
+| The key file or a certificate | The replica stores no other copy, and cannot fetch one without its certificate. A copy in `data_dir` would put the keys into every snapshot of that volume, and a rollback would reinstate retired ones |
+| `replica.toml` | It names `data_dir`, so nothing stored can be found. A copy beside it would hide an operator's typing error behind old settings, such as a replaced machine's address |
+
+These four were reasoned, not tried in code.
 
 **Test.** `test_etcd_whose_mapped_database_cannot_be_read_is_replaced` passes, at ff51f76 too.
-`test_replica_with_a_damaged_network_file_needs_no_operator` is expected to fail.
+`test_replica_with_a_damaged_file_needs_no_operator` and `test_replica_serves_and_reports_a_damaged_network_file` failed before the
+fix. The first is still expected to fail for the key file.
 
-**Cost.** None.
+**Cost.** One byte in the reply to `status`. Before any rotation, a seed that is damaged along with `network.toml` goes unnoticed:
+that replica answers no client, and reports only that it needs both files.

@@ -19,7 +19,8 @@ void mark_outdated_replicas(std::uint32_t newest_serial, std::span<ReplicaReport
   }
   for (ReplicaReport& report : reports) {
     report.needs_files =
-        report.status && report.status->network_serial.value_or(newest_serial) < newest_serial;
+        report.status && (report.status->is_network_file_damaged ||
+                          report.status->network_serial.value_or(newest_serial) < newest_serial);
   }
 }
 

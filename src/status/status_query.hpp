@@ -11,7 +11,7 @@ struct ReplicaReport {
   std::optional<directory::ReplicaStatus> status;  ///< Absent if the replica did not answer.
   std::string host;                                ///< Empty if it was given by address.
   std::string local_error;                         ///< Why this machine could not ask it, if so.
-  /// Another replica or the queried network file has a newer configuration.
+  /// Another replica or the queried network file has a newer configuration, or its own is damaged.
   bool needs_files = false;
 };
 

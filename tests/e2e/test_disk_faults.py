@@ -225,11 +225,12 @@ def test_etcd_whose_mapped_database_cannot_be_read_is_replaced(cluster: Cluster)
     cluster.check_durability()
 
 
-@pytest.mark.xfail(reason="the files outside data_dir are not replicated", strict=True)
-def test_replica_with_a_damaged_network_file_needs_no_operator(cluster: Cluster) -> None:
+@pytest.mark.parametrize("name", ["network.toml", pytest.param(
+    "keys/directory.toml", marks=pytest.mark.xfail(reason="no copy is stored", strict=True))])
+def test_replica_with_a_damaged_file_needs_no_operator(cluster: Cluster, name: str) -> None:
     replica = cluster.replicas[0]
     replica.stop_process()
-    (replica.directory / "network.toml").write_bytes(bytes(512))
+    (replica.directory / name).write_bytes(bytes(512))
     process = cluster.enter_context(
         subprocess.Popen([CEDARLINE, "directory", "--config", replica.config_file]))
     cluster.callback(process.kill)

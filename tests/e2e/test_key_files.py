@@ -251,3 +251,37 @@ def test_signing_lists_the_key_file_of_an_interrupted_rotation_step(tmp_path: Pa
     assert run_until_killed(["rotate-keys", "--config", replica.config_file, "begin"], 3)
     assert "next_seed" in (replica.directory / KEY_FILE).read_text()
     assert KEY_FILE in run_successfully("sign-network", "--config", replica.config_file)
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_replica_serves_and_reports_a_damaged_network_file(cluster: Cluster) -> None:
+    replica, = cluster.replicas
+    network_file = replica.directory / "network.toml"
+    rotate_keys(replica, *STEPS)
+    run_successfully("sign-network", "--config", replica.config_file)
+    text = network_file.read_text()
+    network_file.write_bytes(bytes(512))
+    assert not is_reload_accepted(replica)
+    replica.stop_process()
+    replica.start_process()
+    wait_until(lambda: replica.get_health().get("state", "").startswith("serving, but"), 10)
+    # The device has the first network.toml, so it must fetch the key file's configuration.
+    cluster.write_contacts(replica)
+    assert list_replicas_that_need_files(cluster.directory / "network.toml") == [0]
+    assert is_reload_accepted(replica) and replica.get_metric("needs_files") == 1
+    network_file.write_text(text)
+    assert is_reload_accepted(replica)
+    wait_until(lambda: replica.get_health()["state"] == "serving")
+
+
+@pytest.mark.parametrize("step_count", [2, 3])
+def test_key_file_that_is_not_safe_alone_needs_the_network_file(tmp_path: Path,
+                                                                step_count: int) -> None:
+    """It holds a previous seed, which may be retired, or its seed is damaged."""
+    replica, = Cluster(tmp_path, 1).replicas
+    rotate_keys(replica, *STEPS[:step_count])
+    if step_count == len(STEPS):
+        key_file = replica.directory / KEY_FILE
+        key_file.write_text(replace_toml_value(key_file.read_text(), "seed", "ab" * 32))
+    (replica.directory / "network.toml").write_bytes(bytes(512))
+    check_refusal("network.toml", "directory", "--config", replica.config_file)

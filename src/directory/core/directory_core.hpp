@@ -52,7 +52,8 @@ struct DirectoryCore {
                          .is_serving = proposer.has_recent_commit(now),
                          .telemetry = telemetry.sum_recent_reports(now),
                          .network_id = network_id,
-                         .network_serial = authority.get_keys().network_serial};
+                         .network_serial = authority.get_keys().network_serial,
+                         .is_network_file_damaged = authority.get_keys().is_network_file_damaged};
     admission.fill_status(now, status);
     const auto lock = state.lock_for_reading();
     status.revision = to_underlying(state.get_revision());

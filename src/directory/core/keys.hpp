@@ -27,6 +27,8 @@ struct DirectoryKeys {
   /// NetworkConfig::serial and NetworkConfig::signed_form.
   std::uint32_t network_serial = 0;
   Bytes signed_network;
+  /// network.toml is unreadable, so the configuration is the key file's, which may be older.
+  bool is_network_file_damaged = false;
 };
 
 /// Public, and never 0, which stands for no id.

@@ -39,7 +39,8 @@ Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
                telemetry.client_time_ms, telemetry.unattached_time_ms);
   writer.write(advice.copy_count, status.network_id);
   writer.write(static_cast<std::uint8_t>(status.network_serial.has_value()),
-               status.network_serial.value_or(0));
+               status.network_serial.value_or(0),
+               static_cast<std::uint8_t>(status.is_network_file_damaged));
   return to_bytes(writer.get_view());
 }
 
@@ -78,6 +79,7 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
   status.network_id = extension.read<std::uint64_t>();
   if (extension.read<std::uint8_t>() != 0) {
     status.network_serial = extension.read<std::uint32_t>();
+    status.is_network_file_damaged = extension.read<std::uint8_t>() != 0;
   }
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
 }

@@ -59,6 +59,7 @@ struct ReplicaStatus {
   std::uint64_t network_id = 0;
   /// Of the configuration that it has loaded. Absent from an earlier version.
   std::optional<std::uint32_t> network_serial;
+  bool is_network_file_damaged = false;
 
   bool operator==(const ReplicaStatus&) const = default;
 };

@@ -6,6 +6,7 @@
 #include "config/values.hpp"
 #include "crypto/secure_random.hpp"
 #include "directory/disk/checksum.hpp"
+#include "directory/supervisor/event_log.hpp"
 #include "protocol/network/signed_network.hpp"
 #include "runtime/files.hpp"
 
@@ -25,6 +26,29 @@ std::vector<KeyGeneration> derive_generations(const KeyFile& key_file) {
     }
   }
   return generations;
+}
+
+/// Returns nothing if the file contradicts its own signed configuration, or if only the network
+/// file could tell whether its previous_seed is retired.
+std::optional<DirectoryKeys> derive_standalone_keys(const KeyFile& key_file) {
+  if (key_file.previous_seed) {
+    return std::nullopt;
+  }
+  DirectoryKeys keys{.root_secret = key_file.root_secret,
+                     .generations = derive_generations(key_file),
+                     .signed_network = key_file.signed_network,
+                     .is_network_file_damaged = true};
+  if (!key_file.signed_network.empty()) {
+    const auto network =
+        network::verify_integrity(crypto::get_sodium_suite(), key_file.signed_network);
+    overlay::NetworkConfig derived;
+    set_public_keys(key_file, derived);
+    if (!network || network->ticket_keys != derived.ticket_keys) {
+      return std::nullopt;
+    }
+    keys.network_serial = network->serial;
+  }
+  return keys;
 }
 
 }  // namespace
@@ -122,6 +146,24 @@ DirectoryKeys load_directory_keys(const fs::path& key_directory, const fs::path&
   overlay::NetworkConfig network = config::load_network_keys(network_file);
   const KeyFile key_file = load_matching_key_file(key_directory, network_file, network);
   return {key_file.root_secret, derive_generations(key_file), network.serial, network.signed_form};
+}
+
+DirectoryKeys recover_directory_keys(const fs::path& key_directory, const fs::path& network_file) {
+  try {
+    config::load_network_keys(network_file);
+  } catch (const InputError& error) {
+    // A missing file is more likely a wrong path than damage.
+    std::error_code ignored;
+    auto keys = fs::status(network_file, ignored).type() == fs::file_type::not_found
+                    ? std::nullopt
+                    : derive_standalone_keys(load_key_file(key_directory));
+    if (!keys) {
+      throw;
+    }
+    log_failure("network_file_damaged", error.what());
+    return std::move(*keys);
+  }
+  return load_directory_keys(key_directory, network_file);
 }
 
 void check_key_change(const DirectoryKeys& current, const DirectoryKeys& next) {

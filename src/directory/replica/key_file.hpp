@@ -44,6 +44,11 @@ KeyFile load_matching_key_file(const std::filesystem::path& key_directory,
 DirectoryKeys load_directory_keys(const std::filesystem::path& key_directory,
                                   const std::filesystem::path& network_file);
 
+/// The same, but if `network_file` exists and cannot be read or parsed, it logs that and loads the
+/// key file alone, where that is safe.
+DirectoryKeys recover_directory_keys(const std::filesystem::path& key_directory,
+                                     const std::filesystem::path& network_file);
+
 /// Throws InputError unless `next` is `current`, or a later configuration of the same network.
 void check_key_change(const DirectoryKeys& current, const DirectoryKeys& next);
 

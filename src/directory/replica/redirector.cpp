@@ -53,11 +53,13 @@ void Redirector::refresh_view(TimePoint now) {
   }
   next_refresh_time_ = now + refresh_interval;
   const recovery::ClusterView view = state_.get_view();
+  const auto keys = service_.keys.load();
   status_ = {.replica_index = view.own_index,
              .revision = view.get_own_status().store().position().revision(),
              .recovery_advice = find_recovery_advice(view),
              .network_id = view.network_id,
-             .network_serial = service_.keys.load()->network_serial};
+             .network_serial = keys->network_serial,
+             .is_network_file_damaged = keys->is_network_file_damaged};
   targets_.clear();
   for (const std::uint32_t index : recovery::list_active_voters(view)) {
     if (index != view.own_index && recovery::is_up_to_date(view.statuses[index]->store())) {

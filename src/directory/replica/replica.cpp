@@ -171,9 +171,12 @@ class Replica {
     log_event("config_reloaded", {{"network_serial", keys->network_serial}});
   }
 
-  static std::shared_ptr<const DirectoryKeys> load_keys(const ReplicaConfig& config) {
-    return std::make_shared<DirectoryKeys>(
-        load_directory_keys(config.key_directory, config.network_file));
+  /// A damaged network file never replaces an intact one that is in force.
+  std::shared_ptr<const DirectoryKeys> load_keys(const ReplicaConfig& config) const {
+    const auto current = service_.keys.load();
+    const auto load =
+        current && !current->is_network_file_damaged ? load_directory_keys : recover_directory_keys;
+    return std::make_shared<DirectoryKeys>(load(config.key_directory, config.network_file));
   }
 
   /// Runs `task` again whenever it ends. Only an InputError ends the replica.

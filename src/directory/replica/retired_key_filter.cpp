@@ -36,6 +36,7 @@ bool RetiredKeyFilter::update_keys(const std::shared_ptr<const DirectoryKeys>& l
   keys_ = *loaded_keys;
   status_.Clear();
   describe_keys(keys_, status_);
+  status_.set_is_outdated(keys_.is_network_file_damaged);
   if (newest.network_serial() <= keys_.network_serial) {
     return true;
   }

@@ -133,4 +133,13 @@ std::optional<overlay::NetworkConfig> verify_config(const crypto::Suite& suite,
   return config;
 }
 
+std::optional<overlay::NetworkConfig> verify_integrity(const crypto::Suite& suite,
+                                                       ByteView signed_form) {
+  const auto message = wire::parse_message<SignedNetwork>(signed_form);
+  if (!message || message->signers().empty()) {
+    return std::nullopt;
+  }
+  return verify_config(suite, {.signing_key = read_key(message->signers(0).key())}, signed_form);
+}
+
 }  // namespace cedarline::network

@@ -25,4 +25,9 @@ std::optional<overlay::NetworkConfig> verify_config(const crypto::Suite& suite,
                                                     const overlay::NetworkConfig& trusted,
                                                     ByteView signed_form);
 
+/// The same under the signing key that `signed_form` itself names. That detects damage, but no
+/// forgery.
+std::optional<overlay::NetworkConfig> verify_integrity(const crypto::Suite& suite,
+                                                       ByteView signed_form);
+
 }  // namespace cedarline::network
