@@ -45,10 +45,8 @@ faulty replica's `/health` said `blocked` after 30 s.
 
 ## The services' sandbox
 
-Neither point was run under systemd, and the units are unchanged. Both follow from the units' text.
+Neither point was run under systemd. Both follow from the units' text.
 
 - `ProtectSystem=strict` makes a `data_dir` outside `/var/lib/cedarline` read-only. That is its purpose, so the manual
   now names `ReadWritePaths=`.
-- A supernode runs as the replica's user, and `InaccessiblePaths=` hides only a directory that exists at its start. That
-  matters only to an attacker who already runs code in the supernode. The manual now says to use separate hosts. The
-  real fix is a second user, with a migration of the files' owner, which remains to be done.
+- A supernode ran as the replica's user. It now has [its own](bug-supernode-runs-as-replica-user.md).

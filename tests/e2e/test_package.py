@@ -133,6 +133,30 @@ def test_systemd_accepts_the_units(unpacked_root: Path, tmp_path: Path) -> None:
                                tmp_path / name])
 
 
+def test_supernode_has_its_own_user_who_takes_over_its_files(
+        package_directory: Path, unpacked_root: Path, tmp_path: Path) -> None:
+    def read_setting(service: str, key: str) -> str:
+        text = (unpacked_root / f"usr/lib/systemd/system/cedarline-{service}.service").read_text()
+        return str(*re.findall(rf"^{key}=(.*)", text, re.MULTILINE))
+
+    replica_user, user = (read_setting(service, "User") for service in ("directory", "supernode"))
+    assert user != replica_user
+    # systemd gives all of it to that user.
+    assert read_setting("supernode", "StateDirectory") == "cedarline/supernode"
+    assert f"-o {user} " in (REPOSITORY / "docs/operations.md").read_text()
+
+    script = subprocess.check_output(
+        ["dpkg-deb", "--info", *package_directory.glob("cedarline_*.deb"), "postinst"], text=True)
+    account_file = tmp_path / "account.toml"
+    account_file.touch()
+    mocks = 'adduser() { echo adduser "${@: -1}"; }; chown() { echo chown "$@"; }\n'
+    commands = subprocess.check_output(
+        ["bash", "-c", mocks + re.sub("/etc/cedarline|/run/systemd", str(tmp_path), script),
+         "postinst", "configure"], text=True).splitlines()
+    assert commands[:3] == [f"adduser {replica_user}", f"adduser {user}",
+                            f"chown --from={replica_user} {user} {account_file}"]
+
+
 def test_promtool_accepts_the_alert_rules(unpacked_root: Path) -> None:
     subprocess.check_call(["promtool", "check", "rules",
                            unpacked_root / "usr/share/cedarline/prometheus-alerts.yml"])
