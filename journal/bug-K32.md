@@ -16,15 +16,48 @@ none of its attachments, so its notice depended on the index, whose lookups fail
 The first row is the run described above; the unchanged program failed on 4 of 48, at an amplification of 1.23. The second
 row also failed the bound of `test_supernodes_that_are_short_of_cpu_time_do_not_collapse`.
 
-**Fix.** The last row. The checker now allows the 30 s only if the directory was faulty, or out of reach of the end or its
-primary, because a returning device must then retry its validation.
+The last row was kept. `TakeoverDeadline.DeviceMustLearnAfterItsSupernodeIsReconnected` and
+`AttachmentsTest.UpdatesAHintWhoseSupernodesItHasLostOneByOne` failed before it.
 
-**Open.** A hint that is stale after fewer failures still leaves the notice to the index. The second excuse remains too.
-Limited to times when no supernode reaches the directory, `tests/mutants/scenario.toml` failed on 4 of 48 seeds, with ends up
-to 13 s after the takeover. In each, the few supernodes that reached the directory had just returned or been promoted.
+## Supernodes that are cut off from the directory
 
-**Tests.** `TakeoverDeadline.DeviceMustLearnAfterItsSupernodeIsReconnected` failed with the old rule.
-`AttachmentsTest.UpdatesAHintWhoseSupernodesItHasLostOneByOne` failed without the new rule for hints.
-`TakeoverDeadline.ExpectedFailurePrimaryThatIsCutOffFromTheDirectoryIsNoExcuse` shows the remaining excuse.
+With both excuses removed altogether, `tests/mutants/scenario.toml` failed on 10 of 48 seeds. Some of those ends had no
+path at all. The others had four causes.
 
-**Cost.** More updates of hints in a storm, as in the table.
+| Cause | Fix | Test that failed before |
+|---|---|---|
+| No supernode reached the directory, or none was alive, but the device did | A supernode tells its clients that the directory is silent, and they poll it. So does an end of a call without attachments | `CutOffPoolTest`, `DirectCallEndsAlthoughEverySupernodeIsDead`, `DeviceThatReturnsInAnOutageLearnsWhenTheDirectoryIsBack` |
+| Only peers that do not serve reached it | A lookup that no supernode acknowledges also goes to those | `EligiblePeerPassesTheNoticeToSupernodesThatAreCutOff` |
+| A returning device reached no replica, and its validation used no tunnel | It uses its attachments' tunnels | `ReturningDeviceThatReachesNoReplicaValidatesThroughItsSupernodes` |
+| The new device published at a member that had not loaded the old record, so nobody told the old one | A member that replaces the record of its own client tells it | `ServerTellsItsClientOfASuccessorThatPublishedAtAnEmptyMember` |
+
+The checker now accepts any of three sources: the primary, another supernode, or the device itself. With no allowance
+for a supernode that has just joined, 1 of 96 seeds failed. There the device's only supernode had been frozen while the
+others were promoted, and knew none of them.
+
+## What remains, and why
+
+- **A large pool of which no eligible peer reaches the directory.** The directory cannot send to a client behind a NAT, so
+  the client must ask, every 4 s. That is 2 million requests a second at 8 million clients, ten times a replica's
+  capacity, and supernodes see the same silence in every outage of the directory, which would then return to that load.
+  The polls are therefore limited to about 1,000 a second, and as many again for calls. That keeps the deadline up to 15 supernodes, and for
+  calls nearly so up to 150, where a client can take 14 s to hear of the silence. The limit is a cautious choice; only the need for one is proved.
+  `ExpectedFailureDeviceOfALargeCutOffPoolPollsInTime` shows it.
+- **A supernode counts as a source 30 s after it and the primary began to serve together.** Before they have met, no message
+  passes between them. They meet by random gossip, so 30 s is an allowance, not a bound.
+- **30 s after a regained path, only if the directory may have had no leader**: half of the replicas were faulty, or a
+  fault began or ended in the last 30 s. The history does not show when an election or a replay ended.
+
+## Cost
+
+A supernode of a pool of up to 15 reports every 1 to 2 s instead of 4, so that it notices the silence in time. Two additive
+fields. Simulated at 2,500 clients, seeds 1 to 3; no call was dropped.
+
+| Scenario | `directory_amplification` before | After | `time_to_callable_p99` before, s | After |
+|---|---|---|---|---|
+| `sharp-storm` | 1.12, 1.06, 1.31 | 1.03, 1.03, 1.09 | 1.3, 1.3, 1.5 | 1.1, 1.2, 1.4 |
+| `pool-loss` | 3.28, 2.81, 2.83 | 2.50, 2.93, 2.56 | 1.6, 1.3, 1.5 | 1.7, 1.7, 1.5 |
+| `cascade` | 1.40, 1.18, 1.54 | 1.14, 1.82, 1.45 | 1.3, 1.2, 1.4 | 1.2, 1.3, 1.4 |
+| `directory-outage` | 1.45, 1.33, 1.39 | 1.45, 1.34, 1.38 | 7.6, 0.5, 7.7 | 7.8, 1.1, 8.5 |
+
+That metric counts sign-ins and requests for supernodes, not polls or reports.

@@ -32,6 +32,17 @@ enum class Change : std::uint8_t {
   session_replacing,    ///< This device replaces its own session. signed_out follows.
 };
 
+/// Whether the directory's takeover notices can reach this peer through its supernodes.
+struct NoticeRoute {
+  enum class State : std::uint8_t { detached, directory_silent, intact };
+
+  State state = State::detached;
+  /// As a supernode last stated it, or 0 if none has.
+  std::uint32_t supernode_count = 0;
+
+  bool operator==(const NoticeRoute&) const = default;
+};
+
 /// How long past a command's deadline its reply may wait for the disk.
 inline constexpr Duration storage_grace = (reply_deadline - command_timeout) / 2;
 
@@ -47,6 +58,8 @@ class Listener {
 
   /// Another peer claims, without proof, that this peer's session has been replaced.
   virtual void handle_takeover_claimed(TimePoint /*now*/) {}
+
+  virtual void handle_notice_route_changed(TimePoint /*now*/, const NoticeRoute& /*route*/) {}
 
   /// `user` is the other end of this peer's ringing or connected call, if it has one.
   virtual void handle_call_party_changed(TimePoint /*now*/, std::optional<UserId> /*user*/) {}

@@ -60,7 +60,7 @@ struct Peer::Components final : overlay::Listener,
         attachments(context, session),
         presence(context, session, attachments),
         calls(context, session, attachments, presence, presence),
-        takeovers(context, session, presence,
+        takeovers(context, session, attachments, presence,
                   [this](UserId user) { return supernode->find_client(user); }),
         telemetry(context, session, *this),
         commands(context, session, *this) {
@@ -133,6 +133,10 @@ struct Peer::Components final : overlay::Listener,
   }
 
   void handle_takeover_claimed(TimePoint now) override { takeovers.handle_takeover_claimed(now); }
+
+  void handle_notice_route_changed(TimePoint now, const overlay::NoticeRoute& route) override {
+    takeovers.handle_notice_route_changed(now, route);
+  }
 
   void handle_session_seen(TimePoint now, const link::SessionId& seen_session) override {
     visit_components(

@@ -324,6 +324,7 @@ void Supernode::update_service(TimePoint now) {
   AttachmentHost& host = service_->get_host();
   const overlay::PeerConfig& config = context_.config;
   host.handle_tick(now);
+  host.set_directory_silent(now, reporter_.is_directory_silent(now));
   const PoolLoad others_load = gossip_.get_view().compute_mean_load(std::nullopt);
   service_->set_pool_utilization(get_pool_size(now) > 1 ? others_load.uplink_utilization : 1);
   const bool should_shed_clients = evaluate_uplink_shortage(now, others_load);
@@ -400,8 +401,9 @@ void Supernode::report_role(TimePoint now) {
       !service_ && gossip_.get_view().count_live_entries() == 0 &&
       (reachability_.is_reachable() ||
        (reachability_.is_untestable() && attachments_.get_attachments().empty()));
-  reporter_.report_if_due(now, report,
-                          is_searching || now < mass_failure_deadline_ || is_round_due);
+  const bool is_polled = service_ && service_->get_host().is_pool_polled();
+  reporter_.report_if_due(
+      now, report, is_searching || is_polled || now < mass_failure_deadline_ || is_round_due);
 }
 
 void Supernode::handle_address_change(TimePoint now, const Address& address) {

@@ -19,8 +19,16 @@ constexpr std::size_t deliveries_max = 200'000;
 constexpr std::size_t unsent_takeovers_max = 500'000;
 /// For each supernode. The repeats of five replicas take an eighth of the notices that it verifies.
 constexpr double repeated_takeovers_per_second = 3;
+/// Lookups that no supernode has acknowledged. Those of the first 4 s also go to partners, at a
+/// rate that leaves them free to replace a lost pool.
+constexpr int partner_transmissions_max = 6;
+constexpr Rate partner_rate{.units_per_second = 100, .burst_units = 100};
 /// Their signatures delay the front end's requests by about 1 ms.
 constexpr std::size_t transmissions_per_call_max = 64;
+
+std::optional<Address> select_address(const AddressSample& sample, Random& random) {
+  return sample.empty() ? std::nullopt : std::optional(sample[random.draw_below(sample.size())]);
+}
 
 }  // namespace
 
@@ -185,6 +193,9 @@ std::vector<TakeoverNotifier::Delivery> TakeoverNotifier::collect_due_deliveries
         open != open_batches_.end() && open->second == delivery.nonce) {
       open_batches_.erase(open);
     }
+    delivery.uses_partner = !delivery.supernode && delivery.transmission_count > 0 &&
+                            delivery.transmission_count < partner_transmissions_max &&
+                            partner_limiter_.try_consume(now, partner_rate);
     due.push_back(delivery);
     if (now < delivery.expiry) {
       schedule_.emplace(now + retransmission_backoff.get_limit(delivery.transmission_count++ / 2),
@@ -205,8 +216,13 @@ std::optional<Address> TakeoverNotifier::select_destination(const Delivery& deli
   if (delivery.supernode) {
     return pool.is_reporting(*delivery.supernode) ? delivery.supernode : std::nullopt;
   }
-  const AddressSample sample = pool.sample_supernodes(random);
-  return sample.empty() ? std::nullopt : std::optional(sample[random.draw_below(sample.size())]);
+  return select_address(pool.sample_supernodes(random), random);
+}
+
+// It reaches the directory, and may be attached to supernodes that do not.
+std::optional<Address> TakeoverNotifier::select_partner(Random& random) const {
+  const auto lock = state_.lock_for_reading();
+  return select_address(state_.get_pool().sample_partners(random, UserId{}), random);
 }
 
 std::size_t TakeoverNotifier::send_due_notices(TimePoint now, Transport& transport,
@@ -216,13 +232,23 @@ std::size_t TakeoverNotifier::send_due_notices(TimePoint now, Transport& transpo
   }
   std::size_t sent_count = 0;
   for (const Delivery& delivery : collect_due_deliveries(now)) {
-    if (const auto destination = select_destination(delivery, random)) {
-      const Bytes notice = sign_notice(
-          suite_, authority_.get_keys().generations.front().ticket_keys, delivery.notice);
-      transport.send(
-          {*destination},
-          encode_notice_datagram({delivery.nonce, delivery.lookup_mask, notice}).get_view());
+    const auto destination = select_destination(delivery, random);
+    const auto partner = delivery.uses_partner ? select_partner(random) : std::nullopt;
+    if (!destination && !partner) {
+      continue;
+    }
+    const Bytes notice =
+        sign_notice(suite_, authority_.get_keys().generations.front().ticket_keys, delivery.notice);
+    const auto send_notice = [&](const Address& address, std::uint64_t nonce) {
+      transport.send({address},
+                     encode_notice_datagram({nonce, delivery.lookup_mask, notice}).get_view());
       ++sent_count;
+    };
+    if (destination) {
+      send_notice(*destination, delivery.nonce);
+    }
+    if (partner) {
+      send_notice(*partner, 0);  // It may have no supernode, so its acknowledgement ends nothing.
     }
   }
   return sent_count;

@@ -6,6 +6,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/node.hpp"
+#include "base/rate_limiter.hpp"
 #include "directory/core/authority.hpp"
 #include "directory/core/replicated_state.hpp"
 
@@ -46,6 +47,8 @@ class TakeoverNotifier {
     int transmission_count = 0;
     /// It counts in `unacknowledged_lookup_counts_`.
     bool is_awaited = false;
+    /// This transmission also goes to an eligible peer that does not serve.
+    bool uses_partner = false;
   };
 
   /// The takeovers that another replica may not have sent yet, with their times, oldest first.
@@ -66,6 +69,7 @@ class TakeoverNotifier {
   void replace_silent_senders(TimePoint now);
   std::vector<Delivery> collect_due_deliveries(TimePoint now);
   std::optional<Address> select_destination(const Delivery& delivery, Random& random) const;
+  std::optional<Address> select_partner(Random& random) const;
   void publish_timeout();
 
   const crypto::Suite& suite_;
@@ -76,6 +80,7 @@ class TakeoverNotifier {
   std::atomic<TimePoint> timeout_ = no_deadline;
 
   mutable std::mutex mutex_;
+  RateLimiter partner_limiter_;
   std::uint64_t delivery_count_ = 0;
   /// The keys of the first, and the values of the other two, are nonces.
   absl::flat_hash_map<std::uint64_t, Delivery> deliveries_;

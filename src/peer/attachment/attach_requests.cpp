@@ -175,6 +175,10 @@ void Attachments::handle_admission(TimePoint now, Attachment& entry,
   }
   entry.is_asked_to_leave =
       response.should_leave() || (response.is_surplus_standby() && entries_.can_spare(entry));
+  entry.is_directory_silent = response.is_directory_silent();
+  if (response.supernode_count() != 0) {
+    supernode_count_ = response.supernode_count();
+  }
   entry.load_permille = std::min<std::uint32_t>(response.load_permille(), UINT16_MAX);
   if (!is_new) {
     keepalives_.handle_response(now, entry.address);

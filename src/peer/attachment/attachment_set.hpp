@@ -29,6 +29,7 @@ struct Attachment {
   bool is_suspected = false;
   bool is_asked_to_leave = false;
   bool is_dropping_traffic = false;
+  bool is_directory_silent = false;
   bool is_forwarding_verified = false;
   std::uint8_t failed_check_count = 0;
   TimePoint attach_time;

@@ -105,6 +105,7 @@ void Attachments::end_session(TimePoint now, bool is_signing_out) {
   is_active_ = false;
   deadline_ = no_deadline;
   publish_attachments(now);
+  publish_notice_route(now);
   shortage_time_ = no_deadline;
 }
 
@@ -185,6 +186,23 @@ void Attachments::update_attachments(TimePoint now) {
       std::min({deadline_, forwarding_check_.poll_timeout(), directory_fallback_.poll_timeout()});
   publish_attachments(now);
   publish_silence(now);
+  publish_notice_route(now);
+}
+
+// A supernode tells only its primary clients at once that the directory is silent.
+void Attachments::publish_notice_route(TimePoint now) {
+  using enum overlay::NoticeRoute::State;
+  overlay::NoticeRoute route{detached, supernode_count_};
+  for (const Address& address : published_) {
+    if (const Attachment* entry = entries_.find_entry(address);
+        entry != nullptr && !entry->is_overdue) {
+      route.state = entry->is_directory_silent ? directory_silent : intact;
+      break;
+    }
+  }
+  if (std::exchange(notice_route_, route) != route) {
+    context_.broadcast.handle_notice_route_changed(now, route);
+  }
 }
 
 void Attachments::leave_supernode(TimePoint now, Attachment entry) {

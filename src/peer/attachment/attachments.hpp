@@ -61,6 +61,7 @@ class Attachments final : public overlay::Component,
   std::optional<Address> select_resume_supernode(TimePoint now);
   void publish_attachments(TimePoint now);
   void publish_silence(TimePoint now);
+  void publish_notice_route(TimePoint now);
   std::size_t get_target_count() const;
 
   Duration get_liveness_timeout(TimePoint now, const Attachment& entry);
@@ -95,6 +96,8 @@ class Attachments final : public overlay::Component,
   TimePoint next_referral_time_;
   /// Up to here, the client had a primary or has reported that it had none.
   TimePoint waiting_report_time_;
+  overlay::NoticeRoute notice_route_;
+  std::uint32_t supernode_count_ = 0;
   std::uint32_t request_count_ = 0;
   /// Since the last admission or loss.
   std::uint8_t search_attempt_count_ = 0;

@@ -269,7 +269,8 @@ void DirectoryClient::run_step(TimePoint now, Exchange& exchange) {
   if (step.uses_tunnel) {
     const std::uint8_t tunnel_index = wrap_index(
         exchange.first_replica_index + exchange.replica_rotation + exchange.tunnel_step_count++);
-    for (const Address& supernode : sample_supernodes_(1)) {
+    const std::vector<Address>& tunnels = exchange.request.tunnels;
+    for (const Address& supernode : tunnels.empty() ? sample_supernodes_(1) : tunnels) {
       transmit_request(now, exchange, {.replica_index = tunnel_index, .tunnel = supernode}, 0);
     }
   } else if (preferred_tunnel_) {

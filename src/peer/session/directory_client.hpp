@@ -25,6 +25,8 @@ struct DirectoryRequest {
   std::size_t reply_size_max = directory::short_reply_size_max;
   TimePoint deadline;
   TransmissionSchedule schedule = urgent_schedule;
+  /// Each tunnelled step uses all of these. By default it uses one known supernode.
+  std::vector<Address> tunnels;
   /// How long the replicas have left earlier attempts unanswered.
   Duration unanswered_duration{};
   /// Varies the replicas that the tunnelled steps and the last step ask. Successive values cover

@@ -49,6 +49,13 @@ inline constexpr auto replica_search_schedule = std::to_array<TransmissionStep>(
 inline constexpr auto background_schedule = std::to_array<TransmissionStep>(
     {{350ms}, {400ms, true}, {600ms, true}, {900ms}, {1200ms, true}, {}});
 
+/// For a validation after a silence, when only the device's supernodes may reach the directory.
+inline constexpr auto validation_schedule = std::to_array<TransmissionStep>(
+    {{350ms}, {400ms, true}, {600ms, true, true}, {900ms}, {1200ms, true, true}, {}});
+
+/// For a validation that is repeated every few seconds.
+inline constexpr auto poll_schedule = std::to_array<TransmissionStep>({{500ms}, {500ms}, {}});
+
 /// For a sign-in after an unanswered attempt: what is sent to a paused replica waits in its queue.
 inline constexpr auto silence_schedule = std::to_array<TransmissionStep>({
     {.delay_min = 600ms},

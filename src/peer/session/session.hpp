@@ -27,8 +27,14 @@ class Session final : public overlay::Component,
   /// Takes the datagrams of wire::Family::directory.
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
+  /// See DirectoryRequest. An empty schedule is the default of the request's kind.
+  struct RequestPaths {
+    TransmissionSchedule schedule;
+    std::vector<Address> tunnels;
+  };
+
   /// Ends this session if it has been replaced, and broadcasts the current one of `call_party`.
-  void validate_session(TimePoint now, std::optional<UserId> call_party,
+  void validate_session(TimePoint now, std::optional<UserId> call_party, RequestPaths paths,
                         overlay::Callback<> callback);
 
   /// These two require a session.
@@ -114,7 +120,11 @@ class Session final : public overlay::Component,
   bool has_unsettled_write() const override { return active_ && active_->has_unsettled_write; }
   bool is_tunnelled() const override { return client_.is_tunnelled(); }
   void send_request(TimePoint now, directory::proto::SessionRequest request, TimePoint deadline,
-                    DirectoryResponseCallback callback) override;
+                    DirectoryResponseCallback callback) override {
+    send_request(now, std::move(request), deadline, std::move(callback), {});
+  }
+  void send_request(TimePoint now, directory::proto::SessionRequest request, TimePoint deadline,
+                    DirectoryResponseCallback callback, RequestPaths paths);
   Result<directory::proto::Response> interpret_answer(TimePoint now, std::uint64_t session_id,
                                                       RequestKind kind,
                                                       const DirectoryAnswer& answer);

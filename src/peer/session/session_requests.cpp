@@ -108,7 +108,7 @@ Duration Session::draw_request_delay() {
 }
 
 void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoint deadline,
-                           DirectoryResponseCallback callback) {
+                           DirectoryResponseCallback callback, RequestPaths paths) {
   if (!active_) {
     timers_.schedule_failure(now, std::move(callback),
                              make_directory_error(ErrorCode::not_signed_in));
@@ -143,6 +143,8 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
              request.has_validate_session() || request.get_page().offset() > 0) {
     options.schedule = background_schedule;
   }
+  options.schedule = paths.schedule.empty() ? options.schedule : paths.schedule;
+  options.tunnels = std::move(paths.tunnels);
   options.plaintext = wire::serialize_message(request);
   RequestKind kind = is_write ? RequestKind::write : RequestKind::read;
   if (request.has_sign_out()) {
@@ -221,7 +223,7 @@ void Session::request_permit(TimePoint now, const link::SessionId& caller,
                adapt_callback(std::move(callback), convert));
 }
 
-void Session::validate_session(TimePoint now, std::optional<UserId> call_party,
+void Session::validate_session(TimePoint now, std::optional<UserId> call_party, RequestPaths paths,
                                overlay::Callback<> callback) {
   proto::SessionRequest request;
   request.set_validate_session(to_underlying(call_party.value_or(UserId{})));
@@ -232,7 +234,7 @@ void Session::validate_session(TimePoint now, std::optional<UserId> call_party,
     return Result<>();
   };
   send_request(now, std::move(request), now + command_timeout,
-               adapt_callback(std::move(callback), convert));
+               adapt_callback(std::move(callback), convert), std::move(paths));
 }
 
 void Session::fetch_location_hint(TimePoint now, UserId user,

@@ -16,6 +16,12 @@ static_assert(silence_min < directory::notice_lifetime);
 constexpr Duration call_silence_min = 3s;
 /// The first delay spreads the devices of a site that reconnects.
 constexpr Backoff silence_backoff{2s, 60s};
+constexpr Duration poll_interval_min = 3s;
+/// If every client polls, they send 1,000 requests a second.
+constexpr Duration poll_interval_per_supernode =
+    poll_interval_min / attachment::polled_pool_size_max;
+/// Under a tenth of the clients are in a call.
+constexpr int call_poll_rate_factor = 10;
 /// Bounds the directory requests that a lying peer can cause.
 constexpr Rate claim_rate{.units_per_second = 1.0 / 30, .burst_units = 3};
 
@@ -32,8 +38,9 @@ void SessionValidator::handle_change(TimePoint now, overlay::Change change) {
     validation_time_ = now + draw_interval();
     last_link_datagram_time_ = now;
     failure_count_.reset();
+    poll_time_ = no_deadline;
   } else if (session_.get_session() == nullptr) {
-    validation_time_ = no_deadline;
+    validation_time_ = poll_time_ = no_deadline;
   }
 }
 
@@ -42,14 +49,61 @@ void SessionValidator::set_call_party(TimePoint now, std::optional<UserId> user)
   if (validation_time_ != no_deadline && !failure_count_) {
     validation_time_ = now + draw_interval();
   }
+  schedule_first_poll(now);
+}
+
+void SessionValidator::set_notice_route(TimePoint now, const overlay::NoticeRoute& route) {
+  using enum overlay::NoticeRoute::State;
+  if (std::exchange(route_, route).state == directory_silent && route.state == intact &&
+      failure_count_) {
+    restart_backoff(now);
+  }
+  schedule_first_poll(now);
+}
+
+// A detached client has no presence, and its search for supernodes validates its session too.
+std::optional<Duration> SessionValidator::get_poll_interval() const {
+  using enum overlay::NoticeRoute::State;
+  if (validation_time_ == no_deadline || route_.supernode_count == 0 || route_.state == intact ||
+      (route_.state == detached && !call_party_)) {
+    return std::nullopt;
+  }
+  // The inner bound keeps a false count from overflowing.
+  const Duration interval =
+      std::min(route_.supernode_count, 1'000'000U) * poll_interval_per_supernode;
+  return std::max(poll_interval_min, interval / (call_party_ ? call_poll_rate_factor : 1));
+}
+
+// The clients of a large pool may all lose their routes at once.
+void SessionValidator::schedule_first_poll(TimePoint now) {
+  if (const auto interval = get_poll_interval();
+      interval && (poll_time_ == no_deadline || poll_time_ > now + *interval)) {
+    poll_time_ = now + random_.draw_duration({}, *interval - poll_interval_min);
+  }
+}
+
+void SessionValidator::send_poll(TimePoint now) {
+  const auto interval = get_poll_interval();
+  poll_time_ = interval ? now + *interval : no_deadline;
+  session_.validate_session(now, call_party_, {poll_schedule},
+                            [this](TimePoint now, const Result<>& result) {
+                              if (!result && result.error().code == ErrorCode::overloaded) {
+                                poll_time_ = std::max(poll_time_, now + result.error().retry_after);
+                              }
+                            });
+}
+
+void SessionValidator::restart_backoff(TimePoint now) {
+  if (validation_time_ != no_deadline) {
+    failure_count_ = 0;
+    validation_time_ = std::min(validation_time_, now + silence_backoff.draw_delay(random_, 0));
+  }
 }
 
 void SessionValidator::handle_link_datagram(TimePoint now) {
   if (now - std::exchange(last_link_datagram_time_, now) >
-          (call_party_ ? call_silence_min : silence_min) &&
-      validation_time_ != no_deadline) {
-    failure_count_ = 0;
-    validation_time_ = std::min(validation_time_, now + silence_backoff.draw_delay(random_, 0));
+      (call_party_ ? call_silence_min : silence_min)) {
+    restart_backoff(now);
   }
 }
 
@@ -65,8 +119,18 @@ bool SessionValidator::try_accept_claim(TimePoint now) {
 void SessionValidator::handle_timeout(TimePoint now) {
   if (validation_time_ <= now) {
     validation_time_ = now + draw_interval();
-    session_.validate_session(now, call_party_,
+    Session::RequestPaths paths;
+    // A silent directory would only use up the supernodes' tunnels, which sign-ins need.
+    if (failure_count_ &&
+        (*failure_count_ == 0 || route_.state == overlay::NoticeRoute::State::intact)) {
+      const overlay::AddressList& supernodes = attachments_.get_attachments();
+      paths = {validation_schedule, {supernodes.begin(), supernodes.end()}};
+    }
+    session_.validate_session(now, call_party_, std::move(paths),
                               std::bind_front(&SessionValidator::handle_result, this));
+  }
+  if (poll_time_ <= now) {
+    send_poll(now);
   }
 }
 

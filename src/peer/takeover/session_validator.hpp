@@ -6,30 +6,41 @@
 namespace cedarline::peer {
 
 /// Asks the directory whether this session, and that of the call party, are still current: slowly
-/// at all times, and soon after a silence in which a takeover notice may have been missed. The
-/// session acts on the answer. No answer changes nothing.
+/// at all times, soon after a silence in which a takeover notice may have been missed, and by
+/// polling while none can arrive. The session acts on the answer. No answer changes nothing.
 class SessionValidator {
  public:
-  SessionValidator(Session& session, Random& random) : session_(session), random_(random) {}
+  SessionValidator(Session& session, const overlay::AttachmentService& attachments, Random& random)
+      : session_(session), attachments_(attachments), random_(random) {}
 
   void handle_change(TimePoint now, overlay::Change change);
   void set_call_party(TimePoint now, std::optional<UserId> user);
+  void set_notice_route(TimePoint now, const overlay::NoticeRoute& route);
   void handle_link_datagram(TimePoint now);
   /// See Listener::handle_takeover_claimed. Returns false without a session, or over the rate
   /// limit.
   bool try_accept_claim(TimePoint now);
 
   void handle_timeout(TimePoint now);
-  TimePoint poll_timeout() const { return validation_time_; }
+  TimePoint poll_timeout() const { return std::min(validation_time_, poll_time_); }
 
  private:
   Duration draw_interval() const;
+  /// Returns nothing while no poll is needed.
+  std::optional<Duration> get_poll_interval() const;
+  void schedule_first_poll(TimePoint now);
+  void send_poll(TimePoint now);
+  void restart_backoff(TimePoint now);
   void handle_result(TimePoint now, const Result<>& result);
 
   Session& session_;
+  const overlay::AttachmentService& attachments_;
   Random& random_;
   /// no_deadline without a session.
   TimePoint validation_time_ = no_deadline;
+  /// One poll follows the repair of the route, which does not bring every missed notice.
+  TimePoint poll_time_ = no_deadline;
+  overlay::NoticeRoute route_;
   TimePoint last_link_datagram_time_;
   RateLimiter claim_limiter_;
   std::optional<UserId> call_party_;

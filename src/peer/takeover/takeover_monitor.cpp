@@ -11,11 +11,12 @@ constexpr Rate notice_rate{.units_per_second = 100, .burst_units = 100};
 }  // namespace
 
 TakeoverMonitor::TakeoverMonitor(overlay::Context& context, Session& session,
+                                 const overlay::AttachmentService& attachments,
                                  overlay::LocationService& locations, ClientFinder find_client)
     : context_(context),
       session_(session),
       port_(context.links, link::Channel::takeover, *this),
-      validator_(session, context.random) {
+      validator_(session, attachments, context.random) {
   if (context.config.supernode.mode != overlay::SupernodeMode::never) {
     relay_ = std::make_unique<NoticeRelay>(context, port_, locations, std::move(find_client));
   }

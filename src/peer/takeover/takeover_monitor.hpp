@@ -9,8 +9,9 @@ namespace cedarline::peer {
 /// replaced, and broadcasts that through handle_session_seen.
 class TakeoverMonitor final : public overlay::Component, private link::Handler {
  public:
-  TakeoverMonitor(overlay::Context& context, Session& session, overlay::LocationService& locations,
-                  ClientFinder find_client);
+  TakeoverMonitor(overlay::Context& context, Session& session,
+                  const overlay::AttachmentService& attachments,
+                  overlay::LocationService& locations, ClientFinder find_client);
 
   void handle_notice_datagram(TimePoint now, const Endpoint& source,
                               const directory::NoticeDatagram& datagram);
@@ -21,6 +22,9 @@ class TakeoverMonitor final : public overlay::Component, private link::Handler {
   }
   void handle_call_party_changed(TimePoint now, std::optional<UserId> user) override {
     validator_.set_call_party(now, user);
+  }
+  void handle_notice_route_changed(TimePoint now, const overlay::NoticeRoute& route) override {
+    validator_.set_notice_route(now, route);
   }
   void handle_takeover_claimed(TimePoint now) override { validator_.try_accept_claim(now); }
   void handle_timeout(TimePoint now) override;

@@ -22,6 +22,10 @@ inline constexpr Duration standby_client_timeout = 22s;
 static_assert(primary_keepalive_interval + request_timeout < primary_client_timeout);
 static_assert(standby_keepalive_interval + request_timeout < standby_client_timeout);
 
+/// Up to this size of the pool, the directory can afford what keeps the deadline of a takeover when
+/// it reaches no supernode: a report from each at every tick, and polls from all their clients.
+inline constexpr std::uint32_t polled_pool_size_max = 15;
+
 inline constexpr int referrals_max = 6;
 /// Bounds the demand that one request can report.
 inline constexpr Duration waiting_time_max = 8s;

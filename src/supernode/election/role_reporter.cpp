@@ -9,6 +9,8 @@ constexpr Duration candidate_report_interval = 60s;
 constexpr Duration client_report_interval = 30min;
 constexpr Duration sample_interval = 1s;
 constexpr Duration listing_lifetime = 15s;
+/// Just under a supernode's tick.
+constexpr Duration silence_timeout = 950ms;
 constexpr Duration retry_delay_min = 1s;
 constexpr int retry_exponent_max = 5;
 
@@ -31,11 +33,16 @@ void RoleReporter::report_if_due(TimePoint now, const overlay::RoleReport& repor
   }
   is_request_open_ = true;
   report_time_ = now;
+  unanswered_since_ = std::min(unanswered_since_, now);
   interval_factor_ = 0.75 + random_.draw_fraction() / 2;
   directory_.report_role(
       now, report, [this, role = report.role](TimePoint now, Result<overlay::PoolSample> result) {
         handle_result(now, role, std::move(result));
       });
+}
+
+bool RoleReporter::is_directory_silent(TimePoint now) const {
+  return unanswered_since_ <= now - silence_timeout;
 }
 
 bool RoleReporter::has_recent_sample(TimePoint now) const {
@@ -53,6 +60,9 @@ double RoleReporter::compute_supernodes_per_candidate() const {
 
 void RoleReporter::handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result) {
   is_request_open_ = false;
+  if (result || result.error().code == ErrorCode::overloaded) {
+    unanswered_since_ = no_deadline;
+  }
   if (!result) {
     // A directory that has just returned has no supernode to hand out until they report.
     const Duration delay_max =

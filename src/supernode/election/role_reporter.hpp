@@ -20,6 +20,8 @@ class RoleReporter {
   const overlay::PoolSample& get_sample() const { return sample_; }
   /// Returns whether the last report was answered.
   bool is_directory_reachable() const { return reported_role_ && failure_count_ == 0; }
+  /// Returns whether a report has had no answer, not even a refusal, after three transmissions.
+  bool is_directory_silent(TimePoint now) const;
   bool has_reported() const { return reported_role_.has_value(); }
   bool has_recent_sample(TimePoint now) const;
   /// Returns how many supernodes the sample lists, or 0 once the directory would have dropped any
@@ -40,6 +42,8 @@ class RoleReporter {
   std::optional<Role> reported_role_;
   TimePoint report_time_;
   TimePoint sample_time_;
+  /// When the first report since the last answer was sent.
+  TimePoint unanswered_since_ = no_deadline;
   TimePoint retry_time_ = TimePoint::min();
   /// Scales the current interval, so that peers that started together drift apart.
   double interval_factor_ = 1;

@@ -153,6 +153,10 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   response.set_should_leave(is_draining_ || is_isolated_);
   response.set_is_surplus_standby(previous != nullptr && !request.is_primary() &&
                                   draw_is_surplus_standby(now));
+  response.set_is_directory_silent(is_directory_silent_);
+  if (previous == nullptr || request.needs_referrals() || is_directory_silent_) {
+    response.set_supernode_count(get_supernode_count());
+  }
   if (request.needs_referrals() || response.should_leave() || response.is_surplus_standby() ||
       request.is_primary() != response.is_primary()) {
     add_referrals(context_.random, gossip_.get_view(), response);
@@ -282,10 +286,17 @@ void AttachmentHost::announce_suspect(TimePoint now, const Address& suspect) {
   }
 }
 
-void AttachmentHost::request_keepalives(TimePoint now) {
+// The clients of a larger pool poll so slowly that their next keepalive is early enough.
+void AttachmentHost::set_directory_silent(TimePoint now, bool is_silent) {
+  if (!std::exchange(is_directory_silent_, is_silent) && is_silent && is_pool_polled()) {
+    request_keepalives(now, /*includes_standbys=*/false);
+  }
+}
+
+void AttachmentHost::request_keepalives(TimePoint now, bool includes_standbys) {
   const Bytes payload = encode_keepalive_request(get_public_address());
-  for (const overlay::AttachedClient& client :
-       clients_.select_clients([](const auto&) { return true; })) {
+  for (const overlay::AttachedClient& client : clients_.select_clients(
+           [&](const auto& entry) { return includes_standbys || entry.client.is_primary; })) {
     port_.send_request(now, client.link, link::Channel::attachment_client, payload,
                        attachment::notice_timeout, {});
   }

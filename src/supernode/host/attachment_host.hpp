@@ -47,13 +47,15 @@ class AttachmentHost final : public overlay::SupernodeHost {
   void prefetch_client(int depth, UserId user, PrefetchBatch& batch) const {
     clients_.prefetch_entry(depth, user, batch);
   }
-  /// Asks every client for a keepalive now.
-  void request_keepalives(TimePoint now);
+  /// Asks every client, or every primary one, for a keepalive now.
+  void request_keepalives(TimePoint now, bool includes_standbys = true);
+  void set_directory_silent(TimePoint now, bool is_silent);
   /// Moving clients costs uplink, so it waits while that is short.
   void pause_rebalancing(TimePoint now);
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
   void set_supernode_count(std::uint32_t count) { parameters_.supernode_count = count; }
   void set_epoch_floor(std::uint32_t floor) { parameters_.epoch_floor = floor; }
+  bool is_pool_polled() const { return get_supernode_count() <= attachment::polled_pool_size_max; }
   std::uint32_t get_free_slot_count() const;
   QueueDelayMeter& get_queue_delay_meter() { return queue_delay_meter_; }
   const ClientTable& get_clients() const { return clients_; }
@@ -121,6 +123,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   RateLimiter rebalance_limiter_;
   bool is_draining_ = false;
   bool is_isolated_ = false;
+  bool is_directory_silent_ = false;
 };
 
 }  // namespace cedarline::supernode

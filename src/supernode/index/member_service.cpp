@@ -22,7 +22,11 @@ MemberService::MemberService(overlay::Context& context, Messenger& messenger,
       messenger_(messenger),
       membership_(membership),
       feed_(messenger, *this, link::Channel::presence_index, poller_subscriptions_max),
-      store_(context, membership, feed_),
+      // The member that took the new record from its server may not have held the old one.
+      store_(context, membership, feed_,
+             [this](TimePoint now, const crypto::Ticket& ticket) {
+               send_newer_ticket(now, get_address(membership_.get_own_lease()), ticket);
+             }),
       anti_entropy_(context.random, messenger, membership, store_) {}
 
 std::optional<pb::Response> MemberService::handle_request(TimePoint now, const Sender& sender,

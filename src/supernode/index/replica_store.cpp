@@ -61,6 +61,12 @@ bool ReplicaStore::store_record(TimePoint now, UserId sender, Update update,
       return false;
     }
   }
+  if (held != nullptr && held_record->version.is_live() &&
+      held_record->version.epoch < version.epoch &&
+      std::ranges::count(held_record->body.leases, get_address(membership_.get_own_lease()),
+                         get_address) > 0) {
+    handle_takeover_(now, update.record.ticket);
+  }
   handle_change(user, get_state(held), version);
   records_.store_entry(
       {.record = share_record(context_.record_pool, update.record), .is_verified = is_verified});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include <absl/functional/function_ref.h>
 
 #include "base/shared_rate_limiter.hpp"
@@ -16,9 +18,16 @@ inline constexpr std::size_t bucket_count = 256;
 /// that replaces another is verified at once, so a forged record never displaces a true one.
 class ReplicaStore {
  public:
-  /// `feed` is told of every change.
-  ReplicaStore(overlay::Context& context, const Membership& membership, Feed& feed)
-      : context_(context), membership_(membership), feed_(feed) {}
+  using TakeoverHandler = std::function<void(TimePoint now, const crypto::Ticket& newer_ticket)>;
+
+  /// `feed` is told of every change, and `handle_takeover` of each newer session that replaces the
+  /// live record of one of this supernode's own clients.
+  ReplicaStore(overlay::Context& context, const Membership& membership, Feed& feed,
+               TakeoverHandler handle_takeover)
+      : context_(context),
+        membership_(membership),
+        feed_(feed),
+        handle_takeover_(std::move(handle_takeover)) {}
 
   const RecordTable& get_records() const { return records_; }
   /// Verifies the held record, and discards it if it is forged.
@@ -59,6 +68,7 @@ class ReplicaStore {
   overlay::Context& context_;
   const Membership& membership_;
   Feed& feed_;
+  TakeoverHandler handle_takeover_;
   RecordTable records_;
   Range range_;
   Digests digests_{};

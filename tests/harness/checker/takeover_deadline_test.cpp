@@ -53,9 +53,37 @@ TEST_F(TakeoverDeadline, DirectoryFaultExtendsOnlyTheDeadlineOfAReturningDevice)
   expect_pass();
 }
 
-TEST_F(TakeoverDeadline, ExpectedFailurePrimaryThatIsCutOffFromTheDirectoryIsNoExcuse) {
+TEST_F(TakeoverDeadline, LastingFaultOfAMinorityExtendsNoDeadline) {
+  add_record(-25s, no_device, record::DirectoryFaultChanged{0, DirectoryFault::pause, true});
+  add_cut_off(1, 9s, 20s);
+  add_record(26s, 1, record::Superseded{});
+  expect_violation("single_session", "its session still continues");
+}
+
+TEST_F(TakeoverDeadline, PrimaryThatIsCutOffFromTheDirectoryIsNoExcuse) {
   add_record(4s, 0, record::RoleChanged{Role::supernode});
   add_record(5s, 2, record::ImpairmentChanged{.is_cut_off_from_directory = true});
+  expect_violation("single_session", "its session still continues");
+}
+
+TEST_F(TakeoverDeadline, DeviceThatIsCutOffWithItsPrimaryMustLearnThroughAnEstablishedSupernode) {
+  add_record(5s, 1, record::ImpairmentChanged{.is_cut_off_from_directory = true});
+  add_record(5s, 2, record::ImpairmentChanged{.is_cut_off_from_directory = true});
+  expect_pass();
+  add_record(4s, 0, record::RoleChanged{Role::supernode});
+  add_record(38'900ms, 1, record::Superseded{});
+  expect_pass();
+  records.back().time = 39'100ms;
+  expect_violation("single_session", "its session still continues");
+}
+
+TEST_F(TakeoverDeadline, DeviceMustLearnWithinFiveSecondsOfRegainingTheDirectory) {
+  add_record(5s, 1, record::ImpairmentChanged{.is_cut_off_from_directory = true});
+  add_record(5s, 2, record::ImpairmentChanged{.is_cut_off_from_directory = true});
+  add_record(20s, 1, record::ImpairmentChanged{});
+  add_record(24'900ms, 1, record::Superseded{});
+  expect_pass();
+  records.back().time = 25'100ms;
   expect_violation("single_session", "its session still continues");
 }
 

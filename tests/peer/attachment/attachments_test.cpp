@@ -1,5 +1,7 @@
 #include <set>
 
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "protocol/attachment/protocol.hpp"
@@ -157,7 +159,13 @@ TEST_F(AttachmentsTest, OneLostOrLateKeepaliveChangesNothing) {
   ASSERT_TRUE(network.run_until([&] { return !held.empty(); }, 10s));
   network.run_for(3s);
   network.filter = nullptr;
-  network.send_packet(held.front());
+  // The first may be a forwarding probe. Copies have the size of their original, and are lost.
+  std::set<std::size_t> sizes;
+  for (const Packet& packet : held) {
+    if (sizes.insert(packet.datagram.size()).second) {
+      network.send_packet(packet);
+    }
+  }
 
   EXPECT_FALSE(network.run_until([&] { return count_primary_clients() != expected_count; }, 30s));
   EXPECT_EQ(client.peer->attachment_change_count, 0);

@@ -104,10 +104,17 @@ class LostSessionTest : public RunningPeerRestoreTest {
     }
   }
 
-  /// Also keeps the news of the loss from Ann.
-  void cut_off_supernode_from_directory() {
-    network.filter = [this](const Packet& packet) {
-      return packet.source != peers.front().host.address ||
+  /// Neither the supernode nor Ann's own polls tell her of the loss.
+  void restore_unnoticed() {
+    cut_off_from_directory({peers.front().host.address, ann->host.address});
+    cluster.restore_backup(backup);
+    network.run_for(5s);
+    cut_off_from_directory({peers.front().host.address});
+  }
+
+  void cut_off_from_directory(std::vector<Address> sources) {
+    network.filter = [this, sources = std::move(sources)](const Packet& packet) {
+      return std::ranges::count(sources, packet.source) == 0 ||
              !cluster.is_replica(packet.destination.address);
     };
   }
@@ -116,9 +123,7 @@ class LostSessionTest : public RunningPeerRestoreTest {
 };
 
 TEST_F(LostSessionTest, FirstCallFailsAsNotSignedIn) {
-  cut_off_supernode_from_directory();
-  cluster.restore_backup(backup);
-  network.run_for(5s);
+  restore_unnoticed();
   EXPECT_EQ(get_outcome(ann->run_command({call, "bob"})), ErrorCode::not_signed_in);
   ASSERT_TRUE(wait_until_signed_in(*ann));
   EXPECT_EQ(get_outcome(ann->run_command({call, "bob"})), ok);
@@ -135,9 +140,7 @@ TEST_F(LostSessionTest, ConnectedCallEndsAsSignedOut) {
 }
 
 TEST_F(LostSessionTest, RequestThatTheResumeOvertakesFailsAsNotSignedIn) {
-  cut_off_supernode_from_directory();
-  cluster.restore_backup(backup);
-  network.run_for(5s);
+  restore_unnoticed();
   const auto previous_filter = std::exchange(network.filter, [](const Packet&) { return false; });
   const CommandId id = ann->submit_command({get_profile});
   network.filter = previous_filter;

@@ -21,9 +21,7 @@ class TakeoverNoticeTest : public testing::Test, public DirectoryWorld {
  protected:
   TakeoverNoticeTest() {
     for (int index = 0; index < 6; ++index) {
-      const std::string name = "supernode" + std::to_string(index);
-      cluster.import_account({.name = name}, password);
-      add_peer(name, SupernodeMode::always);
+      add_eligible_peer(SupernodeMode::always);
     }
     network.run_for(30s);
     old_device = &add_peer("ann", SupernodeMode::never);
@@ -36,6 +34,12 @@ class TakeoverNoticeTest : public testing::Test, public DirectoryWorld {
     PeerDevice& peer = peers.emplace_back(cluster, Address{0x0c000001 + (index << 16), 5000}, mode);
     CEDARLINE_CHECK(!peer.run_command(make_sign_in(user)).error);
     return peer;
+  }
+
+  PeerDevice& add_eligible_peer(SupernodeMode mode) {
+    const std::string name = "supernode" + std::to_string(peers.size());
+    cluster.import_account({.name = name}, password);
+    return add_peer(name, mode);
   }
 
   void connect_call() {
@@ -84,6 +88,24 @@ class TakeoverNoticeTest : public testing::Test, public DirectoryWorld {
     };
   }
 
+  void cut_off_from_directory(const std::function<bool(const PeerDevice&)>& is_selected) {
+    std::set<Address> addresses;
+    for (const PeerDevice& peer : peers) {
+      if (is_selected(peer)) {
+        addresses.insert(peer.host.address);
+      }
+    }
+    network.filter = [this, addresses](const Packet& packet) {
+      const Address& destination = packet.destination.address;
+      return !(cluster.is_replica(packet.source) && addresses.contains(destination)) &&
+             !(cluster.is_replica(destination) && addresses.contains(packet.source));
+    };
+  }
+
+  static bool is_supernode(const PeerDevice& peer) {
+    return peer.get_status().role == Role::supernode;
+  }
+
   bool wait_for_event(const PeerDevice& peer, EventKind kind,
                       Duration timeout = takeover_deadline) {
     return network.run_until([&] { return peer.has_event(kind); }, timeout);
@@ -124,8 +146,9 @@ TEST_F(TakeoverNoticeTest, DeviceWithdrawsThePresenceThatItPublishedBeforeItLear
   network.run_for(2 * directory::notice_lifetime);
   set_old_presence(Presence::busy);
   network.filter = [&](const Packet& packet) {
-    return packet.source != old_device->host.address ||
-           wire::parse_header(packet.datagram).value().family == wire::Family::link;
+    const wire::Family family = wire::parse_header(packet.datagram).value().family;
+    return family != wire::Family::tunnel &&
+           (packet.source != old_device->host.address || family == wire::Family::link);
   };
   ASSERT_TRUE(wait_until_shown(Presence::busy, presence_lag_max));
   network.filter = nullptr;
@@ -161,7 +184,8 @@ TEST_F(TakeoverNoticeTest, RequestsOfOtherUsersDoNotEvictTheParty) {
   add_users(8);
   for (SessionDevice& stranger : devices) {
     ASSERT_TRUE(stranger.run_request<void>(&peer::Session::validate_session,
-                                           std::optional(crypto::derive_user_id("ann"))));
+                                           std::optional(crypto::derive_user_id("ann")),
+                                           peer::Session::RequestPaths{}));
   }
   add_signed_in_device("ann");
   EXPECT_TRUE(wait_for_event(*party, EventKind::call_ended));
@@ -383,6 +407,87 @@ TEST_F(TakeoverNoticeTest, DeviceThatOutsleepsTheNoticeValidatesItsSession) {
   add_signed_in_device("ann");
   network.run_for(2 * directory::notice_lifetime);
   old_device->host.node = old_device;
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+struct CutOffPoolTest : TakeoverNoticeTest, testing::WithParamInterface<int> {};
+
+TEST_P(CutOffPoolTest, DeviceThatReachesTheDirectoryPollsIt) {
+  cut_off_from_directory(is_supernode);
+  network.run_for(GetParam() * 1ms);
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+INSTANTIATE_TEST_SUITE_P(MillisecondsBeforeTheSignIn, CutOffPoolTest,
+                         testing::Values(0, 2500, 10'000, 200'000));
+
+// 8 million clients cannot all ask the directory every few seconds.
+TEST_F(TakeoverNoticeTest, ExpectedFailureDeviceOfALargeCutOffPoolPollsInTime) {
+  while (peers.size() < 60) {
+    add_eligible_peer(SupernodeMode::always);
+  }
+  network.run_for(10s);
+  cut_off_from_directory(is_supernode);
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(TakeoverNoticeTest, PollsStopOnceTheSupernodesReachTheDirectory) {
+  cut_off_from_directory(is_supernode);
+  network.run_for(30s);
+  network.filter = nullptr;
+  network.run_for(15s);
+  int request_count = 0;
+  network.filter = [&](const Packet& packet) {
+    request_count +=
+        packet.source == old_device->host.address && cluster.is_replica(packet.destination.address)
+            ? 1
+            : 0;
+    return true;
+  };
+  network.run_for(1min);
+  network.filter = nullptr;
+  EXPECT_LE(request_count, 1);  // A telemetry report.
+}
+
+TEST_F(TakeoverNoticeTest, DirectCallEndsAlthoughEverySupernodeIsDead) {
+  connect_call();
+  for (PeerDevice& peer : peers) {
+    peer.host.node = is_supernode(peer) ? nullptr : &peer;
+  }
+  ASSERT_FALSE(wait_for_event(*party, EventKind::call_ended, 3min));
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_for_event(*party, EventKind::call_ended));
+}
+
+TEST_F(TakeoverNoticeTest, EligiblePeerPassesTheNoticeToSupernodesThatAreCutOff) {
+  const PeerDevice& eligible_peer = add_eligible_peer(SupernodeMode::automatic);
+  network.run_for(10s);
+  cut_off_from_directory([&](const PeerDevice& peer) { return &peer != &eligible_peer; });
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(TakeoverNoticeTest, ReturningDeviceThatReachesNoReplicaValidatesThroughItsSupernodes) {
+  old_device->host.node = nullptr;
+  network.run_for(30s);
+  add_signed_in_device("ann");
+  network.run_for(2 * directory::notice_lifetime);
+  cut_off_from_directory([this](const PeerDevice& peer) { return &peer == old_device; });
+  old_device->host.node = old_device;
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(TakeoverNoticeTest, DeviceThatReturnsInAnOutageLearnsWhenTheDirectoryIsBack) {
+  old_device->host.node = nullptr;
+  network.run_for(30s);
+  add_signed_in_device("ann");
+  network.run_for(2 * directory::notice_lifetime);
+  cut_off_from_directory([](const PeerDevice&) { return true; });
+  old_device->host.node = old_device;
+  network.run_for(3min);
+  network.filter = nullptr;
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
 

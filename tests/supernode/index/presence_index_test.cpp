@@ -102,6 +102,26 @@ TEST_F(PresenceIndexTest, ReplacedSessionGoesOfflineThoughItsSuccessorNeverPubli
   EXPECT_EQ(devices[1].event_counts["user0"], 2);
 }
 
+TEST_F(PresenceIndexTest, ServerTellsItsClientOfASuccessorThatPublishedAtAnEmptyMember) {
+  add_supernodes(1);
+  link_accounts("ann", "bob");
+  const PresenceDevice& old_device = add_device("ann", {0});
+  PresenceDevice& watcher = add_device("bob", {0});
+  network.run_for(30s);
+  network.filter = [this](const Packet& packet) {
+    return std::ranges::count(pool, packet.source) == 0 ||
+           std::ranges::count(pool, packet.destination.address) == 0;
+  };
+  add_supernodes(1);
+  PresenceDevice& new_device = add_device("ann", {1});
+  new_device.run_command({.kind = CommandKind::set_presence, .presence = busy});
+  network.run_for(10s);
+  network.filter = nullptr;
+  ASSERT_TRUE(watcher.wait_until_shown("ann", busy, presence_lag_max));
+  network.run_for(100ms);
+  EXPECT_TRUE(old_device.seen_sessions.contains(new_device.get_session_id()));
+}
+
 TEST_F(PresenceIndexTest, RenewedTicketReachesEveryHolderOfTheRecord) {
   add_supernodes(4);
   add_users(4);

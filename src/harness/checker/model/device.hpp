@@ -110,6 +110,8 @@ struct Device {
   Duration reachable_time_at_start{};
   Duration reachable_since = infinite_past;
   Duration rebound_at = infinite_past;
+  /// When it last stopped being cut off from the directory.
+  Duration directory_regained_at = infinite_past;
 
   /// Runs while its process exists and is not frozen.
   Stopwatch active_time;

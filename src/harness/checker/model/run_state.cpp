@@ -149,6 +149,9 @@ void RunState::apply_body(Device& device, const record::FreezeChanged& freeze) {
 }
 
 void RunState::apply_body(Device& device, const record::ImpairmentChanged& impairment) {
+  if (device.impairment.is_cut_off_from_directory && !impairment.is_cut_off_from_directory) {
+    device.directory_regained_at = now_;
+  }
   device.impairment = impairment;
 }
 

@@ -11,7 +11,27 @@ namespace {
 constexpr Duration notice_time_max = 5s;
 /// A returning device may have missed every notice. It then asks the directory, with a back-off.
 constexpr Duration validation_retry_time_max = 30s;
+/// Two parts of a pool find each other by random gossip, and the index then has to load.
+constexpr Duration pool_join_time_max = 30s;
+/// The clients of a larger pool cannot all ask the directory within the deadline.
+constexpr std::size_t polled_pool_size_max = 15;
 constexpr Duration check_interval = 50ms;
+
+/// Returns when the host last regained an unimpaired path to other peers, or infinite_future.
+Duration get_stable_time(const Device& host) {
+  if (!host.status.is_reachable || delays_packets(host.impairment)) {
+    return infinite_future;
+  }
+  return std::max(host.rebound_at,
+                  host.reachable_since > host.started_at ? host.reachable_since : infinite_past);
+}
+
+/// The same for its path to the directory.
+Duration get_directory_path_start(const Device& host) {
+  return host.impairment.is_cut_off_from_directory
+             ? infinite_future
+             : std::max(get_stable_time(host), host.directory_regained_at);
+}
 
 }  // namespace
 
@@ -49,7 +69,16 @@ void TakeoverDeadline::handle_record(const Device& device, const record::CallEnd
   remove_call_end(device);
 }
 
+void TakeoverDeadline::handle_record(const Device& device, const record::RoleChanged& change) {
+  if (change.role == Role::supernode) {
+    promotion_times_.try_emplace(&device, state_.get_time());
+  } else {
+    promotion_times_.erase(&device);
+  }
+}
+
 void TakeoverDeadline::handle_record(const Device& device, const record::Stopped& /*stopped*/) {
+  promotion_times_.erase(&device);
   remove_call_end(device);
 }
 
@@ -64,19 +93,38 @@ void TakeoverDeadline::remove_call_end(const Device& device) {
 }
 
 Duration TakeoverDeadline::get_path_start(const Device& device) const {
-  const auto get_stable_time = [](const Device& host) {
-    if (!host.status.is_reachable || delays_packets(host.impairment)) {
-      return infinite_future;
-    }
-    return std::max(host.rebound_at,
-                    host.reachable_since > host.started_at ? host.reachable_since : infinite_past);
-  };
-  const Device* supernode = state_.find_device(device.primary.supernode);
-  if (supernode == nullptr || !supernode->status.is_supernode ||
-      supernode->start.is_silent_dropper || supernode->impairment.is_cut_off_from_directory) {
+  const Device* primary = state_.find_device(device.primary.supernode);
+  if (primary == nullptr || !primary->status.is_supernode || primary->start.is_silent_dropper) {
     return infinite_future;
   }
-  return std::max(get_stable_time(device), get_stable_time(*supernode));
+  Duration source_start = get_directory_path_start(*primary);
+  if (source_start > get_stable_time(*primary)) {
+    const auto promotion = promotion_times_.find(primary);
+    const Duration primary_since =
+        std::max(get_stable_time(*primary),
+                 promotion != promotion_times_.end() ? promotion->second : infinite_past);
+    for (const auto& [supernode, promotion_time] : promotion_times_) {
+      const Duration member_since =
+          std::max({promotion_time, get_stable_time(*supernode), primary_since});
+      source_start = std::min(source_start, std::max(member_since + pool_join_time_max,
+                                                     get_directory_path_start(*supernode)));
+    }
+    if (promotion_times_.size() <= polled_pool_size_max) {
+      source_start = std::min(source_start, get_directory_path_start(device));
+    }
+  }
+  return std::max({get_stable_time(device), get_stable_time(*primary), source_start});
+}
+
+// A record shows when a fault starts and ends, but not the election or the replay that follows.
+bool TakeoverDeadline::may_directory_lack_leader() const {
+  std::set<std::uint8_t> faulty_replicas;
+  for (const auto& [replica, fault] : state_.get_directory_faults()) {
+    faulty_replicas.insert(replica);
+  }
+  return 2 * faulty_replicas.size() >= state_.get_scenario().directory.replicas ||
+         (!faulty_replicas.empty() &&
+          state_.get_time() < state_.get_directory_fault_change_time() + validation_retry_time_max);
 }
 
 bool TakeoverDeadline::is_fulfilled(const Obligation& obligation) const {
@@ -98,9 +146,7 @@ bool TakeoverDeadline::check_obligation(Obligation& obligation) {
     return true;
   }
   obligation.path_start = std::max(obligation.path_start, std::min(get_path_start(device), now));
-  const Device* primary = state_.find_device(device.primary.supernode);
-  if (!state_.get_directory_faults().empty() || device.impairment.is_cut_off_from_directory ||
-      (primary != nullptr && primary->impairment.is_cut_off_from_directory)) {
+  if (may_directory_lack_leader()) {
     obligation.retry_time = validation_retry_time_max;
   }
   const Duration deadline =

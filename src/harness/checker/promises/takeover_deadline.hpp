@@ -9,9 +9,10 @@ namespace cedarline::harness::checker {
 /// The part of `single_session` that has a deadline. Within 5 s of a newer session's grant, the
 /// replaced device reports `superseded`, after which it has no presence, and its call ends.
 ///
-/// That holds wherever the news can reach: at each end that stays attached over an unimpaired path.
-/// For one that regains such a path, the 5 s start then, or 30 s later if the directory has
-/// meanwhile had a fault or been out of its or its primary's reach.
+/// That holds wherever the news can reach: at each end that stays attached over an unimpaired path,
+/// while its primary, another established supernode or, in a small pool, the end itself reaches the
+/// directory. For one that regains such a path, the 5 s start then, or 30 s later if the directory
+/// may meanwhile have been without a leader.
 class TakeoverDeadline : public Analyzer {
  public:
   TakeoverDeadline(const RunState& state, PromiseResult& result)
@@ -21,6 +22,7 @@ class TakeoverDeadline : public Analyzer {
   void handle_record(const Device& device, const record::SignedIn& signed_in);
   void handle_record(const Device& device, const record::CallConnected& connected);
   void handle_record(const Device& device, const record::CallEnded& ended);
+  void handle_record(const Device& device, const record::RoleChanged& change);
   void handle_record(const Device& device, const record::Stopped& stopped);
   void add_findings(Findings& findings) const;
 
@@ -37,8 +39,9 @@ class TakeoverDeadline : public Analyzer {
     Duration retry_time{};
   };
 
-  /// Returns when the device or its primary supernode last regained its path, or infinite_future.
+  /// Returns since when the news has had a path to the device, or infinite_future.
   Duration get_path_start(const Device& device) const;
+  bool may_directory_lack_leader() const;
   bool is_fulfilled(const Obligation& obligation) const;
   /// Returns whether the obligation is closed.
   bool check_obligation(Obligation& obligation);
@@ -47,6 +50,8 @@ class TakeoverDeadline : public Analyzer {
   PromiseResult& result_;
   absl::flat_hash_map<DeviceIndex, CallId> connected_calls_;
   absl::flat_hash_map<CallId, absl::InlinedVector<const Device*, 2>> call_ends_;
+  /// When each supernode took its role.
+  absl::flat_hash_map<const Device*, Duration> promotion_times_;
   std::list<Obligation> obligations_;
   Duration next_check_time_ = infinite_past;
   std::uint64_t session_count_ = 0;
