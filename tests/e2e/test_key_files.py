@@ -233,6 +233,19 @@ def test_replica_without_a_store_reports_its_keys(cluster: Cluster) -> None:
         wait_until(lambda: replica.get_health()["state"].startswith("retired keys"), 10)
 
 
+def test_removal_keeps_no_replica_that_missed_a_step(cluster: Cluster) -> None:
+    outdated, second, third = cluster.replicas
+    rotate_keys(second, *STEPS)
+    publish_files(second, [third])
+    outdated.wait_for_state("retired keys")
+    command: list[Argument] = ["remove-replicas", "--config", second.config_file, "--keep", 1]
+    check_refusal("replica 0 needs the newest key file", *command)
+    publish_files(second, [outdated])
+    outdated.wait_for_state("serving")
+    run_successfully(*command)
+    cluster.write_contacts(outdated)
+
+
 def test_withdrawn_files_retire_no_key(cluster: Cluster) -> None:
     first, *others = cluster.replicas
     rotate_keys(first, *STEPS)

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "directory/recovery/history.hpp"
+
 namespace cedarline::directory::recovery {
 
 std::vector<const ReplicaStatus*> list_up_to_date_peers(const ClusterView& view) {
@@ -21,6 +23,13 @@ std::vector<const ReplicaStatus*> list_up_to_date_peers(const ClusterView& view)
 bool is_up_to_date(const StoreStatus& store) {
   return store.is_caught_up() && !store.is_lagging() && !store.is_comparison_pending() &&
          !store.keys().is_retired();
+}
+
+bool has_newest_keys(const ClusterView& view, const StoreStatus& store) {
+  return std::ranges::none_of(view.statuses, [&](const auto& status) {
+    return status && !is_foreign(status->store().keys().network_id(), view.network_id) &&
+           status->store().keys().network_serial() > store.keys().network_serial();
+  });
 }
 
 bool LagDetector::detect_lag(TimePoint now, const ClusterView& view) {

@@ -8,6 +8,9 @@ namespace cedarline::directory::recovery {
 /// Whether a client that is redirected to the replica would be answered promptly.
 bool is_up_to_date(const StoreStatus& store);
 
+/// Whether no replica of this network that answers has a higher serial than `store`'s replica.
+bool has_newest_keys(const ClusterView& view, const StoreStatus& store);
+
 /// Returns the other voters that are up to date in the own store's generation.
 std::vector<const ReplicaStatus*> list_up_to_date_peers(const ClusterView& view);
 

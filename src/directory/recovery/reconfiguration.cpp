@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "directory/recovery/configuration.hpp"
+#include "directory/recovery/lag_detector.hpp"
 
 namespace cedarline::directory::recovery {
 namespace {
@@ -89,19 +90,22 @@ std::optional<MembershipStep> plan_member_removal(const Membership& membership,
 }
 
 /// Whether enough of the `replica_count` first replicas ask for that count, and could serve alone.
-/// A reduction needs them all. An addition needs the added ones and one more than a majority: while
-/// it waited for an absent replica, the previous count would let the voters shrink to a minority.
+/// A reduction needs them all, with the newest keys: only the others may know which are retired.
+/// An addition needs the added ones and one more than a majority: while it waited for an absent
+/// replica, the previous count would let the voters shrink to a minority.
 bool is_ready_for_replica_count(const ClusterView& view, const Configuration& configuration,
                                 const MemberSummary& summary, std::uint32_t replica_count) {
+  const bool is_reduction = replica_count < configuration.replica_count();
   const ReplicaSet replicas = make_replica_range(replica_count);
   ReplicaSet ready =
       replicas & summary.with_configuration & ReplicaSet(configuration.initial_voters());
   for (const std::uint32_t index : list_indexes(ready)) {
     const ReplicaStatus& status = *view.statuses[index];
     ready[index] = status.target_replica_count() == replica_count &&
-                   status.store().is_caught_up() && status.store().is_verified();
+                   is_up_to_date(status.store()) && status.store().is_verified() &&
+                   (!is_reduction || has_newest_keys(view, status.store()));
   }
-  if (replica_count < configuration.replica_count()) {
+  if (is_reduction) {
     return replica_count > 0 && ready == replicas;
   }
   return is_subset(replicas & ~make_replica_range(configuration.replica_count()), ready) &&

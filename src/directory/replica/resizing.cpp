@@ -4,6 +4,7 @@
 
 #include "base/result.hpp"
 #include "directory/recovery/configuration.hpp"
+#include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/cluster_files.hpp"
 #include "directory/replica/replica_queries.hpp"
 
@@ -81,6 +82,13 @@ void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count)
         fmt::format("--keep {}: the directory's replica count is {}", remaining_count, count));
   }
   check_reachable(view, remaining_count);
+  for (std::uint32_t index = 0; index < remaining_count; ++index) {
+    if (!recovery::has_newest_keys(view, view.statuses[index]->store())) {
+      throw InputError(fmt::format(
+          "replica {} needs the newest key file and network.toml: copy them and send SIGHUP first",
+          index));
+    }
+  }
   const recovery::ReplicaSet remaining = recovery::make_replica_range(remaining_count);
 
   // A formation needs the leaving replicas, and so their addresses, until the change is stored.

@@ -89,6 +89,24 @@ TEST_F(ReconfigurationRulesTest, CountChangesOnceAllRemainingReplicasAskAndServe
   EXPECT_EQ(configuration.replica_count(), 3);
 }
 
+TEST_F(ReconfigurationRulesTest, ReductionKeepsNoReplicaThatRedirectsOrHasOutdatedKeys) {
+  store_configuration(0b11111);
+  view.statuses[0]->set_target_replica_count(1);
+  StoreStatus& store = get_store(view, 0);
+  store.set_is_caught_up(true);
+  for (const auto set_flag :
+       {&StoreStatus::set_is_lagging, &StoreStatus::set_is_comparison_pending}) {
+    (store.*set_flag)(true);
+    EXPECT_FALSE(plan_step());
+    (store.*set_flag)(false);
+  }
+  get_store(view, 4).mutable_keys()->set_network_serial(1);
+  EXPECT_FALSE(plan_step());
+  store.mutable_keys()->set_network_serial(1);
+  commit_write(plan_step());
+  EXPECT_EQ(configuration.replica_count(), 1);
+}
+
 TEST_F(ReconfigurationRulesTest, QuorumShrinksOnlyOnceAMajorityHasStoredTheLowerCount) {
   store_configuration(0b11111);
   for (std::uint32_t index = 0; index < 5; ++index) {
