@@ -15,3 +15,11 @@ source's checksums, as every voter does.
 7 s in three of three runs.
 
 **Cost.** A relay keeps the seed until its export expires. One that does not vote, as with a full disk, passes on none.
+
+## A relay that does not vote hid one that does
+
+A model, as a tester, started a removed replica beside the three. It had the lowest index, so it was chosen as the relay,
+and had no seed. It also relayed without pause, so each formation began before a voter's 5 s had passed. And the voters
+at the ends of the cut saw each other through it, and stopped before the third was elected. Now a relay that will vote is
+preferred, a stopped replica relays as soon as another does, and a voter counts the voters that its neighbours reach.
+`LastThreeRestartWithACutLinkBesideAReturningReplica` failed until all three were changed.

@@ -8,12 +8,21 @@ first. Replica 0 then acknowledged no write.
 **Cause.** etcd 3.4 changes one voter at a time, so every path between one and three voters has two, which need each
 other. The placeholder cannot help: it never votes.
 
-**Result.** Open. The directory waits until that replica restarts, or for `recover`. Two ways to let replica 0 form
-alone were considered, and neither was built. Making it the only participant earlier loses writes: with three voters,
-the leaving two can commit without it. Doing so later leaves a window of one commit, as now. What remains is a formation
-that trusts the member list of its own log. That is a new rule for safety, which no model checks yet.
+**Fix.** At a count of 1, with two voters and no leader for five election timeouts, replica 0 stores a configuration of
+itself alone, stops its member, and forms a generation (`recovery/sole_participant.cpp`). Every commit needed its member,
+which has run without interruption, so its log is complete and no later commit is possible. `models/two_voters.pml` came
+first. Making it the only participant earlier loses writes: with three voters, the other two can commit without it.
 
-**Test.** `ExpectedFailureCrashOfTheLastLeavingReplicaStopsNoWrite`. The tester's test on real processes fails at
-ff51f76 and today.
+This also covers a removal that begins within a second of a crash, in which the leader took the dead replica for running
+and removed the other, and a crash of the second voter while the third catches up.
 
-**Cost.** None.
+**Still open.** During an addition, from when replica 0 has stored the third voter's id until it has applied the
+promotion, which is a few commits. It may have acknowledged the promotion, and the other two may then be a quorum:
+`IGNORED_PROMOTION` is that trace. Asking the third replica as well was considered: it may have been removed since,
+without having stored that. The directory waits until the crashed replica restarts, or for `recover`.
+
+**Test.** `CrashOfTheLastLeavingReplicaStopsNoWrite`, `RemovalRightAfterACrashStopsNoWrite` and
+`CrashWhileTheThirdCatchesUpStopsNoWrite` failed before the fix.
+`ExpectedFailureCrashDuringThePromotionOfTheThirdStopsNoWrite` shows the rest.
+
+**Cost.** An outage of about 3 s instead of an unbounded one. In an addition, the formation still needs all replicas but one.

@@ -38,10 +38,14 @@ went on trusting the inode of the replaced database. It now forgets deleted file
 
 ## A restarted replica stays a learner if a voter's `log/generation` hangs
 
-A tester saw this, and it was reproduced for 100 s. It is not fixed. The first write that hangs is that of the
-configuration which admits the learner. By then two voters are left, and a promotion needs that configuration on both
-disks. This is [K25](bug-K25.md): a second replica fails before the first has rejoined. No write failed meanwhile, and the
-faulty replica's `/health` said `blocked` after 30 s.
+A tester saw this, and it was reproduced for 100 s. The first write that hangs is that of the
+configuration which admits the learner. By then two voters are left, and a promotion needed that configuration on both
+disks. No write failed meanwhile, and the faulty replica's `/health` said `blocked` after 30 s.
+
+The wait protects the return of a replica that was no participant. One that is still an initial voter has been a
+participant throughout, so it is now promoted at once. `reconfiguration.pml` holds with that rule, and fails if being a
+participant is enough (`PROMOTED_PARTICIPANT`). `RestartedReplicaVotesWhileAVoterCannotStoreConfigurations` failed before.
+A replica that was removed as absent still waits, which is [K25](bug-K25.md): a second fault before the first has rejoined.
 
 ## The services' sandbox
 

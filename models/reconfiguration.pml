@@ -10,6 +10,7 @@
  * Each of these variants must fail:
  *   ANY_CONFIGURATION     a formation uses some participant's configuration, not the newest
  *   EARLY_PROMOTION       a returning replica votes before a quorum has stored its return
+ *   PROMOTED_PARTICIPANT  the same, if the previous configuration had it as a participant
  *   UNCONFIRMED_REMOVAL   a replica stops being a participant before all have applied its removal
  *   ALL_PARTICIPANTS_VOTE a formation gives a vote to a replica that is leaving or returning
  *   INHERITED_REMOVAL     a generation changes the configuration before it has rewritten it
@@ -74,8 +75,11 @@ hidden byte newest;
 
 #ifdef EARLY_PROMOTION
 #define IS_RETURN_STORED true
+#elif defined(PROMOTED_PARTICIPANT)
+#define IS_RETURN_STORED (HAS(participants[log_version - 1], index) || COUNT(STORED) >= QUORUM_SIZE)
 #else
-#define IS_RETURN_STORED (COUNT(STORED) >= QUORUM_SIZE)
+/* An initial voter has been a participant since its last return was stored. */
+#define IS_RETURN_STORED (HAS(initial_voters[log_version], index) || COUNT(STORED) >= QUORUM_SIZE)
 #endif
 
 #ifdef UNCONFIRMED_REMOVAL

@@ -36,6 +36,14 @@ ReplicaSet ClusterView::get_reachable_replicas() const {
   return reachable;
 }
 
+ReplicaSet ClusterView::get_relayed_replicas() const {
+  ReplicaSet relayed;
+  for (const auto& [index, relay_index] : relay_indexes) {
+    relayed.set(index);
+  }
+  return relayed;
+}
+
 std::vector<std::uint32_t> list_active_voters(const ClusterView& view) {
   std::vector<std::uint32_t> voters;
   std::pair<std::uint32_t, std::uint64_t> newest_rank;

@@ -49,6 +49,7 @@ struct ClusterView {
   /// Returns null for a replica that does not answer or has no address.
   const ReplicaStatus* find_status(std::uint32_t index) const;
   ReplicaSet get_reachable_replicas() const;
+  ReplicaSet get_relayed_replicas() const;
 };
 
 /// Returns the voters that have a leader in the newest such generation, the leader first. A

@@ -21,6 +21,24 @@ bool may_vote(const MemberStatus& member, bool is_initial_voter, std::uint64_t g
   }
 }
 
+/// Returns the replicas that the own one reaches without a relay, or another of its voters that
+/// could lead both.
+ReplicaSet find_linked_replicas(const ClusterView& view, std::uint64_t generation_id) {
+  const ReplicaSet direct = view.get_reachable_replicas() & ~view.get_relayed_replicas();
+  ReplicaSet linked = direct;
+  for (const std::uint32_t index : list_indexes(direct)) {
+    const MemberStatus& member = view.statuses[index]->member();
+    if (index != view.own_index && member.role() == ROLE_VOTER &&
+        member.generation().id() == generation_id) {
+      // A member that has just started reports no links yet.
+      linked |= member.reachable_replicas() == 0
+                    ? ~ReplicaSet()
+                    : ReplicaSet(member.reachable_replicas() & ~member.relayed_replicas());
+    }
+  }
+  return linked;
+}
+
 /// The replicas that a formation would need.
 struct Participants {
   std::uint32_t count = 0;
@@ -37,6 +55,7 @@ Participants summarize_participants(const ClusterView& view, const Configuration
                                  ? ReplicaSet(configuration.participants())
                                  : find_included_replicas(view, operator_override);
   const std::uint64_t generation_id = view.get_own_status().member().generation().id();
+  const ReplicaSet linked = find_linked_replicas(view, generation_id);
   Participants participants;
   for (const std::uint32_t index : list_indexes(indexes)) {
     ++participants.count;
@@ -47,11 +66,8 @@ Participants summarize_participants(const ClusterView& view, const Configuration
     }
     const MemberStatus& member = status->member();
     const bool is_initial_voter = ReplicaSet(configuration.initial_voters())[index];
-    // A voter that only a third replica reaches cannot vote for this one.
     participants.voter_count +=
-        may_vote(member, is_initial_voter, generation_id) && !view.relay_indexes.contains(index)
-            ? 1
-            : 0;
+        may_vote(member, is_initial_voter, generation_id) && linked[index] ? 1 : 0;
     participants.is_any_forming |= member.role() == ROLE_FORMING;
     participants.are_all_connected &=
         member.role() != ROLE_VOTER || (indexes & ~ReplicaSet(member.reachable_replicas())).none();

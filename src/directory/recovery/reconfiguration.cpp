@@ -220,7 +220,12 @@ std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
     return WriteConfiguration{next};
   }
   const MemberSummary summary = summarize_members(membership, view);
-  if (2 * summary.with_configuration.count() <= membership.count_voters()) {
+  // An initial voter has been a participant since a quorum stored its last return, so a voter that
+  // cannot write its configuration does not delay it. plan_sole_participant relies on the wait.
+  const bool is_return_stored =
+      ReplicaSet(membership.configuration.initial_voters())[learner.address.replica_index] &&
+      membership.configuration.replica_count() > 1;
+  if (!is_return_stored && 2 * summary.with_configuration.count() <= membership.count_voters()) {
     return std::nullopt;
   }
   // After `recover`, the third voter of five replicas would let any two commit.

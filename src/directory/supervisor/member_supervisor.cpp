@@ -10,6 +10,7 @@
 #include "directory/recovery/leader_transfer.hpp"
 #include "directory/recovery/member_watchdog.hpp"
 #include "directory/recovery/reconfiguration.hpp"
+#include "directory/recovery/sole_participant.hpp"
 #include "directory/recovery/trimming.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/membership_changes.hpp"
@@ -132,6 +133,7 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
   recovery::DataWatchdog data_watchdog;
+  recovery::SecondVoterWatchdog second_voter_watchdog;
   TaskState tasks{.timeout_policy = recovery::ElectionTimeoutPolicy(initial_rtt_max_),
                   .is_newly_promoted = start.learner_id.has_value()};
   TimePoint status_expiry_time{};
@@ -158,6 +160,7 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
       own.set_has_short_election_timeout(tasks.timeout_policy.is_timeout_short(view));
       own.set_stall_share(tasks.transfer_policy.record_status_request(request_time, now));
       own.set_reachable_replicas(view.get_reachable_replicas().to_ulong());
+      own.set_relayed_replicas(view.get_relayed_replicas().to_ulong());
     });
 
     state_.set_polling_urgent(recovery::list_active_voters(view).empty());
@@ -167,6 +170,10 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     if (const auto reason = watchdog.find_stop_reason(
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {
       return std::string(*reason);
+    }
+    if (second_voter_watchdog.is_second_voter_lost(now, view) &&
+        try_become_sole_participant(*member)) {
+      return "the second voter of a directory of one replica has failed";
     }
     if (member->is_damaged ||
         (process.has_damaged_files() && (is_unresponsive || has_quorum_without_own_member(view)))) {
@@ -244,6 +251,22 @@ std::optional<etcd::Status> MemberSupervisor::query_member(const VotingMember& m
   return status;
 } catch (const rpc::RpcError&) {
   return std::nullopt;
+}
+
+bool MemberSupervisor::try_become_sole_participant(const VotingMember& member) try {
+  recovery::Generation generation = state_.member_status.load().generation();
+  const std::vector<recovery::Member> members = member.client->list_members();
+  const auto configuration =
+      recovery::plan_sole_participant(generation, members, read_applied_configuration(member));
+  if (!configuration) {
+    return false;
+  }
+  *generation.mutable_configuration() = *configuration;
+  io_.write_log_generation(generation);
+  state_.update_used_address_count(*configuration);
+  return true;
+} catch (const rpc::RpcError&) {
+  return false;
 }
 
 void MemberSupervisor::publish_status(const etcd::Status& etcd_status,

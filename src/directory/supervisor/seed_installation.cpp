@@ -32,9 +32,13 @@ recovery::Generation download_seed(SupervisorState& state, MemberIo& io,
   for (std::uint32_t server_index = plan.source_index;;) {
     // A relay stops relaying statuses once its member runs, but it has published the seed by then.
     const recovery::ClusterView view = state.get_view();
-    if (const auto relay = view.relay_indexes.find(plan.source_index);
-        view.statuses[plan.source_index]) {
-      server_index = relay != view.relay_indexes.end() ? relay->second : plan.source_index;
+    const auto has_plan = [&](std::uint32_t index) {
+      return view.statuses[index] && view.statuses[index]->member().plan_id() == plan.id;
+    };
+    const auto relay = view.relay_indexes.find(plan.source_index);
+    if (const auto index = relay != view.relay_indexes.end() ? relay->second : plan.source_index;
+        has_plan(index)) {
+      server_index = index;
     }
     const rpc::Manifest manifest = io.request_seed(server_index, request);
     if (manifest.has_generation()) {
@@ -44,9 +48,6 @@ recovery::Generation download_seed(SupervisorState& state, MemberIo& io,
       }
       return manifest.generation();
     }
-    const auto has_plan = [&](std::uint32_t index) {
-      return view.statuses[index] && view.statuses[index]->member().plan_id() == plan.id;
-    };
     if (!has_plan(plan.source_index) || !has_plan(server_index) ||
         !state.sleep_unless_stopped(stop_token, state_poll_interval)) {
       throw std::runtime_error("the source replica abandoned the formation plan");

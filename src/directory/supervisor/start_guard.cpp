@@ -46,6 +46,11 @@ bool is_override_contradicted(const recovery::ClusterView& view) {
   return false;
 }
 
+bool is_any_relaying(const recovery::ClusterView& view) {
+  return std::ranges::any_of(
+      view.statuses, [](const auto& status) { return status && status->member().is_relaying(); });
+}
+
 /// A relay has the seed only if it becomes a voter itself.
 bool can_get_seed(const recovery::ClusterView& view, const recovery::FormationPlan& plan) {
   const auto relay = view.relay_indexes.find(plan.source_index);
@@ -78,7 +83,9 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
     state_.set_polling_urgent(voters.empty());
     const TimePoint now = state_.read_clock();
     relay_time = voters.empty() ? relay_time : now + relay_delay;
-    state_.member_status.modify([&](auto& status) { status.set_is_relaying(now >= relay_time); });
+    // Otherwise a relay that passes on no seed could let each formation begin before relay_time.
+    const bool is_relaying = now >= relay_time || (voters.empty() && is_any_relaying(view));
+    state_.member_status.modify([&](auto& status) { status.set_is_relaying(is_relaying); });
     if (is_withheld && !voters.empty()) {
       continue;
     }

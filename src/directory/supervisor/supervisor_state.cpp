@@ -1,6 +1,9 @@
 #include "directory/supervisor/supervisor_state.hpp"
 
+#include <bit>
+
 #include "base/result.hpp"
+#include "directory/recovery/configuration.hpp"
 #include "directory/recovery/history.hpp"
 #include "directory/rpc/channel.hpp"
 #include "directory/supervisor/event_log.hpp"
@@ -18,16 +21,31 @@ constexpr Duration member_check_interval_max = 30s;
 /// Longer than a status request that times out, and a new connection.
 constexpr Duration status_request_lifetime = 5s;
 
+/// Of several relays it prefers one that will vote, since only such a one passes on the seed.
 void add_relayed_statuses(recovery::ClusterView& view) {
-  for (const std::uint32_t relay_index : recovery::list_indexes(view.get_reachable_replicas())) {
-    auto& relayed_statuses = *view.statuses[relay_index]->mutable_relayed_statuses();
-    for (auto& [index, status] : relayed_statuses) {
+  const std::vector<std::uint32_t> relays = recovery::list_indexes(view.get_reachable_replicas());
+  for (const std::uint32_t relay_index : relays) {
+    for (const auto& [index, status] : view.statuses[relay_index]->relayed_statuses()) {
       if (index < view.get_replica_count() && !view.statuses[index]) {
-        view.statuses[index] = std::move(status);
+        view.statuses[index] = status;
         view.relay_indexes[index] = relay_index;
       }
     }
-    relayed_statuses.clear();
+  }
+  for (auto& [index, chosen_index] : view.relay_indexes) {
+    const recovery::ReplicaSet voters(recovery::find_newest_configuration(view).initial_voters());
+    const auto voter = std::ranges::find_if(relays, [&, index = index](std::uint32_t relay_index) {
+      const recovery::ReplicaStatus& relay = *view.statuses[relay_index];
+      return voters[relay_index] && !relay.member().offer().is_disk_full() &&
+             relay.relayed_statuses().contains(index);
+    });
+    if (voter != relays.end()) {
+      chosen_index = *voter;
+      view.statuses[index] = view.statuses[*voter]->relayed_statuses().at(index);
+    }
+  }
+  for (const std::uint32_t relay_index : relays) {
+    view.statuses[relay_index]->clear_relayed_statuses();
   }
 }
 
@@ -111,12 +129,13 @@ void SupervisorState::report_log_damage(std::string_view cause) {
 void SupervisorState::update_used_address_count(const recovery::Configuration& configuration) {
   const recovery::ReplicaSet participants(configuration.participants());
   const std::uint32_t replica_count = configuration.replica_count();
+  const std::uint32_t used_count =
+      std::max<std::uint32_t>(replica_count, std::bit_width(configuration.participants()));
   if (used_address_count != 0 && (participants >> used_address_count).any()) {
     store_used_address_count(0);
-  } else if (used_address_count != replica_count && target_replica_count == replica_count &&
-             (participants >> replica_count).none() &&
-             replica_count < get_peer_view().get_replica_count()) {
-    store_used_address_count(replica_count);  // A removal is complete.
+  } else if (used_address_count != used_count && target_replica_count == replica_count &&
+             used_count < get_peer_view().get_replica_count()) {
+    store_used_address_count(used_count);  // A removal has dropped the others.
   }
 }
 

@@ -67,6 +67,7 @@ TEST_F(ReconfigurationRulesTest, InheritedConfigurationIsRewrittenBeforeItShrink
 
 TEST_F(ReconfigurationRulesTest, LearnerVotesOnceAQuorumHasStoredItsReturn) {
   configuration.set_participants(0b01111);
+  configuration.set_initial_voters(0b01111);
   Member& learner = membership.members.back();
   learner.is_learner = true;
   commit_write(plan_promotion_step(membership, view, learner));

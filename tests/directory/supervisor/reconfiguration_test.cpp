@@ -290,12 +290,95 @@ TEST_F(ResizeOfOneTest, CrashOfTheFirstAddedReplicaStopsNoWrite) {
 }
 
 // etcd 3.4 removes one voter at a time, and the last two need each other.
-TEST_F(AbsenceOfThreeTest, ExpectedFailureCrashOfTheLastLeavingReplicaStopsNoWrite) {
+TEST_F(AbsenceOfThreeTest, CrashOfTheLastLeavingReplicaStopsNoWrite) {
   set_target(1);
   const FakeDatabase& database = tier.machines[0].member->get_database();
   tier.scheduler.run_until([&] { return database.members.size() == 2; }, service_timeout);
   kill_replicas({1, 2});
   expect_service();
+}
+
+TEST_F(AbsenceOfThreeTest, RemovalRightAfterACrashStopsNoWrite) {
+  tier.kill_replica(2);
+  resize_tier(1);
+  kill_replicas({1});
+  expect_service();
+}
+
+TEST_F(AbsenceOfFiveTest, LastThreeRestartInTheMiddleOfARemoval) {
+  kill_until_removed({3, 4});
+  set_target(1);
+  const auto has_stored_count = [&](std::uint32_t index) {
+    return tier.get_member_status(index).generation().configuration().replica_count() == 1;
+  };
+  ASSERT_TRUE(tier.scheduler.run_until(
+      [&] { return std::ranges::all_of(Indexes{0, 1, 2}, has_stored_count); }, service_timeout));
+  restart_replicas({0, 1, 2});
+  expect_service();
+}
+
+/// Replica 0 has one other voter, and the third replica is a learner.
+class SecondVoterTest : public ResizeOfOneTest {
+ protected:
+  /// Kills the other voter once `is_due` holds for the learner's id.
+  void crash_second_voter(const std::function<bool(std::uint64_t)>& is_due) {
+    set_target(3);
+    start_replicas({1, 2});
+    const auto& members = tier.machines[0].member->get_database().members;
+    ASSERT_TRUE(tier.scheduler.run_until(
+        [&] { return members.size() == 3 && members[2].is_learner && is_due(members[2].id); },
+        service_timeout));
+    tier.kill_replica(members[1].address.replica_index);
+  }
+
+  void expect_first_replica_to_serve() {
+    tier.run_for(1s);
+    const TimePoint start_time = tier.scheduler.get_time();
+    tier.run_for(service_timeout);
+    EXPECT_GT(tier.machines[0].acknowledged_proposal_time, start_time) << tier.describe_replicas();
+  }
+};
+
+TEST_F(SecondVoterTest, CrashWhileTheThirdCatchesUpStopsNoWrite) {
+  crash_second_voter([](std::uint64_t) { return true; });
+  expect_first_replica_to_serve();
+  tier.clear_faults();
+  resize_tier(3);
+  expect_service();
+}
+
+// The other two may have become a quorum. IGNORED_PROMOTION in two_voters.pml is that trace.
+TEST_F(SecondVoterTest, ExpectedFailureCrashDuringThePromotionOfTheThirdStopsNoWrite) {
+  crash_second_voter([&](std::uint64_t id) {
+    return tier.get_member_status(0).generation().configuration().promoted_member_id() == id;
+  });
+  expect_first_replica_to_serve();
+}
+
+TEST_F(AbsenceOfThreeTest, RestartedReplicaVotesWhileAVoterCannotStoreConfigurations) {
+  const std::uint32_t hung_index = (find_leader() + 1) % 3;
+  const std::uint32_t restarted_index = (hung_index + 1) % 3;
+  tier.machines[hung_index].disk_latency_max = 1h;
+  tier.restart_replica(restarted_index);
+  tier.run_for(4 * service_timeout);
+  EXPECT_TRUE(tier.is_serving(restarted_index)) << tier.describe_replicas();
+  tier.kill_replica(hung_index);
+  expect_service();
+}
+
+TEST_F(AbsenceOfFiveTest, LastThreeRestartWithACutLinkBesideAReturningReplica) {
+  kill_until_removed({0, 1});
+  // Replica 0 relays, and never gets a store with which it could join.
+  get_disk(0).store.reset();
+  tier.machines[0].download_duration = 1h;
+  for (const auto& [index, other_index] : {std::pair(2, 3), std::pair(2, 4), std::pair(3, 4)}) {
+    tier.disconnected_pairs = {{index, other_index}};
+    restart_replicas({0, 2, 3, 4});
+    const TimePoint start_time = tier.scheduler.get_time();
+    tier.run_for(2 * service_timeout);
+    EXPECT_GT(tier.machines[9 - index - other_index].acknowledged_proposal_time, start_time)
+        << tier.describe_replicas();
+  }
 }
 
 TEST_F(AbsenceOfThreeTest, OtherProcessWithTheIndexOfAVoterIsNotAdmitted) {
