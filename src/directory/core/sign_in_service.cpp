@@ -111,8 +111,20 @@ bool SignInService::handle_password_request(TimePoint now, const Requester& requ
   return true;
 }
 
-// The challenge commits to the verifier that a linearizable read found, so any replica checks the
-// password without reading the store, however far behind it is.
+bool SignInService::has_verifier(UserId user, const PasswordVerifier& verifier,
+                                 const std::optional<proto::Command>& migration) const {
+  const auto lock = context_.state.lock_for_reading();
+  const auto account = context_.state.get_accounts().find_account(user);
+  // An earlier copy of the request may have migrated it.
+  return account &&
+         (crypto::are_secrets_equal(account->password_verifier, verifier) ||
+          (migration &&
+           crypto::are_secrets_equal(account->password_verifier,
+                                     as_byte_view(migration->migrate_verifier().new_verifier()))));
+}
+
+// The challenge commits to the verifier that a linearizable read found, so any replica refuses a
+// wrong password without reading the store, however far behind it is.
 bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requester,
                                             const CredentialId& device,
                                             const proto::PasswordSignIn& request) {
@@ -149,6 +161,13 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
     context_.sender.send_failure(requester, {ErrorCode::wrong_password});
     return true;
   }
+  const auto migration = build_migration(context_.suite, device.user, verifier, request);
+  // A leaked key file can forge the tag, and its device would outlast a rotation. Otherwise the
+  // password has changed or this replica is behind, and the client asks for another challenge.
+  if (!has_verifier(device.user, verifier, migration)) {
+    context_.sender.send_failure(requester, {ErrorCode::superseded});
+    return true;
+  }
   const std::uint64_t owner_id =
       context_.authority.derive_owner_id(device.id, request.resume_token());
   propose_sign_in(now, requester,
@@ -160,7 +179,7 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
                    .command_date = date,
                    .has_blocked_users = has_blocked_users},
                   *keys, device.id, decode_hint(as_byte_view(request.challenge().supernodes())),
-                  build_migration(context_.suite, device.user, verifier, request));
+                  migration);
   return true;
 }
 

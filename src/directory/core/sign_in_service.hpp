@@ -41,6 +41,9 @@ class SignInService {
   std::vector<GrantedSignIn> select_granted(TimePoint now, std::vector<PendingSignIn>& sign_ins);
   /// All of `granted` have one key generation.
   void send_grants(std::span<const GrantedSignIn> granted);
+  /// Returns whether the user's account at this replica has `verifier`, or that of `migration`.
+  bool has_verifier(UserId user, const PasswordVerifier& verifier,
+                    const std::optional<proto::Command>& migration) const;
   bool handle_password_sign_in(TimePoint now, const Requester& requester,
                                const CredentialId& device, const proto::PasswordSignIn& request);
   void answer_challenge_request(TimePoint now, const PendingAccountRequest& pending,

@@ -3,8 +3,10 @@
 #include <benchmark/benchmark.h>
 
 #include "crypto/user_name.hpp"
+#include "directory/core/account.hpp"
 #include "directory/core/authority.hpp"
 #include "directory/core/directory.hpp"
+#include "directory/core/store_format.hpp"
 #include "directory/protocol/messages.pb.h"
 #include "wire/protobuf.hpp"
 
@@ -94,7 +96,10 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
 
   void send(const Endpoint& /*destination*/, ByteView /*datagram*/) override {}
   void append_entry(Bytes entry) override { entry_ = std::move(entry); }
-  std::optional<Bytes> get_value(ByteView /*key*/) override { return std::nullopt; }
+  std::optional<Bytes> get_value(ByteView key) override {
+    return key.front() == to_underlying(KeyPrefix::account) ? std::optional(account_)
+                                                            : std::nullopt;
+  }
   void put_value(ByteView /*key*/, ByteView /*value*/) override {}
   void erase_value(ByteView /*key*/) override {}
   void scan_prefix(ByteView /*prefix*/, const Visitor& /*visitor*/) override {}
@@ -102,6 +107,9 @@ class Tier final : private Transport, private ReplicatedLog, private KeyValueSto
   Revision get_revision() const override { return {}; }
 
   const crypto::Suite& suite_ = crypto::get_sodium_suite();
+  /// Stands for every user's.
+  const Bytes account_ =
+      encode_account({.password_verifier = derive_password_verifier(suite_, PasswordProof{})});
   Policy policy_;
   SeededRandom random_{1};
   DirectoryKeys keys_ = derive_directory_keys(suite_, {});

@@ -82,13 +82,14 @@ class KeyRenewalTest : public testing::Test, public DirectoryWorld {
   std::uint64_t forged_resume_token_ = 0;
 };
 
-TEST_F(KeyRenewalTest, KeyFileSignsInWithoutAPasswordOnlyUntilItIsRetired) {
-  EXPECT_EQ(try_sign_in_without_password("bob"), std::nullopt);
+TEST_F(KeyRenewalTest, KeyFileDoesNotSignInWithoutAPassword) {
+  EXPECT_NE(try_sign_in_without_password("bob"), std::nullopt);
+  EXPECT_EQ(fetch_location(ann_, "bob").value().epoch, Epoch{});
   retire_keys();
   EXPECT_EQ(try_sign_in_without_password("eve"), ErrorCode::wrong_password);
 }
 
-TEST_F(KeyRenewalTest, ExpectedFailureRotationRevokesADeviceThatTheKeyFileHasEnrolled) {
+TEST_F(KeyRenewalTest, KeyFileEnrollsNoDeviceThatOutlastsARotation) {
   forged_resume_token_ =
       directory::derive_resume_token(cluster.suite, crypto::derive_user_id("bob"),
                                      cluster.suite.derive_exchange_keys(key_seed_).public_key, 0);
