@@ -23,3 +23,7 @@ copy valid that was made between the two changes: the repetition needs the passw
 **Open**, only after a `storage_failure`. If a write takes longer than a command may, the device's disk equals the copy
 at the reply. So either both can resume, or neither, or the change is [always refused](bug-slow-disk-retries-never-succeed.md).
 `ExpectedFailureRetriedChangeOnASlowDiskRevokesACopyDespiteAKill` shows it.
+
+"Neither" was tried: the retry sent a fresh nonce without waiting for its write. The test then passed, but the killed device itself got a false
+`superseded` and needed the password, so it was not kept. Replying `outcome_unknown` until the second write has ended does not help: a
+copy from just before the retry that gets `ok` again equals the disk.

@@ -14,5 +14,13 @@ it, which writes the previous record again, until that succeeds. A repeated comm
 A kill before the second write ended still started as bob. So a cancellation now also signs the grant out at the
 directory. `CancelledSignInTest.IsNotResumedFromASlowDisk` and `IsNotResumedFromAFullDisk` failed without that.
 
-**Open.** If the directory is unreachable too, nothing can record the cancellation before the kill:
-`ExpectedFailureIsNotResumedAlthoughTheNetworkWasDownToo`. A second, confirming write would only move that window.
+That request was sent for 4.5 s only, and a full disk kept bob's record for good. Now the sign-out is repeated while the disk
+may hold that record, and a write that fails outright erases it, which needs no space. `IsRevokedOnceTheNetworkReturns` and
+`IsErasedFromAFullDiskAlthoughTheNetworkIsDown` failed before. Both are simulated.
+
+**Open, without a fix**, if neither the disk nor the directory takes a change between the cancellation and the kill:
+`ExpectedFailureIsNotResumedAlthoughTheNetworkWasDownToo`. Take the last change, to disk or directory, that a sign-in needs before its `ok`.
+In one run it is confirmed in time, the reply is `ok`, and the peer is killed. In another it takes effect but its confirmation is late,
+the sign-in is cancelled, and the peer is killed. Disk and directory are then equal in both runs, and the first must resume. So does the second.
+A further confirming write only becomes that last change. On a disk that delays only syncs, a second thread could unlink the record
+sooner; that was not tried.

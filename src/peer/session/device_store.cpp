@@ -1,5 +1,7 @@
 #include "peer/session/device_store.hpp"
 
+#include <system_error>
+
 #include <fmt/core.h>
 
 #include "crypto/user_name.hpp"
@@ -11,6 +13,12 @@ namespace {
 
 constexpr std::uint8_t record_version = 3;
 constexpr Duration repeat_interval = 5s;
+
+std::string_view parse_user_name(ByteView record) {
+  wire::Reader reader(record);
+  reader.read_bytes(sizeof(record_version) + sizeof(Protocol));
+  return as_string_view(reader.read_bytes(reader.read<std::uint8_t>()));
+}
 
 }  // namespace
 
@@ -93,17 +101,38 @@ void DeviceStore::commit_record(TimePoint now, const DeviceRecord& record, TimeP
 void DeviceStore::commit_until_durable(TimePoint now, TimePoint deadline,
                                        const CommitCallback& callback) {
   repeat_time_ = no_deadline;
-  commit_record(
-      now, record_, deadline,
-      [this, callback, abandoned_count = abandoned_count_](TimePoint now, const Result<>& result) {
-        overwritten_count_ = result ? abandoned_count : overwritten_count_;
-        if (!result) {
-          repeat_time_ = now + repeat_interval;
-        } else if (erasure_ == Erasure::pending) {
-          erasure_ = Erasure::durable;
-        }
-        callback(now, result);
-      });
+  commit_record(now, record_, deadline,
+                [this, callback, deadline, abandoned_count = abandoned_count_](
+                    TimePoint now, const Result<>& result) {
+                  overwritten_count_ = result ? abandoned_count : overwritten_count_;
+                  if (!result) {
+                    repeat_time_ = now + repeat_interval;
+                    // A write that is only late still replaces that record.
+                    if (now < deadline) {
+                      erase_abandoned_record();
+                    }
+                  } else if (erasure_ == Erasure::pending) {
+                    erasure_ = Erasure::durable;
+                  }
+                  callback(now, result);
+                });
+}
+
+// A full disk can still erase a record. If the enrollment's own write has failed too, the disk
+// holds the present record, which must stay.
+void DeviceStore::erase_abandoned_record() {
+  if (!has_abandoned_record() || enrollment_) {
+    return;
+  }
+  std::optional<Bytes> stored;
+  try {
+    stored = context_.state_store.load_record(overlay::StateKey::session);
+  } catch (const std::system_error&) {
+    return;  // The next failed write tries again.
+  }
+  if (stored && !stored->empty() && parse_user_name(*stored) != record_.user_name) {
+    context_.state_store.queue_record(overlay::StateKey::session, {});
+  }
 }
 
 void DeviceStore::repeat_write(TimePoint now) {

@@ -80,6 +80,7 @@ class DeviceStore {
   /// Returns what the disk should hold.
   wire::Writer encode_record();
   void queue_record();
+  void erase_abandoned_record();
   void commit_until_durable(TimePoint now, TimePoint deadline, const CommitCallback& callback);
 
   overlay::Context& context_;

@@ -172,15 +172,21 @@ void SignIn::cancel_sign_in(TimePoint now) {
 void SignIn::revoke_grant(TimePoint now, const directory::SignInGrant& grant) {
   proto::SessionRequest request;
   request.mutable_sign_out();
+  const TimePoint deadline = now + command_timeout;
   request.set_epoch(to_underlying(grant.ticket.claims.epoch));
-  client_.send_request(now,
-                       {.key = {directory::DatagramType::session_request,
-                                directory::CredentialId{grant.ticket.claims.user, grant.session.id},
-                                grant.session.secret},
-                        .plaintext = wire::serialize_message(request),
-                        .reply_size_max = directory::get_reply_size_max(request),
-                        .deadline = now + command_timeout},
-                       [](TimePoint /*now*/, const DirectoryAnswer& /*answer*/) {});
+  client_.send_request(
+      now,
+      {.key = {directory::DatagramType::session_request,
+               directory::CredentialId{grant.ticket.claims.user, grant.session.id},
+               grant.session.secret},
+       .plaintext = wire::serialize_message(request),
+       .reply_size_max = directory::get_reply_size_max(request),
+       .deadline = deadline},
+      [this, grant, deadline](TimePoint now, const DirectoryAnswer& answer) {
+        if (answer.failure && now >= deadline && device_store_.has_abandoned_record()) {
+          revoke_grant(now, grant);
+        }
+      });
 }
 
 void SignIn::end_progress(TimePoint now) {

@@ -250,6 +250,38 @@ TEST_F(CancelledSignInTest, SignOutFailsWhileTheDiskMayHoldItsRecord) {
   EXPECT_EQ(device_.get_status().user, "");
 }
 
+TEST_F(CancelledSignInTest, IsErasedFromAFullDiskAlthoughTheNetworkIsDown) {
+  cut_off_peer(device_);
+  network.run_for(2s);
+  ASSERT_EQ(device_.get_status().user, "ann");
+  device_.disk_fault = DiskFault::full;
+  device_.write_duration = {};
+  expect_cancellation_to_survive_a_kill();
+}
+
+TEST_F(CancelledSignInTest, IsRevokedOnceTheNetworkReturns) {
+  device_.disk_fault = DiskFault::read_only;
+  cut_off_peer(device_);
+  device_.run_command(make_sign_in("carl", "wrong"));
+  network.run_for(30s);
+  network.filter = nullptr;
+  network.run_for(5s);
+  expect_cancellation_to_survive_a_kill();
+}
+
+TEST_F(SessionEndTest, CancelledSignInKeepsTheRecordThatAFullDiskDidNotReplace) {
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  device.disk_fault = DiskFault::full;
+  ASSERT_EQ(get_outcome(device.run_command(make_sign_in("bob"))), ErrorCode::storage_failure);
+  device.run_command(make_sign_in("carl", "wrong"));
+  network.run_for(30s);
+  device.disk_fault = DiskFault::none;
+  restart_peer(device);
+  ASSERT_TRUE(wait_until_signed_in(device));
+  EXPECT_EQ(device.get_status().user, "ann");
+}
+
 // Neither the disk nor the directory can record the cancellation.
 TEST_F(CancelledSignInTest, ExpectedFailureIsNotResumedAlthoughTheNetworkWasDownToo) {
   cut_off_peer(device_);
