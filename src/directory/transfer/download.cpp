@@ -63,7 +63,8 @@ class ChunkFetcher {
 
   const ChunkReader& read_chunk_;
   const DownloadOptions& options_;
-  std::uint32_t chunk_size_ = chunk_size_max;
+  /// A chunk that times out stays queued on the connection, and delays the smaller retry too.
+  std::uint32_t chunk_size_ = chunk_size_min;
   /// The duration of the last chunk of chunk_size_min.
   Duration rtt_{};
 };

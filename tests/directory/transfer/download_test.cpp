@@ -27,6 +27,8 @@ class DownloadTest : public testing::Test {
       rpc::Chunk chunk = exports.read_chunk({}, request);
       if (++request_count == 2) {
         fault(chunk);
+      } else {
+        received_size += chunk.data().size();
       }
       return chunk;
     };
@@ -40,13 +42,15 @@ class DownloadTest : public testing::Test {
   ExportTable exports;
   rpc::Manifest manifest;
   int request_count = 0;
+  /// Without the chunk that has the fault.
+  std::size_t received_size = 0;
 };
 
 TEST_F(DownloadTest, ResumesAfterALostConnection) {
   download_with_fault([](rpc::Chunk&) { throw rpc::RpcError({grpc::UNAVAILABLE, "reset"}); });
   EXPECT_TRUE(runtime::read_file(output / "large") == contents);
   EXPECT_EQ(runtime::read_file(output / "empty"), "");
-  EXPECT_EQ(request_count, 4);
+  EXPECT_EQ(received_size, contents.size());
 }
 
 TEST_F(DownloadTest, RequestsACorruptChunkAgain) {
@@ -63,6 +67,21 @@ TEST_F(DownloadTest, FinishesOnALinkThatIsTooSlowForTheLargestChunk) {
     return chunk;
   };
   // A call that times out takes the whole resume_timeout.
+  download_files(manifest, read_chunk, output, {.resume_timeout = 0s});
+  EXPECT_TRUE(runtime::read_file(output / "large") == contents);
+}
+
+TEST_F(DownloadTest, FirstChunkDoesNotBlockASlowConnection) {
+  // A chunk that has timed out stays queued, so the later calls time out behind it.
+  bool is_blocked = false;
+  const auto read_chunk = [&](const rpc::ChunkRequest& request) {
+    rpc::Chunk chunk = exports.read_chunk({}, request);
+    is_blocked |= ++request_count == 1 && chunk.data().size() > chunk_size_max / 32;
+    if (is_blocked) {
+      throw rpc::RpcError({grpc::DEADLINE_EXCEEDED, "the call timed out"});
+    }
+    return chunk;
+  };
   download_files(manifest, read_chunk, output, {.resume_timeout = 0s});
   EXPECT_TRUE(runtime::read_file(output / "large") == contents);
 }
