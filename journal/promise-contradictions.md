@@ -1,0 +1,30 @@
+# Where the manual contradicted itself
+
+A model that wrote none of the code listed 23 contradictions, M1 to M23. Another compared each with the present manual. *Ran* means
+that the behaviour was seen on real processes, *read* that it was found in the code, and *manual* that only the pages were compared.
+
+| Id | Subject | Outcome | Checked |
+|---|---|---|---|
+| M1 | What ends a session | `sign_out`, a newer login, `restore` or `recover`. A password change revokes only copies; the threat model now says so | Ran |
+| M2 | A caller in a call | `limit_exceeded`; `busy` is the callee's | Ran |
+| M3 | Choosing `call_id` | Only in the library | Ran the JSON refusal |
+| M4 | Errors of a write | `unavailable` only if it is never applied | Manual |
+| M5 | Writes under overload | Only account creations are refused | Manual |
+| M6 | Retry-after | Every refusal has one. The promise had been weakened for final ones, and is restored | Ran |
+| M7 | Wall clock | It sets the epoch floor, and can shorten a ring permit. Two pages omitted the second | Read |
+| M8 | End of a replaced session | In 5 s wherever the news reaches an end; [no more is possible](bug-K35.md) | Manual |
+| M9 | Ring after a replacement | None starts. The checker's 250 ms are only for the record of its end | Manual |
+| M10 | Order of logins | Within the measured round trips. The checker's 1-5 s [bound them](promise-limits.md#the-checkers-tolerances) | Read |
+| M11 | Presence bound | Its conditions are stated assumptions; [K16](bug-K16.md) and [K17](bug-K17.md) are the gaps | Manual |
+| M12 | Presence keys | A block, a removal and a key rotation replace them | Read for the rotation |
+| M13 | Who sees that a user is online | The promise stands, and a modified client [breaks it](bug-M13.md) | Manual |
+| M14 | Damaged `presence` file | `invisible`. The page on state files now says so | Ran |
+| M15 | Audio of admitted calls | Never shed within the relay budget, 78% of the estimate. That condition was missing; a shrunken uplink cannot carry more | Read |
+| M16 | Callable after a supernode's loss | Through the standbys, with a link to the limit for short NAT mappings | Manual |
+| M17 | Noticing a total loss | 1.5 s and two timeouts, everywhere | Read |
+| M18 | Who becomes a supernode | Proven peers, or any reachable one in a shortage | Manual |
+| M19 | Moving five replicas | Two rounds, which the manual now says. Released clients refuse a tenth address | Read |
+| M20 | Binary interface | The soname is now 0.2 | [Ran](package-upgrade.md) |
+| M21 | Disk damage and operators | Damage that a checksum shows on a minority needs none | Manual |
+| M22 | Linearizable answers | From an intact store; [K7](bug-K7.md) is the gap | Manual |
+| M23 | Replica count | 1, 3 or 5 | Read |
