@@ -1,9 +1,10 @@
 """An operator's command is killed before each of its steps, and then repeated.
 
-test_key_files.py does that for `init` and `rotate-keys`.
+test_key_files.py also kills `init` and `rotate-keys` before each rename.
 """
 
 import itertools
+import json
 import shutil
 import signal
 import ssl
@@ -18,6 +19,7 @@ from driver import CEDARLINE, Argument, run_cedarline, run_successfully
 from test_backup import check_restored_backup
 from test_histories import create_backup, get_new_epoch, make_restore_command
 from test_import import write_lines
+from test_key_files import STEPS, is_reload_accepted
 from test_resize import add_replicas
 
 # Each file is either copied, or written under another name and renamed.
@@ -70,6 +72,39 @@ def kill_before_request(command: list[Argument], cluster: Cluster, request_numbe
 def repeat_command(command: list[Argument], completion_message: str) -> None:
     result = run_cedarline(*command)
     assert result.returncode == 0 or completion_message in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("system_call", ["mkdir", "unlink"])
+def test_init(tmp_path: Path, system_call: str) -> None:
+    accounts_file = tmp_path / "accounts.jsonl"
+    accounts_file.write_text(json.dumps({"user": "ann", "password_verifier": 64 * "0"}))
+    directory = tmp_path / "network"
+    command: list[Argument] = ["init", "--dir", directory, "--replica", "127.0.0.1:7400"]
+    for call_number in itertools.count(1):
+        if not run_until_killed(command, system_call, call_number):
+            break
+        result = run_cedarline(*command)
+        if result.returncode == 0:
+            config = f"--config={directory}/replica-0/replica.toml"
+            run_successfully("import", config, accounts_file)
+            run_successfully("sign-network", config)
+        else:
+            assert "empty this one if an interrupted `init` wrote it" in result.stderr
+        shutil.rmtree(directory)
+    assert call_number > 3
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_rotate_keys(cluster: Cluster) -> None:
+    """Each of the four file replacements writes once, and syncs before and after its rename."""
+    replica, = cluster.replicas
+    for system_call, call_count in (("write", 4), ("fsync", 8)):
+        for call_number, step in itertools.product(range(1, call_count + 1), STEPS):
+            command: list[Argument] = ["rotate-keys", step, "--config", replica.config_file]
+            assert run_until_killed(command, system_call, call_number)
+            run_successfully(*command)
+            assert is_reload_accepted(replica)
+    cluster.write_contacts(replica)
 
 
 def test_import(tmp_path: Path) -> None:
