@@ -4,6 +4,7 @@
 
 If the archive's name contains "-changed", it holds a network after `add-replicas`, during a key
 rotation. Create that one in a new network namespace, because its addresses are signed.
+With "-rotation", it holds a network of release 0.1 during a key rotation.
 
 The archive's keys protect nothing but its own test accounts.
 """
@@ -17,7 +18,7 @@ import unicodedata
 from pathlib import Path
 
 from cluster import Cluster, kill_replicas, start_replicas, wait_until_serving
-from driver import make_password, run_successfully, wait_until
+from driver import Peer, make_password, run_successfully, wait_until
 from overlay import Overlay
 from test_resize import add_replicas
 
@@ -102,6 +103,26 @@ def write_changed_network(root: Path) -> None:
         overlay.stop_device("user0")
 
 
+def write_rotation_of_0_1(root: Path) -> None:
+    """The files after `begin`, and beside them the key file after `activate`."""
+    with Cluster(root) as cluster:
+        cluster.import_accounts(len(IMPORTED_USERS))
+        start_replicas(cluster.replicas)
+        peer = Peer(root / "network.toml", root / "user0")
+        peer.sign_in("user0")
+        peer.run_command("add_contact", user="user1")
+        peer.stop_process()
+    first = cluster.replicas[0]
+    key_file = first.directory / "keys/directory.toml"
+    run_successfully("rotate-keys", "begin", "--config", first.config_file)
+    shutil.copy(first.directory / "network.toml", root)
+    for replica in cluster.replicas[1:]:
+        shutil.copy(key_file, replica.directory / "keys")
+    run_successfully("rotate-keys", "activate", "--config", first.config_file)
+    key_file.rename(root / "activated-keys.toml")
+    shutil.copy(cluster.replicas[1].directory / "keys/directory.toml", key_file)
+
+
 def write_history(root: Path) -> None:
     (root / "scenario.toml").write_text(SCENARIO)
     run_successfully("simulate", root / "scenario.toml", "--out", root / "history", "--threads", 1)
@@ -114,6 +135,8 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as root:
         if "-changed" in Path(sys.argv[1]).name:
             write_changed_network(Path(root))
+        elif "-rotation" in Path(sys.argv[1]).name:
+            write_rotation_of_0_1(Path(root))
         else:
             write_directory_and_peers(Path(root))
             write_history(Path(root))

@@ -55,13 +55,18 @@ void write_signing_key_file(const fs::path& path, const SigningKeyFile& file) {
   runtime::write_file_atomically(fs::weakly_canonical(path), text);
 }
 
-/// Returns the keys that clients trust now. In a network of release 0.1 that is the ticket key.
+/// Returns the keys that clients trust now. In a network of release 0.1 that is the newest ticket
+/// key.
 crypto::SigningKeyPair find_trusted_keys(const overlay::NetworkConfig& network,
                                          const KeyFile& key_file, const SigningKeyFile& file,
                                          const fs::path& path) {
+  const auto derive_ticket_keys = [](const crypto::Key& seed) {
+    return derive_key_generation(crypto::get_sodium_suite(), seed).ticket_keys;
+  };
   for (const crypto::SigningKeyPair& keys :
        {derive_signing_keys(file.seed), derive_signing_keys(file.previous_seed.value_or(file.seed)),
-        derive_key_generation(crypto::get_sodium_suite(), key_file.seed).ticket_keys}) {
+        derive_ticket_keys(key_file.seed),
+        derive_ticket_keys(key_file.next_seed.value_or(key_file.seed))}) {
     if (keys.public_key == network.signing_key) {
       return keys;
     }
@@ -193,6 +198,9 @@ SigningResult sign_network(const SigningOptions& options) {
   check_address_change(network, config);
   if (options.rotation_step) {
     advance_rotation(*options.rotation_step, key_file);
+  }
+  // During a rotation, release 0.1 listed the keys in another order than a signed file needs.
+  if (options.rotation_step || config::lacks_signing_key(network)) {
     set_public_keys(key_file, network);
   }
   if (options.replaces_signing_key) {
