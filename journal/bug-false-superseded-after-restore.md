@@ -16,3 +16,12 @@ An overtaken request fails with `not_signed_in`. The device computes its login's
 **Tests.** The three of `LostSessionTest`, and `RunningPeerRestoreTest.RefusalBeforeTheOwnGrantReportsNoOtherDevice`, failed before.
 
 **Cost.** None.
+
+**Open.** A device that was off while it was replaced, after the backup, can resume after the restore. If it does so before the lost
+login has learned of the restore, that one gets `superseded`: a newer session exists, but no newer login. It needs the password either way, but an
+unattended peer exits. `RestoreTest.ExpectedFailureLostLoginIsNotSupersededByItsPredecessor` shows it.
+
+Answering `not_signed_in` until the first login after a loss made that test pass, and broke
+`DeviceReplacedBeforeTheBackupIsSupersededAfterItsSuccessorHasResumed`, so [a replaced unattended peer would win](bug-replaced-unattended-peer-wins-after-restore.md)
+again. Telling the two apart needs each user's epoch in the backup, stored at the first resume. That was not tried: notices and tickets name only the new
+epoch, so a running device would still be told `superseded`.

@@ -76,6 +76,36 @@ TEST_F(RestoreTest, DeviceReplacedBeforeTheBackupIsSuperseded) {
   }
 }
 
+TEST_F(RestoreTest, DeviceReplacedBeforeTheBackupIsSupersededAfterItsSuccessorHasResumed) {
+  SessionDevice& older = add_signed_in_device("ann");
+  const auto session_record = older.session_record;
+  SessionDevice& newer = add_signed_in_device("ann");
+  create_backup();
+  restore_backup();
+  newer.restart_process();
+  ASSERT_TRUE(newer.wait_until_signed_in(60s));
+  older.session_record = session_record;
+  older.events.clear();
+  older.restart_process();
+  network.run_for(60s);
+  EXPECT_EQ(older.count_events(EventKind::superseded), 1);
+}
+
+// The newer session is a resume of an older login.
+TEST_F(RestoreTest, ExpectedFailureLostLoginIsNotSupersededByItsPredecessor) {
+  SessionDevice& older = add_signed_in_device("ann");
+  const auto session_record = older.session_record;
+  create_backup();
+  SessionDevice& newer = add_signed_in_device("ann");
+  restore_backup();
+  older.session_record = session_record;
+  older.restart_process();
+  CEDARLINE_CHECK(older.wait_until_signed_in(60s));
+  newer.restart_process();
+  network.run_for(60s);
+  EXPECT_EQ(newer.count_events(EventKind::superseded), 0);
+}
+
 TEST_F(RestoreTest, DeviceWhosePasswordChangeWasLostIsNotSuperseded) {
   SessionDevice& device = add_signed_in_device("ann");
   create_backup();
