@@ -13,7 +13,7 @@ that the behaviour was seen on real processes, *read* that it was found in the c
 | M6 | Retry-after | Every refusal has one. The promise had been weakened for final ones, and is restored | Ran |
 | M7 | Wall clock | It sets the epoch floor, and can shorten a ring permit. Two pages omitted the second | Read |
 | M8 | End of a replaced session | In 5 s wherever the news reaches an end; [no more is possible](bug-K35.md) | Manual |
-| M9 | Ring after a replacement | None starts. The checker's 250 ms are only for the record of its end | Manual |
+| M9 | Ring after a replacement | None starts. The checker's 250 ms are only for the record of its end | Read |
 | M10 | Order of logins | Within the measured round trips. The checker's 1-5 s [bound them](promise-limits.md#the-checkers-tolerances) | Read |
 | M11 | Presence bound | Its conditions are stated assumptions; [K16](bug-K16.md) and [K17](bug-K17.md) are the gaps | Manual |
 | M12 | Presence keys | A block, a removal and a key rotation replace them | Read for the rotation |

@@ -2,8 +2,8 @@
 
 import shutil
 
-from cluster import Cluster
-from test_directory_operations import restart_in_turn
+from cluster import CLIENT_PORT, Cluster
+from test_directory_operations import check_refusal, restart_in_turn
 
 
 def test_certificates_are_replaced_while_the_directory_serves(cluster: Cluster) -> None:
@@ -14,6 +14,9 @@ def test_certificates_are_replaced_while_the_directory_serves(cluster: Cluster) 
             authorities.write((source / "authority.crt").read_text())
     restart_in_turn(cluster.replicas)
     for pattern in ("replica.*", "authority.*"):
+        check_refusal("finish replacing the certificates", "add-replicas", "--config",
+                      cluster.replicas[0].config_file, "--dir", cluster.directory, "--replica",
+                      *(f"{cluster.subnet}.{number}:{CLIENT_PORT}" for number in (4, 5)))
         for source, target in key_directories:
             for path in source.glob(pattern):
                 shutil.copy(path, target)

@@ -1,6 +1,7 @@
 """Outdated, damaged and leftover key files, for `init`, the signing commands and a replica."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -298,3 +299,18 @@ def test_key_file_that_is_not_safe_alone_needs_the_network_file(tmp_path: Path,
         key_file.write_text(replace_toml_value(key_file.read_text(), "seed", "ab" * 32))
     (replica.directory / "network.toml").write_bytes(bytes(512))
     check_refusal("network.toml", "directory", "--config", replica.config_file)
+
+
+def test_signing_commands_do_not_overlap(tmp_path: Path) -> None:
+    first, second, _ = Cluster(tmp_path).replicas
+    # strace stops the command at its third file, when it has written the key file.
+    with subprocess.Popen(["strace", "-o", "/dev/null", "-e", "trace=unlink", "-e",
+                           "inject=unlink:signal=SIGSTOP:when=3", CEDARLINE, "rotate-keys", "begin",
+                           "--config", first.config_file], start_new_session=True) as stopped:
+        try:
+            wait_until(lambda: "next_seed" in (first.directory / KEY_FILE).read_text())
+            for replica in (first, second):
+                check_refusal("another command is signing", "rotate-keys", "begin",
+                              "--config", replica.config_file)
+        finally:
+            os.killpg(stopped.pid, signal.SIGKILL)

@@ -22,6 +22,7 @@ using Extensions = std::initializer_list<std::pair<int, std::string>>;
 // Certificates never expire, so a wrong wall clock cannot separate the replicas.
 constexpr const char* validity_start = "19700101000000Z";
 constexpr const char* validity_end = "99991231235959Z";
+constexpr std::string_view certificate_header = "-----BEGIN CERTIFICATE-----";
 
 struct Identity {
   Owned<EVP_PKEY> key{EVP_EC_gen("P-256"), EVP_PKEY_free};
@@ -123,6 +124,12 @@ void create_certificates(std::span<const std::filesystem::path> key_directories)
 void add_certificate(const std::filesystem::path& existing_key_directory,
                      const std::filesystem::path& key_directory, std::uint32_t replica_index) {
   const rpc::TlsFiles files(existing_key_directory);
+  // The other replicas may have a certificate of either authority, or trust only one of them.
+  if (const std::string text = runtime::read_file(files.authority).value_or("");
+      text.find(certificate_header) != text.rfind(certificate_header)) {
+    throw InputError(files.authority.string() +
+                     " holds several authorities: finish replacing the certificates first");
+  }
   Identity authority;
   authority.key.reset(read_pem_object(files.authority_key, PEM_read_bio_PrivateKey));
   authority.certificate.reset(read_pem_object(files.authority, PEM_read_bio_X509));

@@ -1,5 +1,8 @@
 #include "directory/replica/network_signing.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <fmt/format.h>
 
 #include "config/network_file.hpp"
@@ -162,6 +165,19 @@ fs::path get_signing_key_path(const SigningOptions& options) {
              : options.signing_key_file;
 }
 
+/// Locks the key's directory, because the file is replaced, and may not exist yet.
+runtime::Descriptor lock_signing_key(const fs::path& path) {
+  const fs::path directory = fs::weakly_canonical(fs::absolute(path)).parent_path();
+  runtime::Descriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_open() || flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    const std::error_code error(errno, std::generic_category());
+    throw InputError(error == std::errc::operation_would_block
+                         ? "another command is signing with " + path.string() + ": wait for it"
+                         : fmt::format("cannot lock {}: {}", directory.string(), error.message()));
+  }
+  return lock;
+}
+
 }  // namespace
 
 void create_signing_key_file(const fs::path& path, const crypto::Key& seed) {
@@ -170,6 +186,8 @@ void create_signing_key_file(const fs::path& path, const crypto::Key& seed) {
 
 SigningResult sign_network(const SigningOptions& options) {
   const ReplicaConfig config = load_replica_config(options.config_file);
+  const fs::path path = get_signing_key_path(options);
+  const runtime::Descriptor lock = lock_signing_key(path);
   overlay::NetworkConfig network = options.replicas.empty()
                                        ? config::load_unresolved_network_file(config.network_file)
                                        : config::load_network_keys(config.network_file);
@@ -185,7 +203,6 @@ SigningResult sign_network(const SigningOptions& options) {
       throw InputError("replicas: " + resolved.error().message);
     }
   }
-  const fs::path path = get_signing_key_path(options);
   SigningKeyFile file =
       fs::exists(path) ? load_signing_key_file(path) : SigningKeyFile{generate_key()};
   const crypto::SigningKeyPair trusted_keys = find_trusted_keys(network, key_file, file, path);
