@@ -40,6 +40,9 @@ struct CallWorld final : Node {
   crypto::SigningKeyPair directory_keys = suite.derive_signing_keys({1});
   overlay::PeerConfig config;
   TestNetwork network;
+  /// Each sample of the directory has the next one.
+  std::vector<Address> sampled_addresses;
+  std::size_t sample_request_count = 0;
   std::multimap<TimePoint, std::function<void()>> tasks;
   std::map<UserId, overlay::Location> directory_locations;
   std::map<UserId, overlay::Location> index_locations;
@@ -256,6 +259,17 @@ struct CallClient final : CallNode,
     world.complete_later(callback, result, service_rtt);
   }
 
+  void fetch_supernodes(TimePoint, const overlay::AddressList&,
+                        overlay::Callback<overlay::PoolSample> callback) override {
+    overlay::PoolSample sample;
+    if (!world.sampled_addresses.empty()) {
+      sample.supernodes.push_back(
+          world.sampled_addresses[world.sample_request_count % world.sampled_addresses.size()]);
+    }
+    ++world.sample_request_count;
+    world.complete_later(callback, sample, service_rtt);
+  }
+
   void find_user(TimePoint, UserId target, overlay::Callback<overlay::Location> callback) override {
     world.complete_later(callback, world.index_locations[target], service_rtt);
   }
@@ -277,8 +291,6 @@ struct CallClient final : CallNode,
   void restart_session(TimePoint) override {}
   std::optional<overlay::OwnerKey> get_key_for(const link::SessionId&) const override { return {}; }
   void handle_contact_key(TimePoint, UserId, const overlay::OwnerKey&) override {}
-  void fetch_supernodes(TimePoint, const overlay::AddressList&,
-                        overlay::Callback<overlay::PoolSample>) override {}
   void report_role(TimePoint, const overlay::RoleReport&,
                    overlay::Callback<overlay::PoolSample>) override {}
   void fetch_contact_list(TimePoint, overlay::Callback<overlay::ContactList>) override {}

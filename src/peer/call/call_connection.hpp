@@ -63,8 +63,12 @@ class CallConnection {
   bool is_confirmed() const { return start_time_ != no_deadline; }
   /// Returns whether audio would follow an answer promptly, or as promptly as it ever will.
   bool is_ready_for_audio(Schedule& schedule) const;
-  /// Returns whether an answer would take the uplink that relays keep for calls in progress.
-  bool is_refused_by_relays() const { return reserver_.is_pool_full() && !has_media_path(); }
+  /// Returns whether an answer would take the uplink that relays keep for calls in progress, or
+  /// would find no relay because the caller reaches none of a relay-only callee's.
+  bool is_refused_by_relays() const {
+    return !has_media_path() &&
+           (reserver_.is_pool_full() || (state_.local.owns_all_relays && is_confirmed()));
+  }
   const RttEstimator& get_typical_rtt() const { return paths_.get_typical_rtt(); }
   CallQuality get_quality() const { return audio_.get_quality(); }
   bool is_lost(Schedule& schedule);

@@ -21,7 +21,6 @@ constexpr Duration fallback_timeout_min = 1500ms;
 constexpr int parallel_request_count = 3;
 constexpr std::size_t sample_size = 32;
 constexpr std::size_t tried_supernodes_max = 24;
-constexpr std::uint16_t https_port = 443;
 
 /// Includes one replacement.
 std::size_t get_relay_count_max(const RelayReserver::Demand& demand) {
@@ -49,6 +48,7 @@ RelayReserver::RelayReserver(CallContext& context, PathSet& paths, AddressCallba
     : context_(context),
       paths_(paths),
       callbacks_(context),
+      https_relays_(context),
       address_callback_(std::move(address_callback)) {}
 
 RelayReserver::PathList RelayReserver::list_own_paths(bool is_spare) {
@@ -245,6 +245,15 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
   }
 }
 
+// A caller that has reached a relay on another port has no such firewall.
+bool RelayReserver::may_need_https_relay(Schedule& schedule, const Demand& demand) const {
+  const auto refutes_firewall = [](const Path& path) {
+    return path.is_relay() && path.receive_time != never && path.remote.address.port != https_port;
+  };
+  return demand.serves_tcp_caller && std::ranges::none_of(paths_, refutes_firewall) &&
+         schedule.is_due(demand.start_time + get_hedge_interval(paths_.get_typical_rtt()));
+}
+
 void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand) {
   if (std::exchange(purpose_, demand.purpose) < demand.purpose) {
     attempt_count_ = 0;
@@ -264,6 +273,9 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
       working_paths.insert(
           path->id == demand.receive_path ? working_paths.begin() : working_paths.end(), path);
     }
+  }
+  if (working_paths.size() < demand.relay_count && may_need_https_relay(schedule, demand)) {
+    https_relays_.request_sample(schedule.now);
   }
   // After one failed attempt, a call without a path cannot afford to try supernodes in turn.
   const bool is_parallel = purpose_ != call::Reservation::STANDBY && attempt_count_ > request_count;
@@ -359,6 +371,7 @@ std::vector<Address> RelayReserver::list_supernodes(TimePoint now, const Demand&
   std::ranges::copy(context_.attachments.sample_supernodes(sample_size),
                     std::back_inserter(supernodes));
   if (demand.serves_tcp_caller) {
+    std::ranges::copy(https_relays_.get_supernodes(), std::back_inserter(supernodes));
     std::ranges::stable_partition(
         supernodes, [](const Address& address) { return address.port == https_port; });
   }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "peer/call/https_relay_finder.hpp"
 #include "peer/call/path_set.hpp"
 #include "protocol/call/messages.pb.h"
 
@@ -51,6 +52,7 @@ class RelayReserver {
   Duration get_timeout_min(TimePoint now) const;
   Duration get_join_timeout(TimePoint now) const;
   bool is_healthy(Schedule& schedule, const Demand& demand, const Path& path);
+  bool may_need_https_relay(Schedule& schedule, const Demand& demand) const;
   bool is_working_remote_relay(const Demand& demand, const Address& address);
   /// Returns the supernodes that this end knows, the most suitable first.
   std::vector<Address> list_supernodes(TimePoint now, const Demand& demand) const;
@@ -64,6 +66,7 @@ class RelayReserver {
   CallContext& context_;
   PathSet& paths_;
   CallbackScope callbacks_;
+  HttpsRelayFinder https_relays_;
   AddressCallback address_callback_;
   std::uint32_t reservation_count_ = 0;
   /// Since enough relays last worked, or the call lost its last path.

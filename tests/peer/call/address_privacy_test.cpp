@@ -121,31 +121,64 @@ TEST_F(RelayOnlyCalleeTest, DistantCallerReleasesItsUnusedRelay) {
   expect_gaps_below(50ms);
 }
 
-TEST_F(RelayOnlyCalleeTest, IsReachedByACallerThatIsLimitedToPort443) {
-  const Address attachment{100, 443};
-  const Address relay{200, 443};
+/// The callee is relay-only, and the caller is limited to TCP port 443.
+struct FilteredCallerTest : RelayOnlyCalleeTest {
+  static constexpr Address relay{200, 443};
+
+  void start_peers() {
+    const Address attachment{100, 443};
+    for (const Address& address : world.supernode_addresses) {
+      supernodes.try_emplace(address, world, address);
+    }
+    supernodes.try_emplace(relay, world, relay);
+    supernodes.try_emplace(attachment, world, attachment);
+    filter = [&, count_leaks = filter](Packet& packet) {
+      count_leaks(packet);
+      return packet.source != caller.host.address || packet.destination.address.port == 443;
+    };
+    caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+    caller.sign_in({attachment});
+    callee.sign_in(list_supernodes(3));
+    callee.publish_location();
+    network.run_for(2s);
+  }
+
+  void expect_audio() {
+    ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+    run_command(callee, CommandKind::answer);
+    stream_audio(1s);
+    EXPECT_FALSE(caller.audio_frames.empty());
+    EXPECT_FALSE(callee.audio_frames.empty());
+  }
+};
+
+TEST_F(FilteredCallerTest, CalleeUsesACachedRelayOnPort443) {
   for (std::uint32_t index = 8; index < 30; ++index) {
     world.supernode_addresses.push_back(get_supernode_address(index));
   }
   world.supernode_addresses.push_back(relay);
-  for (const Address& address : world.supernode_addresses) {
-    supernodes.try_emplace(address, world, address);
-  }
-  supernodes.try_emplace(attachment, world, attachment);
-  filter = [&, count_leaks = filter](Packet& packet) {
-    count_leaks(packet);
-    return packet.source != caller.host.address || packet.destination.address.port == 443;
-  };
+  start_peers();
+  expect_audio();
+}
+
+TEST_F(FilteredCallerTest, CalleeAsksTheDirectoryForARelayOnPort443) {
+  world.sampled_addresses = {get_supernode_address(6), get_supernode_address(7), relay};
+  start_peers();
+  expect_audio();
+}
+
+TEST_F(FilteredCallerTest, CallWithoutAReachableRelayFailsWithoutARing) {
+  start_peers();
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), ErrorCode::unreachable);
+  EXPECT_FALSE(wait_for_event(callee, EventKind::ringing, 10s));
+  EXPECT_LE(world.sample_request_count, 13);
+}
+
+TEST_F(RelayOnlyCalleeTest, TcpCallerThatReachesEveryPortCostsTheDirectoryNoSample) {
   caller.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
-  caller.sign_in({attachment});
-  callee.sign_in(list_supernodes(3));
-  callee.publish_location();
-  network.run_for(2s);
-  ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
-  run_command(callee, CommandKind::answer);
-  stream_audio(1s);
-  EXPECT_FALSE(caller.audio_frames.empty());
-  EXPECT_FALSE(callee.audio_frames.empty());
+  connect_call();
+  stream_audio(20s);
+  EXPECT_EQ(world.sample_request_count, 0);
 }
 
 }  // namespace
