@@ -10,7 +10,6 @@ static_assert(first_echo_delay_max < hedge_interval_min);
 constexpr Duration search_overdue_margin = 1s;
 /// An isolated end with working UDP normally meets the other at a spare relay within this time.
 constexpr Duration udp_suspicion_delay = 1s;
-constexpr Duration paced_udp_suspicion_delay = 3s;
 /// Ends a call, after more than a year of audio, before a nonce could repeat.
 constexpr std::uint32_t packets_per_path_max = std::uint32_t{1} << 31;
 
@@ -363,8 +362,9 @@ void CallConnection::detect_udp_block(Schedule& schedule) {
     return;
   }
   isolation_time_ = std::min(isolation_time_, schedule.now);
-  const Duration delay =
-      paths_.is_paced(schedule.now) ? paced_udp_suspicion_delay : udp_suspicion_delay;
+  // A paced call has been silent for longer before it is isolated. Its requests for relays have a
+  // long timeout, so the first ones must already be able to use TCP.
+  const Duration delay = paths_.is_paced(schedule.now) ? Duration{} : udp_suspicion_delay;
   if (!has_suspected_udp_ && schedule.is_due(isolation_time_ + delay)) {
     has_suspected_udp_ = true;
     context_.peer.links.get_protocol_selector().suspect_udp_block();

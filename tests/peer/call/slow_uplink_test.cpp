@@ -103,6 +103,31 @@ TEST_P(SharedQueueTest, LimitEndsIfItDoesNotDrainADeepQueue) {
 
 INSTANTIATE_TEST_SUITE_P(UsesTcp, SharedQueueTest, testing::Bool());
 
+/// The parameter is the time in seconds from the end of a backlog to the block of UDP.
+struct PastBacklogTest : SlowUplinkFixture, testing::WithParamInterface<int> {};
+
+TEST_P(PastBacklogTest, RelayOnlyCalleeMovesToTcp) {
+  world.config.allows_direct_media = false;
+  network.one_way_delay = 80ms;
+  start_call(400ms, 1);
+  stream_voice(3s);
+  callee_uplink->set_free_rate(40);
+  stream_voice(10s);
+  callee_uplink->set_free_rate(EmulatedUplink::uplink_kbps);
+  stream_voice(GetParam() * 1s);
+  callee.links.get_protocol_selector().handle_supernode_answer(network.now, Protocol::udp);
+  filter = [&, uplinks = filter](Packet& packet) {
+    const Address& address = callee.host.address;
+    return (packet.destination.protocol != Protocol::udp ||
+            (packet.source != address && packet.destination.address != address)) &&
+           uplinks(packet);
+  };
+  stream_voice(30s);
+  expect_gaps_below(6s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, PastBacklogTest, testing::Values(1, 8, 12, 30));
+
 using DeepBufferTest = SlowUplinkFixture;
 
 TEST_F(DeepBufferTest, QueueOfTheCallsOwnFramesStaysLimited) {
