@@ -21,5 +21,22 @@ rate slows the timers only for as long again as it has lasted.
 **Tests.** `UdpOutageTest.CallMovesToTcpAfterItsRoutersHaveAnsweredOverUdp` (direct) and both cases of
 `DelaySpikeDoesNotSlowTheMoveToTcp` failed without the fix.
 
-**Cost.** A call without a path may open TCP connections to three routers. A block within seconds of a long spike, or within
-a minute of skipped frames, still takes up to 6 s: a full uplink explains the silence as well, and handshakes would add to it.
+**Cost.** A call without a path may open TCP connections to three routers.
+
+## After skipped frames
+
+Another model tester blocked the UDP of a relay-only callee 12 s after a backlog. Its calls were silent for 10.3 to 11.5 s, and for
+8.0 to 11.2 s with the fix above.
+
+**Cause.** The slow timers added up. The first requests for relays went over UDP and took 3 s to time out, and each signal waited 3 s.
+
+**Fix.** A paced call suspects a block as soon as it is isolated, which is after 1.5 s. That gave 4.7 to 8.1 s in the tester's
+script. While the suspicion lasts, an end that prefers UDP does not pace its signals: 3.9 to 6.1 s.
+
+**What failed.** Ending the pacing after 3 s at the full frame rate ended 1 of 24 simulated calls between two ends of 35 kbit/s whose
+relay died.
+
+**Test.** All four cases of `PastBacklogTest` failed without the fix, with 8.1 to 11.9 s.
+
+**Cost.** When two slow ends lose their relay, handshakes add to their queues. The longest silence of 24 such calls went from 9.4 to
+12.0 s at 15 kbit/s, from 8.4 to 10.0 s at 20, and from 5.1 to 6.2 s at 27.

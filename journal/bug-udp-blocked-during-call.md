@@ -10,5 +10,5 @@ spare relays, so it needed such a link to reserve one.
 **Test.** `UdpOutageTest.CallMovesToTcpWhenUdpIsBlocked`: the direct call was silent for 9.9 s without the fix, and is
 for less than 3 s with it. The fix was [incomplete](bug-udp-block-ends-direct-call.md).
 
-**Cost.** An end in a call may open TCP connections to dead supernodes. An end with a [backlog](bug-K37.md) waits
-3 s, because a full uplink explains its silence.
+**Cost.** An end in a call may open TCP connections to dead supernodes. An end with a [backlog](bug-K37.md) waited
+3 s, which was [too long](bug-udp-block-after-delay-spike.md).

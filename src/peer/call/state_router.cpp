@@ -22,7 +22,11 @@ void StateRouter::route_state(Schedule& schedule, bool is_isolated) {
     return;
   }
   const TimePoint now = schedule.now;
-  if (paths_.is_paced(now) && !state_.is_closing() &&
+  // Behind a full uplink, some supernode soon answers over UDP, which ends the suspicion.
+  const bool is_moving_to_tcp =
+      is_isolated && !context_.uses_tcp() &&
+      context_.peer.links.get_protocol_selector().is_udp_block_suspected();
+  if (paths_.is_paced(now) && !state_.is_closing() && !is_moving_to_tcp &&
       !schedule.is_due(
           std::max(send_time_, is_isolated ? never : state_.get_unacknowledged_time()) +
           paced_signal_interval)) {
