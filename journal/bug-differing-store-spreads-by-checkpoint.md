@@ -15,3 +15,17 @@ it, so the sound store was outvoted and deleted. A backup lacked the account too
 
 **Cost.** If only two stores exist, differ and were both opened since, the directory waits for an operator. A download
 from the only store starts up to 1 s later.
+
+## After the timeout of the confirmation
+
+A model suspected, and reproduced, the same spread from a store that served after its 1 s without a comparison, because the
+sound store's replica was down. Its copy then outvoted that store. The unconfirmed store also went on serving, and stayed a
+source, after a replica had contradicted it.
+
+Refusing the copy would turn one lost store beside one stopped replica into a loss of redundancy. So the copy is made, and
+marked with the file `store/unconfirmed-copy`. It reports no digest until a majority of the others has its digest, or each
+other replica has reported it, has no store, or has such a copy. An unconfirmed store redirects its clients again from the
+first differing report. `test_copy_of_an_unconfirmed_store_outvotes_no_other` failed before that.
+
+The cost is that such a dispute needs the operator, whichever side is wrong. A sound store that returns too late to follow the
+log cannot be compared, and is still replaced. A backup can still come from a store that nothing has confirmed or contradicted.

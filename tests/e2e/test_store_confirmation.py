@@ -55,6 +55,34 @@ def test_disputed_store_neither_serves_nor_is_copied(cluster: Cluster) -> None:
     cluster.start_peer(faulty).sign_in("user1999")
 
 
+def test_copy_of_an_unconfirmed_store_outvotes_no_other(cluster: Cluster) -> None:
+    faulty, copy, sound = cluster.replicas
+    cluster.write_contacts(faulty)
+    sound.stop_process()
+    wait_until(lambda: all(replica.get_metric("participants") == 2 for replica in (faulty, copy)))
+    kill_replicas([faulty, copy])
+    erase_account(faulty)
+    shutil.rmtree(copy.data_directory / "store")
+    start_replicas([faulty, copy])
+    copy.stop_process()
+    start_replicas([copy])
+    sound.start_process()
+    wait_until(lambda: sound.count_events("digest_mismatch") > 5
+               or sound.count_events("store_corrupt"))
+    assert not sound.count_events("store_corrupt")
+    for replica in (faulty, copy):
+        replica.wait_for_state("state digest")
+
+    # The manual's remedy for ReplicasDisagree. The copies then confirm each other.
+    kill_replicas(cluster.replicas)
+    for replica in (faulty, copy):
+        shutil.rmtree(replica.data_directory / "store")
+    start_replicas(cluster.replicas)
+    cluster.start_peer(faulty).sign_in("user1999")
+    wait_until(lambda: all(replica.get_metric("digest_confirmations_total") > 0
+                           for replica in cluster.replicas))
+
+
 @pytest.mark.xfail(strict=True, reason="no other store exists to compare it with")
 def test_last_store_answers_no_client_if_it_differs(cluster: Cluster) -> None:
     faulty, *others = cluster.replicas

@@ -24,9 +24,10 @@ std::uint64_t download_backup(const ReplicaConfig& config, std::uint32_t source_
   const fs::path store_path = backup.reset_scratch_path("store");
   const recovery::Generation generation =
       connect_to_replica(config, source_index)
-          .download_checkpoint(store_path,
-                               {.bytes_per_second = config.get_transfer_bytes_per_second(),
-                                .is_linearizable = true});
+          .download_checkpoint(
+              store_path,
+              {.bytes_per_second = config.get_transfer_bytes_per_second(), .is_linearizable = true})
+          .generation();
   const std::uint64_t revision = RocksStore(store_path).get_position().revision();
   install_origin(
       backup, store_path,

@@ -102,9 +102,8 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     const recovery::ClusterView view = state_.get_view();
     update_lag(now, view);
     update_keys(view);
-    const bool is_comparison_pending = checker_.poll_first_comparison(now, view);
-    modify_store_status(
-        [&](auto& status) { status.set_is_comparison_pending(is_comparison_pending); });
+    checker_.poll_first_comparison(now, view);
+    modify_store_status([&](auto& status) { checker_.describe_comparison(status); });
     const ReplicaConfig latest_config = service_.config.load();
     core_.admission.set_tier_capacity(latest_config.sign_in_capacity);
     DirectoryStatistics statistics = core_.proposer.get_statistics();

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "directory/replica/client_service.hpp"
+#include "directory/supervisor/store_checker.hpp"
 
 namespace cedarline::directory {
 
@@ -55,13 +56,17 @@ void SystemStoreIo::download_store(std::uint32_t source_index, bool archives_sto
   if (archives_store) {
     prepare_space(checkpoint_size_);  // Or each attempt would cost the source a checkpoint.
   }
-  state_.get_peer(source_index)
-      .get_client()
-      ->download_checkpoint(
-          download_path,
-          {.bytes_per_second = service_.config.load().get_transfer_bytes_per_second(),
-           .stop_token = stop_token},
-          prepare_space);
+  const rpc::Manifest manifest =
+      state_.get_peer(source_index)
+          .get_client()
+          ->download_checkpoint(
+              download_path,
+              {.bytes_per_second = service_.config.load().get_transfer_bytes_per_second(),
+               .stop_token = stop_token},
+              prepare_space);
+  if (!manifest.is_confirmed()) {
+    mark_unconfirmed_copy(download_path);
+  }
   if (archives_store) {
     data_directory.archive_store();
   }

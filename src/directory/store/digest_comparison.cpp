@@ -41,6 +41,7 @@ DigestVerdict DigestComparison::add_report(const DigestEntry& report, std::uint3
   const auto equal_count = std::ranges::count_if(
       round.reported_digests, [&](const auto& pair) { return pair.second == report.digest; });
   if (report.digest == round.own_digest) {
+    agreeing_indexes_.insert(report.replica_index);
     return equal_count == majority_size ? DigestVerdict::confirmed : DigestVerdict::undecided;
   }
   return equal_count >= majority_size ? DigestVerdict::outvoted : DigestVerdict::different;

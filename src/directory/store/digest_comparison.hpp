@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/bytes.hpp"
 
@@ -38,6 +39,10 @@ class DigestComparison {
  public:
   void record_own_digest(std::uint64_t request_revision, std::uint64_t digest);
   DigestVerdict add_report(const DigestEntry& report, std::uint32_t majority_size);
+  /// Whether that replica has ever reported the own digest.
+  bool has_agreed(std::uint64_t replica_index) const {
+    return agreeing_indexes_.contains(replica_index);
+  }
 
  private:
   struct Round {
@@ -48,6 +53,7 @@ class DigestComparison {
 
   /// By request revision.
   std::map<std::uint64_t, Round> rounds_;
+  std::set<std::uint64_t> agreeing_indexes_;
 };
 
 }  // namespace cedarline::directory

@@ -48,6 +48,7 @@ rpc::Manifest export_checkpoint(ReplicaState& state, const rpc::CheckpointReques
   store->write_checkpoint(path);
   rpc::Manifest manifest = state.exports.add_export(state.read_clock(), export_id, path);
   manifest.set_revision(revision);
+  manifest.set_is_confirmed(state.store_status.load().is_confirmed());
   *manifest.mutable_generation() = state.member_status.load().generation();
   return manifest;
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "directory/supervisor/event_log.hpp"
+#include "runtime/files.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -12,8 +13,20 @@ constexpr Duration digest_interval_max = 5s;
 /// Two commits, of at most two round trips each, are added to it.
 constexpr Duration first_comparison_timeout = 1s;
 constexpr int first_comparison_request_count = 4;
+/// An empty file among those of the store, which no checkpoint includes.
+constexpr const char* copy_mark_name = "unconfirmed-copy";
 
 }  // namespace
+
+void mark_unconfirmed_copy(const std::filesystem::path& store_path) {
+  runtime::write_file_atomically(store_path / copy_mark_name, "");
+}
+
+StoreChecker::StoreChecker(ReplicaState& state, RocksStore& store)
+    : state_(state),
+      store_(store),
+      is_unconfirmed_copy_(
+          std::filesystem::exists(state.data_directory.get_store_path() / copy_mark_name)) {}
 
 void StoreChecker::scrub_periodically(const std::stop_token& stop_token) {
   if (!state_.store_status.load().is_verified() && store_.verify_checksums(stop_token)) {
@@ -35,19 +48,50 @@ void StoreChecker::request_digests_periodically(const std::stop_token& stop_toke
   }
 }
 
-bool StoreChecker::poll_first_comparison(TimePoint now, const recovery::ClusterView& view) {
+void StoreChecker::poll_first_comparison(TimePoint now, const recovery::ClusterView& view) {
   const recovery::ReplicaStatus& own = view.get_own_status();
   if (!own.store().is_caught_up() || !own.member().has_leader()) {
     comparison_deadline_ = no_deadline;
   } else if (now >= comparison_deadline_ && !has_mismatch_) {
-    is_comparison_pending_ = false;
-  } else if (is_comparison_pending_ && now >= next_request_time_) {
+    has_timed_out_ = true;
+  } else if (is_comparison_pending() && now >= next_request_time_) {
     const Duration timeout = first_comparison_timeout + 4 * view.rtt_max;
     comparison_deadline_ = std::min(comparison_deadline_, now + timeout);
     next_request_time_ = now + timeout / first_comparison_request_count;
     state_.append_entry(encode_digest_entry({}));
   }
-  return is_comparison_pending_;
+}
+
+void StoreChecker::describe_comparison(recovery::StoreStatus& status) const {
+  status.set_is_comparison_pending(is_comparison_pending());
+  status.set_is_confirmed(is_confirmed_);
+  status.set_is_unconfirmed_copy(is_unconfirmed_copy_);
+}
+
+bool StoreChecker::is_comparison_pending() const {
+  return !is_confirmed_ && (!has_timed_out_ || has_mismatch_);
+}
+
+bool StoreChecker::is_undisputed(const recovery::ClusterView& view) const {
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    const auto& status = view.statuses[index];
+    const bool has_no_vote =
+        status && status->store().is_inspected() &&
+        (status->store().is_unconfirmed_copy() ||
+         !(status->store().has_position() || status->store().has_closed_position()));
+    if (index != view.own_index && !comparison_.has_agreed(index) && !has_no_vote) {
+      return false;
+    }
+  }
+  return !has_mismatch_;
+}
+
+void StoreChecker::remove_copy_mark() {
+  if (is_unconfirmed_copy_.exchange(false)) {
+    // A mark that remains is removed again after the next open.
+    std::error_code ignored;
+    std::filesystem::remove(state_.data_directory.get_store_path() / copy_mark_name, ignored);
+  }
 }
 
 bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
@@ -58,7 +102,10 @@ bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
   store_.commit_revision(Revision{entry.revision});
   if (digest_entry->is_request()) {
     comparison_.record_own_digest(entry.revision, store_.get_digest());
-    if (state_.store_status.load().is_caught_up()) {
+    if (is_unconfirmed_copy_ && is_undisputed(state_.get_view())) {
+      remove_copy_mark();
+    }
+    if (state_.store_status.load().is_caught_up() && !is_unconfirmed_copy_) {
       state_.append_entry(
           encode_digest_entry({entry.revision, store_.get_digest(), state_.options.replica_index}));
     }
@@ -69,7 +116,8 @@ bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
       break;
     case DigestVerdict::confirmed:
       ++state_.integrity_counters.digest_confirmation_count;
-      is_comparison_pending_ = false;
+      is_confirmed_ = true;
+      remove_copy_mark();
       break;
     case DigestVerdict::different:
       ++state_.integrity_counters.digest_mismatch_count;

@@ -19,12 +19,12 @@ void ControlClient::download_export(const rpc::Manifest& manifest,
       output_directory, options);
 }
 
-recovery::Generation ControlClient::download_checkpoint(
+rpc::Manifest ControlClient::download_checkpoint(
     const std::filesystem::path& output_directory, const DownloadOptions& options,
     const std::function<void(std::uint64_t size)>& prepare_space) {
   rpc::CheckpointRequest request;
   request.set_is_linearizable(options.is_linearizable);
-  const rpc::Manifest manifest = call_method(&Stub::ExportCheckpoint, request, export_timeout);
+  rpc::Manifest manifest = call_method(&Stub::ExportCheckpoint, request, export_timeout);
   if (prepare_space) {
     std::uint64_t total_size = 0;
     for (const rpc::Manifest::File& file : manifest.files()) {
@@ -47,7 +47,7 @@ recovery::Generation ControlClient::download_checkpoint(
       store.get_position().revision() < manifest.revision()) {
     throw std::runtime_error("the downloaded checkpoint is incomplete");
   }
-  return manifest.generation();
+  return manifest;
 }
 
 }  // namespace cedarline::directory

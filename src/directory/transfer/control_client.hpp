@@ -32,8 +32,8 @@ class ControlClient {
                        const DownloadOptions& options);
 
   /// Downloads a new checkpoint, and verifies it as a store. `prepare_space` is first called with
-  /// its size. Returns the generation that it belongs to.
-  recovery::Generation download_checkpoint(
+  /// its size.
+  rpc::Manifest download_checkpoint(
       const std::filesystem::path& output_directory, const DownloadOptions& options,
       const std::function<void(std::uint64_t size)>& prepare_space = {});
 
