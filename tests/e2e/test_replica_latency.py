@@ -142,7 +142,6 @@ def test_slow_link_of_one_follower_stops_no_other_member(tmp_path: Path) -> None
         assert not any(replica.count_events("member_stopped") for replica in near)
 
 
-@pytest.mark.xfail(reason="the near replica's election timeout is too short for the slow link")
 def test_slow_link_carries_the_quorum_after_a_crash(tmp_path: Path) -> None:
     with slow_down_follower_link(tmp_path) as (cluster, (leader, remaining)):
         wait_until(lambda: sum(replica.count_events("member_started")

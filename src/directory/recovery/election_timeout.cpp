@@ -5,6 +5,9 @@
 namespace cedarline::directory::recovery {
 namespace {
 
+/// A timeout is ten ticks, and between two pauses a member sees one or two.
+constexpr int pauses_per_election_timeout = 8;
+
 /// Whether a formation could follow.
 bool are_participants_connected(const ClusterView& view, ReplicaSet participants) {
   return std::ranges::all_of(list_indexes(participants), [&](std::uint32_t index) {
@@ -37,6 +40,18 @@ bool ElectionTimeoutPolicy::is_timeout_short(const ClusterView& view) const {
   });
   const std::uint32_t majority_size = get_majority_size(find_newest_configuration(view));
   return near_count < majority_size && reachable.size() >= majority_size;
+}
+
+Duration ElectionTimeoutPolicy::choose_pause(TimePoint now, const ClusterView& view) {
+  const MemberStatus& own = view.get_own_status().member();
+  if (own.role() != ROLE_VOTER || !is_timeout_short(view)) {
+    return {};
+  }
+  const Duration needed_timeout = compute_election_timeout(view.rtt_max);
+  if (own.voter_count() > 0 && list_active_voters(view).empty()) {
+    pause_end_time_ = now + needed_timeout;
+  }
+  return now < pause_end_time_ ? needed_timeout / pauses_per_election_timeout : Duration();
 }
 
 ElectionTimeoutPolicy::Action ElectionTimeoutPolicy::choose_action(TimePoint now,

@@ -38,12 +38,18 @@ class ElectionTimeoutPolicy {
   /// Called periodically.
   Action choose_action(TimePoint now, const ClusterView& view);
 
+  /// Called periodically. Returns for how long to pause the member, or 0. A member that cannot be
+  /// replaced may still be needed as the leader. etcd counts ticks and misses those of a pause, so
+  /// pauses lengthen its timeout until a leader has lasted for the timeout that the links need.
+  Duration choose_pause(TimePoint now, const ClusterView& view);
+
  private:
   Duration election_timeout_;
   TimePoint confirmation_time_ = no_deadline;
   /// When the present leader will count as lasting.
   TimePoint stability_time_ = no_deadline;
   TimePoint election_deadline_ = no_deadline;
+  TimePoint pause_end_time_ = TimePoint::min();
 };
 
 }  // namespace cedarline::directory::recovery

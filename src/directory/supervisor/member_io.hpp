@@ -21,6 +21,8 @@ class RunningMember {
   virtual ~RunningMember() = default;
   virtual std::shared_ptr<etcd::MemberClient> get_client() const = 0;
   virtual std::optional<int> wait_for_exit(Duration timeout) = 0;
+  /// Keeps the member from running for `duration`.
+  virtual void pause_for(Duration duration) = 0;
   /// Verifies the files of a learner that has caught up, which include a copy of the leader's
   /// database. Until then they count as no log. Throws etcd::DamagedLogError.
   virtual void verify_received_log() = 0;

@@ -184,9 +184,15 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
       return "its election timeout is too short for the round trips";
     }
     process.verify_received_snapshot();
-    run_due_task(process, *member, status, now, view, tasks);
+    // A task could wait for a commit, during which the member would run without a pause.
+    const Duration pause = tasks.timeout_policy.choose_pause(now, view);
+    if (pause > 0s) {
+      process.pause_for(pause);
+    } else {
+      run_due_task(process, *member, status, now, view, tasks);
+    }
     if (const auto exit_status = process.wait_for_exit(
-            is_active_voter(status) ? status_interval : state_poll_interval)) {
+            is_active_voter(status) && pause == 0s ? status_interval : state_poll_interval)) {
       return fmt::format("etcd exited with status {}", *exit_status);
     }
   }

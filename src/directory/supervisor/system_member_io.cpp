@@ -37,6 +37,8 @@ class SystemMember final : public RunningMember {
     return process_->wait_for_exit(timeout);
   }
 
+  void pause_for(Duration duration) override { pause_member(*process_, duration); }
+
   void verify_received_log() override {
     state_.snapshot_gate.watch_log(log_path_);
     // A learner refuses to copy its database.

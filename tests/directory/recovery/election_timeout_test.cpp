@@ -41,6 +41,21 @@ TEST_F(ElectionTimeoutTest, OneMemberIsReplacedAtATimeAndTheLeaderLast) {
   EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::confirmation_duration), Action::stop_member);
 }
 
+TEST_F(ElectionTimeoutTest, MemberIsPausedFromTheLossOfTheLeaderUntilANewOneHasLasted) {
+  view.rtt_max = 500ms;
+  EXPECT_EQ(policy.choose_pause(now, view), 0s);
+  ClusterView leaderless = view;
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    get_member(leaderless, index).set_has_leader(false);
+    get_member(leaderless, index).set_voter_count(3);
+  }
+  EXPECT_GT(policy.choose_pause(now, leaderless), 0s);
+  EXPECT_GT(policy.choose_pause(now + 1s, view), 0s);
+  EXPECT_EQ(policy.choose_pause(now + compute_election_timeout(view.rtt_max), view), 0s);
+  leaderless.rtts[1] = 1ms;
+  EXPECT_EQ(policy.choose_pause(now, leaderless), 0s);
+}
+
 TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteWhileAMajorityIsNear) {
   view.rtts[1] = 1ms;
   EXPECT_FALSE(policy.is_timeout_short(view));

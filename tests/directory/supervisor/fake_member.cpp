@@ -37,6 +37,9 @@ void FakeMember::run_until_exit(const MemberStart& start) {
     const Duration interval = environment_.random.draw_duration(1ms, tick_interval_max);
     environment_.scheduler.sleep_for(interval);
     tick_time_ += interval;
+    while (is_paused && !has_exited_) {
+      environment_.scheduler.sleep_for(tick_interval_max);
+    }
   }
   has_exited_ = true;
 }

@@ -29,6 +29,7 @@ class FakeMember {
   /// Returns whether the request succeeded, once this member has applied it.
   std::optional<bool> get_result(std::uint64_t request_id) const { return results_.at(request_id); }
 
+  bool is_paused = false;
   /// As while etcd syncs its database.
   bool is_status_blocked = false;
   /// Added to each blocking call that needs a quorum.

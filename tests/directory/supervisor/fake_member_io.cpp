@@ -50,6 +50,12 @@ class FakeProcess final : public RunningMember {
                                                                                  : std::nullopt;
   }
 
+  void pause_for(Duration duration) override {
+    member_->is_paused = true;
+    scheduler_.sleep_for(duration);
+    member_->is_paused = false;
+  }
+
   void verify_received_log() override {}
   void verify_received_snapshot() override {}
   std::uint64_t measure_incoming_snapshot() const override { return 0; }
