@@ -51,7 +51,7 @@ class ControlService final : public rpc::ControlV1::Service {
     return run_handler([&] { promote_learner(state_, *request); });
   }
 
-  Status GetLogSummary(ServerContext*, const rpc::LogSummaryRequest* request,
+  Status GetLogSummary(ServerContext* context, const rpc::LogSummaryRequest* request,
                        recovery::LogSummary* response) override {
     return run_handler([&] {
       if (!request->is_relayed()) {
@@ -64,8 +64,10 @@ class ControlService final : public rpc::ControlV1::Service {
           "replica_index names no other replica that answers");
       const auto client = state_.get_peer(index).get_client();
       require_condition(client != nullptr, "the replica's address is not resolved");
+      const Duration timeout = std::min<Duration>(
+          context->deadline() - std::chrono::system_clock::now(), log_summary_timeout_max);
       *response = client->call_method(&ControlClient::Stub::GetLogSummary, rpc::LogSummaryRequest(),
-                                      ControlClient::log_summary_timeout);
+                                      timeout);
     });
   }
 

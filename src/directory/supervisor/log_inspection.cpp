@@ -60,6 +60,9 @@ LogInspection inspect_log(SupervisorState& state, MemberIo& io, bool reads_log) 
     *inspection.offer.mutable_generation() = *generation;
     if (recovery::is_foreign(generation->network_id(), state.network_id)) {
       inspection.committed_position = recovery::make_position(*generation, 0);
+      // The key file may be the foreign one, and nothing shows that this generation has had a
+      // leader.
+      inspection.committed_position->clear_generation_number();
     } else if (auto summary = reads_log ? io.read_log_summary() : std::nullopt) {
       describe_log(std::move(*summary), inspection);
     }

@@ -70,7 +70,8 @@ class MemberIo {
 
   // Calls to another replica's control service.
   virtual recovery::LogSummary request_log_summary(std::uint32_t server_index,
-                                                   const rpc::LogSummaryRequest& request) = 0;
+                                                   const rpc::LogSummaryRequest& request,
+                                                   Duration timeout) = 0;
   virtual rpc::Manifest request_seed(std::uint32_t source_index,
                                      const rpc::SeedRequest& request) = 0;
   virtual rpc::AdmitResponse request_admission(std::uint32_t voter_index,

@@ -20,6 +20,7 @@ constexpr Duration learner_eviction_delay = 2s;
 /// growing timeout lets one finish.
 constexpr Duration admission_timeout_min = 3s;
 constexpr Duration admission_timeout_max = 12s;
+constexpr Duration log_summary_timeout_min = 10s;
 constexpr const char* disk_full_activity = "the disk is full";
 /// A formation that ran out of space is repeated without this disk's vote for so long.
 constexpr Duration space_retry_interval = 30s;
@@ -65,6 +66,7 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
   state_.set_polling_urgent(true);
   eviction_time_ = no_deadline;
   reinspection_time_ = no_deadline;
+  log_summary_timeout_ = log_summary_timeout_min;
   contact_deadline_ = contact_deadline_.value_or(state_.read_clock() + contact_delay);
   inspect_disk();
   TimePoint relay_time = state_.read_clock() + relay_delay;
@@ -235,7 +237,8 @@ recovery::LogSummary StartGuard::request_log_summary(std::uint32_t source_index,
   rpc::LogSummaryRequest request;
   request.set_is_relayed(relay != view.relay_indexes.end());
   request.set_replica_index(source_index);
-  return io_.request_log_summary(request.is_relayed() ? relay->second : source_index, request);
+  return io_.request_log_summary(request.is_relayed() ? relay->second : source_index, request,
+                                 log_summary_timeout_);
 }
 
 // No replica acts before all have accepted, so each has checked the seed's entries by then.
@@ -252,6 +255,9 @@ void StartGuard::accept_plan_if_safe(recovery::FormationPlan plan,
                                                      : request_log_summary(plan.source_index, view);
     } catch (const rpc::RpcError& error) {
       log_failure("log_comparison_failed", error.what());
+      if (error.get_code() == grpc::DEADLINE_EXCEEDED) {
+        log_summary_timeout_ = std::min(2 * log_summary_timeout_, log_summary_timeout_max);
+      }
     }
     if (source_log.nonce() != source_nonce) {
       return;

@@ -49,6 +49,7 @@ class StartGuard {
   recovery::LogSummary source_log_;
   /// Set while the offers allow no plan.
   TimePoint reinspection_time_ = no_deadline;
+  Duration log_summary_timeout_{};
   std::uint32_t admission_failure_count_ = 0;
   TimePoint eviction_time_ = no_deadline;
   // What formations have shown of the current log.

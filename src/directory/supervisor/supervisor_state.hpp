@@ -13,6 +13,10 @@ namespace cedarline::directory {
 /// How often a thread that waits for another one checks the shared state.
 inline constexpr Duration state_poll_interval = 10ms;
 
+/// A log summary has 4 bytes for each entry. Its timeout doubles after each expiry, up to this,
+/// for which the call can delay a shutdown.
+inline constexpr Duration log_summary_timeout_max = 80s;
+
 /// The local etcd member, while it is a voter.
 struct VotingMember {
   std::shared_ptr<etcd::MemberClient> client;

@@ -183,10 +183,10 @@ class SystemMemberIo final : public MemberIo {
   }
 
   recovery::LogSummary request_log_summary(std::uint32_t server_index,
-                                           const rpc::LogSummaryRequest& request) override {
+                                           const rpc::LogSummaryRequest& request,
+                                           Duration timeout) override {
     return get_client(server_index)
-        ->call_method(&ControlClient::Stub::GetLogSummary, request,
-                      ControlClient::log_summary_timeout);
+        ->call_method(&ControlClient::Stub::GetLogSummary, request, timeout);
   }
 
   rpc::Manifest request_seed(std::uint32_t source_index, const rpc::SeedRequest& request) override {

@@ -13,8 +13,6 @@ class ControlClient {
   using Stub = rpc::ControlV1::Stub;
 
   static constexpr Duration default_timeout = 3s;
-  /// A summary has 4 bytes for each entry.
-  static constexpr Duration log_summary_timeout = 10s;
 
   ControlClient(const Address& address, const rpc::TlsFiles& tls_files, std::uint32_t replica_index)
       : stub_(rpc::create_channel("ipv4:" + to_string(address), tls_files, replica_index)) {}

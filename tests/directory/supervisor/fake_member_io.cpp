@@ -156,7 +156,14 @@ class FakeMemberIo final : public MemberIo {
   void discard_seed() noexcept override { seed_.reset(); }
 
   recovery::LogSummary request_log_summary(std::uint32_t server_index,
-                                           const rpc::LogSummaryRequest& request) override {
+                                           const rpc::LogSummaryRequest& request,
+                                           Duration timeout) override {
+    if (environment_.log_summary_duration > Duration()) {
+      environment_.scheduler.sleep_for(std::min(environment_.log_summary_duration, timeout));
+      if (environment_.log_summary_duration > timeout) {
+        throw rpc::RpcError({grpc::DEADLINE_EXCEEDED, "the call to a replica timed out"});
+      }
+    }
     const auto get_summary = [](auto& state, const auto&) { return state.log_summary.load(); };
     if (!request.is_relayed()) {
       return query_replica(environment_, index_, server_index, get_summary);

@@ -711,6 +711,25 @@ TEST_F(HistoryOfThreeTest, OneRestoredDiskCountsAsEmpty) {
   EXPECT_EQ(tier.get_member_status(0).generation().number(), 2);
 }
 
+TEST_F(HistoryOfThreeTest, RestoredDiskUnderAnotherNetworksKeysSupersedesNothing) {
+  const StoreState backup = run_service({0, 1, 2});
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({1, 2});
+  commands.restore_backup(0, backup);
+  tier.start_replica(0);
+  tier.machines[0].supervisor->network_id = network_id + 1;
+  expect_service_with({1, 2}, written);
+}
+
+TEST_F(HistoryOfThreeTest, FormationWaitsForASlowLogSummary) {
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  tier.log_summary_duration = 25s;
+  start_replicas({0, 1, 2});
+  tier.run_for(60s);
+  expect_service_with({0, 1, 2}, written);
+}
+
 TEST_F(HistoryOfThreeTest, ManyFormationsWithoutALeaderLeaveEveryStoreUsable) {
   run_service({0, 1, 2});
   remove_absent_replica(2);
