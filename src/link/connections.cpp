@@ -320,6 +320,9 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
              (type == DatagramType::cookie_rejected && link->state == opening)) {
     links_.reset_link(*link);
     prepare_to_send(now, *link);
+    if (type == DatagramType::unknown_link) {
+      owner_.handle_unknown_link(now, source.address);
+    }
   } else if (type == DatagramType::ticket_rejected && link->state == opening) {
     owner_.handle_ticket_rejection(now, reader.read_remaining());
   }

@@ -42,6 +42,7 @@ class Connections {
     /// As in Handler.
     virtual ByteView get_ticket_rejection() const = 0;
     virtual void handle_ticket_rejection(TimePoint now, ByteView payload) = 0;
+    virtual void handle_unknown_link(TimePoint now, const Address& address) = 0;
   };
 
   Connections(const Dependencies& dependencies, Owner& owner);

@@ -206,6 +206,12 @@ void LinkTable::handle_ticket_rejection(TimePoint now, ByteView payload) {
   }
 }
 
+void LinkTable::handle_unknown_link(TimePoint now, const Address& address) {
+  if (Handler* handler = handlers_.find_handler(Channel::attachment_client)) {
+    handler->handle_unknown_link(now, address);
+  }
+}
+
 void LinkTable::handle_response(TimePoint now, Link& link, const RequestHandle& request,
                                 ByteView payload) {
   const auto entry = transmissions_.find(request.request_id);

@@ -98,6 +98,7 @@ class LinkTable final : public Node, private Connections::Owner {
   bool handle_frame(TimePoint now, Link& link, FrameType type, wire::Reader& frame) override;
   ByteView get_ticket_rejection() const override;
   void handle_ticket_rejection(TimePoint now, ByteView payload) override;
+  void handle_unknown_link(TimePoint now, const Address& address) override;
 
   Connections connections_;
   DropCounters& drops_;

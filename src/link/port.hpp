@@ -96,6 +96,10 @@ class Handler {
   /// A responder has answered the handshake for which a transmission of this port waited.
   virtual void handle_handshake(TimePoint /*now*/) {}
 
+  /// Only on Channel::attachment_client. The responder at `address` claims not to know an
+  /// established link, as after a restart. It must not call the port.
+  virtual void handle_unknown_link(TimePoint /*now*/, const Address& /*address*/) {}
+
   // Only on Channel::network_update. A ticket under a retired key opens no link, so the rejection
   // itself carries the configuration. It is not authenticated, and not sent if it is empty.
   virtual ByteView get_ticket_rejection() const { return {}; }

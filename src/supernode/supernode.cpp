@@ -48,6 +48,10 @@ constexpr Duration untested_promotion_delay = 10s;
 /// The directory has by then dropped the dead, so the listed supernodes are themselves unreachable.
 constexpr Duration untested_replacement_delay = 20s;
 constexpr Duration untested_term_duration = 60s;
+/// A restarted supernode that finds no other serves again within this time, so meanwhile its
+/// clients retry sooner.
+constexpr Duration restart_duration = 10s;
+constexpr std::uint32_t restart_retry_divisor = 3;
 constexpr Duration surplus_drain_timeout = 5min;
 constexpr Duration unreachable_drain_timeout = 30s;
 /// The owner is waiting for the process to exit.
@@ -150,9 +154,12 @@ void Supernode::handle_message(TimePoint now, const link::Message& message) {
     service_->get_host().handle_request(now, message, *body);
   } else {
     waiting_meter_.add_request(*message.request, body->attach());
-    attachment_port_.send_response(
-        now, *message.request,
-        wire::serialize_message(build_refusal(context_.random, gossip_.get_view())));
+    refusal_time_ = body->has_attach() ? now : refusal_time_;
+    attachment::AttachResponse refusal = build_refusal(context_.random, gossip_.get_view());
+    if (gossip_.get_view().count_live_entries() == 0 && now < start_time_ + restart_duration) {
+      refusal.set_retry_after_ms(refusal.retry_after_ms() / restart_retry_divisor);
+    }
+    attachment_port_.send_response(now, *message.request, wire::serialize_message(refusal));
   }
 }
 
@@ -291,7 +298,8 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
   }
   exchange_gossip(now);
   const double waiting_load = waiting_meter_.get_load(context_.config.supernode);
-  if ((is_pool_empty(now) && election_.evaluate_empty_pool(now)) ||
+  if ((is_pool_empty(now) &&
+       election_.evaluate_empty_pool(now, now < refusal_time_ + restart_duration)) ||
       election_.evaluate_own_demand(now, waiting_load, elapsed)) {
     start_serving(now);
   }

@@ -102,6 +102,9 @@ class Supernode final : public overlay::Component, private link::Handler {
   TimePoint start_time_;
   /// When this peer last had an attachment, or no session.
   TimePoint attached_time_;
+  /// When a client, which may be this peer itself, last asked to attach while this peer did not
+  /// serve.
+  TimePoint refusal_time_ = TimePoint::min();
   TimePoint previous_tick_time_;
   TimePoint tick_time_ = no_deadline;
   TimePoint gossip_time_ = TimePoint::min();

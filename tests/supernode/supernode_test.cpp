@@ -105,6 +105,41 @@ TEST_F(ElectionTest, CandidatesReplaceAPoolWhoseMembersRestartAndRefuse) {
   EXPECT_THAT(count_promoted(candidates), testing::AllOf(testing::Ge(4), testing::Le(20)));
 }
 
+TEST_F(ElectionTest, RestartedPoolWithoutHistoryServesItsClientsAgainWithin5Seconds) {
+  config.supernode.capacity = 400;
+  const Machines peers = add_machines(8, SupernodeMode::automatic);
+  network.run_for(90s);
+  add_clients(10);
+  for (int round = 0; round < 3; ++round) {
+    network.run_for(30s);
+    ASSERT_EQ(count_peers_without_primary(), 0U);
+    for (Machine* peer : peers) {
+      peer->start_peer();
+    }
+    network.run_for(5s);
+    std::size_t client_count = 0;
+    for (const Machine* supernode : get_supernodes()) {
+      client_count += supernode->get_primary_client_count();
+    }
+    EXPECT_GE(client_count, machines.size()) << "round " << round;
+  }
+}
+
+TEST_F(ElectionTest, SupernodeThatKeepsCrashingDoesNotReturnToALivePool) {
+  config.supernode.capacity = 400;
+  add_supernodes(4);
+  Machine& flaky = *add_flaky_peers(1).front();
+  add_stable_peers(12);
+  flaky.config.supernode.mode = SupernodeMode::always;
+  flaky.start_peer();
+  add_clients(20);
+  network.run_for(90s);
+  flaky.config.supernode.mode = SupernodeMode::automatic;
+  flaky.start_peer();
+  network.run_for(30s);
+  EXPECT_EQ(count_promoted({&flaky}), 0);
+}
+
 TEST_F(ElectionTest, PeersWithoutHistoryRefillASmallPoolAsItsMembersLeave) {
   config.supernode.capacity = 400;
   const Machines supernodes = add_supernodes(4);

@@ -122,6 +122,13 @@ void Attachments::report_unresponsive(TimePoint now, const Address& supernode) {
   }
 }
 
+// The new link would answer pings, although the supernode has forgotten the attachment too.
+void Attachments::handle_unknown_link(TimePoint now, const Address& address) {
+  if (entries_.find_entry(address) != nullptr) {
+    report_unresponsive(now, address);
+  }
+}
+
 void Attachments::report_missing_relay(TimePoint now) {
   if (is_active_) {
     directory_fallback_.expedite_fetch(now);

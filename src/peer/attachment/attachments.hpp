@@ -45,6 +45,7 @@ class Attachments final : public overlay::Component,
 
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
+  void handle_unknown_link(TimePoint now, const Address& address) override;
   void start_session(TimePoint now);
   void end_session(TimePoint now, bool is_signing_out);
 

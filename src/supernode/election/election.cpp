@@ -157,10 +157,15 @@ bool Election::draw_promotion(TimePoint now, double deficit, Duration interval) 
          random_.draw_bernoulli(std::min(probability, promotion_probability_max));
 }
 
-bool Election::evaluate_empty_pool(TimePoint now) {
+bool Election::evaluate_empty_pool(TimePoint now, bool is_asked_by_clients) {
   const Duration elapsed = advance_time(now);
   update_shortage(elapsed, 1, 1);
   pool_uplink_kbps_ = 0;
+  // No more peers are remembered than the pool had, and the restart itself has lowered their
+  // scores.
+  if (is_asked_by_clients && now >= backoff_end_time_ && has_required_uplink()) {
+    return true;
+  }
   if (!is_qualified(now)) {
     return false;
   }

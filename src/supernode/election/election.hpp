@@ -48,7 +48,8 @@ class Election {
   /// Each returns whether to promote now. `pool_size` is the number of known supernodes.
   bool evaluate_observation(TimePoint now, const PoolObservation& observation,
                             std::size_t pool_size);
-  bool evaluate_empty_pool(TimePoint now);
+  /// `is_asked_by_clients` means that they remember this peer as a supernode.
+  bool evaluate_empty_pool(TimePoint now, bool is_asked_by_clients = false);
   /// All of this peer's own attachments have failed together. `supernodes_per_candidate` is 0 if it
   /// is unknown.
   bool evaluate_mass_failure(TimePoint now, double supernodes_per_candidate = 0);

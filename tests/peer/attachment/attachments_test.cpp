@@ -173,6 +173,26 @@ TEST_F(AttachmentsTest, OneLostOrLateKeepaliveChangesNothing) {
   EXPECT_THAT(get_supernodes(), SizeIs(6));
 }
 
+TEST_F(AttachmentsTest, ClientsAttachToARestartedPrimaryOnceOtherTrafficShowsTheRestart) {
+  Machine& supernode = *add_supernodes(1).front();
+  const Machines clients = add_clients(20);
+  network.run_for(20s);
+  supernode.start_peer();
+  network.run_for(200ms);
+  struct : link::Handler {
+    void handle_message(TimePoint /*now*/, const link::Message& /*message*/) override {}
+  } handler;
+  std::list<link::Port> ports;
+  for (Machine* client : clients) {
+    link::Port& port =
+        ports.emplace_back(client->peer->links, link::Channel::tunnel_client, handler);
+    port.send_request(network.now, port.connect(network.now, supernode.host.address),
+                      link::Channel::tunnel_server, {}, 1s, {});
+  }
+  network.run_for(2500ms);
+  EXPECT_EQ(count_primary_clients(), machines.size());
+}
+
 TEST_F(AttachmentsTest, SupernodeDetectsADeadClientWithin15Seconds) {
   add_supernodes(3);
   Machine& client = add_attached_client();

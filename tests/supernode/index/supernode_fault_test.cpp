@@ -87,6 +87,17 @@ TEST_P(CutPathTest, NobodyGoesOfflineAfterAOneWayCutAtLongRoundTrips) {
   expect_everyone_stayed_online();
 }
 
+// journal/bug-pool-partition-breaks-presence.md
+TEST_P(CutPathTest, ExpectedFailureNobodyGoesOfflineWhenThePoolSplitsInTwo) {
+  network.filter = [this](const Packet& packet) {
+    const Address& destination = packet.destination.address;
+    return std::ranges::count(pool, packet.source) == 0 ||
+           std::ranges::count(pool, destination) == 0 || packet.source.ip % 2 == destination.ip % 2;
+  };
+  network.run_for(2min);
+  expect_everyone_stayed_online();
+}
+
 TEST_P(CutPathTest, CrashBehindTheCutIsShownWithinTheBound) {
   cut_paths(/*is_symmetric=*/true);
   network.run_for(30s);
@@ -139,28 +150,40 @@ TEST_P(RestartTest, ClientsStayOnlineWhileTheWholePoolRestarts) {
   expect_everyone_stayed_online();
 }
 
-TEST_P(RestartTest, StoppedUserGoesOfflineWhileTheWholePoolKeepsRestarting) {
-  PresenceDevice& watcher = add_contact_at(0);
-  PresenceDevice& stopped = add_contact_at(1);
-  for (std::size_t index = 1; index < GetParam(); ++index) {
-    link_accounts("watcher" + std::to_string(index), stopped.name);
-    add_device("watcher" + std::to_string(index), {index});
-  }
-  network.run_for(20s);
-  ASSERT_EQ(watcher.shown_presence[stopped.name], Presence::online);
-  stopped.host.node = nullptr;
-  for (std::size_t round = 0; round < 6; ++round) {
-    for (std::size_t index = 0; index < GetParam(); ++index) {
-      restart_supernode(round * GetParam() + index);
+struct RepeatedRestartTest : SupernodeFaultTest {
+  /// Returns how a user who stopped presence_lag_max ago is shown.
+  Presence restart_pool_repeatedly(Duration interval) {
+    PresenceDevice& watcher = add_contact_at(0);
+    PresenceDevice& stopped = add_contact_at(1);
+    for (std::size_t index = 1; index < GetParam(); ++index) {
+      link_accounts("watcher" + std::to_string(index), stopped.name);
+      add_device("watcher" + std::to_string(index), {index});
     }
-    for (PresenceDevice& device : devices) {
-      if (device.is_running()) {
-        attach_again(device);
+    network.run_for(20s);
+    CEDARLINE_CHECK(watcher.shown_presence[stopped.name] == Presence::online);
+    stopped.host.node = nullptr;
+    for (std::size_t round = 0; std::cmp_less(round, presence_lag_max / interval); ++round) {
+      for (std::size_t index = 0; index < GetParam(); ++index) {
+        restart_supernode(round * GetParam() + index);
       }
+      for (PresenceDevice& device : devices) {
+        if (device.is_running()) {
+          attach_again(device);
+        }
+      }
+      network.run_for(interval);
     }
-    network.run_for(presence_lag_max / 6);
+    return watcher.shown_presence[stopped.name];
   }
-  EXPECT_EQ(watcher.shown_presence[stopped.name], Presence::offline);
+};
+
+TEST_P(RepeatedRestartTest, StoppedUserGoesOfflineWhileTheWholePoolKeepsRestarting) {
+  EXPECT_EQ(restart_pool_repeatedly(10s), Presence::offline);
+}
+
+// journal/bug-restarting-pool-shows-dead-users-online.md
+TEST_P(RepeatedRestartTest, ExpectedFailureStoppedUserGoesOfflineWithRestartsEvery4Seconds) {
+  EXPECT_EQ(restart_pool_repeatedly(4s), Presence::offline);
 }
 
 /// One group at the bound's round-trip time, with a watcher at each member.
@@ -209,6 +232,7 @@ TEST_F(LostBroadcastTest, ExpectedFailureRecordSpreadsWithinTheBoundOfOneRepair)
 
 INSTANTIATE_TEST_SUITE_P(PoolSizes, CutPathTest, testing::Values(6, 24));
 INSTANTIATE_TEST_SUITE_P(PoolSizes, RestartTest, testing::Values(2, 6, 24));
+INSTANTIATE_TEST_SUITE_P(PoolSizes, RepeatedRestartTest, testing::Values(2, 6, 24));
 
 }  // namespace
 }  // namespace cedarline::test
