@@ -96,10 +96,9 @@ Result<> Session::start_command(TimePoint now, CommandId id, const Command& comm
 
 void Session::sign_out(TimePoint now, CommandId id) {
   const auto state = std::make_shared<SignOut>(SignOut{context_.observer, id});
-  // Only a pause of the process makes it wait that long, and the erasure still needs time.
-  const TimePoint deadline = context_.command_queue_delay >= reply_deadline
-                                 ? now + command_timeout
-                                 : context_.get_command_deadline(now);
+  // Only a pause of the process makes it wait that long, and the erasure still needs its grace.
+  const TimePoint deadline =
+      context_.command_queue_delay >= reply_deadline ? now : context_.get_command_deadline(now);
   if (is_replaced_by_own_grant()) {
     deferred_event_.reset();
   }

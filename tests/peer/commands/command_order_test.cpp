@@ -115,6 +115,20 @@ TEST_F(CommandOrderTest, SignOutThatWaitedThroughAPauseSucceeds) {
   EXPECT_EQ(get_outcome(device.replies.at(id)), ok);
 }
 
+TEST_F(CommandOrderTest, ShortPauseDelaysASignOutOnlyByItsDuration) {
+  WholePeer& device = add_user("ann");
+  cut_off_peer(device);
+  device.submit_command({get_profile});
+  const CommandId id = device.submit_command({sign_out});
+  network.run_for(reply_deadline - 1s);
+  device.host.node = nullptr;
+  network.run_for(2s);
+  device.host.node = &device;
+  network.run_for(1s);
+  ASSERT_TRUE(device.replies.contains(id));
+  EXPECT_EQ(get_outcome(device.replies.at(id)), ok);
+}
+
 TEST_F(CommandOrderTest, SignOutDuringAResumeRevokesCopiesOfTheState) {
   WholePeer& device = add_user("ann");
   restart_peer(device);
