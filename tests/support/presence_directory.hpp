@@ -18,6 +18,7 @@ struct PresenceAccount {
   std::uint32_t epoch_floor = 0;
   /// Both versions are reported with it added. The owner's read or change sets it to the floor.
   std::uint32_t version_offset = 0;
+  std::uint64_t presence_salt = 0;
 
   std::uint32_t get_reported_list_version() const { return version_offset + list_version; }
   std::uint32_t get_granted_list_version() const { return epoch_floor + list_version; }
@@ -128,7 +129,8 @@ class PresenceDirectory final : public overlay::DirectoryService {
     // A real floor exceeds every lost key version. Tests use lower ones, which repeat no key
     // either.
     const std::uint32_t offset = version >= account.version_offset ? account.version_offset : 0;
-    return {version, SeededRandom(hash_integers(crypto::derive_user_id(name), version, offset))
+    return {version, SeededRandom(hash_integers(crypto::derive_user_id(name), version, offset) +
+                                  account.presence_salt)
                          .draw_bytes<sizeof(crypto::ShortKey)>()};
   }
 

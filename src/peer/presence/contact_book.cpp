@@ -112,6 +112,12 @@ void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
         old_contact->access.list_version > contact.access.list_version) {
       contact.access = old_contact->access;
     }
+    // The owner may still use a key of a lost history, whose salt the directory may have lost too.
+    if (auto& key = contact.access.presence_key;
+        key && old_contact && old_contact->access.presence_key &&
+        old_contact->access.presence_key->version > key->version) {
+      key = old_contact->access.presence_key;
+    }
   }
   ContactTable::Header header = advance_header(list.list_version, list.own_presence_key);
   header.epoch_floor = list.epoch_floor;

@@ -114,6 +114,25 @@ TEST_F(PresenceKeyTest, BlockListIsKnownOnlyWhileItIsCurrent) {
   EXPECT_TRUE(ann->client.may_be_blocked(user));
 }
 
+// Ann, like a client of commit ff51f76, does not learn of the restore.
+TEST_F(PresenceKeyTest, ContactKeepsAKeyWhoseSaltARestoreHasLostUnlessItLostItsAccess) {
+  PresenceAccounts backup = accounts;
+  backup["ann"].blocked_users.insert("eve");
+  accounts["ann"].presence_salt = 1;
+  remove_users(1);
+  network.run_for(15s);
+  restore_backup(backup, 1000);
+  ann->directory.error_code = ErrorCode::unavailable;
+  for (PresenceDevice* watcher : {bob, eve}) {
+    watcher->client.handle_epoch_floor_claimed(network.now, 1000);
+  }
+  network.run_for(15s);
+  choose_presence(*ann, busy);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(bob->shown_presence["ann"], busy);
+  EXPECT_EQ(eve->shown_presence["ann"], offline);
+}
+
 TEST_F(PresenceKeyTest, FalseClaimsOfALossCauseFewReads) {
   bob->directory.list_read_count = 0;
   for (std::uint32_t epoch_floor = 1; epoch_floor <= 300; ++epoch_floor) {
