@@ -58,7 +58,10 @@ TEST_F(LongListTest, LoadsThroughATunnelWhileItsUserChangesIt) {
   EXPECT_GT(device.count_events(EventKind::presence_changed), 0);
 }
 
-TEST_F(LongListTest, ReadDropsAContactWhoseRemovalHadAnUnknownOutcome) {
+/// The parameter is the number of successful removals that precede the unknown one.
+struct UnknownRemovalTest : LongListTest, testing::WithParamInterface<std::size_t> {};
+
+TEST_P(UnknownRemovalTest, ReadDropsAContactWhoseRemovalHadAnUnknownOutcome) {
   add_supernode();
   WholePeer& device = add_user("carl");
   ASSERT_TRUE(device.wait_until_attached(2s));
@@ -69,7 +72,13 @@ TEST_F(LongListTest, ReadDropsAContactWhoseRemovalHadAnUnknownOutcome) {
   ASSERT_FALSE(device.run_command(make_sign_in("ann")).error);
   network.run_for(20s);
   const directory::AccountStore accounts(cluster.replicas[0].store);
-  const std::string name = accounts.find_account(get_account("ann").contacts.at(100)).value().name;
+  const auto get_contact_name = [&] {
+    return accounts.find_account(get_account("ann").contacts.at(100)).value().name;
+  };
+  for (std::size_t count = 0; count < GetParam(); ++count) {
+    ASSERT_FALSE(device.run_command({remove_contact, get_contact_name()}).error);
+  }
+  const std::string name = get_contact_name();
   network.filter = [&](const Packet& packet) {
     return is_tunnelled(packet) && !cluster.is_replica(packet.source);
   };
@@ -83,9 +92,11 @@ TEST_F(LongListTest, ReadDropsAContactWhoseRemovalHadAnUnknownOutcome) {
       3min));
   cut_off_peer(device);
   const Reply reply = device.run_command({list_contacts});
-  EXPECT_EQ(reply.contacts.size(), contacts_max - 1);
+  EXPECT_EQ(reply.contacts.size(), contacts_max - 1 - GetParam());
   EXPECT_EQ(std::ranges::count(reply.contacts, name, &Contact::user), 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(RemovalCounts, UnknownRemovalTest, testing::Values(0, 1));
 
 class ChangingListTest : public LongListTest, public testing::WithParamInterface<int> {};
 
