@@ -12,6 +12,12 @@ exactly what two participants see that restart after the third was removed, and 
 knows the difference, so `recover` says to delete their `data_dir`. Writes that they acknowledge meanwhile leave the
 directory.
 
+The argument holds only for a replica that is down or cut off, but one that was merely distant lost the race too: three
+participants did not wait for the others at all, and two waited 1 s at any distance. A formation without some listed
+replica now waits 1 s and four of the stored round trips after the start.
+`ExcludedReplicasWaitForTheFirstAnswerOfADistantOne` failed before that. Waiting until the operator confirms would
+close the case, but then no two of three replicas could restart unattended beside a dead third.
+
 **Test.** `ExpectedFailureIsolatedExcludedReplicasDoNotServe`.
 
 **Cost.** See that entry.

@@ -25,4 +25,4 @@ without having stored that. The directory waits until the crashed replica restar
 `CrashWhileTheThirdCatchesUpStopsNoWrite` failed before the fix.
 `ExpectedFailureCrashDuringThePromotionOfTheThirdStopsNoWrite` shows the rest.
 
-**Cost.** An outage of about 3 s instead of an unbounded one. In an addition, the formation still needs all replicas but one.
+**Cost.** An outage of 4.0 to 4.4 s in four runs on real processes, instead of an unbounded one. In an addition, the formation still needs all replicas but one.

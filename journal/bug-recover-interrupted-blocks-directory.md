@@ -12,4 +12,7 @@ another. It then leaves the offer. Meanwhile `status` blames no disk.
 **Test.** `OverrideOfAnInterruptedRecoveryExpires` failed before the fix. `RandomProceduresTest` interrupts and repeats
 the command.
 
+Seed 3365 of `RandomProceduresTest` later showed that a repeated command could expire at the first one's deadline. Each now
+has its own; `RepeatedRecoveryDoesNotExpireWithTheInterruptedOne` failed before.
+
 **Cost.** If an included replica is down for 10 s, `recover` has to be repeated.

@@ -26,8 +26,10 @@ constexpr const char* disk_full_activity = "the disk is full";
 constexpr Duration space_retry_interval = 30s;
 /// `recover` reaches one replica after another, and may be interrupted in between.
 constexpr Duration override_timeout = 10s;
-/// Several status requests of a running replica, with their handshakes.
+/// Several status requests of a running replica.
 constexpr Duration contact_delay = 1s;
+/// A first status needs the handshakes of TCP and TLS.
+constexpr int contact_round_trip_count = 4;
 /// At most two disks are faulty, so one of three participants knows the present replicas.
 constexpr std::size_t informed_participant_count = 3;
 /// Longer than an election, or a formation in which every replica reaches every other.
@@ -67,7 +69,8 @@ std::optional<MemberStart> StartGuard::wait_for_start(const std::stop_token& sto
   eviction_time_ = no_deadline;
   reinspection_time_ = no_deadline;
   log_summary_timeout_ = log_summary_timeout_min;
-  contact_deadline_ = contact_deadline_.value_or(state_.read_clock() + contact_delay);
+  contact_deadline_ = contact_deadline_.value_or(
+      state_.read_clock() + contact_delay + contact_round_trip_count * state_.get_view().rtt_max);
   inspect_disk();
   TimePoint relay_time = state_.read_clock() + relay_delay;
   do {
@@ -150,7 +153,13 @@ void StartGuard::withdraw_log(std::string_view cause) {
 }
 
 void StartGuard::expire_override() {
-  if (!offer_.has_operator_override() || !is_override_contradicted(state_.get_view())) {
+  // Each run of the command has its own history number, and its own timeout.
+  const auto is_offered = [&](const std::optional<recovery::Override>& current) {
+    return current && offer_.has_operator_override() &&
+           current->history_number() == offer_.operator_override().history_number();
+  };
+  if (!is_offered(state_.operator_override.load()) ||
+      !is_override_contradicted(state_.get_view())) {
     override_deadline_ = no_deadline;
     return;
   }
@@ -158,7 +167,11 @@ void StartGuard::expire_override() {
   override_deadline_ = std::min(override_deadline_, now + override_timeout);
   if (now >= override_deadline_) {
     log_event("override_expired");
-    state_.operator_override.store(std::nullopt);
+    state_.operator_override.modify([&](auto& current) {
+      if (is_offered(current)) {
+        current.reset();
+      }
+    });
   }
 }
 
@@ -292,7 +305,8 @@ void StartGuard::update_accepted_plan(const recovery::ClusterView& view) {
   if (plan->lacks_store_copies) {
     set_activity(
         fmt::format("waiting until a majority has the store of replica {}", plan->source_index));
-  } else if (plan->participants.size() < informed_participant_count &&
+  } else if ((plan->participants.size() < informed_participant_count ||
+              view.get_reachable_replicas().count() < view.get_replica_count()) &&
              state_.read_clock() < contact_deadline_) {
     set_activity("waiting for calls from other replicas");
   } else if (!accepted_plan_ || accepted_plan_->id != plan->id) {

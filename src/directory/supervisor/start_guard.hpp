@@ -38,7 +38,8 @@ class StartGuard {
   /// The published one.
   recovery::Offer offer_;
   std::optional<std::string> withholding_reason_;
-  /// Until then, a replica that peer_addresses lacks may not have called yet.
+  /// Until then, a replica that peer_addresses lacks may not have called yet, and one that has run
+  /// `recover` may not have answered.
   std::optional<TimePoint> contact_deadline_;
   /// Set while the other replicas contradict the override.
   TimePoint override_deadline_ = no_deadline;

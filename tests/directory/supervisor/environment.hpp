@@ -108,6 +108,8 @@ struct Environment {
   /// The lower index is first.
   std::set<std::pair<std::uint32_t, std::uint32_t>> disconnected_pairs;
   Duration network_latency_max = 2ms;
+  /// What each replica takes for its longest round trip.
+  Duration stored_rtt{};
   /// The time that the transfer of a log summary takes.
   Duration log_summary_duration{};
   struct AppliedState {

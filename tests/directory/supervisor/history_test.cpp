@@ -471,6 +471,27 @@ TEST_F(HistoryOfFiveTest, LastThreeReplicasShrinkToOne) {
   EXPECT_EQ(get_disk(0).generation->number(), 1);
 }
 
+// A first status takes four round trips, with the handshakes of TCP and TLS.
+TEST_F(HistoryOfFiveTest, ExcludedReplicasWaitForTheFirstAnswerOfADistantOne) {
+  run_service({0, 1, 2, 3, 4});
+  remove_absent_replica(4);
+  remove_absent_replica(3);
+  kill_replicas({0, 1, 2});
+  expect_wait({3, 4}, "waiting for replica 0");
+  commands.force_recovery();
+  const StoreState recovered = run_service({3, 4});
+  tier.stored_rtt = 400ms;
+  for (const std::uint32_t index : {0, 1, 2}) {
+    tier.disconnect_pair(index, 3);
+    tier.disconnect_pair(index, 4);
+    tier.start_replica(index);
+  }
+  EXPECT_FALSE(tier.scheduler.run_until([&] { return tier.machines[0].member != nullptr; },
+                                        4 * tier.stored_rtt));
+  tier.clear_faults();
+  expect_service_with({3, 4, 0, 1, 2}, recovered);
+}
+
 class RecoveredMinorityTest : public HistoryOfFiveTest,
                               public testing::WithParamInterface<std::uint32_t> {};
 
@@ -559,6 +580,16 @@ TEST_F(HistoryOfThreeTest, OverrideOfAnInterruptedRecoveryExpires) {
   commands.force_recovery(1);
   expect_service_with({0, 1, 2}, written);
   EXPECT_EQ(get_disk(0).store->written.loss_marker_count, 0);
+}
+
+TEST_F(HistoryOfThreeTest, RepeatedRecoveryDoesNotExpireWithTheInterruptedOne) {
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  expect_wait({0, 1}, "waiting for replica 2");
+  commands.force_recovery(1);
+  tier.run_for(10s);
+  commands.force_recovery();
+  expect_service_with({0, 1}, written);
 }
 
 TEST_F(HistoryOfThreeTest, RecoveryPassesOverALogThatNoStoreCanFollow) {

@@ -93,7 +93,7 @@ class SimulatedTier::Process final : public SupervisorState {
   Duration get_disk_wait_duration() const override { return {}; }
 
   recovery::ClusterView get_peer_view() const override {
-    recovery::ClusterView view{.own_index = index_};
+    recovery::ClusterView view{.own_index = index_, .rtt_max = environment_.stored_rtt};
     view.statuses.resize(environment_.machines[index_].address_count);
     for (std::size_t index = 0; index < view.statuses.size(); ++index) {
       if (read_clock() - samples_[index].request_time <= PeerMonitor::sample_lifetime) {
