@@ -16,6 +16,14 @@ first. Making it the only participant earlier loses writes: with three voters, t
 This also covers a removal that begins within a second of a crash, in which the leader took the dead replica for running
 and removed the other, and a crash of the second voter while the third catches up.
 
+A model, as a tester, then found a regression and two gaps, each now with a test in `reconfiguration_test.cpp` that failed before:
+
+| Symptom | Fix |
+|---|---|
+| In an addition to five with two not yet started, a pause of the second voter stopped the directory | Replica 0 gives up its member only if the formation can follow |
+| If the second voter restarted at once, the ordinary watchdog stopped the member first | That stop stores the configuration too |
+| At a count of 1, one empty disk among several participants needed an operator | It takes replica 0's disk, or two. No other replica may become the only voter |
+
 **Still open.** During an addition, from when replica 0 has stored the third voter's id until it has applied the
 promotion, which is a few commits. It may have acknowledged the promotion, and the other two may then be a quorum:
 `IGNORED_PROMOTION` is that trace. Asking the third replica as well was considered: it may have been removed since,

@@ -196,7 +196,11 @@ bool have_same_override(const Offer& left, const Offer& right) {
 }
 
 ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available) {
-  const Configuration configuration = find_newest_configuration(view);
+  return find_missing_replicas(view, find_newest_configuration(view), available);
+}
+
+ReplicaSet find_missing_replicas(const ClusterView& view, const Configuration& configuration,
+                                 ReplicaSet available) {
   const ReplicaSet missing = ReplicaSet(configuration.participants()) & ~available;
   const ReplicaStatus* const own = view.find_status(view.own_index);
   const std::uint32_t used_count =

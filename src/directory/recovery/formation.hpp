@@ -43,6 +43,9 @@ bool have_same_override(const Offer& left, const Offer& right);
 
 /// Returns the replicas that a formation without an override needs besides `available`.
 ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available);
+/// The same, if `configuration` were the newest.
+ReplicaSet find_missing_replicas(const ClusterView& view, const Configuration& configuration,
+                                 ReplicaSet available);
 std::string describe_missing_replicas(ReplicaSet missing);
 
 /// Returns the plan that follows from the replicas' offers, or what is missing. Replicas that see

@@ -73,7 +73,9 @@ std::optional<MembershipStep> plan_member_removal(const Membership& membership,
     if (member.address == placeholder_address || !(stopped.any() ? stopped : leaving)[index]) {
       continue;
     }
-    if (member.is_learner || may_remove_voter(membership, view)) {
+    // find_visible_loss relies on each write being on replica 0 or on two disks.
+    const bool leaves_other_replica_alone = membership.count_voters() == 2 && view.own_index != 0;
+    if (member.is_learner || (may_remove_voter(membership, view) && !leaves_other_replica_alone)) {
       return claim_removal(membership, member.id);
     }
     if (!membership.has_spare_voter() && !summary.has_placeholder &&

@@ -5,6 +5,7 @@
 
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/election_timeout.hpp"
+#include "directory/recovery/formation.hpp"
 
 namespace cedarline::directory::recovery {
 namespace {
@@ -14,14 +15,21 @@ constexpr int leaderless_timeout_count = 5;
 
 }  // namespace
 
-bool SecondVoterWatchdog::is_second_voter_lost(TimePoint now, const ClusterView& view) {
+bool lacks_second_vote(const ClusterView& view) {
   const MemberStatus& own = view.get_own_status().member();
   // voter_count is set only without a leader.
-  const bool is_leaderless = view.own_index == 0 && own.voter_count() == 2 &&
-                             own.generation().configuration().replica_count() == 1;
+  return view.own_index == 0 && own.voter_count() == 2 &&
+         own.generation().configuration().replica_count() == 1;
+}
+
+bool SecondVoterWatchdog::is_second_voter_lost(TimePoint now, const ClusterView& view) {
   const Duration timeout = leaderless_timeout_count * compute_election_timeout(view.rtt_max);
-  deadline_ = is_leaderless ? std::min(deadline_, now + timeout) : no_deadline;
-  return now >= deadline_;
+  deadline_ = lacks_second_vote(view) ? std::min(deadline_, now + timeout) : no_deadline;
+  // In a removal, the other addresses become unused.
+  return now >= deadline_ &&
+         (view.get_own_status().target_replica_count() == 1 ||
+          find_missing_replicas(view, make_full_configuration(0, 1), view.get_reachable_replicas())
+              .none());
 }
 
 std::optional<Configuration> plan_sole_participant(const Generation& stored,

@@ -8,10 +8,13 @@
 
 namespace cedarline::directory::recovery {
 
+/// Whether this is replica 0 of a directory of one replica, with a second voter and no leader.
+bool lacks_second_vote(const ClusterView& view);
+
 class SecondVoterWatchdog {
  public:
-  /// Called periodically. Returns whether this is replica 0 of a directory of one replica, and has
-  /// had a second voter and no leader for longer than an election.
+  /// Called periodically. Returns whether lacks_second_vote has held for longer than an election,
+  /// and a formation could follow. Otherwise the member's vote may still be needed.
   bool is_second_voter_lost(TimePoint now, const ClusterView& view);
 
  private:

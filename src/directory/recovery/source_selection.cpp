@@ -114,11 +114,13 @@ bool is_restored_after(const Offer& offer, const Offer& source) {
 }
 
 std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t majority_size) {
-  const auto faulty_count = std::ranges::count_if(offers, [&](const Offer* offer) {
+  const auto is_faulty = [&](const Offer* offer) {
     return !offer->has_generation() || offer->is_log_damaged() ||
            is_replaced_by_origin(*offer, offers);
-  });
-  if (faulty_count >= majority_size) {
+  };
+  const auto faulty_count = std::ranges::count_if(offers, is_faulty);
+  // At a count of 1, only replica 0 ever commits alone.
+  if (faulty_count >= majority_size && (faulty_count > 1 || is_faulty(offers.front()))) {
     return fmt::format("{} of {} disks are empty or damaged", faulty_count, offers.size());
   }
   const bool has_log = std::ranges::any_of(

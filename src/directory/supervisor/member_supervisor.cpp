@@ -169,6 +169,10 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     }
     if (const auto reason = watchdog.find_stop_reason(
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {
+      // Only a running member can show that the formation does not need the second voter.
+      if (recovery::lacks_second_vote(view)) {
+        try_become_sole_participant(*member);
+      }
       return std::string(*reason);
     }
     if (second_voter_watchdog.is_second_voter_lost(now, view) &&

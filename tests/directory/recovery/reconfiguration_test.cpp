@@ -122,6 +122,19 @@ TEST_F(ReconfigurationRulesTest, QuorumShrinksOnlyOnceAMajorityHasStoredTheLower
   EXPECT_EQ(configuration.removed_member_id(), 11);
 }
 
+TEST_F(ReconfigurationRulesTest, OnlyReplicaZeroBecomesTheSoleVoter) {
+  configuration = make_full_configuration(generation_number, 1);
+  configuration.set_participants(0b11);
+  configuration.set_initial_voters(0b11);
+  store_configuration(0b11);
+  membership.members.resize(2);
+  for (const std::uint32_t index : {0, 1}) {
+    view.own_index = index;
+    absent_replicas = ReplicaSet().set(1 - index);
+    EXPECT_EQ(plan_step().has_value(), index == 0);
+  }
+}
+
 TEST_F(ReconfigurationRulesTest, VotersThatGrewFromAForcedMinorityGetThePlaceholder) {
   absent_replicas = 0b11100;
   membership.members.resize(2);

@@ -347,6 +347,49 @@ TEST_F(SecondVoterTest, CrashWhileTheThirdCatchesUpStopsNoWrite) {
   expect_service();
 }
 
+TEST_F(SecondVoterTest, RestartWithAnEmptyDiskStopsNoWrite) {
+  crash_second_voter([](std::uint64_t) { return true; });
+  const std::uint32_t index = tier.machines[1].supervisor == nullptr ? 1 : 2;
+  get_disk(index) = {};
+  // It fails again before any formation.
+  tier.machines[index].disk_latency_max = 1ms;
+  tier.start_replica(index);
+  const std::shared_ptr<FakeMember> member = tier.machines[0].member;
+  ASSERT_TRUE(tier.scheduler.run_until([&] { return member->has_exited(); }, service_timeout));
+  tier.kill_replica(index);
+  expect_first_replica_to_serve();
+}
+
+using UnfinishedAdditionTest = ReconfigurationTest<1, 5>;
+
+TEST_F(UnfinishedAdditionTest, FirstReplicaKeepsItsVoteWhileNoFormationCouldFollow) {
+  set_target(5);
+  start_replicas({1, 2});
+  expect_service();
+  kill_until_removed({2});
+  tier.scheduler.pause_group(1);
+  tier.run_for(4s);
+  tier.scheduler.resume_group(1);
+  expect_service();
+}
+
+TEST_F(UnfinishedAdditionTest, OneEmptyDiskOfAnAddedReplicaNeedsNoOperator) {
+  set_target(5);
+  start_replicas({1, 2, 3});
+  expect_service();
+  tier.run_for(3s);
+  kill_replicas({0, 1, 2, 3});
+  get_disk(3) = {};
+  start_replicas({0, 1, 2, 3});
+  expect_service();
+
+  kill_replicas({0, 1, 2, 3});
+  get_disk(2) = get_disk(3) = {};
+  start_replicas({0, 1, 2, 3});
+  tier.run_for(service_timeout);
+  EXPECT_TRUE(tier.get_member_status(0).activity().starts_with("2 of 4 disks are empty"));
+}
+
 // The other two may have become a quorum. IGNORED_PROMOTION in two_voters.pml is that trace.
 TEST_F(SecondVoterTest, ExpectedFailureCrashDuringThePromotionOfTheThirdStopsNoWrite) {
   crash_second_voter([&](std::uint64_t id) {
