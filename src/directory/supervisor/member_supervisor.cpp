@@ -170,13 +170,11 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     if (const auto reason = watchdog.find_stop_reason(
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {
       // Only a running member can show that the formation does not need the second voter.
-      if (recovery::lacks_second_vote(view)) {
-        try_become_sole_participant(*member);
-      }
+      try_become_sole_participant(*member, view);
       return std::string(*reason);
     }
     if (second_voter_watchdog.is_second_voter_lost(now, view) &&
-        try_become_sole_participant(*member)) {
+        try_become_sole_participant(*member, view)) {
       return "the second voter of a directory of one replica has failed";
     }
     if (member->is_damaged ||
@@ -263,7 +261,11 @@ std::optional<etcd::Status> MemberSupervisor::query_member(const VotingMember& m
   return std::nullopt;
 }
 
-bool MemberSupervisor::try_become_sole_participant(const VotingMember& member) try {
+bool MemberSupervisor::try_become_sole_participant(const VotingMember& member,
+                                                   const recovery::ClusterView& view) try {
+  if (!recovery::lacks_second_vote(view)) {
+    return false;
+  }
   recovery::Generation generation = state_.member_status.load().generation();
   const std::vector<recovery::Member> members = member.client->list_members();
   const auto configuration =
