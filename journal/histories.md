@@ -53,7 +53,20 @@ refuses any but its own unfinished one. `backup` deletes only an unfinished back
 ## Evidence
 
 `models/histories.pml` came first: 3.2 million states, no error, and each of five variants that restore a rule of the old
-code loses a write. It takes formations and admissions as single steps, and has no detection of stale machines.
+code loses a write. It takes formations and admissions as single steps. The rules that were added later are checked as follows.
+
+| Rule | Model | Variants that must fail |
+|---|---|---|
+| A history that one address started is contested | `histories.pml` | `UNCONTESTED_HISTORY`, `JOIN_WITHOUT_THIRD` |
+| When a replica withholds its disk | `histories.pml` | `UNCONFIRMED_QUORUM`, `UNSUPERSEDED_FORK` |
+| Formations from a store, after `import` and `restore` | `origins.pml` | `UNCOPIED_STORE`, `MISSING_IMPORT`, `IGNORED_STORE`, `PREVAILING_RESTORE` |
+| When the placeholder is added and removed | `placeholder.pml` | `LATE_PLACEHOLDER`, `LASTING_PLACEHOLDER`, `NO_PLACEHOLDER` |
+| Replica 0 continues without its second voter | `two_voters.pml` | `IGNORED_PROMOTION`, `UNSTORED_CONFIGURATION`, `ANY_VOTER_COUNT` |
+| An initial voter is promoted without a wait | `reconfiguration.pml` | `PROMOTED_PARTICIPANT` |
+| A participant that has started proves a plan unanimous | `recovery.pml` | None: with three replicas, even one other acceptance was safe |
+
+Only the simulated tier and unit tests check the rest: disks without a network id, a full disk as the source, the rank of a
+generation without a leader, the logs that `recover` passes over, the limit on ancestors, and empty disks at a count of 1.
 
 `RandomProceduresTest` mixes imports, backups, restores of all, some or one replica, interrupted recoveries and count
 changes with crashes, partitions, and foreign, wiped, redeployed and rolled-back disks and machines. It checks every

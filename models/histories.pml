@@ -15,6 +15,8 @@
  *   SOUND_ORIGINS       a disk from `init` or `restore` counts as sound beside a log
  *   UNCONTESTED_HISTORY a history that one machine started alone replaces every earlier one
  *   JOIN_WITHOUT_THIRD  such a history admits a second replica without asking the third
+ *   UNCONFIRMED_QUORUM  a replica withholds its disk for any voter, as one that was paused
+ *   UNSUPERSEDED_FORK   it does so for a generation that its own entries supersede
  */
 
 #define N 3
@@ -52,6 +54,9 @@ byte origins;
 byte running = ALL;
 byte single_address; /* The machines whose replica.toml lists only themselves. */
 
+/* They offer an empty disk, because a running generation may not replace their data. */
+byte withheld;
+
 byte acknowledged;
 byte write_count;
 byte fault_count;
@@ -68,11 +73,12 @@ hidden byte is_allowed;
 
 #define REVISION(i) COUNT(writes[i])
 #define IS_STOPPED(set) ((running & (set)) == 0)
+#define IS_SINGLE(target) (is_stale[target] && quorum_size[target] == 1)
 #define IS_CURRENT(i) (history[generation[i]] == newest_history && !is_stale[generation[i]])
 #ifdef NO_NETWORK_ID
-#define IS_FOREIGN(i) false
+#define IS_FOREIGN(i) HAS(withheld, i)
 #else
-#define IS_FOREIGN(i) (generation[i] == FOREIGN)
+#define IS_FOREIGN(i) (generation[i] == FOREIGN || HAS(withheld, i))
 #endif
 #define HAS_LOG(i) (generation[i] != EMPTY && !IS_FOREIGN(i) && !HAS(origins, i))
 #define RANK(i) (HAS_LOG(i) * (1 + history[generation[i]] * 32 + number[generation[i]] * 4 + \
@@ -166,7 +172,8 @@ inline damage_disk(i, new_generation) {
   generation[i] = new_generation;
   writes[i] = 0;
   participants[i] = ALL;
-  origins = origins & ~(1 << i)
+  origins = origins & ~(1 << i);
+  withheld = withheld & ~(1 << i)
 }
 
 inline form_generation(set) {
@@ -210,7 +217,7 @@ inline join_generation(i, j) {
 #endif
 #ifndef JOIN_WITHOUT_THIRD
   if
-  :: is_unconfirmed[generation[j]] ->
+  :: IS_SINGLE(generation[j]) ->
      check_replacement(N - i - j, generation[j], WRITES_MAX);
      is_allowed = is_allowed && IS_STOPPED(1 << (N - i - j))
   :: else
@@ -227,6 +234,29 @@ inline join_generation(i, j) {
   :: else
   fi
 }
+
+#ifdef UNCONFIRMED_QUORUM
+#define HAS_CONFIRMED_QUORUM(j) true
+#else
+#define HAS_CONFIRMED_QUORUM(j) (COUNT(group) >= quorum_size[generation[j]])
+#endif
+
+#ifdef UNSUPERSEDED_FORK
+#define SUPERSEDES(i, j) false
+#else
+#define SUPERSEDES(i, j) (IS_SINGLE(generation[j]) || !is_unconfirmed[generation[i]] && \
+                          history[generation[i]] > history[generation[j]])
+#endif
+
+inline withhold_disk(i, j) {
+  find_group(j);
+  is_allowed = true;
+  check_replacement(i, generation[j], WRITES_MAX);
+  withheld = withheld | (!is_allowed && HAS_CONFIRMED_QUORUM(j) && !SUPERSEDES(i, j)) << i
+}
+
+/* Any replica with a log may report a leader: it may have been paused since it had one. */
+#define MAY_WITHHOLD(i, j) (IS_STOPPED(1 << (i)) && HAS_LOG(i) && HAS_LOG(j))
 
 proctype run_replica(byte self; byte left; byte right) {
 end:
@@ -254,8 +284,9 @@ end:
 
   /* Faults. */
   :: d_step { CAN_FAIL(self) && faulty == 0 -> damage_disk(self, FOREIGN) }
+  /* Only replica 0 can list itself alone. */
   :: d_step {
-       CAN_FAIL(self) && faulty == 0 && fault_count == 0 ->
+       self == 0 && CAN_FAIL(self) && faulty == 0 && fault_count == 0 ->
        damage_disk(self, FIRST);
        fault_count = FAULTS_MAX;
        single_address = 1 << self
@@ -273,9 +304,9 @@ end:
        best = self;
        start_generation(1 << self, history[generation[self]], 1, true)
      }
-  /* The operator runs `restore` or `recover` there, and only replica 0 can list itself alone. */
+  /* The operator runs `restore` or `recover` there. */
   :: d_step {
-       self == 0 && HAS(single_address, self) && CAN_FORM(1 << self) ->
+       HAS(single_address, self) && CAN_FORM(1 << self) ->
        best = self;
        last_history++;
        start_generation(1 << self, last_history, 1, true)
@@ -283,6 +314,9 @@ end:
   :: d_step { HAS(single_address, self) -> single_address = 0 }
   :: d_step { IS_STOPPED(1 << self) && HAS(running, left) -> join_generation(self, left) }
   :: d_step { IS_STOPPED(1 << self) && HAS(running, right) -> join_generation(self, right) }
+  :: d_step { MAY_WITHHOLD(self, left) -> withhold_disk(self, left) }
+  :: d_step { MAY_WITHHOLD(self, right) -> withhold_disk(self, right) }
+  :: d_step { HAS(withheld, self) -> withheld = withheld & ~(1 << self) }
   :: d_step { CAN_FORM(ALL & ~(1 << self)) -> form_generation(ALL & ~(1 << self)) }
   :: d_step { self == 0 && CAN_FORM(ALL) -> form_generation(ALL) }
   :: d_step { running == 0 && faulty == 0 && CAN_FORM(1 << self) -> recover_directory(1 << self) }

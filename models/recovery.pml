@@ -102,7 +102,10 @@ inline read_offer(i, j) {
 }
 
 #define AGREES(i, j) (seen_nonce[SEEN(i, j)] == 0 || plan_id[j] == plan_id[i])
-#define IS_UNANIMOUS(i) (plan_id[i] != 0 && AGREES(i, 0) && AGREES(i, 1) && AGREES(i, 2))
+#define HAS_STARTED(i, j) (plan_id[j] == plan_id[i] && role[j] != OFFERING)
+/* A replica that has started the plan saw that all had accepted it. */
+#define IS_UNANIMOUS(i) (plan_id[i] != 0 && (AGREES(i, 0) && AGREES(i, 1) && AGREES(i, 2) || \
+                                             HAS_STARTED(i, (i + 1) % N) || HAS_STARTED(i, (i + 2) % N)))
 #define CAN_ELECT(i, j) (role[i] == VOTER && role[j] == VOTER && \
                          cluster_id[i] == cluster_id[j] && disk[i].position >= disk[j].position)
 #define HAS_NEW_OFFER(i, j) (role[i] == OFFERING && role[j] == OFFERING && \

@@ -11,7 +11,12 @@ WEAKENED_RULES = [
     ("recovery", "((acknowledged", ["UNGUARDED", "MAJORITY_OFFERS", "UNFENCED", "EARLY_DISCARD"]),
     ("histories", "((acknowledged", ["UNCHECKED_JOIN", "UNCHECKED_FORMATION", "NO_NETWORK_ID",
                                      "NUMBER_AS_HISTORY", "SOUND_ORIGINS", "UNCONTESTED_HISTORY",
-                                     "JOIN_WITHOUT_THIRD"]),
+                                     "JOIN_WITHOUT_THIRD", "UNCONFIRMED_QUORUM",
+                                     "UNSUPERSEDED_FORK"]),
+    ("origins", "((expected", ["UNCOPIED_STORE", "MISSING_IMPORT", "IGNORED_STORE",
+                               "PREVAILING_RESTORE"]),
+    ("placeholder", "((running_count", ["LATE_PLACEHOLDER", "LASTING_PLACEHOLDER",
+                                        "NO_PLACEHOLDER"]),
     ("reconfiguration", "((current", ["ANY_CONFIGURATION", "EARLY_PROMOTION", "UNCONFIRMED_REMOVAL",
                                       "ALL_PARTICIPANTS_VOTE", "INHERITED_REMOVAL",
                                       "SHRINKING_QUORUM", "PROMOTED_PARTICIPANT"]),
@@ -38,7 +43,9 @@ WEAKENED_RULES = [
 def run_verifier(directory: Path, model: str, *definitions: str) -> str:
     subprocess.run(["spin", *definitions, "-a", MODEL_DIRECTORY / f"{model}.pml"], cwd=directory,
                    check=True)
-    subprocess.run(["gcc", "-O1", "-w", "-DSAFETY", "-o", "pan", "pan.c"], cwd=directory,
+    # A weakened variant fails early, so most of its time is compilation.
+    optimization = "-O0" if definitions else "-O1"
+    subprocess.run(["gcc", optimization, "-w", "-DSAFETY", "-o", "pan", "pan.c"], cwd=directory,
                    check=True)
     return subprocess.run(["./pan"], cwd=directory, text=True, capture_output=True,
                           check=False).stdout

@@ -1,0 +1,73 @@
+/*
+ * The placeholder voter of five replicas (docs/recovery.md), while replicas are absent or return
+ * after `recover`, and while the count falls. A commit needs a majority of the count, or after
+ * `recover` each replica that has returned, and no step of the leader ends a quorum.
+ *
+ * A membership change takes effect at once. The replicas are alike, so they are only counted.
+ *
+ * Each of these variants must fail:
+ *   LATE_PLACEHOLDER    after `recover` it is added only once three replicas vote
+ *   LASTING_PLACEHOLDER running voters are removed before it
+ *   NO_PLACEHOLDER      an absent voter is removed although none is spare
+ */
+
+#define MAJORITY(count) ((count) / 2 + 1)
+#define MIN(left, right) ((left) < (right) -> (left) : (right))
+
+byte count = 5;
+byte running_count;
+byte stopped_count;
+bool has_placeholder;
+/* The most replicas that have voted in this generation. */
+byte returned_count;
+
+#define VOTER_COUNT (running_count + stopped_count + has_placeholder)
+#define HAS_QUORUM (running_count >= MAJORITY(VOTER_COUNT))
+#define HAS_SPARE_VOTER (VOTER_COUNT >= count)
+
+#ifdef LATE_PLACEHOLDER
+#define NEEDS_PLACEHOLDER false
+#else
+#define NEEDS_PLACEHOLDER \
+  (!has_placeholder && MAJORITY(VOTER_COUNT + 1) < MIN(VOTER_COUNT + 1, MAJORITY(count)))
+#endif
+
+#ifdef LASTING_PLACEHOLDER
+#define MAY_REMOVE_RUNNING true
+#else
+#define MAY_REMOVE_RUNNING (!has_placeholder)
+#endif
+
+#ifdef NO_PLACEHOLDER
+#define MAY_REMOVE_STOPPED true
+#else
+#define MAY_REMOVE_STOPPED HAS_SPARE_VOTER
+#endif
+
+init {
+  select (running_count : 1 .. 5);
+  returned_count = running_count;
+  /* Beside a majority, the excluded replicas are stopped voters. */
+  stopped_count = (running_count >= 3 -> 5 - running_count : 0);
+end:
+  do
+  :: d_step { running_count > 0 -> running_count--; stopped_count++ }
+  :: atomic {
+       HAS_QUORUM ->
+       if
+       :: running_count + stopped_count < count && NEEDS_PLACEHOLDER -> has_placeholder = true
+       :: running_count + stopped_count < count && !NEEDS_PLACEHOLDER ->
+          running_count++;
+          returned_count = returned_count + (returned_count < running_count + stopped_count)
+       :: stopped_count > 0 && MAY_REMOVE_STOPPED -> stopped_count--
+       :: stopped_count > 0 && !HAS_SPARE_VOTER && running_count >= MAJORITY(count) ->
+          has_placeholder = true
+       :: stopped_count == 0 && has_placeholder && HAS_SPARE_VOTER -> has_placeholder = false
+       :: stopped_count == 0 && running_count > count && MAY_REMOVE_RUNNING -> running_count--
+       :: count > 1 && running_count >= count - 2 -> count = count - 2
+       :: skip
+       fi;
+       assert(HAS_QUORUM && MAJORITY(VOTER_COUNT) >= MIN(returned_count, MAJORITY(count)))
+     }
+  od
+}
