@@ -20,6 +20,9 @@ own network file. `sign-network` lists the key file of every network that has ro
 
 Forgetting the report of an absent replica would have been simpler, but its crash would then reinstate leaked keys.
 
+The first version wrote the keys into the store's status every 100 ms. A replica without a store resets that status every 10 ms, so
+most polls missed them, and its test failed in 3 of 9 runs. They are now a separate field.
+
 **Limit.** The configuration is not in the log. A replica that starts with old files while every replica with newer ones is
 down serves with them. That needs a step which reached no majority.
 

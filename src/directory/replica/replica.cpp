@@ -70,7 +70,7 @@ class Replica {
         store_io_(state_, service_),
         store_supervisor_(state_, store_io_),
         maintenance_timer_(loop, [this](TimePoint now) { run_maintenance(now); }) {
-    service_.keys.store(load_keys(config));
+    set_keys(load_keys(config));
     service_.config.store(config);
     peer_resolver_.set_addresses(config.peer_addresses);
     clean_up_disk();
@@ -162,13 +162,18 @@ class Replica {
     check_address_count(config.peer_addresses.size());
     const auto keys = load_keys(config);
     check_key_change(*service_.keys.load(), *keys);
-    service_.keys.store(keys);
+    set_keys(keys);
     peer_resolver_.set_addresses(config.peer_addresses);
     service_.config.modify([&](ReplicaConfig& current) {
       current.policy = config.policy;
       current.sign_in_capacity = config.sign_in_capacity;
     });
     log_event("config_reloaded", {{"network_serial", keys->network_serial}});
+  }
+
+  void set_keys(const std::shared_ptr<const DirectoryKeys>& keys) {
+    service_.keys.store(keys);
+    state_.loaded_key_status.store(describe_keys(*keys));
   }
 
   /// A damaged network file never replaces an intact one that is in force.
@@ -196,10 +201,6 @@ class Replica {
     maintenance_timer_.set_deadline(now + maintenance_interval);
     add_missing_peer_addresses(now);
     peer_resolver_.resolve_addresses();
-    // Without a store too: this may be the only voter with the newest keys.
-    state_.store_status.modify([keys = service_.keys.load()](recovery::StoreStatus& status) {
-      describe_keys(*keys, *status.mutable_keys());
-    });
     const ReplicaHealth health = assess_health(state_, service_);
     if (health.state != logged_health_.state || health.is_leader != logged_health_.is_leader) {
       log_event("state_changed", {{"state", health.state}, {"is_leader", health.is_leader}});

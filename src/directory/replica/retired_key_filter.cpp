@@ -6,13 +6,15 @@
 
 namespace cedarline::directory {
 
-void describe_keys(const DirectoryKeys& keys, recovery::KeyStatus& status) {
+recovery::KeyStatus describe_keys(const DirectoryKeys& keys) {
+  recovery::KeyStatus status;
   status.set_network_id(derive_network_id(crypto::get_sodium_suite(), keys.root_secret));
   status.set_network_serial(keys.network_serial);
-  status.clear_generation_ids();
+  status.set_is_outdated(keys.is_network_file_damaged);
   for (const KeyGeneration& generation : keys.generations) {
     status.add_generation_ids(generation.id);
   }
+  return status;
 }
 
 bool RetiredKeyFilter::update_keys(const std::shared_ptr<const DirectoryKeys>& loaded_keys,
@@ -34,9 +36,7 @@ bool RetiredKeyFilter::update_keys(const std::shared_ptr<const DirectoryKeys>& l
   loaded_keys_ = loaded_keys;
   newest_status_ = newest;
   keys_ = *loaded_keys;
-  status_.Clear();
-  describe_keys(keys_, status_);
-  status_.set_is_outdated(keys_.is_network_file_damaged);
+  status_ = describe_keys(keys_);
   if (newest.network_serial() <= keys_.network_serial) {
     return true;
   }

@@ -11,8 +11,8 @@ namespace cedarline::directory {
 /// retired keys would be valid again, but not its replica's next report.
 using ReportedKeys = std::vector<recovery::KeyStatus>;
 
-/// Sets the serial, the generations and the network id of `status`.
-void describe_keys(const DirectoryKeys& keys, recovery::KeyStatus& status);
+/// Returns what the replica's own files show.
+recovery::KeyStatus describe_keys(const DirectoryKeys& keys);
 
 /// Keeps a replica that has missed a step of a rotation from accepting the keys that it retired,
 /// and from serving without those that it activated.

@@ -59,6 +59,10 @@ recovery::ReplicaStatus SupervisorState::get_own_status() const {
     status.mutable_member()->clear_is_leader();
   }
   *status.mutable_store() = store_status.load();
+  // Without a store too: this may be the only voter with the newest keys.
+  if (!status.store().has_keys()) {
+    *status.mutable_store()->mutable_keys() = loaded_key_status.load();
+  }
   status.set_state_machine_version(state_machine_version);
   status.set_target_replica_count(target_replica_count);
   status.set_used_address_count(used_address_count);

@@ -77,6 +77,8 @@ class SupervisorState {
 
   /// Written by the owner of the store.
   Guarded<recovery::StoreStatus> store_status;
+  /// Reported while store_status has no keys, which only the client service sets.
+  Guarded<recovery::KeyStatus> loaded_key_status;
 
   /// Set by the operator's command, and cleared when there is a leader.
   Guarded<std::optional<recovery::Override>> operator_override;
