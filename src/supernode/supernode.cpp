@@ -155,6 +155,10 @@ void Supernode::handle_message(TimePoint now, const link::Message& message) {
   } else {
     waiting_meter_.add_request(*message.request, body->attach());
     refusal_time_ = body->has_attach() ? now : refusal_time_;
+    if (body->attach().waiting_ms() > 0 && !body->attach().is_callable() &&
+        message.source.address != gossip_.get_own_address()) {
+      starvation_detector_.add_detached_request(now, message.session->user);
+    }
     attachment::AttachResponse refusal = build_refusal(context_.random, gossip_.get_view());
     if (gossip_.get_view().count_live_entries() == 0 && now < start_time_ + restart_duration) {
       refusal.set_retry_after_ms(refusal.retry_after_ms() / restart_retry_divisor);
@@ -292,11 +296,20 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
     }
     return;
   }
+  // This peer may reach supernodes that serve untested behind NATs, which the client does not.
+  if (may_serve() && (reachability_.is_reachable() || reachability_.is_untestable()) &&
+      election_.is_usable(now) && starvation_detector_.is_client_starved(now)) {
+    start_serving(now);
+    return;
+  }
   if (!may_serve() || !(reachability_.is_reachable() || may_serve_untested(now))) {
     observation_time_ = now;
     return;
   }
   exchange_gossip(now);
+  if (is_pool_empty(now) && reporter_.get_sample().supernodes.empty()) {
+    election_.cancel_backoff();  // It leaves the role to others, and none has taken it.
+  }
   const double waiting_load = waiting_meter_.get_load(context_.config.supernode);
   if ((is_pool_empty(now) &&
        election_.evaluate_empty_pool(now, now < refusal_time_ + restart_duration)) ||
@@ -501,6 +514,7 @@ void Supernode::start_serving(TimePoint now) {
                                  .supernode_count = sample.supernode_count,
                                  .epoch_floor = sample.epoch_floor});
   election_.start_term(now);
+  starvation_detector_ = {};
   gossip_.reset_unanswered_count();
   drain_deadline_ = no_deadline;
   sufficient_uplink_time_ = now;

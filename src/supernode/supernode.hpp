@@ -8,6 +8,7 @@
 #include "supernode/election/election.hpp"
 #include "supernode/election/reachability.hpp"
 #include "supernode/election/role_reporter.hpp"
+#include "supernode/host/starvation_detector.hpp"
 #include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/pool_gossip.hpp"
 #include "supernode/pool/recovery_reserve.hpp"
@@ -98,6 +99,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   std::optional<uplink::Estimator> estimator_;
   /// Of the clients that ask while this peer does not serve.
   WaitingMeter waiting_meter_;
+  StarvationDetector starvation_detector_;
   std::unique_ptr<Service> service_;
   TimePoint start_time_;
   /// When this peer last had an attachment, or no session.

@@ -167,5 +167,24 @@ TEST_F(FirewallTest, ReachablePeerServesAlthoughAFirewalledOneIsListed) {
   EXPECT_TRUE(network.run_until([&] { return reachable.get_role() == Role::supernode; }, 60s));
 }
 
+TEST_F(FirewallTest, OnlyReachablePeerServesAgainAlthoughItAttachesToAFirewalledOne) {
+  Machine& reachable = *add_machines(1, SupernodeMode::automatic).front();
+  const Machines clients = add_clients(6);
+  for (const Machine* client : clients) {
+    firewalled_addresses.insert(client->host.address);
+  }
+  ASSERT_TRUE(network.run_until([&] { return count_peers_without_primary() == 0; }, 2min));
+  const Machine& firewalled = *add_firewalled_peers(1).front();
+  network.run_for(10s);
+  reachable.peer.reset();
+  ASSERT_TRUE(network.run_until([&] { return firewalled.get_role() == Role::supernode; }, 2min));
+  // It has no verdict if it had contacted each client before that attached.
+  reachable.store.store_record(overlay::StateKey::uptime_history,
+                               encode_uptime_history({.public_address = reachable.host.address}));
+  reachable.start_peer();
+  network.run_for(30s);
+  EXPECT_EQ(get_clients_of(reachable).size(), clients.size() + 1);
+}
+
 }  // namespace
 }  // namespace cedarline::supernode

@@ -140,6 +140,20 @@ TEST_F(ElectionTest, SupernodeThatKeepsCrashingDoesNotReturnToALivePool) {
   EXPECT_EQ(count_promoted({&flaky}), 0);
 }
 
+TEST_F(ElectionTest, OnlySupernodeServesAgainWithin20SecondsOfEachChangeOfItsAddress) {
+  Machine& machine = *add_stable_peers(1).front();
+  add_clients(4);
+  for (int round = 0; round < 4; ++round) {
+    network.run_for(1min);
+    ASSERT_EQ(machine.get_role(), Role::supernode);
+    reports.erase(machine.host.address);  // The directory lists each user once.
+    ++machine.host.address.port;
+    ASSERT_TRUE(network.run_until([&] { return machine.get_role() != Role::supernode; }, 10s));
+    ASSERT_TRUE(network.run_until([&] { return machine.get_role() == Role::supernode; }, 20s))
+        << "round " << round;
+  }
+}
+
 TEST_F(ElectionTest, PeersWithoutHistoryRefillASmallPoolAsItsMembersLeave) {
   config.supernode.capacity = 400;
   const Machines supernodes = add_supernodes(4);

@@ -93,8 +93,7 @@ double Election::get_reliability(TimePoint now) const {
 bool Election::is_proven(TimePoint now) const { return get_reliability(now) >= proven_threshold; }
 
 bool Election::is_qualified(TimePoint now) const {
-  return now >= backoff_end_time_ && get_reliability(now) >= get_threshold() &&
-         has_required_uplink();
+  return is_usable(now) && get_reliability(now) >= get_threshold();
 }
 
 bool Election::has_required_uplink() const {
@@ -163,7 +162,7 @@ bool Election::evaluate_empty_pool(TimePoint now, bool is_asked_by_clients) {
   pool_uplink_kbps_ = 0;
   // No more peers are remembered than the pool had, and the restart itself has lowered their
   // scores.
-  if (is_asked_by_clients && now >= backoff_end_time_ && has_required_uplink()) {
+  if (is_asked_by_clients && is_usable(now)) {
     return true;
   }
   if (!is_qualified(now)) {

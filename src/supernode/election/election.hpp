@@ -62,6 +62,9 @@ class Election {
   void start_term(TimePoint now);
   TimePoint get_term_start_time() const { return term_start_time_; }
   void finish_term(TimePoint now);
+  void cancel_backoff() { backoff_end_time_ = TimePoint::min(); }
+  /// Returns whether this peer would do if clients have no other, whatever its score.
+  bool is_usable(TimePoint now) const { return now >= backoff_end_time_ && has_required_uplink(); }
 
  private:
   /// Returns the time since the previous evaluation.
