@@ -54,7 +54,8 @@ inline constexpr auto validation_schedule = std::to_array<TransmissionStep>(
     {{350ms}, {400ms, true}, {600ms, true, true}, {900ms}, {1200ms, true, true}, {}});
 
 /// For a validation that is repeated every few seconds.
-inline constexpr auto poll_schedule = std::to_array<TransmissionStep>({{500ms}, {500ms}, {}});
+inline constexpr auto poll_schedule =
+    std::to_array<TransmissionStep>({{500ms}, {500ms}, {1s, true}, {{}, true}});
 
 /// For a sign-in after an unanswered attempt: what is sent to a paused replica waits in its queue.
 inline constexpr auto silence_schedule = std::to_array<TransmissionStep>({

@@ -60,6 +60,16 @@ TEST_F(TakeoverDeadline, LastingFaultOfAMinorityExtendsNoDeadline) {
   expect_violation("single_session", "its session still continues");
 }
 
+TEST_F(TakeoverDeadline, CutFromTheDirectoryThatEndedBeforeTheTakeoverExtendsNoDeadline) {
+  for (const DeviceIndex device : {1, 2}) {
+    add_record(1s, device, record::ImpairmentChanged{.is_cut_off_from_directory = true});
+    add_record(5s, device, record::ImpairmentChanged{});
+  }
+  add_record(12s, no_device, record::DirectoryFaultChanged{0, DirectoryFault::pause, true});
+  add_record(39s, 1, record::Superseded{});
+  expect_violation("single_session", "its session still continues");
+}
+
 TEST_F(TakeoverDeadline, PrimaryThatIsCutOffFromTheDirectoryIsNoExcuse) {
   add_record(4s, 0, record::RoleChanged{Role::supernode});
   add_record(5s, 2, record::ImpairmentChanged{.is_cut_off_from_directory = true});

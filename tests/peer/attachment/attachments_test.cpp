@@ -1,7 +1,3 @@
-#include <set>
-
-#include <set>
-
 #include <gmock/gmock.h>
 
 #include "protocol/attachment/protocol.hpp"
@@ -149,7 +145,9 @@ TEST_F(AttachmentsTest, OneLostOrLateKeepaliveChangesNothing) {
   std::vector<Packet> held;
   network.filter = [&](Packet& packet) {
     const bool is_ping = packet.datagram.size() == link::prefix_size;
-    if (packet.source == client.host.address && !is_ping &&
+    // A keepalive names two other attachments, and a forwarding probe is shorter.
+    const bool is_holding = !held.empty() || packet.datagram.size() > 50;
+    if (packet.source == client.host.address && !is_ping && is_holding &&
         packet.destination.address == client.get_attachments()[0]) {
       held.push_back(packet);
       return false;
@@ -159,13 +157,7 @@ TEST_F(AttachmentsTest, OneLostOrLateKeepaliveChangesNothing) {
   ASSERT_TRUE(network.run_until([&] { return !held.empty(); }, 10s));
   network.run_for(3s);
   network.filter = nullptr;
-  // The first may be a forwarding probe. Copies have the size of their original, and are lost.
-  std::set<std::size_t> sizes;
-  for (const Packet& packet : held) {
-    if (sizes.insert(packet.datagram.size()).second) {
-      network.send_packet(packet);
-    }
-  }
+  network.send_packet(held.front());
 
   EXPECT_FALSE(network.run_until([&] { return count_primary_clients() != expected_count; }, 30s));
   EXPECT_EQ(client.peer->attachment_change_count, 0);
@@ -351,6 +343,23 @@ TEST_F(AttachmentsTest, KeepalivesAdaptToAShortNatTimeout) {
         [&] { return std::ranges::any_of(client.get_attachments(), is_expired); }, 1min));
     network.filter = nullptr;
   }
+}
+
+TEST_F(AttachmentsTest, PingsKeepOneMappingOpenBehindANatWithATimeoutOf3Seconds) {
+  add_supernodes(4);
+  Machine& client = *add_clients(1).front();
+  std::map<Address, TimePoint> expiries;
+  network.filter = [&](Packet& packet) {
+    if (packet.source == client.host.address) {
+      expiries[packet.destination.address] = network.now + 3s;
+    }
+    return packet.destination.address != client.host.address ||
+           network.now < expiries[packet.source];
+  };
+  network.run_for(2min);
+  const auto is_expired = [&](const Address& address) { return expiries[address] <= network.now; };
+  EXPECT_FALSE(network.run_until(
+      [&] { return std::ranges::all_of(client.get_attachments(), is_expired); }, 10min));
 }
 
 TEST_F(AttachmentsTest, ReattachesWithinASecondOfResumingFromSuspend) {

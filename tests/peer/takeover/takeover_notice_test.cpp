@@ -419,6 +419,18 @@ TEST_P(CutOffPoolTest, DeviceThatReachesTheDirectoryPollsIt) {
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
 
+TEST_P(CutOffPoolTest, DeviceWhoseUdpToTheDirectoryIsBlockedPollsOverTcp) {
+  cut_off_from_directory(is_supernode);
+  network.filter = [this, is_delivered = network.filter](Packet& packet) {
+    return is_delivered(packet) && (packet.source != old_device->host.address ||
+                                    !cluster.is_replica(packet.destination.address) ||
+                                    packet.destination.protocol != Protocol::udp);
+  };
+  network.run_for(GetParam() * 1ms);
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
 INSTANTIATE_TEST_SUITE_P(MillisecondsBeforeTheSignIn, CutOffPoolTest,
                          testing::Values(0, 2500, 10'000, 200'000));
 
@@ -451,12 +463,17 @@ TEST_F(TakeoverNoticeTest, PollsStopOnceTheSupernodesReachTheDirectory) {
   EXPECT_LE(request_count, 1);  // A telemetry report.
 }
 
-TEST_F(TakeoverNoticeTest, DirectCallEndsAlthoughEverySupernodeIsDead) {
+// A search for supernodes validates the session too, so one outage could pass by chance.
+struct DeadPoolTest : TakeoverNoticeTest, testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(OutageSeconds, DeadPoolTest, testing::Values(180, 187, 195, 203, 211));
+
+TEST_P(DeadPoolTest, DirectCallEndsAlthoughEverySupernodeIsDead) {
   connect_call();
   for (PeerDevice& peer : peers) {
     peer.host.node = is_supernode(peer) ? nullptr : &peer;
   }
-  ASSERT_FALSE(wait_for_event(*party, EventKind::call_ended, 3min));
+  ASSERT_FALSE(wait_for_event(*party, EventKind::call_ended, GetParam() * 1s));
   add_signed_in_device("ann");
   EXPECT_TRUE(wait_for_event(*party, EventKind::call_ended));
 }

@@ -26,11 +26,14 @@ Duration get_stable_time(const Device& host) {
                   host.reachable_since > host.started_at ? host.reachable_since : infinite_past);
 }
 
-/// The same for its path to the directory.
-Duration get_directory_path_start(const Device& host) {
-  return host.impairment.is_cut_off_from_directory
-             ? infinite_future
-             : std::max(get_stable_time(host), host.directory_regained_at);
+/// The same for its path to the directory. A cut that ended before `replaced_at` lost no notice.
+Duration get_directory_path_start(const Device& host, Duration replaced_at) {
+  if (host.impairment.is_cut_off_from_directory) {
+    return infinite_future;
+  }
+  return std::max(get_stable_time(host), host.directory_regained_at > replaced_at
+                                             ? host.directory_regained_at
+                                             : infinite_past);
 }
 
 }  // namespace
@@ -92,12 +95,13 @@ void TakeoverDeadline::remove_call_end(const Device& device) {
   }
 }
 
-Duration TakeoverDeadline::get_path_start(const Device& device) const {
+Duration TakeoverDeadline::get_path_start(const Obligation& obligation) const {
+  const Device& device = *obligation.device;
   const Device* primary = state_.find_device(device.primary.supernode);
   if (primary == nullptr || !primary->status.is_supernode || primary->start.is_silent_dropper) {
     return infinite_future;
   }
-  Duration source_start = get_directory_path_start(*primary);
+  Duration source_start = get_directory_path_start(*primary, obligation.replaced_at);
   if (source_start > get_stable_time(*primary)) {
     const auto promotion = promotion_times_.find(primary);
     const Duration primary_since =
@@ -106,11 +110,13 @@ Duration TakeoverDeadline::get_path_start(const Device& device) const {
     for (const auto& [supernode, promotion_time] : promotion_times_) {
       const Duration member_since =
           std::max({promotion_time, get_stable_time(*supernode), primary_since});
-      source_start = std::min(source_start, std::max(member_since + pool_join_time_max,
-                                                     get_directory_path_start(*supernode)));
+      source_start = std::min(
+          source_start, std::max(member_since + pool_join_time_max,
+                                 get_directory_path_start(*supernode, obligation.replaced_at)));
     }
     if (promotion_times_.size() <= polled_pool_size_max) {
-      source_start = std::min(source_start, get_directory_path_start(device));
+      source_start =
+          std::min(source_start, get_directory_path_start(device, obligation.replaced_at));
     }
   }
   return std::max({get_stable_time(device), get_stable_time(*primary), source_start});
@@ -145,7 +151,8 @@ bool TakeoverDeadline::check_obligation(Obligation& obligation) {
     ++result_.checked_count;
     return true;
   }
-  obligation.path_start = std::max(obligation.path_start, std::min(get_path_start(device), now));
+  obligation.path_start =
+      std::max(obligation.path_start, std::min(get_path_start(obligation), now));
   if (may_directory_lack_leader()) {
     obligation.retry_time = validation_retry_time_max;
   }

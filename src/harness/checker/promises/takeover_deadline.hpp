@@ -40,7 +40,7 @@ class TakeoverDeadline : public Analyzer {
   };
 
   /// Returns since when the news has had a path to the device, or infinite_future.
-  Duration get_path_start(const Device& device) const;
+  Duration get_path_start(const Obligation& obligation) const;
   bool may_directory_lack_leader() const;
   bool is_fulfilled(const Obligation& obligation) const;
   /// Returns whether the obligation is closed.
