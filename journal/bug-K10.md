@@ -11,4 +11,8 @@ the same messages in both, so they act alike. In the second the session is curre
 continue without a quorum. Tickets that expire would bound the time, and end every session in an outage of that length.
 
 **Tests.** `DeviceChangeTest.ExpectedFailureReplacedSessionGetsNoPresenceBehindAPartition` and
-`ReplacedSessionThatIsCutOffFromTheDirectoryGetsNoPresence`. Neither case was run on real processes.
+`ReplacedSessionThatIsCutOffFromTheDirectoryGetsNoPresence`.
+
+**On real processes** (one replica, four supernodes, `nft`; one run each) both cases are as simulated. Behind the partition, the replaced
+device saw a contact turn `busy` 30 s after the takeover. Its call failed without a ring, and its write with `outcome_unknown`. It reported
+`superseded` 0.1 s after the repair. Cut off alone, it reported that at the grant.

@@ -11,6 +11,11 @@ now bounded too.
 new supernode, which a new network needs at once, so no rule on today's data separates them. That takes a list of the
 operator's accounts, which was not built.
 
+**No rule without such a list helps.** Accounts are free, and a supernode's owner can run the unmodified program for as long as any
+probation lasts, and lie afterwards. The directory then has the same reports from it as from an honest one. A probation so only delays
+the liar once, and delays every honest replacement of a lost pool as long. A list contradicts the goal that supernodes are users' machines that
+promote themselves. No safety promise trusts a supernode.
+
 **Tests.** `SupernodePoolTest.OneAccountAddsAtMostTheDefaultCapacityToTheFreeSlots` failed without the fix.
 `ExpectedFailureNewAccountIsNotHandedOutAsASupernodeAtOnce` shows what remains.
 

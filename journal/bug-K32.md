@@ -35,6 +35,11 @@ The checker now accepts any of three sources: the primary, another supernode, or
 for a supernode that has just joined, 1 of 96 seeds failed. There the device's only supernode had been frozen while the
 others were promoted, and knew none of them.
 
+Two testers then broke the polls on real processes. They never tried TCP, and the one after the route's repair was neither
+tunnelled nor repeated. `DeviceWhoseUdpToTheDirectoryIsBlockedPollsOverTcp` and
+`DeviceThatOutlastsTheNoticeLearnsWhenOnlyItsSupernodesAreReconnected` failed before those fixes. In an outage of the directory,
+each polling client now also tries a TCP connection.
+
 ## What remains, and why
 
 - **A large pool of which no eligible peer reaches the directory.** The directory cannot send to a client behind a NAT, so

@@ -8,4 +8,12 @@ A model, as a tester, saw a blocked account's raw lookup return an invisible use
 if the user is signed in. Any account may also serve as a supernode, and then holds its group's records.
 Authorizing each lookup at the directory would close neither way.
 
+**On real processes**, the unmodified client of a blocked account learns nothing: six calls to an invisible user and six after that user
+had stopped all failed with `blocked` in 3 to 6 ms. An account that was not blocked rang the invisible user in 7 ms, and got
+`unreachable` afterwards. So the leak needs no modified client, only a second account, though its call is noticed. The raw lookup was not repeated.
+
+**The blocked account's own lookup** has no cheap fix, by reasoning. A record with block lists would show them to every member, and 8 bytes for each
+blocked user do not fit in a message. A record of an invisible user without supernodes would cut the route of takeover notices. Either
+leaves two other ways to the same account: a subscription shows that the record is live, and a call router says whether it holds the user.
+
 **Test.** `UnexpectedInputTest.ExpectedFailureLookupOfABlockedAccountMissesAnInvisibleUser`.

@@ -25,12 +25,28 @@ a proof.
 | L18 | Distant relayed calls are late; a pool without uplink or CPU time fails calls | [Partly fixed](bug-K21.md); otherwise physical |
 | L19 | Storm promises are judged only in scenarios without other faults | A partition can make each impossible. Judging the unaffected users was not tried |
 | L20, L21 | The presence bound assumes links and CPU time | [K16](bug-K16.md), [K17](bug-K17.md) |
-| L22 | A hostile supernode can withhold presence; the index has a size limit | [One account cannot fill it](bug-one-account-fills-subscription-table.md). Withholding was not tried |
+| L22 | A hostile supernode can withhold presence; the index has a size limit | [One account cannot fill it](bug-one-account-fills-subscription-table.md). Withholding is [outside the goals](#withheld-presence) |
 | L23 | This protocol has not run at full size | Still so |
 | L24 | A run with a lagging generator is invalid; the simulator omits cryptography | Necessary: such a record cannot tell the product's delay from the harness's. An invalid run is no pass |
-| L25 | Short NAT mappings, supernodes that drop only calls, IPv6-only servers | Not tried |
-| L26 | A new network needs operator-run supernodes | Not tried |
+| L25 | Short NAT mappings, supernodes that drop only calls, IPv6-only servers | [Partly too weak, otherwise outside the goals](#short-mappings-dropped-calls-and-ipv6) |
+| L26 | A new network needs operator-run supernodes | It does not, and the manual is corrected. On real processes, 1 to 8 peers with the default options and no history elected a supernode and carried relayed calls. `FirewallTest.FewReachablePeersAreElectedWithoutAnyOperatorRunSupernode` tests it |
 | L27 | Gossiped loads are not verified | [K28](bug-K28.md) |
+
+## Withheld presence
+
+The goals name crashes, restarts and overload, and no supernode that lies. A watcher receives the same messages whether a contact has
+changed nothing or its supernodes withhold the change. Only a second, independent path can tell, and a heartbeat in each record would turn
+withholding into a false `offline`, not into the right presence. k paths cost k times the index's traffic, which is already at its budget, and
+since accounts are free, one owner can be all k. A supernode that forwards nothing at all is found by the forwarding probes.
+
+## Short mappings, dropped calls and IPv6
+
+The goal is that a call reaches the current session or fails cleanly, and in all three cases it does. This is reasoned, but for the test named.
+
+- **Mappings under 4 s.** The manual understated this: pings keep one mapping open at 3 s
+  (`PingsKeepOneMappingOpenBehindANatWithATimeoutOf3Seconds`). Any finite rate of keepalives has such a limit. RFC 4787 requires two minutes.
+- **A supernode that drops only calls** is a liar, as above. An invite goes to all three attachments, so one or two such change nothing.
+- **IPv6-only servers** would be a feature. The goals name no address family.
 
 ## The checker's tolerances
 

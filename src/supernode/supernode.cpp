@@ -478,6 +478,7 @@ void Supernode::handle_sample(TimePoint now) {
   }
   if (service_) {
     service_->get_host().set_supernode_count(sample.supernode_count);
+    service_->get_host().set_directory_silent(now, false);
     service_->get_host().set_epoch_floor(sample.epoch_floor);
     service_->set_recovery_reserve(recovery_reserve_.update_share(
         now, sample, gossip_.get_view().compute_largest_uplink_share(gossip_.get_own_load())));

@@ -54,9 +54,12 @@ void SessionValidator::set_call_party(TimePoint now, std::optional<UserId> user)
 
 void SessionValidator::set_notice_route(TimePoint now, const overlay::NoticeRoute& route) {
   using enum overlay::NoticeRoute::State;
-  if (std::exchange(route_, route).state == directory_silent && route.state == intact &&
-      failure_count_) {
-    restart_backoff(now);
+  if (std::exchange(route_, route).state == directory_silent && route.state == intact) {
+    if (route.supernode_count <= attachment::polled_pool_size_max) {
+      poll_time_ = poll_time_ == no_deadline ? no_deadline : now;
+    } else if (failure_count_) {
+      restart_backoff(now);
+    }
   }
   schedule_first_poll(now);
 }
@@ -84,7 +87,14 @@ void SessionValidator::schedule_first_poll(TimePoint now) {
 
 void SessionValidator::send_poll(TimePoint now) {
   const auto interval = get_poll_interval();
-  poll_time_ = interval ? now + *interval : no_deadline;
+  if (!interval) {
+    // No poll follows, so this one is repeated until it is answered.
+    poll_time_ = no_deadline;
+    failure_count_ = 0;
+    validation_time_ = now;
+    return;
+  }
+  poll_time_ = now + *interval;
   session_.validate_session(now, call_party_, {poll_schedule},
                             [this](TimePoint now, const Result<>& result) {
                               if (!result && result.error().code == ErrorCode::overloaded) {

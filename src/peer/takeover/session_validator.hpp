@@ -38,7 +38,7 @@ class SessionValidator {
   Random& random_;
   /// no_deadline without a session.
   TimePoint validation_time_ = no_deadline;
-  /// One poll follows the repair of the route, which does not bring every missed notice.
+  /// A validation follows the repair of the route, which does not bring every missed notice.
   TimePoint poll_time_ = no_deadline;
   overlay::NoticeRoute route_;
   TimePoint last_link_datagram_time_;

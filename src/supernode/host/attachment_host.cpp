@@ -288,7 +288,7 @@ void AttachmentHost::announce_suspect(TimePoint now, const Address& suspect) {
 
 // The clients of a larger pool poll so slowly that their next keepalive is early enough.
 void AttachmentHost::set_directory_silent(TimePoint now, bool is_silent) {
-  if (!std::exchange(is_directory_silent_, is_silent) && is_silent && is_pool_polled()) {
+  if (std::exchange(is_directory_silent_, is_silent) != is_silent && is_pool_polled()) {
     request_keepalives(now, /*includes_standbys=*/false);
   }
 }

@@ -431,6 +431,15 @@ TEST_P(CutOffPoolTest, DeviceWhoseUdpToTheDirectoryIsBlockedPollsOverTcp) {
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
 
+TEST_P(CutOffPoolTest, DeviceThatOutlastsTheNoticeLearnsWhenOnlyItsSupernodesAreReconnected) {
+  cut_off_from_directory([](const PeerDevice&) { return true; });
+  network.run_for(GetParam() * 1ms);
+  add_signed_in_device("ann");
+  network.run_for(2 * directory::notice_lifetime);
+  cut_off_from_directory([this](const PeerDevice& peer) { return &peer == old_device; });
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
 INSTANTIATE_TEST_SUITE_P(MillisecondsBeforeTheSignIn, CutOffPoolTest,
                          testing::Values(0, 2500, 10'000, 200'000));
 
