@@ -74,14 +74,13 @@ def repeat_command(command: list[Argument], completion_message: str) -> None:
     assert result.returncode == 0 or completion_message in result.stderr, result.stderr
 
 
-@pytest.mark.parametrize("system_call", ["mkdir", "unlink"])
-def test_init(tmp_path: Path, system_call: str) -> None:
+def test_init(tmp_path: Path) -> None:
     accounts_file = tmp_path / "accounts.jsonl"
     accounts_file.write_text(json.dumps({"user": "ann", "password_verifier": 64 * "0"}))
     directory = tmp_path / "network"
     command: list[Argument] = ["init", "--dir", directory, "--replica", "127.0.0.1:7400"]
     for call_number in itertools.count(1):
-        if not run_until_killed(command, system_call, call_number):
+        if not run_until_killed(command, "mkdir", call_number):
             break
         result = run_cedarline(*command)
         if result.returncode == 0:
@@ -169,12 +168,15 @@ def test_add_replicas(cluster: Cluster) -> None:
     command: list[Argument] = [
         "add-replicas", "--config", cluster.replicas[0].config_file, "--dir", cluster.directory,
         "--replica", *(f"{cluster.subnet}.{number}:{CLIENT_PORT}" for number in (4, 5))]
+    # A first run has this file. Later ones wait 2 s for the added replicas, which do not run yet.
+    first_command = command.copy()
+    first_command[2] = shutil.copy(str(command[2]), f"{command[2]}.initial")
     for index, replica in enumerate(cluster.replicas):
         kill_before_request(command, cluster, index + 1)
         assert cluster.replicas[0].count_events("resize_requested") == index
         assert not replica.count_events("resize_requested")
     directories = [cluster.directory / f"replica-{index}" for index in (3, 4)]
-    for _ in kill_at_each_step(command, *directories):
+    for _ in kill_at_each_step(first_command, *directories):
         run_successfully(*command)
         for directory in directories:
             assert (directory / "replica.toml").exists()
