@@ -31,6 +31,7 @@ struct LinkPair final : Node, Connections::Owner, Handler {
   }
   ByteView get_ticket_rejection() const override { return {}; }
   void handle_ticket_rejection(TimePoint /*now*/, ByteView /*payload*/) override {}
+  void handle_unknown_link(TimePoint /*now*/, const Address& /*address*/) override {}
   void handle_message(TimePoint now, const Message& message) override {
     if (message.request) {
       port.send_response(now, *message.request, message.payload);
