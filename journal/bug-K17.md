@@ -6,8 +6,11 @@ Known from [the design](presence-replication.md). Such a record spreads by rando
 watcher saw them after 14 to 38 s, where `lag_bound.hpp` allows 15.35 s for a delivery and one repair. With the detection of a crash, that is still under 60 s.
 
 **Attempt.** A member that found newer versions in a repair request took its sender as the next partner. The longest lag fell to 23 s,
-which still misses the bound. It was not kept, since a member could then make itself everyone's partner. Acknowledged broadcasts would double the
-group's datagrams, and were not tried.
+which still misses the bound. It was not kept, since a member could then make itself everyone's partner.
+
+**Second attempt.** With acknowledged and retransmitted broadcasts, the longest lag was 2.5 s, and the test passed. With cuts of 6 s, which outlast the
+retransmissions, it was 21.5 s against 21.0 s without. So that moves the case and gives no bound, while it doubles the group's datagrams, and an older
+member, which does not acknowledge, would get every copy. It was not kept.
 
 The run with 8 million clients has not been repeated.
 
