@@ -18,6 +18,9 @@ ticks, and misses those of a pause. So while such a member has no leader, and fo
 supervisor stops it for an eighth of that timeout in each pass of its loop. A pause is always safe for Raft. A leader whose
 heartbeats are answered steadily needs no longer timeout.
 
+At first a near replica ended the pauses as soon as it had restarted, although it had no vote. A model, as a tester, found
+that. Only voters count now, and `NearReplicaWithoutAVoteEndsNoPause` failed before.
+
 **Test.** `test_near_and_distant_replica_serve_without_the_third` and
 `test_directory_serves_after_the_round_trip_has_grown` fail at ff51f76.
 `test_slow_link_carries_the_quorum_after_a_crash` failed before the pauses, with five of five writes failing in 20 s.

@@ -34,17 +34,28 @@ bool is_next_to_replace(const ClusterView& view, const Configuration& configurat
 }  // namespace
 
 bool ElectionTimeoutPolicy::is_timeout_short(const ClusterView& view) const {
-  const std::vector<std::uint32_t> reachable = list_indexes(view.get_reachable_replicas());
-  const auto near_count = std::ranges::count_if(reachable, [&](std::uint32_t index) {
+  return is_timeout_short_for(view, view.get_reachable_replicas());
+}
+
+bool ElectionTimeoutPolicy::is_timeout_short_for(const ClusterView& view,
+                                                 ReplicaSet replicas) const {
+  const auto near_count = std::ranges::count_if(list_indexes(replicas), [&](std::uint32_t index) {
     return 3 * view.rtts[index] <= 2 * election_timeout_;
   });
   const std::uint32_t majority_size = get_majority_size(find_newest_configuration(view));
-  return near_count < majority_size && reachable.size() >= majority_size;
+  return near_count < majority_size && replicas.count() >= majority_size;
 }
 
 Duration ElectionTimeoutPolicy::choose_pause(TimePoint now, const ClusterView& view) {
   const MemberStatus& own = view.get_own_status().member();
-  if (own.role() != ROLE_VOTER || !is_timeout_short(view)) {
+  // A near replica that has restarted needs this election before it can vote.
+  ReplicaSet voters = view.get_reachable_replicas();
+  for (const std::uint32_t index : list_indexes(voters)) {
+    const MemberStatus& member = view.statuses[index]->member();
+    voters[index] =
+        member.role() == ROLE_VOTER && member.generation().id() == own.generation().id();
+  }
+  if (own.role() != ROLE_VOTER || !is_timeout_short_for(view, voters)) {
     return {};
   }
   const Duration needed_timeout = compute_election_timeout(view.rtt_max);

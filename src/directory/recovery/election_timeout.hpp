@@ -44,6 +44,9 @@ class ElectionTimeoutPolicy {
   Duration choose_pause(TimePoint now, const ClusterView& view);
 
  private:
+  /// Whether `replicas` are a majority, and those of them within the timeout's range are not.
+  bool is_timeout_short_for(const ClusterView& view, ReplicaSet replicas) const;
+
   Duration election_timeout_;
   TimePoint confirmation_time_ = no_deadline;
   /// When the present leader will count as lasting.

@@ -56,6 +56,20 @@ TEST_F(ElectionTimeoutTest, MemberIsPausedFromTheLossOfTheLeaderUntilANewOneHasL
   EXPECT_EQ(policy.choose_pause(now, leaderless), 0s);
 }
 
+TEST_F(ElectionTimeoutTest, NearReplicaWithoutAVoteEndsNoPause) {
+  view.rtt_max = 500ms;
+  view.rtts[1] = 1ms;
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    get_member(view, index).set_has_leader(false);
+    get_member(view, index).set_voter_count(3);
+  }
+  for (const Role role : {ROLE_STOPPED, ROLE_LEARNER}) {
+    get_member(view, 1).set_role(role);
+    EXPECT_GT(policy.choose_pause(now, view), 0s);
+    EXPECT_FALSE(policy.is_timeout_short(view));
+  }
+}
+
 TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteWhileAMajorityIsNear) {
   view.rtts[1] = 1ms;
   EXPECT_FALSE(policy.is_timeout_short(view));
