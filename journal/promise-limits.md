@@ -21,16 +21,52 @@ a proof.
 | L14 | Epochs after a loss need a wall clock | [Checked where possible, otherwise necessary](bug-K8.md) |
 | L15 | Permits need a running clock | [Necessary](bug-K14.md) |
 | L16 | A new call needs a quorum | Necessary: a minority cannot know that no newer session exists |
-| L17 | `call_continuity` tolerates silences under 10 s; new calls are only an expectation | A lost relay is noticed only by its silence, so some gap is necessary. A tighter bound was not tried |
+| L17 | `call_continuity` tolerates silences under 10 s; new calls are only an expectation | [A bound of 5 s cannot be kept](#l17-the-silence-of-a-call-that-continues), nor one on new calls |
 | L18 | Distant relayed calls are late; a pool without uplink or CPU time fails calls | [Partly fixed](bug-K21.md); otherwise physical |
-| L19 | Storm promises are judged only in scenarios without other faults | A partition can make each impossible. Judging the unaffected users was not tried |
+| L19 | Storm promises are judged only in scenarios without other faults | [Now also with partitions, suspends and rebinds of 10%](#l19-storms-with-other-faults) |
 | L20, L21 | The presence bound assumes links and CPU time | [K16](bug-K16.md), [K17](bug-K17.md) |
 | L22 | A hostile supernode can withhold presence; the index has a size limit | [One account cannot fill it](bug-one-account-fills-subscription-table.md). Withholding is [outside the goals](#withheld-presence) |
-| L23 | This protocol has not run at full size | Still so |
+| L23 | This protocol has not run at full size | It has [in simulation](simulated-storms.md), with 300,000 clients; not on real processes |
 | L24 | A run with a lagging generator is invalid; the simulator omits cryptography | Necessary: such a record cannot tell the product's delay from the harness's. An invalid run is no pass |
 | L25 | Short NAT mappings, supernodes that drop only calls, IPv6-only servers | [Partly too weak, otherwise outside the goals](#short-mappings-dropped-calls-and-ipv6) |
 | L26 | A new network needs operator-run supernodes | It does not, and the manual is corrected. On real processes, 1 to 8 peers with the default options and no history elected a supernode and carried relayed calls. `FirewallTest.FewReachablePeersAreElectedWithoutAnyOperatorRunSupernode` tests it |
 | L27 | Gossiped loads are not verified | [K28](bug-K28.md) |
+
+## L17: the silence of a call that continues
+
+The goal is that calls continue; it names no silence. These are the longest silences after a relay's death, in [simulated runs](simulated-storms.md)
+that all are storms by the definition:
+
+| Scenario | Runs | Longest silence |
+|---|---|---|
+| `sharp-storm` | 6 | 1.1 s |
+| `pool-loss` | 6 | 2.9 s |
+| `real-morning` | 8 | 4.0 s |
+| [90% of the supernodes, abruptly](bug-K15.md) | 6 | 6.2 s; over 5 s on three seeds |
+
+When the whole pool restarts, two ends behind symmetric NATs have no path until a candidate has noticed, has been promoted and has
+been found through the directory. That took up to 6 s here. [A full uplink](bug-K37.md) of 35 kbit/s gives 6.3 s. So a bound of 5 s would fail on
+runs in which every call continues, and 10 s stays. Each reference scenario holds the gap to 0.5-2 s by `audio_gap_p99`.
+
+New calls cannot be promised as well: in a pool that cannot grow, [admitting them drops those in progress](bug-relay-admission-reserve.md).
+
+## L19: storms with other faults
+
+`sharp-storm` with 3,000 clients, 6 calls per user-hour and `--presence-sample 0.2`, simulated at commit 326c5ab. At 40 s, a second event hits 10% of
+the clients for 10-90 s. The report counts violations also where it does not judge them.
+
+| Second event | Seeds | Violations of the three storm promises |
+|---|---|---|
+| `partition`: both ways, one way, from the directory | 1-3 each | 0 |
+| `suspend`, `rebind` | 1-3 each | 0 |
+| `degrade`, 5-30% loss and up to 500 ms | 1-3 | 0 |
+| `degrade`, 90-100% loss | 1 | 1 dropped call |
+| `partition` of 90%, with every supernode | 1 | 0 |
+
+The checker now judges them while partitions, suspends and rebinds hit at most 10% in all, and with any `clock_jump`.
+`VerdictRules.StormPromisesAreJudgedWhileATenthOfTheClientsIsDisrupted` failed before. `degrade` stays outside: its victims count as available,
+and no protocol carries audio over a link that loses everything. A larger partition can take every reachable peer, and with them every
+path between two symmetric NATs; in the last row, new supernodes were promoted from the rest.
 
 ## Withheld presence
 

@@ -18,8 +18,28 @@ constexpr Duration disorder_max = 1s;
 constexpr Duration duration_tolerance = 3s;
 constexpr std::size_t defect_messages_max = 5;
 constexpr double storm_fraction_max = 0.3;
+/// Of all partitions, suspends and rebinds together. Any more could take the whole pool.
+constexpr double disrupted_fraction_max = 0.1;
+/// Leaves a restarted client half of the 10 minutes in which it must sign in.
+constexpr Duration disruption_duration_max = 5min;
 
-bool is_within_storm_scope(const ScenarioEvent& event) {
+/// Adds the victims of a partition, suspend or rebind to `disrupted_fraction`.
+bool is_within_storm_scope(const Scenario& scenario, const ScenarioEvent& event,
+                           double& disrupted_fraction) {
+  const auto add_disruption = [&](const Victims& victims, Duration duration) {
+    disrupted_fraction += std::max(victims.fraction, victims.supernode_fraction.value_or(0));
+    return disrupted_fraction <= disrupted_fraction_max && duration <= disruption_duration_max &&
+           event.at + duration <= scenario.duration;
+  };
+  if (const auto* partition = std::get_if<PartitionEvent>(&event.action)) {
+    return add_disruption(partition->victims, partition->duration.max);
+  }
+  if (const auto* suspend = std::get_if<SuspendEvent>(&event.action)) {
+    return add_disruption(suspend->victims, suspend->duration.max);
+  }
+  if (const auto* rebind = std::get_if<RebindEvent>(&event.action)) {
+    return add_disruption(rebind->victims, {});
+  }
   if (const auto* restart = std::get_if<RestartEvent>(&event.action)) {
     return restart->victims.fraction <= storm_fraction_max;
   }
@@ -27,7 +47,8 @@ bool is_within_storm_scope(const ScenarioEvent& event) {
     return fault->target != DirectoryTarget::all;
   }
   return std::holds_alternative<CrossTrafficEvent>(event.action) ||
-         std::holds_alternative<CallSurgeEvent>(event.action);
+         std::holds_alternative<CallSurgeEvent>(event.action) ||
+         std::holds_alternative<ClockJumpEvent>(event.action);
 }
 
 /// The last restarts of a storm wait the longest, so a verdict without them would be too good.
@@ -157,11 +178,14 @@ std::string VerdictRules::find_not_judged_reason(std::string_view promise_id) co
       promise_id == "no_stale_ring") {
     return faulty_disk_majority_reason_;
   }
-  const std::vector<ScenarioEvent>& events = state_.get_scenario().events;
-  if (const auto event = std::ranges::find_if_not(events, is_within_storm_scope);
-      event != events.end()) {
-    return fmt::format("event.{} is {} at {:g} s", event - events.begin(),
-                       describe_event(*event).label, to_seconds(event->at));
+  const Scenario& scenario = state_.get_scenario();
+  double disrupted_fraction = 0;
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    const ScenarioEvent& event = scenario.events[index];
+    if (!is_within_storm_scope(scenario, event, disrupted_fraction)) {
+      return fmt::format("event.{} is {} at {:g} s", index, describe_event(event).label,
+                         to_seconds(event.at));
+    }
   }
   return state_.has_lost_host() ? "a host's history is missing or ends early"
                                 : faulted_majority_reason_;

@@ -104,7 +104,7 @@ TEST_F(VerdictRules, StormPromisesAreJudgedOnlyInTheirScope) {
   overrides.emplace_back("event.0.fraction=0.31");
   EXPECT_EQ(check_history().verdict, Verdict::pass);
   EXPECT_EQ(get_promise("presence_lag").violation_count, 1);
-  overrides = {"event.0={at = '1s', kind = 'rebind', fraction = 0.1}"};
+  overrides = {"event.0={at = '1s', kind = 'rebind', fraction = 0.11}"};
   EXPECT_FALSE(get_promise("presence_lag").is_judged);
   overrides.clear();
   add_record(2s, no_device, record::DirectoryFaultChanged{1, DirectoryFault::pause, true});
@@ -121,7 +121,7 @@ TEST_F(VerdictRules, SafetyIsJudgedUnlessAMajorityOfDisksIsFaultyAtOnce) {
 }
 
 TEST_F(VerdictRules, ScenarioWithoutExpectationsGetsTheDefaultBounds) {
-  overrides = {"event.0={at = '1s', kind = 'rebind', fraction = 0.1}"};
+  overrides = {"event.0={at = '1s', kind = 'rebind', fraction = 0.11}"};
   add_connected_call(5s);
   expect_pass();
   add_record(50s, 1, record::AudioGap{call, 11'000});
@@ -136,8 +136,22 @@ TEST_F(VerdictRules, NamesTheEventThatPutsAPromiseOutOfScope) {
       "event.0={at = '1s', kind = 'cross_traffic', fraction = 1, duration = '1s', share = 0.9}",
       "event.1={at = '1s', kind = 'call_surge', multiplier = 3, duration = '1s'}"};
   EXPECT_TRUE(get_promise("presence_lag").is_judged);
-  overrides.emplace_back("event.2={at = '7s', kind = 'rebind', fraction = 0.1}");
-  EXPECT_EQ(get_promise("presence_lag").not_judged_reason, "event.2 is rebind 10% at 7 s");
+  overrides.emplace_back("event.2={at = '7s', kind = 'rebind', fraction = 0.11}");
+  EXPECT_EQ(get_promise("presence_lag").not_judged_reason, "event.2 is rebind 11% at 7 s");
+}
+
+TEST_F(VerdictRules, StormPromisesAreJudgedWhileATenthOfTheClientsIsDisrupted) {
+  const auto is_judged_with = [&](const std::string& last_event) {
+    overrides = {"event.0={at = '1s', kind = 'partition', fraction = 0.04, duration = '5s'}",
+                 "event.1={at = '1s', kind = 'rebind', fraction = 0.02}",
+                 "event.2={at = '2s', " + last_event + "}"};
+    return get_promise("call_continuity").is_judged;
+  };
+  EXPECT_TRUE(is_judged_with("kind = 'suspend', fraction = 0.03, duration = '5s'"));
+  EXPECT_TRUE(is_judged_with("kind = 'clock_jump', fraction = 1, offset = '1h'"));
+  EXPECT_FALSE(is_judged_with("kind = 'suspend', fraction = 0.05, duration = '5s'"));
+  EXPECT_FALSE(is_judged_with("kind = 'suspend', fraction = 0.03, duration = '6m'"));
+  EXPECT_FALSE(is_judged_with("kind = 'rebind', fraction = 0.03, supernode_fraction = 0.5"));
 }
 
 }  // namespace
