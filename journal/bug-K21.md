@@ -20,6 +20,14 @@ about 3.25 s: four round trips, where a stranger's call needs three. Two of the 
 A stranger's permit arrives after three round trips, 2.4 s at 800 ms, and the ring is then due. An earlier punch would
 give the address to a [blocked caller](bug-caller-learns-callee-address.md), and a later ring would miss its 3 s.
 
+**A second attempt** let a callee whose block list is current punch at the invite, a round trip before its permit. With 2,000 clients
+at 800 ms, seed 1, the failures that were not forced went from 87 of 426 calls to 92 of 417: `late_audio` fell from 45 to 31, and `late_ring`
+rose from 19 to 36. The stranger's test still failed. It was not kept.
+
+That test cannot pass while the punch waits for the permit. The callee's address leaves at 2.4 s, and takes two paths of 400 ms to
+the caller. The caller's probe and its echo end at 4.0 s, and its first frame arrives at 4.4 s. Through a relay, it arrives at 4.2 s at best. The answer
+was at 3.0 s. Only audio to an address that has not answered would be in time, and that could be [aimed at anyone](bug-K31.md).
+
 **Test.** `EarlyAnswerTest`; that of the stranger is expected to fail.
 
 **Cost.** A distant caller that is not blocked learns the callee's address up to a second before the ring.

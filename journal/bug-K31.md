@@ -13,6 +13,12 @@ The first datagram cannot be avoided. Whether an address is a supernode's, or th
 only by its answer. A directory's signature on addresses would not cover mappings, and would make relays depend on
 the directory.
 
+In full: take two calls in which the other end sends the same bytes, naming address A. In one, A is its NAT's mapping, or a supernode
+that this peer has never met. In the other, A is a third party's. Until this peer sends to A, it has seen the same input in both, because
+a cone NAT in front of it passes nothing from A before. So it sends to A in both calls or in neither, and in neither means no hole punch.
+A supernode's signed observation of the mapping proves nothing, since [any account can run one](bug-K28.md). `--relay-only` is that second choice,
+for a callee.
+
 **Test.** `ThirdPartyTest`; `ExpectedFailureReceivesNothing` shows what remains.
 
 **Cost.** None for honest calls.

@@ -64,9 +64,11 @@ seeds, 100 s each. The cells have the calls with a silence of over 10 s, and the
 | Free uplink, kbit/s | 15 | 20 | 27 | 35 to 100, seven rates |
 |---|---|---|---|---|
 | UDP, 6eebdbf | 0 of 96, 8.5 s | 0 of 96, 8.4 s | 0 of 96, 5.1 s | 0 of 672, 5.1 s |
-| UDP, now | 0, 9.4 s | 0, 8.4 s | 0, 5.1 s | 0, 5.1 s |
+| UDP, 326c5ab | 0, 9.4 s | 0, 8.4 s | 0, 5.1 s | 0, 5.1 s |
+| UDP, with the [earlier move to TCP](bug-udp-block-after-delay-spike.md) | **1**, 12 s | **1**, 10 s | 0, 6.2 s | 0, 5.1 s |
 | A TCP end, 6eebdbf | 36, 50 s | 13, 56 s | 7, 22 s | 0, 8.2 s |
-| A TCP end, now | **2**, 12 s | 0, 6.8 s | 0, 5.1 s | 0, 6.3 s |
+| A TCP end, 326c5ab | **2**, 12 s | 0, 6.8 s | 0, 5.1 s | 0, 6.3 s |
+| A TCP end, with that move | 0, 8.8 s | 0, 6.8 s | 0, 5.1 s | 0, 6.3 s |
 
 **Cause.** Only the receiver could notice a backlog, and only from the frames that the backlog held up. Meanwhile the sender queued
 up to 256 KB for each connection, with every state behind it.
@@ -89,5 +91,5 @@ With real processes behind `tc tbf`, one run of 90 s each, the longest silence a
 
 **Cost.** One `ioctl` for each packet to a relay over TCP. For up to a minute after a backlog, a lost segment is audible.
 
-**Open.** Below about 30 kbit/s over real TCP, or 15 over UDP, a call can be silent for 10 s or end.
+**Open.** Below about 30 kbit/s over real TCP, or 25 over UDP, a call can be silent for 10 s or end.
 `VerySlowUplinkTest.ExpectedFailureLinkOfFiveFramesASecondIsNeverSilentFor10Seconds` shows it at 8 kbit/s.

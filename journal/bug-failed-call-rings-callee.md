@@ -14,6 +14,11 @@ or its answer can be lost, so one end acts without the other knowing. The caller
 first packet, ends that ring. Deferring `call_connected` until the first packet was rejected: that packet does not
 show that the caller has heard of the ring.
 
+In full: suppose that the callee rings exactly when `call` succeeds, whatever is lost. Take a call that rings, and drop its last message. The
+sender cannot tell, so it acts as before; the receiver must then too. Repeat that until no message is left: the callee rings without an
+invite. The deadline of 4.5 s makes the number of messages finite, so retries do not help. The only choice is which error remains, and
+a success without a ring would break `no_stale_ring`.
+
 **Test.** `LateRingTest` sweeps the round trips from 1 to 2 s. `LostNoticeTest` is expected to fail.
 `DistantCallTest` had required the late ring at 1.2 and 1.4 s, and now forbids it.
 

@@ -36,7 +36,8 @@ script. While the suspicion lasts, an end that prefers UDP does not pace its sig
 **What failed.** Ending the pacing after 3 s at the full frame rate ended 1 of 24 simulated calls between two ends of 35 kbit/s whose
 relay died.
 
-**Test.** All four cases of `PastBacklogTest` failed without the fix, with 8.1 to 11.9 s.
+**Test.** All four cases of `PastBacklogTest` failed without the fix, with 8.1 to 11.9 s. The direct case of
+`SlowRouteTest.SignalsAreNotPacedDuringTheMoveToTcp` failed without its second part.
 
 **Cost.** When two slow ends lose their relay, handshakes add to their queues. The longest silence of 24 such calls went from 9.4 to
 12.0 s at 15 kbit/s, from 8.4 to 10.0 s at 20, and from 5.1 to 6.2 s at 27.

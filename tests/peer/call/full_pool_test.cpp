@@ -8,7 +8,15 @@ namespace {
 
 /// Each relay can carry three calls, and 24 are dialled.
 struct FullPoolTest : CallTest {
-  FullPoolTest() {
+  /// With `answers_together`, every call rings before the first is answered.
+  explicit FullPoolTest(bool answers_together = false) {
+    std::vector<std::pair<CallClient*, CallId>> ringing_ends;
+    const auto answer_calls = [&] {
+      for (const auto& [client, id] : std::exchange(ringing_ends, {})) {
+        client->send_command({.kind = CommandKind::answer, .call_id = id});
+      }
+      stream_all_calls(1s);
+    };
     world.config.supernode.uplink_kbps = 540;
     for (auto& [address, supernode] : supernodes) {
       supernode.relay.set_recovery_reserve(1.0 / 3);
@@ -21,10 +29,12 @@ struct FullPoolTest : CallTest {
       if (!wait_for_reply(dialer,
                           dialer.send_command(
                               {.kind = CommandKind::call, .user = answerer.name, .call_id = id}))) {
-        answerer.send_command({.kind = CommandKind::answer, .call_id = id});
+        ringing_ends.emplace_back(&answerer, id);
         connected_ends.insert({{&dialer, id}, {&answerer, id}});
       }
-      stream_all_calls(1s);
+      if (!answers_together || index == 23) {
+        answer_calls();
+      }
     }
   }
 
@@ -59,6 +69,21 @@ TEST_F(FullPoolTest, EveryAdmittedCallSurvivesTheLossOfAQuarterOfTheRelays) {
   stream_all_calls(25s);
   for (const auto& [client, id] : connected_ends) {
     EXPECT_LT(client->get_audio_gap_max(), 10s) << client->name;
+  }
+}
+
+struct OverbookedPoolTest : FullPoolTest {
+  OverbookedPoolTest() : FullPoolTest(true) {}
+};
+
+// A ringing call holds no uplink, because most become direct.
+TEST_F(OverbookedPoolTest, ExpectedFailureCallsThatRangTogetherSurviveTheLossOfAQuarter) {
+  stream_all_calls(5s);
+  supernodes.erase(get_supernode_address(2));
+  supernodes.erase(get_supernode_address(5));
+  stream_all_calls(25s);
+  for (const auto& [client, id] : connected_ends) {
+    EXPECT_EQ(client->find_event(EventKind::call_ended), nullptr) << client->name;
   }
 }
 

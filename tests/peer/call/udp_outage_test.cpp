@@ -13,6 +13,17 @@ struct UdpOutageTest : CallTest, testing::WithParamInterface<bool> {
     caller.links.get_protocol_selector().handle_supernode_answer(network.now, Protocol::udp);
   }
 
+  /// The delay of the packets of `sender` grows by 0.5 s a second to `peak`, and falls as fast.
+  void add_delay_spike(const CallClient& sender, Duration peak) {
+    filter = [this, &sender, peak, peak_time = network.now + 2 * peak](Packet& packet) {
+      if (packet.source == sender.host.address) {
+        packet.extra_delay =
+            std::max<Duration>(0ms, peak - std::chrono::abs(network.now - peak_time) / 2);
+      }
+      return true;
+    };
+  }
+
   void block_udp() {
     filter = [this](const Packet& packet) {
       return !involves_caller(packet) || packet.destination.protocol != Protocol::udp;
@@ -45,14 +56,7 @@ TEST_P(UdpOutageTest, CallMovesToTcpAfterItsRoutersHaveAnsweredOverUdp) {
 }
 
 TEST_P(UdpOutageTest, DelaySpikeDoesNotSlowTheMoveToTcp) {
-  // The delay grows to 800 ms in 1.6 s, and falls as fast.
-  filter = [&, peak_time = network.now + 1600ms](Packet& packet) {
-    if (packet.source == caller.host.address) {
-      packet.extra_delay =
-          std::max<Duration>(0ms, 800ms - std::chrono::abs(network.now - peak_time) / 2);
-    }
-    return true;
-  };
+  add_delay_spike(caller, 800ms);
   stream_audio(5s);
   block_udp();
   stream_audio(60s);
@@ -71,6 +75,20 @@ TEST_P(UdpOutageTest, CallStaysOnUdpAfterAnOutageOfBothProtocols) {
 }
 
 INSTANTIATE_TEST_SUITE_P(IsDirect, UdpOutageTest, testing::Bool());
+
+struct SlowRouteTest : UdpOutageTest {
+  SlowRouteTest() { network.one_way_delay = 80ms; }
+};
+
+TEST_P(SlowRouteTest, SignalsAreNotPacedDuringTheMoveToTcp) {
+  add_delay_spike(callee, 1500ms);
+  stream_audio(6s);
+  block_udp();
+  stream_audio(60s);
+  expect_gaps_below(4s);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsDirect, SlowRouteTest, testing::Bool());
 
 using SmallPoolTest = CallTest;
 
