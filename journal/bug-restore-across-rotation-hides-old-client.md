@@ -12,3 +12,4 @@ the right key with the directory's, and such a contact neither learns of a loss 
 **Test.** `ContactKeepsAKeyWhoseSaltARestoreHasLostUnlessItLostItsAccess` failed before the fix. The tester's script holds.
 
 **Limit.** A watcher that never had that key cannot get it from anyone, until the contact reads its list, restarts or is upgraded.
+The tester saw that in two random histories. `ExpectedFailureNewDeviceGetsAKeyWhoseSaltARestoreHasLost` shows it.

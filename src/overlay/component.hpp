@@ -56,7 +56,8 @@ class Listener {
   /// user with a lower epoch has been replaced.
   virtual void handle_session_seen(TimePoint /*now*/, const link::SessionId& /*session*/) {}
 
-  /// Another peer claims, without proof, that this peer's session has been replaced.
+  /// Another peer claims, without proof, that this peer's session has been replaced. Or the primary
+  /// has restarted, and so may have lost a notice of that.
   virtual void handle_takeover_claimed(TimePoint /*now*/) {}
 
   virtual void handle_notice_route_changed(TimePoint /*now*/, const NoticeRoute& /*route*/) {}

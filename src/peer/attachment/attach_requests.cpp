@@ -130,6 +130,9 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     return;
   }
   if (entry->is_confirmed() && entry->id != response->attachment_id()) {
+    if (entry->is_primary) {
+      context_.broadcast.handle_takeover_claimed(now);
+    }
     // The supernode lost the client's state. A removal makes the other components restore it.
     entry->id = 0;
     entry->is_primary = false;

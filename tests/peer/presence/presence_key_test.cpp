@@ -133,6 +133,17 @@ TEST_F(PresenceKeyTest, ContactKeepsAKeyWhoseSaltARestoreHasLostUnlessItLostItsA
   EXPECT_EQ(eve->shown_presence["ann"], offline);
 }
 
+TEST_F(PresenceKeyTest, ExpectedFailureNewDeviceGetsAKeyWhoseSaltARestoreHasLost) {
+  const PresenceAccounts backup = accounts;
+  accounts["ann"].presence_salt = 1;
+  remove_users(1);
+  network.run_for(15s);
+  restore_backup(backup, 1000);
+  ann->directory.error_code = ErrorCode::unavailable;
+  bob->host.node = nullptr;
+  EXPECT_TRUE(add_device("bob").wait_until_shown("ann", online, presence_lag_max));
+}
+
 TEST_F(PresenceKeyTest, FalseClaimsOfALossCauseFewReads) {
   bob->directory.list_read_count = 0;
   for (std::uint32_t epoch_floor = 1; epoch_floor <= 300; ++epoch_floor) {

@@ -389,6 +389,22 @@ TEST_F(TakeoverNoticeTest, UnansweredValidationEndsNothing) {
 
 // Without the sign-in the ends would receive the same messages, and the call would have to
 // continue.
+TEST_F(TakeoverNoticeTest, SuspendedDeviceLearnsOfItAfterItsSupernodesRestart) {
+  Node* const suspended_node = std::exchange(old_device->host.node, nullptr);
+  add_signed_in_device("ann");
+  network.run_for(1s);
+  for (std::size_t index = 0; is_supernode(peers[index]); ++index) {
+    peers[index].host.node = nullptr;
+    PeerDevice& restarted =
+        peers.emplace_back(cluster, peers[index].host.address, SupernodeMode::always);
+    CEDARLINE_CHECK(
+        !restarted.run_command(make_sign_in("supernode" + std::to_string(index))).error);
+    network.run_for(1s);
+  }
+  old_device->host.node = suspended_node;
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
 TEST_F(TakeoverNoticeTest, ExpectedFailureCallEndsAlthoughNeitherEndReachesAServer) {
   connect_call();
   const auto is_call_end = [this](const Address& address) {
