@@ -3,4 +3,4 @@
 Found by a model, as a tester. While the count was still 1, the empty disk of one added replica counted as the loss of a majority.
 [The entry of the related fix](bug-leaving-replica-crash-stops-directory.md) has the correction and its cost.
 
-**Test.** A case of `reconfiguration_test.cpp` failed before the fix.
+**Test.** `OneEmptyDiskOfAnAddedReplicaNeedsNoOperator` failed before the fix.

@@ -3,4 +3,4 @@
 Found by a model, as a tester. It was a regression: replica 0 gave up its member although too few replicas ran for a formation.
 [The entry of the related fix](bug-leaving-replica-crash-stops-directory.md) has the correction and its cost.
 
-**Test.** A case of `reconfiguration_test.cpp` failed before the fix.
+**Test.** `FirstReplicaKeepsItsVoteWhileNoFormationCouldFollow` failed before the fix.
