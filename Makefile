@@ -46,7 +46,8 @@ unit-test: test-programs
 end-to-end-test: test-programs
 	cmake --build build/release --target mutants
 	sync --file-system build
-	$(PYTHON) -m pytest --numprocesses $$(( ($(JOBS) + 3) / 4 )) --junitxml $(END_TO_END_RESULTS)
+	$(PYTHON) -m pytest --numprocesses $$(( ($(JOBS) + 3) / 4 )) --dist loadfile \
+	  --junitxml $(END_TO_END_RESULTS)
 
 audit: all test-packages
 	rm -rf build/audit
