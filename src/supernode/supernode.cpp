@@ -42,16 +42,6 @@ constexpr Duration uplink_shortage_timeout = 8s;
 constexpr double unmeasured_uplink_kbps = 1000;
 /// Above this demand, the pool has too few slots for the clients of a congested supernode.
 constexpr double shedding_demand_max = 1.6;
-/// With this many partners, another peer may have passed its test, and gets the first chance.
-constexpr std::size_t testable_partner_count = 3;
-constexpr Duration untested_promotion_delay = 10s;
-/// The directory has by then dropped the dead, so the listed supernodes are themselves unreachable.
-constexpr Duration untested_replacement_delay = 20s;
-constexpr Duration untested_term_duration = 60s;
-/// A restarted supernode that finds no other serves again within this time, so meanwhile its
-/// clients retry sooner.
-constexpr Duration restart_duration = 10s;
-constexpr std::uint32_t restart_retry_divisor = 3;
 constexpr Duration surplus_drain_timeout = 5min;
 constexpr Duration unreachable_drain_timeout = 30s;
 /// The owner is waiting for the process to exit.
@@ -72,7 +62,8 @@ Supernode::Supernode(overlay::Context& context, overlay::DirectoryService& direc
               [this](TimePoint now, const PoolObservation& observation) {
                 handle_observation(now, observation);
               }),
-      reporter_(directory, context.random, [this](TimePoint now) { handle_sample(now); }) {
+      reporter_(directory, context.random, [this](TimePoint now) { handle_sample(now); }),
+      fallback_(attachments, reachability_, reporter_) {
   if (context.uplink != nullptr) {
     const double cap_kbps = context.config.supernode.uplink_kbps;
     estimator_.emplace(
@@ -154,14 +145,11 @@ void Supernode::handle_message(TimePoint now, const link::Message& message) {
     service_->get_host().handle_request(now, message, *body);
   } else {
     waiting_meter_.add_request(*message.request, body->attach());
-    refusal_time_ = body->has_attach() ? now : refusal_time_;
-    if (body->attach().waiting_ms() > 0 && !body->attach().is_callable() &&
-        message.source.address != gossip_.get_own_address()) {
-      starvation_detector_.add_detached_request(now, message.session->user);
-    }
+    fallback_.add_refused_request(now, message.session->user, *body,
+                                  message.source.address == gossip_.get_own_address());
     attachment::AttachResponse refusal = build_refusal(context_.random, gossip_.get_view());
-    if (gossip_.get_view().count_live_entries() == 0 && now < start_time_ + restart_duration) {
-      refusal.set_retry_after_ms(refusal.retry_after_ms() / restart_retry_divisor);
+    if (gossip_.get_view().count_live_entries() == 0) {
+      refusal.set_retry_after_ms(fallback_.scale_retry_after_ms(now, refusal.retry_after_ms()));
     }
     attachment_port_.send_response(now, *message.request, wire::serialize_message(refusal));
   }
@@ -174,7 +162,8 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
   }
   if (change == started) {
     election_.get_uptime_tracker().start_run(now);
-    start_time_ = previous_tick_time_ = attached_time_ = now;
+    start_time_ = previous_tick_time_ = now;
+    fallback_.start_run(now);
     // After a mass restart, the tests of all the peers behind a NAT would add to the storm.
     if (!is_operator_run() && election_.get_uptime_tracker().get_history().is_unreachable) {
       reachability_.set_unreachable(now);
@@ -219,9 +208,7 @@ void Supernode::handle_tick(TimePoint now) {
   waiting_meter_.update_average(elapsed);
   election_.get_uptime_tracker().store_if_due(now);
   reachability_.handle_tick(now);
-  if (!may_serve() || !attachments_.get_attachments().empty()) {
-    attached_time_ = now;
-  }
+  fallback_.handle_tick(now, may_serve());
   if (reachability_.is_reachable()) {
     election_.get_uptime_tracker().set_reachable_address(
         now, gossip_.get_own_address(),
@@ -296,13 +283,11 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
     }
     return;
   }
-  // This peer may reach supernodes that serve untested behind NATs, which the client does not.
-  if (may_serve() && (reachability_.is_reachable() || reachability_.is_untestable()) &&
-      election_.is_usable(now) && starvation_detector_.is_client_starved(now)) {
+  if (may_serve() && election_.is_usable(now) && fallback_.is_client_starved(now)) {
     start_serving(now);
     return;
   }
-  if (!may_serve() || !(reachability_.is_reachable() || may_serve_untested(now))) {
+  if (!may_serve() || !(reachability_.is_reachable() || fallback_.may_serve_untested(now))) {
     observation_time_ = now;
     return;
   }
@@ -312,33 +297,17 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
   }
   const double waiting_load = waiting_meter_.get_load(context_.config.supernode);
   if ((is_pool_empty(now) &&
-       election_.evaluate_empty_pool(now, now < refusal_time_ + restart_duration)) ||
+       election_.evaluate_empty_pool(now, fallback_.is_asked_by_clients(now))) ||
       election_.evaluate_own_demand(now, waiting_load, elapsed)) {
     start_serving(now);
   }
 }
 
-// A network with no supernode and too few peers for a dial-back loses nothing by trying.
-bool Supernode::may_serve_untested(TimePoint now) const {
-  const overlay::PoolSample& sample = reporter_.get_sample();
-  Duration delay{};
-  if (!sample.supernodes.empty()) {
-    delay = untested_replacement_delay;
-  } else if (sample.partners.size() >= testable_partner_count) {
-    delay = untested_promotion_delay;
-  }
-  return reachability_.is_untestable() && attachments_.get_attachments().empty() &&
-         now - attached_time_ >= delay;
-}
-
-// It may be behind a firewall, and would then only waste the attempts of clients.
 bool Supernode::is_untested_and_unused(TimePoint now) const {
   const std::size_t own_count =
       find_client(directory_.get_session()->ticket.claims.user) != nullptr ? 1 : 0;
-  return !is_operator_run() && !reachability_.is_reachable() &&
-         now - election_.get_term_start_time() >= untested_term_duration &&
-         service_->get_host().get_clients().get_client_count() == own_count &&
-         !reporter_.get_sample().supernodes.empty();
+  return !is_operator_run() && service_->get_host().get_clients().get_client_count() == own_count &&
+         fallback_.should_end_unused_term(now - election_.get_term_start_time());
 }
 
 void Supernode::update_service(TimePoint now) {
@@ -515,7 +484,7 @@ void Supernode::start_serving(TimePoint now) {
                                  .supernode_count = sample.supernode_count,
                                  .epoch_floor = sample.epoch_floor});
   election_.start_term(now);
-  starvation_detector_ = {};
+  fallback_.start_term();
   gossip_.reset_unanswered_count();
   drain_deadline_ = no_deadline;
   sufficient_uplink_time_ = now;

@@ -8,7 +8,7 @@
 #include "supernode/election/election.hpp"
 #include "supernode/election/reachability.hpp"
 #include "supernode/election/role_reporter.hpp"
-#include "supernode/host/starvation_detector.hpp"
+#include "supernode/fallback_policy.hpp"
 #include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/pool_gossip.hpp"
 #include "supernode/pool/recovery_reserve.hpp"
@@ -73,7 +73,6 @@ class Supernode final : public overlay::Component, private link::Handler {
 
   bool is_operator_run() const;
   bool may_serve() const;
-  bool may_serve_untested(TimePoint now) const;
   /// Call only while this peer serves and has a session.
   bool is_untested_and_unused(TimePoint now) const;
   bool is_isolated() const;
@@ -94,19 +93,14 @@ class Supernode final : public overlay::Component, private link::Handler {
   Reachability reachability_;
   PoolGossip gossip_;
   RoleReporter reporter_;
+  FallbackPolicy fallback_;
   RecoveryReserve recovery_reserve_;
   /// Absent without Context::uplink.
   std::optional<uplink::Estimator> estimator_;
   /// Of the clients that ask while this peer does not serve.
   WaitingMeter waiting_meter_;
-  StarvationDetector starvation_detector_;
   std::unique_ptr<Service> service_;
   TimePoint start_time_;
-  /// When this peer last had an attachment, or no session.
-  TimePoint attached_time_;
-  /// When a client, which may be this peer itself, last asked to attach while this peer did not
-  /// serve.
-  TimePoint refusal_time_ = TimePoint::min();
   TimePoint previous_tick_time_;
   TimePoint tick_time_ = no_deadline;
   TimePoint gossip_time_ = TimePoint::min();

@@ -1,0 +1,68 @@
+#include "supernode/fallback_policy.hpp"
+
+namespace cedarline::supernode {
+namespace {
+
+/// With this many partners, another peer may have passed its test, and gets the first chance.
+constexpr std::size_t testable_partner_count = 3;
+constexpr Duration untested_promotion_delay = 10s;
+/// The directory has by then dropped the dead, so the listed supernodes are themselves unreachable.
+constexpr Duration untested_replacement_delay = 20s;
+constexpr Duration untested_term_duration = 60s;
+/// A restarted supernode that finds no other serves again within this time, so meanwhile its
+/// clients retry sooner.
+constexpr Duration restart_duration = 10s;
+constexpr std::uint32_t restart_retry_divisor = 3;
+
+}  // namespace
+
+void FallbackPolicy::handle_tick(TimePoint now, bool may_serve) {
+  if (!may_serve || !attachments_.get_attachments().empty()) {
+    attached_time_ = now;
+  }
+}
+
+void FallbackPolicy::add_refused_request(TimePoint now, UserId user,
+                                         const attachment::ServerMessage& request, bool is_own) {
+  refusal_time_ = request.has_attach() ? now : refusal_time_;
+  if (request.attach().waiting_ms() > 0 && !request.attach().is_callable() && !is_own) {
+    starvation_detector_.add_detached_request(now, user);
+  }
+}
+
+std::uint32_t FallbackPolicy::scale_retry_after_ms(TimePoint now,
+                                                   std::uint32_t retry_after_ms) const {
+  return now < start_time_ + restart_duration ? retry_after_ms / restart_retry_divisor
+                                              : retry_after_ms;
+}
+
+bool FallbackPolicy::is_asked_by_clients(TimePoint now) const {
+  return now < refusal_time_ + restart_duration;
+}
+
+// This peer may reach supernodes that serve untested behind NATs, which the client does not.
+bool FallbackPolicy::is_client_starved(TimePoint now) const {
+  return (reachability_.is_reachable() || reachability_.is_untestable()) &&
+         starvation_detector_.is_client_starved(now);
+}
+
+// A network with no supernode and too few peers for a dial-back loses nothing by trying.
+bool FallbackPolicy::may_serve_untested(TimePoint now) const {
+  const overlay::PoolSample& sample = reporter_.get_sample();
+  Duration delay{};
+  if (!sample.supernodes.empty()) {
+    delay = untested_replacement_delay;
+  } else if (sample.partners.size() >= testable_partner_count) {
+    delay = untested_promotion_delay;
+  }
+  return reachability_.is_untestable() && attachments_.get_attachments().empty() &&
+         now - attached_time_ >= delay;
+}
+
+// It may be behind a firewall, and would then only waste the attempts of clients.
+bool FallbackPolicy::should_end_unused_term(Duration term_duration) const {
+  return !reachability_.is_reachable() && term_duration >= untested_term_duration &&
+         !reporter_.get_sample().supernodes.empty();
+}
+
+}  // namespace cedarline::supernode
