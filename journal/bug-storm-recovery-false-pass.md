@@ -13,3 +13,15 @@ invalid when a `restart` can stop a client after `duration`, or start one after 
 and `HostTest.DrainWaitsForAHostThatHasYetToRestart`. All three failed without the fix.
 
 **Cost.** A shortened run drains for up to 60 s more.
+
+## Clients that left before their sign-in
+
+A restarted client that left by churn was omitted, and after a graceful shutdown even if it had waited over 10 minutes. The longer
+the waits, the more of them were omitted.
+
+A wait of over 10 minutes is now late. A shorter one is a censored sample in Kaplan and Meier's estimate of the quantile: it counts
+like those that waited longer, and as late if none did. As an ordinary sample it would have counted as a success. A client that
+stops within the 5 s of its first attempt is still omitted.
+
+`StormRecovery.ClientsThatWaitLongestAndThenLeaveAreLate`, `ClientsThatLeaveAfterTenMinutesAreLate` and
+`ClientThatLeavesCountsLikeThoseThatWaitedLonger` failed before.

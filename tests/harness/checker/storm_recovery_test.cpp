@@ -18,6 +18,14 @@ class StormRecovery : public HistoryFixture {
       }
     }
   }
+
+  /// The first `count` clients of the storm shut down gracefully.
+  void add_departures(DeviceIndex count, Duration time) {
+    for (DeviceIndex device = 100; device < 100 + count; ++device) {
+      add_record(time, device, record::ShutdownRequested{StopCause::churn});
+      add_record(time + 100ms, device, record::Stopped{StopCause::churn});
+    }
+  }
 };
 
 TEST_F(StormRecovery, NinetyFivePercentPasses) {
@@ -60,6 +68,34 @@ TEST_F(StormRecovery, SignInMustComeWithinTenMinutes) {
   expect_violation("storm_recovery", "601 s later");
   records.back().time = 610s;
   expect_pass();
+}
+
+TEST_F(StormRecovery, ClientsThatWaitLongestAndThenLeaveAreLate) {
+  add_storm(6);
+  add_departures(6, 90s);
+  expect_violation("storm_recovery", "was not signed in");
+  expect_metric("time_to_sign_in_p95", infinity, 100);
+}
+
+TEST_F(StormRecovery, ClientsThatLeaveAfterTenMinutesAreLate) {
+  for (std::size_t index = 0; index < 3; ++index) {
+    records[index].time += 1000s;
+  }
+  add_storm(6);
+  add_departures(5, 611s);
+  add_record(600s, 105, record::SignedIn{Epoch{2}});
+  expect_metric("time_to_sign_in_p95", 590, 100);
+  records.back().time = 700s;
+  expect_violation("storm_recovery", "601 s later");
+}
+
+TEST_F(StormRecovery, ClientThatLeavesCountsLikeThoseThatWaitedLonger) {
+  add_storm(10);
+  add_departures(8, 20s);
+  add_record(30s, 108, record::SignedIn{Epoch{2}});
+  add_record(40s, 109, record::SignedIn{Epoch{2}});
+  expect_pass();
+  expect_metric("time_to_sign_in_p95", 20, 100);
 }
 
 TEST_F(StormRecovery, DeviceThatWasReplacedIsNotCounted) {

@@ -1,6 +1,7 @@
 #include "harness/checker/model/statistics.hpp"
 
 #include <algorithm>
+#include <limits>
 
 namespace cedarline::harness::checker {
 
@@ -12,6 +13,24 @@ Metric Distribution::compute_quantile(std::uint32_t permille) {
   const auto sample = samples_.begin() + static_cast<std::ptrdiff_t>(rank - 1);
   std::ranges::nth_element(samples_, sample);
   return {*sample, samples_.size()};
+}
+
+Metric compute_wait_quantile(std::vector<WaitSample> samples, std::uint32_t permille) {
+  constexpr double rounding_error_max = 1e-10;
+  if (samples.empty()) {
+    return {};
+  }
+  std::ranges::sort(samples);
+  double waiting_share = 1;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    if (!samples[index].is_censored) {
+      waiting_share -= waiting_share / static_cast<double>(samples.size() - index);
+      if (waiting_share <= (1000 - permille) / 1000.0 + rounding_error_max) {
+        return {samples[index].duration, samples.size()};
+      }
+    }
+  }
+  return {std::numeric_limits<double>::infinity(), samples.size()};
 }
 
 Metric compute_ratio(double numerator, std::uint64_t denominator) {

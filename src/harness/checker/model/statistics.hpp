@@ -17,6 +17,18 @@ class Distribution {
   std::vector<double> samples_;
 };
 
+/// A wait that has ended with its event, or that was observed only for `duration`.
+struct WaitSample {
+  double duration = 0;
+  bool is_censored = false;
+
+  auto operator<=>(const WaitSample&) const = default;
+};
+
+/// By Kaplan and Meier's estimate, in which a censored wait ends like those that outlasted it, and
+/// never if none did. Without censored waits, it equals Distribution::compute_quantile.
+Metric compute_wait_quantile(std::vector<WaitSample> samples, std::uint32_t permille);
+
 /// The sample count is `denominator`.
 Metric compute_ratio(double numerator, std::uint64_t denominator);
 
