@@ -24,6 +24,9 @@ constexpr Duration ask_interval = 5s;
 /// How long a presence stays shown after a record that cannot be decrypted. It bridges a change of
 /// the key, and the first list read of a new device.
 constexpr Duration undecrypted_duration_max = presence_lag_max / 2;
+/// Outlasts the record of an owner that has lost its supernodes. The wait must end, because an
+/// owner may not know its list version, after a lost reply or a restore.
+constexpr Duration record_wait_duration_max = presence_lag_max / 2;
 
 /// In one history of the directory a list version never falls, and has one key.
 bool is_history_lost(const RecordContent& previous, const RecordContent& next) {
@@ -40,7 +43,8 @@ ContactBook::AccessWait ContactBook::get_wait(UserId user) const {
 }
 
 void ContactBook::set_wait(UserId user, const AccessWait& wait) {
-  if (std::min({wait.read_time, wait.ask_time, wait.hide_time}) != no_deadline) {
+  if (std::min({wait.read_time, wait.ask_time, wait.hide_time, wait.record_wait.end_time}) !=
+      no_deadline) {
     waits_.get_mutable()[user] = wait;
   } else if (waits_.is_allocated()) {
     waits_.get_mutable().erase(user);
@@ -50,7 +54,9 @@ void ContactBook::set_wait(UserId user, const AccessWait& wait) {
 
 void ContactBook::cancel_access_read(UserId user) {
   if (const AccessWait wait = get_wait(user); wait.read_id != 0) {
-    set_wait(user, {.ask_time = wait.ask_time, .hide_time = wait.hide_time});
+    set_wait(
+        user,
+        {.ask_time = wait.ask_time, .hide_time = wait.hide_time, .record_wait = wait.record_wait});
   }
 }
 
@@ -320,12 +326,12 @@ void ContactBook::apply_access(TimePoint now, const AccessRead& read,
   update_contact(get_header(), user, contact);
   Observation& observation = *find_observation(user);
   observation.is_access_read = observation.record->version == read.record.version;
-  AccessWait wait{.hide_time = get_wait(user).hide_time};
+  AccessWait wait{.hide_time = get_wait(user).hide_time, .record_wait = get_wait(user).record_wait};
   // While the contact's key changes faster than a read, the held record is always newer than it.
   if (const auto presence = decrypt_record(read.record, access.presence_key);
       presence && !decrypt_record(*observation.record, access.presence_key)) {
-    show_presence(now, contact.user_name, observation, *presence);
-    wait = {};
+    wait = {.record_wait =
+                show_decrypted_presence(now, contact, observation, read.record.content, *presence)};
   }
   set_wait(user, wait);
   evaluate_contact(now, std::move(contact), observation);
@@ -348,6 +354,24 @@ std::optional<Presence> ContactBook::decrypt_record(
              : std::nullopt;
 }
 
+ContactBook::RecordWait ContactBook::show_decrypted_presence(TimePoint now,
+                                                             const overlay::ContactEntry& contact,
+                                                             Observation& observation,
+                                                             const RecordContent& content,
+                                                             Presence presence) {
+  RecordWait wait = get_wait(contact.access.user).record_wait;
+  // Later reads do not raise the version, or a list that keeps changing would prolong the wait.
+  if (wait.end_time == no_deadline) {
+    wait = {now + record_wait_duration_max, contact.access.list_version};
+  }
+  if (observation.shown_presence == Presence::offline && presence != Presence::offline &&
+      content.list_version < wait.list_version && now < wait.end_time) {
+    return wait;
+  }
+  show_presence(now, contact.user_name, observation, presence);
+  return {};
+}
+
 void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
                                    Observation& observation) {
   const UserId user = observation.get_user();
@@ -361,13 +385,15 @@ void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
   }
   if (const auto presence =
           observation.is_detached ? Presence::offline : decrypt_record(*observation.record, key)) {
-    set_wait(user, {});
-    show_presence(now, contact.user_name, observation, *presence);
+    const RecordWait record_wait =
+        show_decrypted_presence(now, contact, observation, content, *presence);
+    set_wait(user, {.record_wait = record_wait});
+    timeout_ = std::min(timeout_, record_wait.end_time);
     return;
   }
   AccessWait wait = get_wait(user);
   if (!read_delay_max || observation.is_access_read) {
-    wait = {.hide_time = wait.hide_time};
+    wait = {.hide_time = wait.hide_time, .record_wait = wait.record_wait};
   } else if (wait.read_time == no_deadline) {
     wait.read_time = now + context_.random.draw_duration(1ms, *read_delay_max);
   }
@@ -375,6 +401,9 @@ void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
   if (wait.read_time != no_deadline && wait.ask_time == no_deadline &&
       read_delay_max != untagged_read_delay_max) {
     wait.ask_time = std::min(wait.read_time, now + *read_delay_max) + ask_delay;
+  }
+  if (!key) {
+    wait.record_wait = {};
   }
   if (!key || wait.hide_time <= now) {
     show_presence(now, contact.user_name, observation, Presence::offline);

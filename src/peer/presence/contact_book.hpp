@@ -97,6 +97,14 @@ class ContactBook {
   };
   static_assert(sizeof(Observation) == 8);
 
+  /// Keeps a contact `offline` until a record has `list_version`, at which access was granted. The
+  /// key also decrypts older records, whose presence the owner may never have meant this user to
+  /// see.
+  struct RecordWait {
+    TimePoint end_time = no_deadline;
+    std::uint32_t list_version = 0;
+  };
+
   /// The timers of a contact whose record the held access does not explain.
   struct AccessWait {
     TimePoint read_time = no_deadline;
@@ -105,6 +113,7 @@ class ContactBook {
     TimePoint hide_time = no_deadline;
     /// Of the open read; otherwise 0.
     std::uint32_t read_id = 0;
+    RecordWait record_wait;
   };
 
   static std::uint16_t compute_prefix(UserId user) {
@@ -132,6 +141,10 @@ class ContactBook {
                                          const std::optional<overlay::PresenceKey>& key) const;
   /// Verifies `update`, and returns null if it is forged.
   Observation* accept_record(Update update, Observation* held);
+  /// Shows `presence`, decrypted from `content`, or returns the wait that prevents that.
+  RecordWait show_decrypted_presence(TimePoint now, const overlay::ContactEntry& contact,
+                                     Observation& observation, const RecordContent& content,
+                                     Presence presence);
   /// Brings the shown presence and the timers into line with the record and the access.
   void evaluate_contact(TimePoint now, overlay::ContactEntry contact, Observation& observation);
   /// For a record that `access` does not decrypt. Returns the longest delay before the access is

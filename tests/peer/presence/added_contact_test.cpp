@@ -1,0 +1,91 @@
+// A new contact gets the key of records that were published before it had access.
+#include "peer/presence/whole_peer_fixture.hpp"
+
+namespace cedarline::test {
+namespace {
+
+using enum CommandKind;
+
+struct AddedContactTest : WholePeerTest {
+  void drop_packets_between_ann_and_supernodes() {
+    network.filter = [this](const Packet& packet) {
+      return packet.source != ann->host.address || cluster.is_replica(packet.destination.address);
+    };
+  }
+
+  void add_dan_after_choosing(Presence presence) {
+    EXPECT_FALSE(ann->run_command({.kind = set_presence, .presence = presence}).error);
+    EXPECT_FALSE(ann->run_command({add_contact, "dan"}).error);
+  }
+
+  std::vector<Presence> list_presences_shown_to_dan() const {
+    std::vector<Presence> presences;
+    for (const Event& event : dan->events) {
+      if (event.kind == EventKind::presence_changed) {
+        presences.push_back(event.presence);
+      }
+    }
+    return presences;
+  }
+
+  PeerDevice* dan = [this] {
+    cluster.import_account({.name = "dan"}, password);
+    PeerDevice& peer = add_peer("dan", SupernodeMode::never);
+    network.run_for(10s);
+    return &peer;
+  }();
+};
+
+TEST_F(AddedContactTest, ListReadDoesNotShowThePresenceFromBeforeInvisible) {
+  EXPECT_FALSE(dan->run_command({add_contact, "ann"}).error);
+  network.run_for(5s);
+  add_dan_after_choosing(Presence::invisible);
+  EXPECT_EQ(dan->run_command({list_contacts}).contacts.at(0).presence, Presence::offline);
+  network.run_for(presence_lag_max);
+  EXPECT_TRUE(list_presences_shown_to_dan().empty());
+}
+
+TEST_F(AddedContactTest, AdditionInReturnShowsOnlyThePresenceSinceTheAccess) {
+  drop_packets_between_ann_and_supernodes();
+  add_dan_after_choosing(Presence::away);
+  EXPECT_FALSE(dan->run_command({add_contact, "ann"}).error);
+  network.run_for(2s);
+  network.filter = nullptr;
+  network.run_for(presence::bound::delivery);
+  EXPECT_EQ(list_presences_shown_to_dan(), std::vector{Presence::away});
+}
+
+TEST_F(AddedContactTest, InvisibleUserThatLosesItsSupernodesIsNeverShown) {
+  drop_packets_between_ann_and_supernodes();
+  add_dan_after_choosing(Presence::invisible);
+  EXPECT_FALSE(dan->run_command({add_contact, "ann"}).error);
+  network.run_for(presence_lag_max);
+  EXPECT_TRUE(list_presences_shown_to_dan().empty());
+}
+
+TEST_F(AddedContactTest, LaterListChangesAndReadsDoNotProlongTheWait) {
+  add_dan_after_choosing(Presence::away);
+  EXPECT_FALSE(dan->run_command({add_contact, "ann"}).error);
+  const TimePoint deadline = network.now + presence::bound::delivery;
+  for (bool is_addition = false; network.now < deadline; is_addition = !is_addition) {
+    EXPECT_FALSE(ann->run_command({is_addition ? add_contact : remove_contact, "eve"}).error);
+    EXPECT_FALSE(dan->run_command({list_contacts}).error);
+    network.run_for(50ms);
+  }
+  EXPECT_EQ(list_presences_shown_to_dan(), std::vector{Presence::away});
+}
+
+TEST_F(AddedContactTest, UserThatNeverLearnsOfItsChangeIsShownWithinTheBound) {
+  network.filter = [this](const Packet& packet) {
+    return !cluster.is_replica(packet.source) ||
+           (packet.destination.address != ann->host.address &&
+            wire::parse_header(packet.datagram)->family != wire::Family::tunnel);
+  };
+  EXPECT_TRUE(ann->run_command({add_contact, "dan"}).error);
+  EXPECT_FALSE(dan->run_command({add_contact, "ann"}).error);
+  network.run_for(presence_lag_max - reply_deadline);
+  EXPECT_EQ(list_presences_shown_to_dan(), std::vector{Presence::online});
+}
+
+}  // namespace
+}  // namespace cedarline::test
