@@ -27,5 +27,5 @@ marked with the file `store/unconfirmed-copy`. It reports no digest until a majo
 other replica has reported it, has no store, or has such a copy. An unconfirmed store redirects its clients again from the
 first differing report. `test_copy_of_an_unconfirmed_store_outvotes_no_other` failed before that.
 
-The cost is that such a dispute needs the operator, whichever side is wrong. A sound store that returns too late to follow the
-log cannot be compared, and is still replaced. A backup can still come from a store that nothing has confirmed or contradicted.
+The cost is that such a dispute needs the operator, whichever side is wrong. Separate entries cover
+[backups](bug-backup-of-unconfirmed-store.md), and [a sound store that is too old for the log](bug-outdated-store-replaced-uncompared.md).

@@ -97,8 +97,12 @@ void add_backup_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("backup", "Save the data of a running directory");
   const auto config = add_config_option(command);
   const auto output = add_path_option(command, "--out", "A new directory for the backup");
+  const auto allows_unconfirmed = std::make_shared<bool>();
+  command.add_flag("--allow-unconfirmed", *allows_unconfirmed,
+                   "Accept a store whose contents no majority of the replicas confirms");
   command.callback([=] {
-    fmt::print("Saved revision {} in {}.\n", directory::create_backup(*config, *output), *output);
+    fmt::print("Saved revision {} in {}.\n",
+               directory::create_backup(*config, *output, *allows_unconfirmed), *output);
   });
 }
 

@@ -2,11 +2,12 @@
 
 import shutil
 import subprocess
+import time
 
 import pytest
 
 from cluster import Cluster, Replica, kill_replicas, start_replicas
-from driver import run_successfully, wait_until
+from driver import run_cedarline, run_successfully, wait_until
 from mock_disk import TEST_PROGRAMS
 
 
@@ -55,7 +56,8 @@ def test_disputed_store_neither_serves_nor_is_copied(cluster: Cluster) -> None:
     cluster.start_peer(faulty).sign_in("user1999")
 
 
-def test_copy_of_an_unconfirmed_store_outvotes_no_other(cluster: Cluster) -> None:
+def copy_differing_store(cluster: Cluster, log_retention_mib: int = 128) -> None:
+    """Replica 1 downloads the differing store of replica 0, while replica 2 is stopped."""
     faulty, copy, sound = cluster.replicas
     cluster.write_contacts(faulty)
     sound.stop_process()
@@ -63,7 +65,14 @@ def test_copy_of_an_unconfirmed_store_outvotes_no_other(cluster: Cluster) -> Non
     kill_replicas([faulty, copy])
     erase_account(faulty)
     shutil.rmtree(copy.data_directory / "store")
+    for replica in (faulty, copy):
+        replica.set_config_value("log_retention_mib", log_retention_mib)
     start_replicas([faulty, copy])
+
+
+def test_copy_of_an_unconfirmed_store_outvotes_no_other(cluster: Cluster) -> None:
+    faulty, copy, sound = cluster.replicas
+    copy_differing_store(cluster)
     copy.stop_process()
     start_replicas([copy])
     sound.start_process()
@@ -81,6 +90,57 @@ def test_copy_of_an_unconfirmed_store_outvotes_no_other(cluster: Cluster) -> Non
     cluster.start_peer(faulty).sign_in("user1999")
     wait_until(lambda: all(replica.get_metric("digest_confirmations_total") > 0
                            for replica in cluster.replicas))
+
+
+def test_unconfirmed_store_is_not_backed_up_and_keeps_its_log(cluster: Cluster) -> None:
+    faulty, _, sound = cluster.replicas
+    copy_differing_store(cluster, log_retention_mib=0)
+    backup = cluster.directory / "backup"
+    command = ["backup", "--config", str(faulty.config_file), "--out", str(backup)]
+    start_time = time.monotonic()
+    result = run_cedarline(*command)
+    assert result.returncode != 0 and "--allow-unconfirmed" in result.stderr
+    assert not backup.exists()
+    run_successfully(*command, "--allow-unconfirmed")
+
+    # The leader trims the log every 2 s.
+    time.sleep(max(0, start_time + 4 - time.monotonic()))
+    sound.start_process()
+    wait_until(lambda: sound.count_events("digest_mismatch")
+               or sound.count_events("transfer_started"))
+    assert not sound.count_events("transfer_started")
+
+
+def replace_outdated_store_by_differing_one(cluster: Cluster) -> None:
+    """The log is trimmed past the store of replica 2 before that of replica 0 differs."""
+    faulty, copy, sound = cluster.replicas
+    for replica in cluster.replicas:
+        replica.set_config_value("log_retention_mib", 0)
+    kill_replicas(cluster.replicas)
+    start_replicas(cluster.replicas)
+    sound.stop_process()
+    cluster.write_contacts(faulty)
+    revision = faulty.get_metric("applied_revision")
+    wait_until(lambda: all(replica.get_metric("trimmed_revision") >= revision
+                           for replica in (faulty, copy)))
+    # etcd commits that to its database within 0.5 s.
+    time.sleep(1.5)
+    kill_replicas(cluster.replicas)
+    erase_account(faulty)
+    shutil.rmtree(copy.data_directory / "store")
+    start_replicas(cluster.replicas)
+    assert sound.count_events("transfer_finished")
+
+
+def test_store_that_an_unconfirmed_one_replaces_is_kept(cluster: Cluster) -> None:
+    replace_outdated_store_by_differing_one(cluster)
+    assert len(list(cluster.replicas[2].data_directory.glob("replaced-*/store/CURRENT"))) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="no log leads from the sound store to the differing one")
+def test_store_that_is_too_old_for_the_log_contradicts_a_differing_one(cluster: Cluster) -> None:
+    replace_outdated_store_by_differing_one(cluster)
+    cluster.start_peer(cluster.replicas[2]).sign_in("user1999")
 
 
 @pytest.mark.xfail(strict=True, reason="no other store exists to compare it with")

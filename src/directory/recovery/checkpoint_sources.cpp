@@ -1,5 +1,6 @@
 #include "directory/recovery/checkpoint_sources.hpp"
 
+#include "directory/recovery/configuration.hpp"
 #include "directory/recovery/formation.hpp"
 
 namespace cedarline::directory::recovery {
@@ -64,6 +65,22 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view) {
     });
   }
   return sources;
+}
+
+std::uint32_t get_confirmation_size(const ClusterView& view) {
+  const Configuration& configuration = view.get_own_status().member().generation().configuration();
+  const std::uint32_t participant_count = ReplicaSet(configuration.participants()).count();
+  return participant_count == 0 ? view.get_majority_size()
+                                : std::min(participant_count, get_majority_size(configuration));
+}
+
+bool is_copy_confirmed(const ClusterView& view) {
+  const StoreStatus& store = view.get_own_status().store();
+  return store.is_confirmed() &&
+         std::ranges::none_of(list_indexes(store.differing_replicas()), [&](std::uint32_t index) {
+           const ReplicaStatus* const other = view.find_status(index);
+           return other != nullptr && other->store().is_confirmed();
+         });
 }
 
 }  // namespace cedarline::directory::recovery

@@ -25,6 +25,13 @@ std::uint64_t choose_trim_revision(const ClusterView& view, std::uint32_t voter_
                                    std::uint64_t retention_size) {
   const MemberStatus& own = view.get_own_status().member();
   const bool waits_for_catch_up = own.log_size() < catch_up_log_size_max;
+  // The store of an absent replica can confirm or contradict the others only by following the log.
+  if (std::ranges::any_of(view.statuses, [&](const auto& status) {
+        return status && status->store().lacks_confirmation() &&
+               can_follow_log(status->store(), own);
+      })) {
+    retention_size = catch_up_log_size_max;
+  }
   std::uint64_t needed_revision = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::uint64_t> claims;
   for (const auto& status : view.statuses) {

@@ -19,14 +19,15 @@ namespace fs = std::filesystem;
 
 /// A backup has the layout of a data_dir. Returns its revision.
 std::uint64_t download_backup(const ReplicaConfig& config, std::uint32_t source_index,
-                              const DataDirectory& backup) {
+                              const DataDirectory& backup, bool allows_unconfirmed) {
   backup.clean_up();
   const fs::path store_path = backup.reset_scratch_path("store");
   const recovery::Generation generation =
       connect_to_replica(config, source_index)
-          .download_checkpoint(
-              store_path,
-              {.bytes_per_second = config.get_transfer_bytes_per_second(), .is_linearizable = true})
+          .download_checkpoint(store_path,
+                               {.bytes_per_second = config.get_transfer_bytes_per_second(),
+                                .is_linearizable = true,
+                                .allows_unconfirmed = allows_unconfirmed})
           .generation();
   const std::uint64_t revision = RocksStore(store_path).get_position().revision();
   install_origin(
@@ -39,7 +40,8 @@ std::uint64_t download_backup(const ReplicaConfig& config, std::uint32_t source_
   return revision;
 }
 
-std::uint64_t download_from_any_replica(const ReplicaConfig& config, const DataDirectory& backup) {
+std::uint64_t download_from_any_replica(const ReplicaConfig& config, const DataDirectory& backup,
+                                        bool allows_unconfirmed) {
   std::vector<std::string> failures;
   for (std::uint32_t offset = 0; offset < config.peer_addresses.size(); ++offset) {
     const std::uint32_t index = (config.index + offset) % config.peer_addresses.size();
@@ -49,7 +51,7 @@ std::uint64_t download_from_any_replica(const ReplicaConfig& config, const DataD
       continue;
     }
     try {
-      return download_backup(config, index, backup);
+      return download_backup(config, index, backup, allows_unconfirmed);
     } catch (const std::runtime_error& error) {
       failures.push_back(fmt::format("from replica {}: {}", index, error.what()));
     }
@@ -76,7 +78,8 @@ void check_partial_backup(const fs::path& partial_path) {
 
 }  // namespace
 
-std::uint64_t create_backup(const fs::path& config_file, const fs::path& backup_directory) {
+std::uint64_t create_backup(const fs::path& config_file, const fs::path& backup_directory,
+                            bool allows_unconfirmed) {
   runtime::raise_open_file_limit();
   const ReplicaConfig config = load_replica_config(config_file);
   const fs::path target = (fs::absolute(backup_directory) / "").parent_path();
@@ -100,7 +103,8 @@ std::uint64_t create_backup(const fs::path& config_file, const fs::path& backup_
     std::error_code ignored;
     fs::remove_all(partial_path, ignored);
   };
-  const std::uint64_t revision = download_from_any_replica(config, DataDirectory(partial_path));
+  const std::uint64_t revision =
+      download_from_any_replica(config, DataDirectory(partial_path), allows_unconfirmed);
   fs::rename(partial_path, target);
   std::move(remove_partial_backup).Cancel();
   fs::remove(target / "lock");

@@ -31,6 +31,16 @@ void DigestComparison::record_own_digest(std::uint64_t request_revision, std::ui
   }
 }
 
+std::uint32_t DigestComparison::count_agreeing_reports(std::uint64_t request_revision) const {
+  const auto match = rounds_.find(request_revision);
+  if (match == rounds_.end()) {
+    return 0;
+  }
+  const Round& round = match->second;
+  return std::ranges::count_if(round.reported_digests,
+                               [&](const auto& pair) { return pair.second == round.own_digest; });
+}
+
 DigestVerdict DigestComparison::add_report(const DigestEntry& report, std::uint32_t majority_size) {
   const auto match = rounds_.find(report.request_revision);
   if (match == rounds_.end() ||

@@ -39,6 +39,8 @@ class DigestComparison {
  public:
   void record_own_digest(std::uint64_t request_revision, std::uint64_t digest);
   DigestVerdict add_report(const DigestEntry& report, std::uint32_t majority_size);
+  /// Returns how many replicas have reported the own digest for that request.
+  std::uint32_t count_agreeing_reports(std::uint64_t request_revision) const;
   /// Whether that replica has ever reported the own digest.
   bool has_agreed(std::uint64_t replica_index) const {
     return agreeing_indexes_.contains(replica_index);

@@ -3,32 +3,56 @@
 #include <fmt/format.h>
 
 #include "crypto/secure_random.hpp"
+#include "directory/recovery/checkpoint_sources.hpp"
 #include "directory/store/digest_comparison.hpp"
 
 namespace cedarline::directory {
 namespace {
 
 constexpr Duration catch_up_timeout = 4s;
+/// A replica that is not caught up at a request reports no digest for it.
+constexpr Duration digest_request_interval = 1s;
 
-/// Returns once `store` holds every entry that the quorum had committed before the call.
-void wait_for_committed_entries(ReplicaState& state, const RocksStore& store) {
+std::shared_ptr<RocksStore> lock_store(const std::weak_ptr<RocksStore>& weak_store) {
+  auto store = weak_store.lock();
+  rpc::require_condition(store != nullptr, "the replica has no store");
+  return store;
+}
+
+/// Returns once the store holds every entry that the quorum had committed before the call, and,
+/// unless `allows_unconfirmed`, a later comparison has confirmed its digest. After the timeout, an
+/// earlier confirmation suffices, as for any copy. The store is not kept open meanwhile, because
+/// the comparison may replace it.
+void wait_for_committed_entries(ReplicaState& state, const std::weak_ptr<RocksStore>& store,
+                                bool allows_unconfirmed) {
   const auto member = state.voting_member.load();
   rpc::require_condition(member != nullptr, "the replica is not a voter");
   const std::uint64_t committed_revision =
       member->generation.revision_base() + member->client->read_last_revision();
-  // A configuration takes a revision that no store records, so an entry must follow it.
-  state.append_entry(encode_digest_entry({}));
   const TimePoint deadline = state.read_clock() + catch_up_timeout;
-  while (true) {
-    const recovery::StorePosition position = store.get_position();
-    if (position.generation_id() == member->generation.id() &&
-        position.revision() >= committed_revision) {
+  for (TimePoint request_time = TimePoint::min();;) {
+    if (state.read_clock() >= request_time) {
+      // A configuration takes a revision that no store records, so an entry must follow it anyway.
+      state.append_entry(encode_digest_entry({}));
+      request_time = state.read_clock() + digest_request_interval;
+    }
+    const std::uint64_t confirmed_revision = state.store_status.load().confirmed_revision();
+    const recovery::StorePosition position = lock_store(store)->get_position();
+    const bool is_caught_up = position.generation_id() == member->generation.id() &&
+                              position.revision() >= committed_revision;
+    if (is_caught_up && (allows_unconfirmed || confirmed_revision > committed_revision)) {
       return;
     }
     if (state.read_clock() >= deadline) {
+      if (is_caught_up && recovery::is_copy_confirmed(state.get_view())) {
+        return;
+      }
       throw rpc::RpcError({grpc::FAILED_PRECONDITION,
-                           fmt::format("the store lags: it has applied revision {} of {}",
-                                       position.revision(), committed_revision)});
+                           is_caught_up
+                               ? "no majority confirms the store's state digest: start the other "
+                                 "replicas, or accept that with --allow-unconfirmed"
+                               : fmt::format("the store lags: it has applied revision {} of {}",
+                                             position.revision(), committed_revision)});
     }
     state.sleep_unless_stopped({}, state_poll_interval);
   }
@@ -37,18 +61,18 @@ void wait_for_committed_entries(ReplicaState& state, const RocksStore& store) {
 }  // namespace
 
 rpc::Manifest export_checkpoint(ReplicaState& state, const rpc::CheckpointRequest& request) {
-  const auto store = state.store.load().lock();
-  rpc::require_condition(store != nullptr, "the replica has no store");
+  const std::weak_ptr<RocksStore> weak_store = state.store.load();
   if (request.is_linearizable()) {
-    wait_for_committed_entries(state, *store);
+    wait_for_committed_entries(state, weak_store, request.allows_unconfirmed());
   }
+  const auto store = lock_store(weak_store);
   const std::uint64_t revision = store->get_position().revision();
   const std::uint64_t export_id = crypto::SecureRandom()();
   const auto path = state.data_directory.reset_scratch_path(fmt::format("export-{:x}", export_id));
   store->write_checkpoint(path);
   rpc::Manifest manifest = state.exports.add_export(state.read_clock(), export_id, path);
   manifest.set_revision(revision);
-  manifest.set_is_confirmed(state.store_status.load().is_confirmed());
+  manifest.set_is_confirmed(recovery::is_copy_confirmed(state.get_view()));
   *manifest.mutable_generation() = state.member_status.load().generation();
   return manifest;
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "directory/recovery/checkpoint_sources.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "runtime/files.hpp"
 
@@ -66,6 +67,10 @@ void StoreChecker::describe_comparison(recovery::StoreStatus& status) const {
   status.set_is_comparison_pending(is_comparison_pending());
   status.set_is_confirmed(is_confirmed_);
   status.set_is_unconfirmed_copy(is_unconfirmed_copy_);
+  status.set_confirmed_revision(confirmed_revision_);
+  status.set_differing_replicas(differing_replicas_);
+  status.set_lacks_confirmation(status.confirmed_revision() == 0 ||
+                                status.differing_replicas() != 0);
 }
 
 bool StoreChecker::is_comparison_pending() const {
@@ -94,6 +99,20 @@ void StoreChecker::remove_copy_mark() {
   }
 }
 
+void StoreChecker::track_confirmation(const DigestEntry& report, DigestVerdict verdict,
+                                      const recovery::ClusterView& view) {
+  if (report.request_revision <= confirmed_revision_) {
+    return;
+  }
+  if (comparison_.count_agreeing_reports(report.request_revision) >=
+      recovery::get_confirmation_size(view)) {
+    differing_replicas_ = 0;
+    confirmed_revision_ = report.request_revision;
+  } else if (verdict == DigestVerdict::different && report.replica_index < peer_address_count_max) {
+    differing_replicas_ |= 1U << report.replica_index;
+  }
+}
+
 bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
   const auto digest_entry = decode_digest_entry(as_byte_view(entry.data));
   if (!digest_entry) {
@@ -111,7 +130,10 @@ bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
     }
     return true;
   }
-  switch (comparison_.add_report(*digest_entry, state_.get_view().get_majority_size())) {
+  const recovery::ClusterView view = state_.get_view();
+  const DigestVerdict verdict = comparison_.add_report(*digest_entry, view.get_majority_size());
+  track_confirmation(*digest_entry, verdict, view);
+  switch (verdict) {
     case DigestVerdict::undecided:
       break;
     case DigestVerdict::confirmed:

@@ -33,6 +33,8 @@ class StoreChecker {
   /// Whether each other replica has reported the own digest, or has no store that could outvote it.
   bool is_undisputed(const recovery::ClusterView& view) const;
   void remove_copy_mark();
+  void track_confirmation(const DigestEntry& report, DigestVerdict verdict,
+                          const recovery::ClusterView& view);
   bool is_comparison_pending() const;
 
   ReplicaState& state_;
@@ -42,6 +44,9 @@ class StoreChecker {
   std::atomic<bool> is_confirmed_ = false;
   bool has_timed_out_ = false;
   std::atomic<bool> has_mismatch_ = false;
+  // As in StoreStatus.
+  std::atomic<std::uint64_t> confirmed_revision_ = 0;
+  std::atomic<std::uint32_t> differing_replicas_ = 0;
   TimePoint comparison_deadline_ = no_deadline;
   TimePoint next_request_time_ = TimePoint::min();
 };

@@ -83,7 +83,12 @@ void StoreSupervisor::replace_store(const std::stop_token& stop_token) {
   const std::uint32_t source_index = sources[(view.own_index + download_count_++) % sources.size()];
   state_.store_status.modify([](auto& status) { status.set_is_downloading(true); });
   log_event("transfer_started", {{"source_replica", source_index}});
-  io_.download_store(source_index, is_store_abandoned || is_outvoted_, stop_token);
+  // An intact store that is too old for the log cannot be compared, and may be the only sound one.
+  const bool may_be_last_sound_store = earliest_open_time_ == TimePoint::min() &&
+                                       closed_position_ && closed_position_->revision() > 0 &&
+                                       view.statuses[source_index]->store().lacks_confirmation();
+  io_.download_store(source_index, is_store_abandoned || is_outvoted_ || may_be_last_sound_store,
+                     stop_token);
   is_outvoted_ = false;
   closed_position_.reset();
   state_.store_status.modify([](auto& status) { status.clear_closed_position(); });

@@ -24,6 +24,7 @@ rpc::Manifest ControlClient::download_checkpoint(
     const std::function<void(std::uint64_t size)>& prepare_space) {
   rpc::CheckpointRequest request;
   request.set_is_linearizable(options.is_linearizable);
+  request.set_allows_unconfirmed(options.allows_unconfirmed);
   rpc::Manifest manifest = call_method(&Stub::ExportCheckpoint, request, export_timeout);
   if (prepare_space) {
     std::uint64_t total_size = 0;

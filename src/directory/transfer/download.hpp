@@ -17,6 +17,8 @@ struct DownloadOptions {
   std::stop_token stop_token;
   /// A checkpoint must hold every write that was acknowledged before the download started.
   bool is_linearizable = false;
+  /// See CheckpointRequest.allows_unconfirmed.
+  bool allows_unconfirmed = false;
 };
 
 /// Throws rpc::RpcError.
