@@ -1,5 +1,7 @@
 #include "directory/recovery/election_timeout.hpp"
 
+#include <utility>
+
 #include "directory/recovery/configuration.hpp"
 
 namespace cedarline::directory::recovery {
@@ -18,17 +20,31 @@ bool are_participants_connected(const ClusterView& view, ReplicaSet participants
   });
 }
 
-/// One member is replaced at a time, by index and the leader last, while a voter is spare.
+/// One member is replaced at a time, by index and the leader last, while every other replica votes.
+/// With a second voter out, one crash could end the quorum, and a formation would need that
+/// replica.
 bool is_next_to_replace(const ClusterView& view, const Configuration& configuration) {
-  std::vector<std::uint32_t> voters = list_active_voters(view);
-  std::erase_if(voters, [&](auto index) { return !view.statuses[index]->store().is_caught_up(); });
-  if (voters.size() <= get_majority_size(configuration)) {
+  ReplicaSet voters;
+  for (const std::uint32_t index : list_active_voters(view)) {
+    voters[index] = view.statuses[index]->store().is_caught_up();
+  }
+  voters.set(view.own_index);
+  const ReplicaSet required_voters =
+      ReplicaSet(configuration.participants()) |
+      make_replica_range(
+          std::max(configuration.replica_count(), view.get_own_status().target_replica_count()));
+  if ((required_voters & ~voters).any()) {
     return false;
   }
-  return view.own_index == std::ranges::min(voters, {}, [&](std::uint32_t index) {
+  return view.own_index == std::ranges::min(list_indexes(voters), {}, [&](std::uint32_t index) {
            const MemberStatus& member = view.statuses[index]->member();
            return std::tuple(!member.has_short_election_timeout(), member.is_leader(), index);
          });
+}
+
+bool is_any_leader(const ClusterView& view) {
+  const std::vector<std::uint32_t> voters = list_active_voters(view);
+  return !voters.empty() && view.statuses[voters.front()]->member().is_leader();
 }
 
 }  // namespace
@@ -84,14 +100,20 @@ ElectionTimeoutPolicy::Action ElectionTimeoutPolicy::choose_action(TimePoint now
     election_deadline_ = no_deadline;
     return Action::none;
   }
-  if (is_stable && is_next_to_replace(view, configuration)) {
-    if (!own.is_leader()) {
+  const bool is_next = is_next_to_replace(view, configuration);
+  if (is_stable && is_next) {
+    // etcd abandons a transfer after the leader's election timeout, so under load it never
+    // succeeds.
+    if (!own.is_leader() || std::exchange(has_requested_transfer_, true)) {
       return Action::stop_member;
     }
     stability_time_ = no_deadline;
     return Action::transfer_leadership;
   }
-  return now >= election_deadline_ && !own.has_leader() ? Action::stop_member : Action::none;
+  // While another member leads, this one prevents no election.
+  return now >= election_deadline_ && !own.has_leader() && (is_next || !is_any_leader(view))
+             ? Action::stop_member
+             : Action::none;
 }
 
 }  // namespace cedarline::directory::recovery

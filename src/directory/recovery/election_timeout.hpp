@@ -53,6 +53,7 @@ class ElectionTimeoutPolicy {
   TimePoint stability_time_ = no_deadline;
   TimePoint election_deadline_ = no_deadline;
   TimePoint pause_end_time_ = TimePoint::min();
+  bool has_requested_transfer_ = false;
 };
 
 }  // namespace cedarline::directory::recovery

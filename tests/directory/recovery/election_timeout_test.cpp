@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "directory/recovery/configuration.hpp"
 #include "directory/recovery/test_views.hpp"
 
 namespace cedarline::directory::recovery {
@@ -11,12 +12,14 @@ using Action = ElectionTimeoutPolicy::Action;
 
 class ElectionTimeoutTest : public testing::Test {
  protected:
-  ElectionTimeoutTest() {
-    for (std::uint32_t index = 0; index < 3; ++index) {
-      get_store(view, index).set_is_caught_up(true);
-      get_member(view, index).set_has_short_election_timeout(true);
+  static ClusterView make_distant_view(std::uint32_t replica_count) {
+    ClusterView distant = make_healthy_view(replica_count);
+    for (std::uint32_t index = 0; index < replica_count; ++index) {
+      get_store(distant, index).set_is_caught_up(true);
+      get_member(distant, index).set_has_short_election_timeout(true);
+      distant.rtts[index] = index == 0 ? 0ms : 500ms;
     }
-    view.rtts = {0ms, 500ms, 500ms};
+    return distant;
   }
 
   Action choose_action_after(Duration duration) {
@@ -24,7 +27,7 @@ class ElectionTimeoutTest : public testing::Test {
     return policy.choose_action(now += duration, view);
   }
 
-  ClusterView view = make_healthy_view(3);
+  ClusterView view = make_distant_view(3);
   ElectionTimeoutPolicy policy{0ms};
   TimePoint now;
 };
@@ -38,6 +41,57 @@ TEST_F(ElectionTimeoutTest, OneMemberIsReplacedAtATimeAndTheLeaderLast) {
   view.statuses[2] = view.statuses[1];
   EXPECT_EQ(policy.choose_action(now, view), Action::transfer_leadership);
   get_member(view, 0).set_is_leader(false);
+  EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::confirmation_duration), Action::stop_member);
+}
+
+TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteWhileAnotherOfFiveRejoins) {
+  view = make_distant_view(5);
+  get_member(view, 4).set_role(ROLE_LEARNER);
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+  get_member(view, 4).set_role(ROLE_VOTER);
+  get_store(view, 4).set_is_caught_up(false);
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+  get_store(view, 4).set_is_caught_up(true);
+  EXPECT_EQ(choose_action_after(1h), Action::stop_member);
+}
+
+TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteWhileAnotherOfFiveIsRemovedAsAbsent) {
+  view = make_distant_view(5);
+  Configuration configuration = make_full_configuration(generation_number, 5);
+  configuration.set_participants(make_replica_range(4).to_ulong());
+  view.statuses[4].reset();
+  for (std::uint32_t index = 0; index < 4; ++index) {
+    *get_member(view, index).mutable_generation()->mutable_configuration() = configuration;
+  }
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+}
+
+TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteDuringAnAddition) {
+  view.statuses[0]->set_target_replica_count(5);
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+}
+
+TEST_F(ElectionTimeoutTest, MemberThatAloneLacksTheLeaderKeepsItsVoteWhileAnotherRejoins) {
+  view = make_distant_view(5);
+  get_member(view, 0).set_has_leader(false);
+  get_member(view, 1).set_is_leader(true);
+  get_member(view, 4).set_role(ROLE_LEARNER);
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+  get_member(view, 4).set_role(ROLE_VOTER);
+  EXPECT_EQ(choose_action_after(1h), Action::stop_member);
+}
+
+TEST_F(ElectionTimeoutTest, MemberStopsIfNoLeaderLastsWhileAnotherRejoins) {
+  get_member(view, 0).set_has_leader(false);
+  get_member(view, 2).set_role(ROLE_LEARNER);
+  EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::election_duration_max), Action::stop_member);
+}
+
+TEST_F(ElectionTimeoutTest, LeaderStopsAfterAFailedTransfer) {
+  get_member(view, 0).set_is_leader(true);
+  get_member(view, 1).set_has_short_election_timeout(false);
+  get_member(view, 2).set_has_short_election_timeout(false);
+  EXPECT_EQ(choose_action_after(1h), Action::transfer_leadership);
   EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::confirmation_duration), Action::stop_member);
 }
 
