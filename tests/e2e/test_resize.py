@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import signal
 import socket
 import time
@@ -211,6 +212,27 @@ def test_replica_whose_file_predates_an_addition_gets_the_added_addresses(cluste
     kill_replicas(cluster.replicas)
     start_replicas(cluster.replicas)
     assert replaced.config_file.read_text() == new_text
+
+
+def test_removal_continues_after_a_remaining_replica_restarts(tmp_path: Path) -> None:
+    with Cluster(tmp_path, 5) as cluster, ThreadPoolExecutor() as executor:
+        cluster.import_accounts(1)
+        start_replicas(cluster.replicas)
+        restarted = cluster.replicas[2]
+        restarted.stop_process()
+        # While its etcd fails, it answers but never votes, so the removal waits.
+        (tmp_path / "etcd").symlink_to("/usr/bin/false")
+        restarted.command_prefix = ["env", f"PATH={tmp_path}:{os.environ['PATH']}"]
+        restarted.start_process()
+        wait_until(restarted.get_health)
+        removal = executor.submit(remove_replicas, cluster, 3)
+        wait_until(lambda: cluster.replicas[-1].count_events("resize_requested"))
+        restarted.stop_process()
+        restarted.command_prefix = []
+        restarted.start_process()
+        removal.result()
+        wait_until_serving(cluster.replicas)
+        assert [replica.get_metric("replicas") for replica in cluster.replicas] == [3, 3, 3]
 
 
 def test_unsafe_changes_are_refused(cluster: Cluster, tmp_path: Path) -> None:

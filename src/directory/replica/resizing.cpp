@@ -1,5 +1,7 @@
 #include "directory/replica/resizing.hpp"
 
+#include <utility>
+
 #include <fmt/format.h>
 
 #include "base/result.hpp"
@@ -42,6 +44,23 @@ void send_request(const ReplicaConfig& config, recovery::ReplicaSet replicas,
     } catch (const rpc::RpcError& error) {
       throw std::runtime_error(
           fmt::format("replica {}: {}; repair that and repeat the command", index, error.what()));
+    }
+  }
+}
+
+/// A replica that restarts takes the number of its peer addresses as its target again.
+void repeat_request_after_restart(const ReplicaConfig& config, const recovery::ClusterView& view,
+                                  const rpc::ResizeRequest& request) {
+  for (const std::uint32_t index : recovery::list_indexes(view.get_reachable_replicas())) {
+    const recovery::ReplicaStatus& status = *view.statuses[index];
+    if (status.target_replica_count() == request.replica_count() ||
+        std::cmp_not_equal(status.target_replica_count(), status.peer_addresses_size())) {
+      continue;
+    }
+    try {
+      connect_to_replica(config, index).call_method(&ControlClient::Stub::Resize, request);
+    } catch (const rpc::RpcError&) {
+      continue;  // The next view shows whether the replica still lacks the target.
     }
   }
 }
@@ -97,6 +116,7 @@ void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count)
   request.set_keeps_peer_addresses(true);
   send_request(config, view.get_reachable_replicas(), request);
   const auto is_stored = [&](const recovery::ClusterView& current) {
+    repeat_request_after_restart(config, current, request);
     return std::ranges::all_of(recovery::list_indexes(remaining), [&](std::uint32_t index) {
       const auto status = current.statuses[index].value_or(recovery::ReplicaStatus());
       const recovery::Configuration& stored = status.member().generation().configuration();
