@@ -26,6 +26,7 @@ class DelayProxy(contextlib.ExitStack):
     def __init__(self, cluster: Cluster, distant: list[Replica], round_trip: float) -> None:
         super().__init__()
         self.round_trip = round_trip
+        self.handshake_duration = 0.0
         self._replicas = cluster.replicas
         self._distant = distant
         self._is_stopping = False
@@ -56,6 +57,7 @@ class DelayProxy(contextlib.ExitStack):
                                   reader: asyncio.StreamReader,
                                   writer: asyncio.StreamWriter) -> None:
         with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
+            await asyncio.sleep(self.handshake_duration)
             remote_reader, remote_writer = await asyncio.open_connection(host, port)
             with contextlib.closing(remote_writer):
                 await asyncio.gather(self._copy_stream(reader, remote_writer, ends),
@@ -118,6 +120,16 @@ def test_directory_serves_after_the_round_trip_has_grown(tmp_path: Path) -> None
         leader.signal_group(signal.SIGCONT)
         # A member that has had no leader for 60 s restarts.
         wait_for_consecutive_writes(writer, 90)
+
+
+def test_replicas_connect_although_the_handshakes_outlast_three_polls(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster, DelayProxy(cluster, cluster.replicas, 0.85) as proxy:
+        proxy.handshake_duration = proxy.round_trip
+        for replica in cluster.replicas:
+            replica.start_process()
+        for replica in cluster.replicas:
+            wait_until(replica.get_health)
+            wait_until(lambda: replica.get_metric("reachable_replicas") == 3)
 
 
 @contextlib.contextmanager

@@ -33,6 +33,8 @@ struct ClusterView {
   Duration rtt_max{};
   /// The same for each replica.
   std::array<Duration, ReplicaSet().size()> rtts{};
+  /// From the last few status requests alone, so they may include queueing delay.
+  std::array<Duration, ReplicaSet().size()> recent_rtts{};
   std::uint64_t network_id = 0;
   /// Whether anybody asks for the own status. Nobody asks a machine that has been replaced.
   bool is_polled = true;

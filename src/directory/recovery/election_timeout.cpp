@@ -50,13 +50,13 @@ bool is_any_leader(const ClusterView& view) {
 }  // namespace
 
 bool ElectionTimeoutPolicy::is_timeout_short(const ClusterView& view) const {
-  return is_timeout_short_for(view, view.get_reachable_replicas());
+  return is_timeout_short_for(view, view.get_reachable_replicas(), view.rtts);
 }
 
-bool ElectionTimeoutPolicy::is_timeout_short_for(const ClusterView& view,
-                                                 ReplicaSet replicas) const {
+bool ElectionTimeoutPolicy::is_timeout_short_for(const ClusterView& view, ReplicaSet replicas,
+                                                 std::span<const Duration> rtts) const {
   const auto near_count = std::ranges::count_if(list_indexes(replicas), [&](std::uint32_t index) {
-    return 3 * view.rtts[index] <= 2 * election_timeout_;
+    return 3 * rtts[index] <= 2 * election_timeout_;
   });
   const std::uint32_t majority_size = get_majority_size(find_newest_configuration(view));
   return near_count < majority_size && replicas.count() >= majority_size;
@@ -71,10 +71,15 @@ Duration ElectionTimeoutPolicy::choose_pause(TimePoint now, const ClusterView& v
     voters[index] =
         member.role() == ROLE_VOTER && member.generation().id() == own.generation().id();
   }
-  if (own.role() != ROLE_VOTER || !is_timeout_short_for(view, voters)) {
+  // A needless pause costs little, so it does not wait until view.rtts show a rise.
+  auto rtts = view.rtts;
+  for (const std::uint32_t index : list_indexes(voters)) {
+    rtts[index] = std::max(rtts[index], view.recent_rtts[index]);
+  }
+  if (own.role() != ROLE_VOTER || !is_timeout_short_for(view, voters, rtts)) {
     return {};
   }
-  const Duration needed_timeout = compute_election_timeout(view.rtt_max);
+  const Duration needed_timeout = compute_election_timeout(std::ranges::max(rtts));
   if (own.voter_count() > 0 && list_active_voters(view).empty()) {
     pause_end_time_ = now + needed_timeout;
   }
@@ -92,28 +97,28 @@ ElectionTimeoutPolicy::Action ElectionTimeoutPolicy::choose_action(TimePoint now
   const bool is_stable = now >= stability_time_;
   election_deadline_ =
       is_stable ? no_deadline : std::min(election_deadline_, now + election_duration_max);
+  const Configuration configuration = find_newest_configuration(view);
+  const bool is_next = is_next_to_replace(view, configuration);
+  replacement_time_ =
+      is_next ? std::min(replacement_time_, now + confirmation_duration) : no_deadline;
   if (now < confirmation_time_ || own.role() != ROLE_VOTER) {
     return Action::none;
   }
-  const Configuration configuration = find_newest_configuration(view);
   if (!are_participants_connected(view, configuration.participants())) {
     election_deadline_ = no_deadline;
     return Action::none;
   }
-  const bool is_next = is_next_to_replace(view, configuration);
-  if (is_stable && is_next) {
-    // etcd abandons a transfer after the leader's election timeout, so under load it never
-    // succeeds.
-    if (!own.is_leader() || std::exchange(has_requested_transfer_, true)) {
-      return Action::stop_member;
-    }
+  // Only once: etcd abandons a transfer after the leader's election timeout, so under load it
+  // fails.
+  if (is_stable && is_next && own.is_leader() && !std::exchange(has_requested_transfer_, true)) {
     stability_time_ = no_deadline;
     return Action::transfer_leadership;
   }
+  const bool may_replace = now >= replacement_time_;
   // While another member leads, this one prevents no election.
-  return now >= election_deadline_ && !own.has_leader() && (is_next || !is_any_leader(view))
-             ? Action::stop_member
-             : Action::none;
+  const bool has_failed_elections =
+      now >= election_deadline_ && !own.has_leader() && (may_replace || !is_any_leader(view));
+  return (is_stable && may_replace) || has_failed_elections ? Action::stop_member : Action::none;
 }
 
 }  // namespace cedarline::directory::recovery

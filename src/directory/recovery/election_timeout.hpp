@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <span>
 
 #include "base/time.hpp"
 #include "directory/recovery/cluster_view.hpp"
@@ -45,13 +46,16 @@ class ElectionTimeoutPolicy {
 
  private:
   /// Whether `replicas` are a majority, and those of them within the timeout's range are not.
-  bool is_timeout_short_for(const ClusterView& view, ReplicaSet replicas) const;
+  bool is_timeout_short_for(const ClusterView& view, ReplicaSet replicas,
+                            std::span<const Duration> rtts) const;
 
   Duration election_timeout_;
   TimePoint confirmation_time_ = no_deadline;
   /// When the present leader will count as lasting.
   TimePoint stability_time_ = no_deadline;
   TimePoint election_deadline_ = no_deadline;
+  /// The member that has rejoined last may still stall after its first linearizable reads.
+  TimePoint replacement_time_ = no_deadline;
   TimePoint pause_end_time_ = TimePoint::min();
   bool has_requested_transfer_ = false;
 };

@@ -9,6 +9,8 @@ namespace {
 
 /// After a partition, TCP's retransmission back-off can keep a connection silent for minutes.
 constexpr int failures_per_connection_max = 3;
+/// The handshakes of TCP, TLS and HTTP/2 take three round trips, each of up to one poll_timeout.
+constexpr int handshake_failures_max = 3;
 
 }  // namespace
 
@@ -43,15 +45,15 @@ std::optional<recovery::ReplicaStatus> PeerMonitor::get_status() const {
 }
 
 void PeerMonitor::poll_status(const std::stop_token& stop_token) {
-  int failure_count = 0;
+  int remaining_failure_count = failures_per_connection_max + handshake_failures_max;
   do {
     if (address_.load() == Address()) {
       sample_.store(std::nullopt);
       continue;
     }
     try {
-      if (failure_count >= failures_per_connection_max) {
-        failure_count = 0;
+      if (remaining_failure_count == 0) {
+        remaining_failure_count = failures_per_connection_max + handshake_failures_max;
         address_.modify([this](const Address& address) { connect_client(address); });
       }
       // After a failure, the call also waits for the peer and for the handshakes.
@@ -62,14 +64,18 @@ void PeerMonitor::poll_status(const std::stop_token& stop_token) {
           request_time});
       if (const TimePoint now = runtime::read_boot_clock(); is_connected) {
         rtt_.modify([&](WindowedMinimum& rtt) { rtt.add_sample(now, now - request_time); });
+        recent_rtts_.modify([&](auto& rtts) {
+          std::shift_right(rtts.begin(), rtts.end(), 1);
+          rtts.front() = now - request_time;
+        });
       }
-      failure_count = 0;
+      remaining_failure_count = failures_per_connection_max;
     } catch (const std::exception& error) {
       if (sample_.load()) {
         log_event("replica_unreachable", {{"replica", replica_index_}, {"cause", error.what()}});
       }
       sample_.store(std::nullopt);
-      ++failure_count;
+      --remaining_failure_count;
     }
   } while (
       runtime::sleep_unless_stopped(stop_token, is_urgent_ ? urgent_poll_interval : poll_interval));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <thread>
 
@@ -35,6 +37,8 @@ class PeerMonitor {
   std::optional<recovery::ReplicaStatus> get_status() const;
   /// Without queueing delay; 0 until it is measured.
   Duration get_rtt() const { return rtt_.load().get_minimum(); }
+  /// The shortest of the last few round trips. It shows a rise up to 20 s before get_rtt does.
+  Duration get_recent_rtt() const { return std::ranges::min(recent_rtts_.load()); }
   std::shared_ptr<ControlClient> get_client() const { return client_.load(); }
 
  private:
@@ -53,6 +57,8 @@ class PeerMonitor {
   Guarded<std::shared_ptr<ControlClient>> client_;
   Guarded<std::optional<Sample>> sample_;
   Guarded<WindowedMinimum> rtt_;
+  /// The newest first.
+  Guarded<std::array<Duration, 3>> recent_rtts_;
   std::atomic<bool> is_urgent_ = true;
   std::jthread thread_;
 };

@@ -83,6 +83,7 @@ recovery::ClusterView ReplicaState::get_peer_view() const {
       view.statuses[index] = peer->get_status();
       const Duration rtt = peer->get_rtt();
       view.rtts[index] = rtt > 0s ? rtt : stored_round_trips_.get_rtt(index);
+      view.recent_rtts[index] = peer->get_recent_rtt();
       view.rtt_max = std::max(view.rtt_max, view.rtts[index]);
     }
   }

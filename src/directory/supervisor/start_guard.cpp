@@ -20,6 +20,9 @@ constexpr Duration learner_eviction_delay = 2s;
 /// growing timeout lets one finish.
 constexpr Duration admission_timeout_min = 3s;
 constexpr Duration admission_timeout_max = 12s;
+/// The request, and three reads and three commits on the leader. After a timeout a follower is
+/// asked, whose etcd stalls for 1 s after each read of over 1 s, which may end the leader's quorum.
+constexpr int admission_round_trip_count = 7;
 constexpr Duration log_summary_timeout_min = 10s;
 constexpr const char* disk_full_activity = "the disk is full";
 /// A formation that ran out of space is repeated without this disk's vote for so long.
@@ -399,7 +402,8 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
   try {
     response = io_.request_admission(
         voter_index, request,
-        std::min((admission_failure_count_ + 1) * admission_timeout_min, admission_timeout_max));
+        std::min((admission_failure_count_ + 1) * admission_timeout_min, admission_timeout_max) +
+            admission_round_trip_count * view.rtt_max);
   } catch (const rpc::RpcError& error) {
     // A voter admits only a replica that it reaches. If it still does not, another one may.
     const bool is_unreached =

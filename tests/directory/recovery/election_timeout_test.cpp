@@ -52,7 +52,8 @@ TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteWhileAnotherOfFiveRejoins) {
   get_store(view, 4).set_is_caught_up(false);
   EXPECT_EQ(choose_action_after(1h), Action::none);
   get_store(view, 4).set_is_caught_up(true);
-  EXPECT_EQ(choose_action_after(1h), Action::stop_member);
+  EXPECT_EQ(choose_action_after(1s), Action::none);
+  EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::confirmation_duration), Action::stop_member);
 }
 
 TEST_F(ElectionTimeoutTest, MemberKeepsItsVoteWhileAnotherOfFiveIsRemovedAsAbsent) {
@@ -108,6 +109,17 @@ TEST_F(ElectionTimeoutTest, MemberIsPausedFromTheLossOfTheLeaderUntilANewOneHasL
   EXPECT_EQ(policy.choose_pause(now + compute_election_timeout(view.rtt_max), view), 0s);
   leaderless.rtts[1] = 1ms;
   EXPECT_EQ(policy.choose_pause(now, leaderless), 0s);
+}
+
+TEST_F(ElectionTimeoutTest, MemberIsPausedButNotReplacedForRecentRoundTrips) {
+  view.recent_rtts = std::exchange(view.rtts, {});
+  EXPECT_EQ(policy.choose_pause(now, view), 0s);
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    get_member(view, index).set_has_leader(false);
+    get_member(view, index).set_voter_count(3);
+  }
+  EXPECT_GT(policy.choose_pause(now, view), 0s);
+  EXPECT_EQ(choose_action_after(1h), Action::none);
 }
 
 TEST_F(ElectionTimeoutTest, NearReplicaWithoutAVoteEndsNoPause) {
