@@ -23,8 +23,7 @@ Forgetting the report of an absent replica would have been simpler, but its cras
 The first version wrote the keys into the store's status every 100 ms. A replica without a store resets that status every 10 ms, so
 most polls missed them, and its test failed in 3 of 9 runs. They are now a separate field.
 
-**Limit.** The configuration is not in the log. A replica that starts with old files while every replica with newer ones is
-down serves with them. That needs a step which reached no majority.
+A [later fix](bug-restart-reinstates-retired-keys.md) keeps the reports across a restart of the replica.
 
 **Test.** In `test_key_files.py`, these failed before the fix: `test_replica_that_missed_begin_is_reported_and_stops_at_activate`,
 `test_withdrawn_files_retire_no_key`, `test_replica_without_a_store_reports_its_keys` and

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from cluster import (CLIENT_PORT, PEER_PORT, UNUSED_PORT, Cluster, Replica, replace_toml_value,
-                     start_replicas)
+from cluster import (CLIENT_PORT, PEER_PORT, UNUSED_PORT, Cluster, Replica, kill_replicas,
+                     replace_toml_value, start_replicas)
 from driver import (CEDARLINE, Argument, Network, make_password, run_cedarline, run_successfully,
                     wait_until)
 from test_directory_operations import check_refusal
@@ -40,7 +40,7 @@ def publish_files(source: Replica, replicas: list[Replica]) -> None:
     for replica in replicas:
         for name in (KEY_FILE, "network.toml"):
             shutil.copy(source.directory / name, replica.directory / name)
-    assert all(map(is_reload_accepted, [source, *replicas]))
+    assert all(map(is_reload_accepted, [source, *replicas] if source.process else replicas))
 
 
 def run_until_killed(command: list[Argument], rename_number: int) -> bool:
@@ -258,6 +258,29 @@ def test_withdrawn_files_retire_no_key(cluster: Cluster) -> None:
         shutil.copy(others[0].directory / name, first.directory / name)
     start_replicas([first])
     cluster.write_contacts(others[0])
+
+
+def test_keys_stay_retired_while_the_replica_with_new_ones_is_down(cluster: Cluster) -> None:
+    rotated, informed, uninformed = cluster.replicas
+    cluster.write_contacts(rotated)
+    rotate_keys(rotated, *STEPS)
+    # It keeps its vote, but learns nothing.
+    uninformed.set_config_value("peer_addresses", [
+        f"{replica.host}:{UNUSED_PORT if replica is rotated else PEER_PORT}"
+        for replica in cluster.replicas])
+    publish_files(rotated, [])
+    informed.wait_for_state("retired keys")
+    rotated.stop_process()
+    wait_until(lambda: all(replica.get_metric("participants") == 2
+                           for replica in (informed, uninformed)))
+    kill_replicas(cluster.replicas)
+    for replica in (informed, uninformed):
+        replica.start_process()
+    for replica in (informed, uninformed):
+        wait_until(lambda: replica.get_health().get("state", "").startswith(("serving", "retired")))
+        assert not replica.get_health()["is_serving"]
+    publish_files(rotated, [informed, uninformed])
+    cluster.write_contacts(uninformed)
 
 
 def test_signing_lists_the_key_file_of_an_interrupted_rotation_step(tmp_path: Path) -> None:

@@ -72,6 +72,7 @@ class Replica {
         maintenance_timer_(loop, [this](TimePoint now) { run_maintenance(now); }) {
     set_keys(load_keys(config));
     service_.config.store(config);
+    service_.reported_keys = stored_key_reports_.list_reports(state_.network_id);
     peer_resolver_.set_addresses(config.peer_addresses);
     clean_up_disk();
     control_server_.emplace(state_, std::bind_front(&Replica::handle_resize, this));
@@ -86,6 +87,9 @@ class Replica {
         start_repeating_thread("runtime_dir_failed", [this](const std::stop_token& stop_token) {
           runtime_directory_.check_intact();
           state_.store_round_trips();
+          if (const recovery::StoreStatus store = state_.store_status.load(); store.has_keys()) {
+            stored_key_reports_.store_reports(store.keys());
+          }
           state_.sleep_unless_stopped(stop_token, runtime_check_interval);
         });
   }
@@ -217,6 +221,7 @@ class Replica {
   std::mutex config_mutex_;
   ServiceState service_;
   RuntimeDirectory runtime_directory_;
+  StoredKeyReports stored_key_reports_{runtime_directory_.get_path()};
   ReplicaState state_;
   PeerForwarder forwarder_;
   PeerResolver peer_resolver_;

@@ -2,9 +2,70 @@
 
 #include <algorithm>
 
+#include "directory/disk/data_directory.hpp"
 #include "directory/recovery/history.hpp"
 
 namespace cedarline::directory {
+namespace {
+
+using ReportMap = google::protobuf::Map<std::uint32_t, recovery::KeyStatus>;
+
+bool has_same_keys(const recovery::KeyStatus& status, const recovery::KeyStatus& other) {
+  return status.network_serial() == other.network_serial() &&
+         std::ranges::equal(status.generation_ids(), other.generation_ids());
+}
+
+bool has_same_reports(const ReportMap& reports, const ReportMap& others) {
+  return reports.size() == others.size() && std::ranges::all_of(reports, [&](const auto& entry) {
+           return others.contains(entry.first) &&
+                  has_same_keys(entry.second, others.at(entry.first));
+         });
+}
+
+bool is_valid_report(const recovery::KeyStatus& status, std::uint64_t network_id) {
+  return !status.generation_ids().empty() && !recovery::is_foreign(status.network_id(), network_id);
+}
+
+/// A relayed report is neither kept nor passed on, or it could outlast its withdrawal.
+const recovery::KeyStatus& find_newest_report(const ReportedKeys& reported_keys,
+                                              const recovery::ClusterView& view) {
+  const recovery::KeyStatus* newest =
+      &*std::ranges::max_element(reported_keys, {}, &recovery::KeyStatus::network_serial);
+  for (const std::uint32_t relay_index : recovery::list_indexes(view.get_reachable_replicas())) {
+    for (const auto& [index, report] : view.statuses[relay_index]->store().keys().newer_reports()) {
+      if (relay_index != view.own_index && index < view.get_replica_count() &&
+          !view.statuses[index] && is_valid_report(report, view.network_id) &&
+          report.network_serial() > newest->network_serial()) {
+        newest = &report;
+      }
+    }
+  }
+  return *newest;
+}
+
+}  // namespace
+
+StoredKeyReports::StoredKeyReports(const std::filesystem::path& runtime_directory)
+    : path_(runtime_directory / "newer-keys") {
+  read_record_file(path_, stored_);
+}
+
+ReportedKeys StoredKeyReports::list_reports(std::uint64_t network_id) const {
+  ReportedKeys reports(recovery::ReplicaSet().size());
+  for (const auto& [index, report] : stored_.newer_reports()) {
+    if (index < reports.size() && is_valid_report(report, network_id)) {
+      reports[index] = report;
+    }
+  }
+  return reports;
+}
+
+void StoredKeyReports::store_reports(const recovery::KeyStatus& status) {
+  if (!has_same_reports(status.newer_reports(), stored_.newer_reports())) {
+    write_record_file(path_, status);
+    stored_ = status;
+  }
+}
 
 recovery::KeyStatus describe_keys(const DirectoryKeys& keys) {
   recovery::KeyStatus status;
@@ -20,23 +81,31 @@ recovery::KeyStatus describe_keys(const DirectoryKeys& keys) {
 bool RetiredKeyFilter::update_keys(const std::shared_ptr<const DirectoryKeys>& loaded_keys,
                                    const recovery::ClusterView& view) {
   reported_keys_.resize(view.get_replica_count());
+  // The runtime directory may be a copy of another replica's.
+  reported_keys_[view.own_index].Clear();
   for (const std::uint32_t index : recovery::list_indexes(view.get_reachable_replicas())) {
     const recovery::KeyStatus& status = view.statuses[index]->store().keys();
-    if (index != view.own_index && !status.generation_ids().empty() &&
-        !recovery::is_foreign(status.network_id(), view.network_id)) {
+    if (index != view.own_index && is_valid_report(status, view.network_id)) {
       reported_keys_[index] = status;
+      reported_keys_[index].clear_newer_reports();
     }
   }
-  const recovery::KeyStatus& newest =
-      *std::ranges::max_element(reported_keys_, {}, &recovery::KeyStatus::network_serial);
-  if (loaded_keys == loaded_keys_ && newest.network_serial() == newest_status_.network_serial() &&
-      std::ranges::equal(newest.generation_ids(), newest_status_.generation_ids())) {
+  ReportMap newer_reports;
+  for (std::uint32_t index = 0; index < reported_keys_.size(); ++index) {
+    if (reported_keys_[index].network_serial() > loaded_keys->network_serial) {
+      newer_reports[index] = reported_keys_[index];
+    }
+  }
+  const recovery::KeyStatus& newest = find_newest_report(reported_keys_, view);
+  if (loaded_keys == loaded_keys_ && has_same_keys(newest, newest_status_) &&
+      has_same_reports(newer_reports, status_.newer_reports())) {
     return false;
   }
   loaded_keys_ = loaded_keys;
   newest_status_ = newest;
   keys_ = *loaded_keys;
   status_ = describe_keys(keys_);
+  *status_.mutable_newer_reports() = std::move(newer_reports);
   if (newest.network_serial() <= keys_.network_serial) {
     return true;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 
 #include "directory/core/keys.hpp"
@@ -13,6 +14,21 @@ using ReportedKeys = std::vector<recovery::KeyStatus>;
 
 /// Returns what the replica's own files show.
 recovery::KeyStatus describe_keys(const DirectoryKeys& keys);
+
+/// Keeps KeyStatus.newer_reports in the runtime directory, across restarts of the replica.
+class StoredKeyReports {
+ public:
+  explicit StoredKeyReports(const std::filesystem::path& runtime_directory);
+
+  /// A missing or damaged file has no reports.
+  ReportedKeys list_reports(std::uint64_t network_id) const;
+  /// Writes the file if the reports in `status` differ from the stored ones.
+  void store_reports(const recovery::KeyStatus& status);
+
+ private:
+  const std::filesystem::path path_;
+  recovery::KeyStatus stored_;
+};
 
 /// Keeps a replica that has missed a step of a rotation from accepting the keys that it retired,
 /// and from serving without those that it activated.
@@ -33,7 +49,7 @@ class RetiredKeyFilter {
  private:
   ReportedKeys& reported_keys_;
   std::shared_ptr<const DirectoryKeys> loaded_keys_;
-  /// Of the highest serial in reported_keys_.
+  /// Of the highest serial in reported_keys_, and in the others' reports on absent replicas.
   recovery::KeyStatus newest_status_;
   DirectoryKeys keys_;
   recovery::KeyStatus status_;

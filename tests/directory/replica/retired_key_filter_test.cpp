@@ -45,6 +45,20 @@ TEST_F(RetiredKeyFilterTest, ReportOutlastsAnAbsenceAndARestartOfTheService) {
   EXPECT_TRUE(next_filter.get_status().is_retired());
 }
 
+TEST_F(RetiredKeyFilterTest, RelayedReportCountsOnlyWhileItsSenderIsAbsentAndIsNotPassedOn) {
+  report_keys(3, {11});
+  EXPECT_TRUE(is_retired());
+  const recovery::KeyStatus relay_status = filter_.get_status();
+  report_keys(1, {10, 11});
+  *view_.statuses[1].emplace().mutable_store()->mutable_keys() = relay_status;
+  EXPECT_FALSE(is_retired());
+  view_.statuses[2].reset();
+  EXPECT_TRUE(is_retired());
+  EXPECT_TRUE(filter_.get_status().newer_reports().empty());
+  view_.statuses[1]->mutable_store()->mutable_keys()->clear_newer_reports();
+  EXPECT_FALSE(is_retired());
+}
+
 TEST_F(RetiredKeyFilterTest, IgnoresTheKeysOfAnotherNetwork) {
   view_.network_id = 1;
   report_keys(7, {20});
