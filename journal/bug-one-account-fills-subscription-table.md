@@ -20,3 +20,17 @@ own. On three cores the tester's script prints `holds` even without the fix, so 
 
 **Cost.** A poller above a quota is refused, and moves to another member. Several accounts together can still take the
 uplink (two), the verifications (eight) or the streams (about 900).
+
+## Many accounts at one address
+
+A model suspected it, and it repeats in simulation. 60 accounts of 5,000 subscriptions each filled the table, and none was large enough
+to be evicted. They also evicted an honest poller of 20,000, which had over twice as many as each of them.
+
+A full table now first evicts the largest streams of the IP address with the most subscriptions, if it has over twice the requester's.
+An account at another address is evicted only if it has over twice as many as the requester's whole address. The clients at one address
+get 60,000 subscriptions of a server, which would otherwise exceed its own quota at the members.
+
+**Tests.** `FullTableEvictsManySmallAccountsOfOneIp`, `SmallAccountsOfOneIpDoNotEvictALargerPoller` and
+`ClientsOfOneIpGetAFifthOfTheSubscriptions` failed before.
+
+**Cost.** A client at an address that has used its 60,000 moves to another attachment. Users at the attacker's own address are not protected.

@@ -12,6 +12,9 @@ constexpr Rate publication_rate{.units_per_second = 1 / to_seconds(publication_i
 constexpr Rate subscription_rate{.units_per_second = 20, .burst_units = 120};
 /// A client that is a supernode also looks up the recipients of takeover notices.
 constexpr Rate lookup_rate{.units_per_second = 20, .burst_units = 40};
+/// For all clients at one IP address: six times the mean of a whole server. The server must stay
+/// within its own quota at a member, or all of its clients would lose that group.
+constexpr std::size_t ip_subscriptions_max = 60'000;
 /// For all senders together. Each ticket costs one signature verification.
 constexpr Rate ticket_rate{.units_per_second = 200, .burst_units = 200};
 
@@ -33,7 +36,8 @@ ClientService::ClientService(overlay::Context& context, overlay::SupernodeHost& 
       host_(host),
       messenger_(messenger),
       membership_(membership),
-      feed_(messenger, *this, link::Channel::presence_client, client_subscriptions_max),
+      feed_(messenger, *this, link::Channel::presence_client,
+            {.account_users_max = client_subscriptions_max, .ip_users_max = ip_subscriptions_max}),
       watches_(feed_, context.record_pool),
       publications_(context.record_pool),
       sessions_(context, messenger, membership, feed_, watches_, publications_),
@@ -112,7 +116,8 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
           std::max(client.newest_stream, StreamId{request.subscribe().stream_id()});
       if (client.newest_stream == StreamId{request.subscribe().stream_id()} &&
           client.subscription_limiter.try_consume(now, subscription_rate)) {
-        return feed_.handle_subscribe(now, make_key(session.user), session.user, message.link,
+        return feed_.handle_subscribe(now, make_key(session.user),
+                                      {message.source.address, message.link, session.user},
                                       request.subscribe());
       }
       break;

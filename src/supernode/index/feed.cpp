@@ -12,6 +12,19 @@ constexpr std::size_t subscriptions_max = 300'000;
 constexpr std::size_t eviction_count_min = subscriptions_max / 32;
 static_assert(client_subscriptions_max < eviction_count_min);
 
+/// Returns the most subscriptions of any key but 0, and that key.
+template <typename UsageMap>
+auto find_largest_usage(const UsageMap& usages) {
+  using Key = typename UsageMap::key_type;
+  std::pair<std::uint32_t, Key> largest{};
+  for (const auto& [key, usage] : usages) {
+    if (key != Key{}) {
+      largest = std::max(largest, std::pair(usage.user_count, key));
+    }
+  }
+  return largest;
+}
+
 }  // namespace
 
 bool Feed::Subscriber::try_accept_sequence(std::uint32_t sequence) {
@@ -24,11 +37,11 @@ bool Feed::Subscriber::try_accept_sequence(std::uint32_t sequence) {
   return (std::exchange(applied_requests, applied_requests | bit) & bit) == 0;
 }
 
-pb::Response Feed::handle_subscribe(TimePoint now, SubscriberKey key, UserId account,
-                                    link::LinkId link, const pb::Subscribe& request) {
+pb::Response Feed::handle_subscribe(TimePoint now, SubscriberKey key, const Sender& sender,
+                                    const pb::Subscribe& request) {
   const StreamId stream{request.stream_id()};
   if (request.sequence() == 0 && stream != StreamId{} && stream != get_stream(key)) {
-    open_stream(now, key, account, stream);
+    open_stream(now, key, sender, stream);
   }
   Subscriber* subscriber = find_subscriber(key);
   if (subscriber == nullptr || subscriber->stream != stream) {
@@ -39,7 +52,7 @@ pb::Response Feed::handle_subscribe(TimePoint now, SubscriberKey key, UserId acc
     close_stream(key);
     return make_refusal();
   }
-  subscriber->link = link;
+  subscriber->link = sender.link;
   subscriber->request_time = now;
   pb::Response response;
   for (int index = 0; index < request.added().users_size(); ++index) {
@@ -56,33 +69,68 @@ Feed::Usage Feed::get_usage(UserId account) const {
   return entry != usage_by_account_.end() ? entry->second : Usage{};
 }
 
-void Feed::evict_largest_account(UserId requester) {
-  std::pair<std::uint32_t, UserId> largest{};
-  for (const auto& [account, usage] : usage_by_account_) {
-    if (account != UserId{}) {
-      largest = std::max(largest, std::pair(usage.user_count, account));
+Feed::Usage Feed::get_ip_usage(std::uint32_t ip) const {
+  const auto entry = usage_by_ip_.find(ip);
+  return entry != usage_by_ip_.end() ? entry->second : Usage{};
+}
+
+void Feed::add_usage(const Subscriber& subscriber, int stream_count, int user_count) {
+  const auto add_to = [&](auto& usages, auto key) {
+    Usage& usage = usages[key];
+    usage.user_count += user_count;
+    usage.stream_count += stream_count;
+    if (usage.stream_count == 0) {
+      usages.erase(key);
     }
+  };
+  add_to(usage_by_account_, subscriber.account);
+  add_to(usage_by_ip_, subscriber.ip);
+}
+
+// Accounts are free, so across IP addresses a requester counts with all accounts of its own.
+void Feed::evict_largest_subscriber(const Subscriber& requester) {
+  const auto exceeds = [](std::uint32_t user_count, const Usage& usage) {
+    return user_count >= eviction_count_min && user_count > 2 * usage.user_count;
+  };
+  const Usage ip_usage = get_ip_usage(requester.ip);
+  if (const auto [user_count, ip] = find_largest_usage(usage_by_ip_);
+      exceeds(user_count, ip_usage)) {
+    // The largest first, which spares the ordinary users of a shared address.
+    std::vector<std::pair<std::uint32_t, SubscriberKey>> streams;
+    for (const Subscriber& subscriber : subscribers_) {
+      if (subscriber.ip == ip) {
+        streams.emplace_back(subscriber.user_count, subscriber.key);
+      }
+    }
+    std::ranges::sort(streams);
+    for (; !streams.empty() && closed_user_count_ < eviction_count_min; streams.pop_back()) {
+      close_stream(streams.back().second);
+    }
+    return;
   }
-  const auto [user_count, account] = largest;
-  if (user_count < eviction_count_min || user_count <= 2 * get_usage(requester).user_count) {
+  const auto [user_count, account] = find_largest_usage(usage_by_account_);
+  if (!exceeds(user_count, get_usage(requester.account))) {
     return;
   }
   for (const Subscriber& subscriber : subscribers_) {
-    if (subscriber.account == account) {
+    if (subscriber.account == account &&
+        (subscriber.ip == requester.ip || exceeds(user_count, ip_usage))) {
       close_stream(subscriber.key);
     }
   }
 }
 
-bool Feed::try_admit_subscription(TimePoint now, UserId account) {
-  if (account != UserId{} && get_usage(account).user_count >= account_users_max_) {
+bool Feed::try_admit_subscription(TimePoint now, const Subscriber& subscriber) {
+  if (subscriber.account != UserId{} &&
+      (get_usage(subscriber.account).user_count >= quotas_.account_users_max ||
+       get_ip_usage(subscriber.ip).user_count >= quotas_.ip_users_max)) {
     return false;
   }
   if (subscriptions_.size() < subscriptions_max) {
     return true;
   }
   if (closed_user_count_ < eviction_count_min) {
-    evict_largest_account(account);
+    evict_largest_subscriber(subscriber);
   }
   if (closed_user_count_ >= eviction_count_min) {
     erase_closed_subscriptions(now, {});
@@ -90,7 +138,8 @@ bool Feed::try_admit_subscription(TimePoint now, UserId account) {
   return subscriptions_.size() < subscriptions_max;
 }
 
-void Feed::open_stream(TimePoint now, SubscriberKey key, UserId account, StreamId stream) {
+void Feed::open_stream(TimePoint now, SubscriberKey key, const Sender& sender, StreamId stream) {
+  const UserId account = sender.account;
   close_stream(key);
   if (indexes_.size() >= streams_max ||
       (account != UserId{} &&
@@ -109,11 +158,12 @@ void Feed::open_stream(TimePoint now, SubscriberKey key, UserId account, StreamI
   }
   *subscriber = {.key = key,
                  .account = account,
+                 .ip = account != UserId{} ? sender.address.ip : 0,
                  .stream = stream,
                  .generation = subscriber->generation,
                  .is_queued = subscriber->is_queued};
   indexes_[key] = get_index(*subscriber);
-  ++usage_by_account_[account].stream_count;
+  add_usage(*subscriber, 1, 0);
 }
 
 bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscribe& request) {
@@ -123,7 +173,7 @@ bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscr
     const UserId user{field};
     if (subscriptions_.erase_entry(user, is_own)) {
       --subscriber.user_count;
-      --usage_by_account_[subscriber.account].user_count;
+      add_usage(subscriber, 0, -1);
       subscriber.digest ^= compute_entry_digest(user);
       subscriber.updates.erase_user(user);
       if (!has_subscriber(user)) {
@@ -132,7 +182,7 @@ bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscr
     }
   }
   for (const auto& [user, version] : read_versions(request.added())) {
-    if (!try_admit_subscription(now, subscriber.account)) {
+    if (!try_admit_subscription(now, subscriber)) {
       return false;
     }
     const auto entries = subscriptions_.find_entries(user);
@@ -142,7 +192,7 @@ bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscr
       }
       subscriptions_.insert_entry({user, index});
       ++subscriber.user_count;
-      ++usage_by_account_[subscriber.account].user_count;
+      add_usage(subscriber, 0, 1);
       subscriber.digest ^= compute_entry_digest(user);
     }
     subscriber.updates.erase_user(user);
@@ -191,11 +241,7 @@ void Feed::close_stream(SubscriberKey key) {
     Subscriber& subscriber = subscribers_[entry.mapped()];
     check_times_.erase({subscriber.check_time, entry.mapped()});
     closed_user_count_ += subscriber.user_count;
-    Usage& usage = usage_by_account_[subscriber.account];
-    usage.user_count -= subscriber.user_count;
-    if (--usage.stream_count == 0) {
-      usage_by_account_.erase(subscriber.account);
-    }
+    add_usage(subscriber, -1, -static_cast<int>(subscriber.user_count));
     subscriber = {.generation = subscriber.generation + 1,
                   .user_count = subscriber.user_count,
                   .is_queued = subscriber.is_queued};
@@ -374,6 +420,7 @@ void Feed::recompute_digests() {
   });
   indexes_.rehash(0);
   usage_by_account_.rehash(0);
+  usage_by_ip_.rehash(0);
 }
 
 }  // namespace cedarline::presence

@@ -29,14 +29,17 @@ class Feed {
     virtual std::size_t get_account_streams_max() const { return 1; }
   };
 
-  Feed(Messenger& messenger, Owner& owner, link::Channel destination, std::size_t account_users_max)
-      : messenger_(messenger),
-        owner_(owner),
-        destination_(destination),
-        account_users_max_(account_users_max) {}
+  /// The most subscriptions of one account, and of all accounts at one IP address.
+  struct Quotas {
+    std::size_t account_users_max = 0;
+    std::size_t ip_users_max = SIZE_MAX;
+  };
 
-  /// `account` is charged for the stream. 0 has no quota.
-  pb::Response handle_subscribe(TimePoint now, SubscriberKey key, UserId account, link::LinkId link,
+  Feed(Messenger& messenger, Owner& owner, link::Channel destination, const Quotas& quotas)
+      : messenger_(messenger), owner_(owner), destination_(destination), quotas_(quotas) {}
+
+  /// The account and the IP address of `sender` are charged for the stream. Account 0 has no quota.
+  pb::Response handle_subscribe(TimePoint now, SubscriberKey key, const Sender& sender,
                                 const pb::Subscribe& request);
   void set_link(SubscriberKey key, link::LinkId link);
   /// Returns 0 if `key` has no stream.
@@ -78,7 +81,8 @@ class Feed {
   struct Subscriber {
     SubscriberKey key{};
     UserId account{};
-    StreamId stream{};  ///< 0 once closed.
+    std::uint32_t ip = 0;  ///< 0 for account 0.
+    StreamId stream{};     ///< 0 once closed.
     link::LinkId link{};
     std::uint32_t generation = 0;
     std::uint32_t next_sequence = 0;
@@ -97,7 +101,7 @@ class Feed {
     bool try_accept_sequence(std::uint32_t sequence);
   };
 
-  /// Of the open streams of one account.
+  /// Of the open streams of one account or IP address.
   struct Usage {
     std::uint32_t stream_count = 0;
     std::uint32_t user_count = 0;
@@ -110,13 +114,16 @@ class Feed {
   SubscriberIndex get_index(const Subscriber& subscriber) const {
     return static_cast<SubscriberIndex>(&subscriber - subscribers_.data());
   }
-  void open_stream(TimePoint now, SubscriberKey key, UserId account, StreamId stream);
+  void open_stream(TimePoint now, SubscriberKey key, const Sender& sender, StreamId stream);
   Usage get_usage(UserId account) const;
-  /// Closes the streams of the account with the most subscriptions, if those are a large share of
-  /// the table and over twice those of `requester`.
-  void evict_largest_account(UserId requester);
-  /// Returns whether `account` may add one subscription, and makes room for it.
-  bool try_admit_subscription(TimePoint now, UserId account);
+  Usage get_ip_usage(std::uint32_t ip) const;
+  /// Adds to the usage of the subscriber's account and IP address.
+  void add_usage(const Subscriber& subscriber, int stream_count, int user_count);
+  /// Closes streams of the IP address or else the account with the most subscriptions, if those are
+  /// a large share of the table and over twice those of `requester`.
+  void evict_largest_subscriber(const Subscriber& requester);
+  /// Returns whether `subscriber` may add one subscription, and makes room for it.
+  bool try_admit_subscription(TimePoint now, const Subscriber& subscriber);
   /// Returns false if a limit has been reached.
   bool apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscribe& request);
   Digest compute_entry_digest(UserId user) const;
@@ -128,11 +135,12 @@ class Feed {
   Messenger& messenger_;
   Owner& owner_;
   link::Channel destination_;
-  std::size_t account_users_max_;
+  Quotas quotas_;
   /// A closed element is reused once its subscriptions have been erased.
   std::vector<Subscriber> subscribers_;
   absl::flat_hash_map<SubscriberKey, SubscriberIndex> indexes_;
   absl::flat_hash_map<UserId, Usage> usage_by_account_;
+  absl::flat_hash_map<std::uint32_t, Usage> usage_by_ip_;
   /// The subscriptions of closed streams that have yet to be erased.
   std::size_t closed_user_count_ = 0;
   UserTable<SubscriptionEntry> subscriptions_;

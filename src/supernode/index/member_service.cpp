@@ -21,7 +21,8 @@ MemberService::MemberService(overlay::Context& context, Messenger& messenger,
     : context_(context),
       messenger_(messenger),
       membership_(membership),
-      feed_(messenger, *this, link::Channel::presence_index, poller_subscriptions_max),
+      feed_(messenger, *this, link::Channel::presence_index,
+            {.account_users_max = poller_subscriptions_max}),
       // The member that took the new record from its server may not have held the old one.
       store_(context, membership, feed_,
              [this](TimePoint now, const crypto::Ticket& ticket) {
@@ -42,8 +43,8 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const S
     }
     case pb::Request::kSubscribe:
       return feed_.handle_subscribe(
-          now, make_key(sender.address, get_group_index(request.subscribe().stream_id())),
-          sender.account, sender.link, request.subscribe());
+          now, make_key(sender.address, get_group_index(request.subscribe().stream_id())), sender,
+          request.subscribe());
     case pb::Request::kClosedStreamId:
       if (const SubscriberKey key =
               make_key(sender.address, get_group_index(request.closed_stream_id()));

@@ -21,8 +21,8 @@ struct PresenceQuotaTest : testing::Test, PresenceNetwork {
   /// Returns whether the request was answered and not refused.
   bool exchange_request(PresenceRequester& sender, const pb::Request& request) {
     std::optional<bool> is_accepted;
-    sender.port.send_request(network.now, sender.port.connect(network.now, pool[0]),
-                             link::Channel::presence_index, wire::serialize_message(request), 1ms,
+    sender.port.send_request(network.now, sender.port.connect(network.now, pool[0]), channel,
+                             wire::serialize_message(request), 1ms,
                              [&](TimePoint, std::optional<ByteView> payload) {
                                const auto response = parse_response(payload);
                                is_accepted = response && !response->is_refused();
@@ -61,6 +61,22 @@ struct PresenceQuotaTest : testing::Test, PresenceNetwork {
     EXPECT_EQ(bob.shown_presence["ann"], Presence::online);
   }
 
+  /// Each account has its own port on eve's IP address.
+  PresenceRequester& add_account_of_eve() {
+    const auto port = static_cast<std::uint16_t>(accounts_of_eve.size() + 1);
+    return accounts_of_eve.emplace_back(*this, Address{eve.host.address.ip, port},
+                                        "eve" + std::to_string(port));
+  }
+
+  /// Each account stays below the share at which a full table would evict it.
+  void fill_table_from_one_ip(int user_count) {
+    for (; user_count > 0; user_count -= 5000) {
+      open_stream(add_account_of_eve(), 1, std::min(user_count, 5000));
+    }
+  }
+
+  link::Channel channel = link::Channel::presence_index;
+  std::deque<PresenceRequester> accounts_of_eve;
   PresenceRequester eve{*this, allocate_address(), "eve"};
 };
 
@@ -78,6 +94,35 @@ TEST_F(PresenceQuotaTest, FullTableEvictsTheLargestAccount) {
   for (const char* name : {"first", "second", "third"}) {
     ASSERT_TRUE(open_stream(senders.emplace_back(*this, allocate_address(), name), 1, 100'000));
   }
+  expect_new_users_see_each_other();
+}
+
+TEST_F(PresenceQuotaTest, FullTableEvictsManySmallAccountsOfOneIp) {
+  fill_table_from_one_ip(300'000);
+  expect_new_users_see_each_other();
+}
+
+TEST_F(PresenceQuotaTest, SmallAccountsOfOneIpDoNotEvictALargerPoller) {
+  PresenceRequester poller(*this, allocate_address(), "poller");
+  ASSERT_TRUE(open_stream(poller, 1, 20'000));
+  fill_table_from_one_ip(300'000);
+  pb::Request poll;
+  poll.mutable_subscribe()->set_stream_id(1);
+  poll.mutable_subscribe()->set_sequence(1000);
+  EXPECT_TRUE(exchange_request(poller, poll));
+}
+
+// Their server would exceed its own quota at every member, and fail all of its clients.
+TEST_F(PresenceQuotaTest, ClientsOfOneIpGetAFifthOfTheSubscriptions) {
+  channel = link::Channel::presence_server;
+  int open_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    PresenceRequester& client = add_account_of_eve();
+    client.send_request(pool[0], link::Channel::attachment_server, {});
+    network.run_for(10ms);
+    open_count += open_stream(client, 1, contacts_max) ? 1 : 0;
+  }
+  EXPECT_EQ(open_count, 12);
   expect_new_users_see_each_other();
 }
 
@@ -104,6 +149,21 @@ TEST_F(PresenceQuotaTest, ResponsesToOneAccountDoNotTakeTheUplink) {
   const Bytes payload = wire::serialize_message(request);
   expect_new_users_see_each_other(
       [&] { eve.send_request(pool[0], link::Channel::presence_index, payload); });
+}
+
+// journal/bug-one-account-fills-subscription-table.md
+TEST_F(PresenceQuotaTest, ExpectedFailureResponsesToSeveralAccountsOfOneIpDoNotTakeTheUplink) {
+  pb::Request request;
+  request.set_lookup(1);
+  const Bytes payload = wire::serialize_message(request);
+  for (int index = 0; index < 4; ++index) {
+    add_account_of_eve();
+  }
+  std::size_t request_count = 0;
+  expect_new_users_see_each_other([&] {
+    accounts_of_eve[++request_count % accounts_of_eve.size()].send_request(
+        pool[0], link::Channel::presence_index, payload);
+  });
 }
 
 TEST_F(PresenceQuotaTest, ForgedRecordsOfOneAccountDoNotTakeAllVerifications) {

@@ -57,7 +57,7 @@ TEST_F(UnexpectedInputTest, ExpectedFailureLookupOfABlockedAccountMissesAnInvisi
 /// A mirror of which one client watches `user`.
 struct WatchTableTest : testing::Test, PresenceNetwork, Messenger::Owner, Feed::Owner {
   WatchTableTest() {
-    feed.handle_subscribe(network.now, SubscriberKey{1}, user, loopback_link,
+    feed.handle_subscribe(network.now, SubscriberKey{1}, {.link = loopback_link, .account = user},
                           Subscription(StreamId{1}, {user})
                               .take_request([](UserId) { return Version{}; })
                               .subscribe());
@@ -80,7 +80,7 @@ struct WatchTableTest : testing::Test, PresenceNetwork, Messenger::Owner, Feed::
   PresenceRequester node{*this, allocate_address(), "bob"};
   UserId user = node.ticket.claims.user;
   Messenger messenger{node.context, node.host.address, *this};
-  Feed feed{messenger, *this, link::Channel::presence_client, 10};
+  Feed feed{messenger, *this, link::Channel::presence_client, {10}};
   WatchTable table{feed, nullptr};
 };
 
