@@ -22,3 +22,14 @@ a contact's key has shown the floor; that one was immediate, and spread from con
 read of each new key by each watcher. By calculation, the 60 s hold up to 300,000 clients, and 8M need 800 s: within 60 s they would
 need about 270,000 list reads a second and several times as many key reads, which would delay ring permits.
 A session that is newer than the backup now ends within that time, not at its next check.
+
+## Over 300,000 clients (open)
+
+In simulation, two clients that had been told of 40,000 supernodes read their lists only after several minutes:
+`RunningPeerRestoreTest.ExpectedFailureIdlePeersOfEightMillionReadWithinTheBound`.
+
+No shorter window can keep the bound. The directory does not know which accounts have lost changes, so every client must read, and
+must get a new key in case a lost contact holds the old one. Each of its online watchers then reads that key. With ten of them, 8M
+clients need 88M reads within about 30 s, or 2.9M a second. At 0.1 ms for [a list](../docs/directory-performance.md#sizing), the
+lists alone would take 27 cores, and five replicas of 8 cores have served 200,000 requests a second. These reads are never refused, so they
+would delay every ring permit. This is a calculation; no directory was run under that load.

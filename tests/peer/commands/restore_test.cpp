@@ -2,6 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "command_world.hpp"
+#include "directory/core/store_format.hpp"
+#include "directory/core/supernode_pool.hpp"
+#include "wire/protobuf.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -78,6 +81,31 @@ TEST_F(RunningPeerRestoreTest, UnchangedContactsStayShownAndReadsAreSpread) {
   network.run_for(presence_lag_max);
   EXPECT_EQ(ann->count_events(EventKind::presence_changed), 1);
   EXPECT_EQ(bob->count_events(EventKind::presence_changed), 1);
+}
+
+// journal/bug-idle-clients-keep-lost-lists.md
+TEST_F(RunningPeerRestoreTest, ExpectedFailureIdlePeersOfEightMillionReadWithinTheBound) {
+  // A restarted directory states the pool's size of its snapshot, from which clients size the wait.
+  directory::proto::PoolSnapshot snapshot;
+  snapshot.set_supernode_count(40'000);
+  Bytes value{directory::format_version};
+  directory::append_elements(value, wire::serialize_message(snapshot));
+  for (DirectoryCluster::Replica& replica : cluster.replicas) {
+    replica.store.put_value(directory::encode_store_key(directory::KeyPrefix::pool_snapshot, 0),
+                            value);
+  }
+  cluster.restart_replicas();
+  restart_peer(*ann);
+  restart_peer(*bob);
+  network.run_for(30s);
+  cluster.restore_backup(cluster.create_backup());
+  const TimePoint restore_time = network.now;
+  CEDARLINE_CHECK(network.run_until(
+      [&] {
+        return get_account("ann").version_offset != 0 && get_account("bob").version_offset != 0;
+      },
+      15min));
+  EXPECT_LE(to_seconds(network.now - restore_time), to_seconds(presence_lag_max));
 }
 
 TEST_F(RunningPeerRestoreTest, PeerWithoutASupernodeLearnsOfItFromASessionCheck) {
