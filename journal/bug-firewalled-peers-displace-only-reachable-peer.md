@@ -18,3 +18,11 @@ recovered after 14 to 21 s in 8 of 8 runs; before, 3 of 4 took over a minute.
 
 **Cost.** One client that claims to be detached can promote a peer of any reliability. `sharp-storm`, `pool-loss` and `cascade`
 at 2,500 clients, seeds 1 to 4, gave the same metrics before and after.
+
+## One client promoted every candidate
+
+A model suspected it from the cost above. In simulation, one client that asked 60 candidates promoted all of them.
+
+Among more than three candidates, a peer now draws once a minute, with the probability at which three of them serve.
+`ClientThatClaimsToBeDetachedPromotesFewCandidates` failed before. If that many candidates all attach to firewalled supernodes, up to
+5% of the draws promote none, and their clients wait another minute. Without candidates, a false claim still promotes every unproven peer.

@@ -13,6 +13,10 @@ constexpr Duration untested_term_duration = 60s;
 /// clients retry sooner.
 constexpr Duration restart_duration = 10s;
 constexpr std::uint32_t restart_retry_divisor = 3;
+/// Any client can claim to be starved, and ask every candidate. In each interval about this many of
+/// them serve for it, which demotion outpaces.
+constexpr std::uint32_t starvation_promotion_count = 3;
+constexpr Duration starvation_draw_interval = 60s;
 
 }  // namespace
 
@@ -41,9 +45,20 @@ bool FallbackPolicy::is_asked_by_clients(TimePoint now) const {
 }
 
 // This peer may reach supernodes that serve untested behind NATs, which the client does not.
-bool FallbackPolicy::is_client_starved(TimePoint now) const {
-  return (reachability_.is_reachable() || reachability_.is_untestable()) &&
-         starvation_detector_.is_client_starved(now);
+bool FallbackPolicy::evaluate_starvation(TimePoint now, Random& random) {
+  if (!(reachability_.is_reachable() || reachability_.is_untestable()) ||
+      !starvation_detector_.is_client_starved(now)) {
+    return false;
+  }
+  const std::uint32_t candidate_count = reporter_.get_sample().candidate_count;
+  if (candidate_count <= starvation_promotion_count) {
+    return true;
+  }
+  if (now < starvation_draw_time_) {
+    return false;
+  }
+  starvation_draw_time_ = now + starvation_draw_interval;
+  return random.draw_below(candidate_count) < starvation_promotion_count;
 }
 
 // A network with no supernode and too few peers for a dial-back loses nothing by trying.

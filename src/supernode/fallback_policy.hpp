@@ -27,7 +27,8 @@ class FallbackPolicy {
   /// Returns the retry time of a refusal by a peer that knows of no supernode.
   std::uint32_t scale_retry_after_ms(TimePoint now, std::uint32_t retry_after_ms) const;
   bool is_asked_by_clients(TimePoint now) const;
-  bool is_client_starved(TimePoint now) const;
+  /// Returns whether to serve for a client that finds no supernode.
+  bool evaluate_starvation(TimePoint now, Random& random);
   bool may_serve_untested(TimePoint now) const;
   /// For a peer that has served for `term_duration`, and has no client but its own.
   bool should_end_unused_term(Duration term_duration) const;
@@ -43,6 +44,7 @@ class FallbackPolicy {
   /// When a client, which may be this peer itself, last asked to attach while this peer did not
   /// serve.
   TimePoint refusal_time_ = TimePoint::min();
+  TimePoint starvation_draw_time_ = TimePoint::min();
 };
 
 }  // namespace cedarline::supernode

@@ -283,7 +283,8 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
     }
     return;
   }
-  if (may_serve() && election_.is_usable(now) && fallback_.is_client_starved(now)) {
+  if (may_serve() && election_.is_usable(now) &&
+      fallback_.evaluate_starvation(now, context_.random)) {
     start_serving(now);
     return;
   }
@@ -458,7 +459,8 @@ void Supernode::handle_sample(TimePoint now) {
   }
   if (now < std::exchange(mass_failure_deadline_, TimePoint::min()) && !service_ && may_serve() &&
       reachability_.is_reachable() &&
-      election_.evaluate_mass_failure(now, reporter_.compute_supernodes_per_candidate())) {
+      election_.evaluate_mass_failure(now, reporter_.compute_supernodes_per_candidate(),
+                                      sample.candidate_count > 0)) {
     start_serving(now);
   }
 }

@@ -9,6 +9,7 @@ namespace cedarline::supernode {
 namespace {
 
 using overlay::SupernodeMode;
+using test::AttachmentPeer;
 using test::Machine;
 using test::Packet;
 using testing::ElementsAre;
@@ -91,6 +92,42 @@ TEST_F(ElectionTest, FewCandidatesReplaceALostPoolWithin4Seconds) {
   EXPECT_GE(count_promoted(candidates), 10);
 }
 
+TEST_F(ElectionTest, PeersWithoutHistoryReplaceASilentPoolWithin2Seconds) {
+  config.supernode.capacity = 400;
+  const Machines supernodes = add_supernodes(4);
+  const Machines peers = add_machines(6, SupernodeMode::automatic);
+  network.run_for(90s);
+  ASSERT_EQ(count_promoted(peers), 0);
+  for (Machine* supernode : supernodes) {
+    supernode->peer.reset();
+  }
+  network.run_for(2s);
+  EXPECT_GE(count_promoted(peers), 2);
+}
+
+TEST_F(ElectionTest, ClientThatClaimsToBeDetachedPromotesFewCandidates) {
+  config.supernode.capacity = 400;
+  add_supernodes(4);
+  const Machines candidates = add_stable_peers(60);
+  AttachmentPeer& client = *add_clients(1).front()->peer;
+  network.run_for(90s);
+  ASSERT_EQ(count_promoted(candidates), 0);
+  struct : link::Handler {
+    void handle_message(TimePoint /*now*/, const link::Message& /*message*/) override {}
+  } handler;
+  link::Port port(client.links, link::Channel::presence_client, handler);
+  attachment::ServerMessage request;
+  request.mutable_attach()->set_waiting_ms(1);
+  for (int round = 0; round < 25; ++round) {
+    for (const Machine* candidate : candidates) {
+      port.send_request(network.now, port.connect(network.now, candidate->host.address),
+                        link::Channel::attachment_server, wire::serialize_message(request), 1s, {});
+    }
+    network.run_for(2s);
+  }
+  EXPECT_LE(count_promoted(candidates), 8);
+}
+
 TEST_F(ElectionTest, CandidatesReplaceAPoolWhoseMembersRestartAndRefuse) {
   config.supernode.capacity = 400;
   const Machines supernodes = add_supernodes(4);
@@ -164,6 +201,27 @@ TEST_F(ElectionTest, PeersWithoutHistoryRefillASmallPoolAsItsMembersLeave) {
     network.run_for(60s);
     EXPECT_GE(get_supernodes().size(), pool_size_min);
   }
+}
+
+TEST_F(ElectionTest, PeersThatStartFarApartTestEachOtherAndGrowASmallPool) {
+  config.supernode.capacity = 400;
+  add_supernodes(1);
+  add_machines(1, SupernodeMode::automatic);
+  for (std::size_t pool_size = 2; pool_size <= pool_size_min; ++pool_size) {
+    network.run_for(30min);
+    add_machines(1, SupernodeMode::automatic);
+    network.run_for(2min);
+    EXPECT_GE(get_supernodes().size(), pool_size);
+  }
+}
+
+// journal/bug-small-pool-stays-small.md
+TEST_F(ElectionTest, ExpectedFailureUntestablePeerReplacesTheOnlySupernodeWithin10Seconds) {
+  Machine& supernode = *add_supernodes(1).front();
+  const Machine& peer = *add_stable_peers(1).front();
+  network.run_for(5min);
+  supernode.peer.reset();
+  EXPECT_TRUE(network.run_until([&] { return peer.get_role() == Role::supernode; }, 10s));
 }
 
 TEST_F(ElectionTest, OutageOfItsOwnNetworkPromotesNoCandidate) {

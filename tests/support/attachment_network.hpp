@@ -20,6 +20,9 @@ struct PoolRegistry {
   overlay::PoolSample sample_pool() {
     overlay::PoolSample sample;
     for (const auto& [address, report] : reports) {
+      if (network.now - report.time > 90s) {
+        continue;
+      }
       if (report.role != Role::supernode) {
         sample.partners.push_back(address);
         sample.candidate_count += report.role == Role::candidate ? 1 : 0;

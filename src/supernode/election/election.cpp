@@ -175,8 +175,9 @@ bool Election::evaluate_empty_pool(TimePoint now, bool is_asked_by_clients) {
 }
 
 // The survivors are too congested to answer gossip, so the failure itself lowers the threshold.
-bool Election::evaluate_mass_failure(TimePoint now, double supernodes_per_candidate) {
-  shortage_seconds_ += to_seconds(promotion_time_constant);
+bool Election::evaluate_mass_failure(TimePoint now, double supernodes_per_candidate,
+                                     bool has_candidates) {
+  shortage_seconds_ += (has_candidates ? 1 : 2) * to_seconds(promotion_time_constant);
   pool_uplink_kbps_ /= 2;
   double probability = mass_failure_probability_min;
   if (now >= mass_failure_end_time_) {

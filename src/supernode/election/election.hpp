@@ -51,8 +51,9 @@ class Election {
   /// `is_asked_by_clients` means that they remember this peer as a supernode.
   bool evaluate_empty_pool(TimePoint now, bool is_asked_by_clients = false);
   /// All of this peer's own attachments have failed together. `supernodes_per_candidate` is 0 if it
-  /// is unknown.
-  bool evaluate_mass_failure(TimePoint now, double supernodes_per_candidate = 0);
+  /// is unknown. Without `has_candidates`, a peer without history has no better one to wait for.
+  bool evaluate_mass_failure(TimePoint now, double supernodes_per_candidate = 0,
+                             bool has_candidates = true);
   /// `waiting_load` is that of the clients that remember this peer as a supernode and ask it.
   bool evaluate_own_demand(TimePoint now, double waiting_load, Duration elapsed);
 

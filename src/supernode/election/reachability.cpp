@@ -33,6 +33,9 @@ constexpr Duration unreachable_recheck_interval = 20min;
 /// Retries back off from 1 s to about 17 min.
 constexpr Duration retry_delay_min = 1s;
 constexpr int retry_exponent_max = 10;
+/// The directory lists a partner for 90 s after its report. A peer that lacks partners so stays
+/// listed, and the next newcomer is tested with it.
+constexpr int unpartnered_retry_exponent_max = 5;
 constexpr Rate assistance_rate{.units_per_second = 50, .burst_units = 200};
 
 }  // namespace
@@ -280,7 +283,9 @@ void Reachability::finish_round(TimePoint now) {
   }
   const bool is_settled = is_reachable_ && (has_arrival || lacks_partners_);
   const Duration delay = is_settled ? recheck_interval : retry_delay_min * (1 << retry_count_);
-  retry_count_ = is_settled ? 0 : std::min(retry_count_ + 1, retry_exponent_max);
+  const int exponent_max =
+      lacks_partners_ && has_few_partners_ ? unpartnered_retry_exponent_max : retry_exponent_max;
+  retry_count_ = is_settled ? 0 : std::min(retry_count_ + 1, exponent_max);
   next_round_time_ = now + context_.random.draw_duration(delay / 2, delay * 3 / 2);
 }
 

@@ -9,6 +9,9 @@ constexpr Duration candidate_report_interval = 60s;
 constexpr Duration client_report_interval = 30min;
 constexpr Duration sample_interval = 1s;
 constexpr Duration listing_lifetime = 15s;
+/// A sample with fewer partners, apart from the requester, lists every eligible peer that does not
+/// serve.
+constexpr std::size_t listed_partner_count_max = 7;
 /// Just under a supernode's tick.
 constexpr Duration silence_timeout = 950ms;
 constexpr Duration retry_delay_min = 1s;
@@ -55,7 +58,12 @@ std::size_t RoleReporter::count_listed_supernodes(TimePoint now) const {
 
 double RoleReporter::compute_supernodes_per_candidate() const {
   const double supernode_count = previous_supernode_count_;
-  return sample_.candidate_count == 0 ? 0 : supernode_count / sample_.candidate_count;
+  if (sample_.candidate_count > 0) {
+    return supernode_count / sample_.candidate_count;
+  }
+  return sample_.partners.size() < listed_partner_count_max
+             ? supernode_count / static_cast<double>(sample_.partners.size() + 1)
+             : 0;
 }
 
 void RoleReporter::handle_result(TimePoint now, Role role, Result<overlay::PoolSample> result) {

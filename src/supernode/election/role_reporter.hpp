@@ -27,7 +27,8 @@ class RoleReporter {
   /// Returns how many supernodes the sample lists, or 0 once the directory would have dropped any
   /// that has died since.
   std::size_t count_listed_supernodes(TimePoint now) const;
-  /// Returns 0 if no candidate is known. The supernodes are those of the sample before the last,
+  /// Without candidates, it counts the unproven peers, or returns 0 if the sample may omit some.
+  /// The supernodes are those of the sample before the last,
   /// because drains and promotions change their count at once.
   double compute_supernodes_per_candidate() const;
 
