@@ -25,6 +25,25 @@ later, and is now checked. Two mitigations were not built:
 - A client could show the machine a signed configuration with a higher serial, which it cannot forge. That needs a new
   message, helps only after `sign-network`, and only once such a client arrives.
 
+**A failed attempt in the client.** A device stores the epoch of its last grant, so I let it refuse, as `unavailable`, a resume
+whose epoch is not higher. That needs no new message. Each row is one run on real processes, and shows the result of the device's
+next `add_contact`.
+
+| Directory | Device | Before | With the check |
+|---|---|---|---|
+| The rolled-back machine | Has resumed since the snapshot | Acknowledged, lost | Refused |
+| | Has not | Acknowledged, lost | Acknowledged, lost |
+| The true one again | Has resumed on the rolled-back machine only | Acknowledged | **Refused** |
+| Replicas that [`recover` excluded](bug-K3.md) | Has resumed since `recover` | Acknowledged, lost | Refused |
+| | Has kept its session | Acknowledged, lost | Acknowledged, lost |
+| After `recover` or `restore` | Resumes | Acknowledged | Acknowledged |
+| The true one, after the operator has abandoned a mistaken `restore` | Has resumed on the restored machine | Acknowledged | **Refused** |
+
+I did not keep it. It protects only some devices, and locks others out of the right directory, after the operator has followed the
+manual: a device cannot tell which side of a fork will be kept. No other counter orders the sides either. Both raise generation numbers
+and revisions, `remove-replicas` lowers the count, and a fork can sign serials. The history number orders only those of K3, and
+falls in the last row and in [K8](bug-K8.md).
+
 **Test.** `ExpectedFailureIsolatedRolledBackMachineDoesNotServe`.
 
 **Cost.** See that entry.

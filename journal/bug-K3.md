@@ -18,6 +18,9 @@ replica now waits 1 s and four of the stored round trips after the start.
 `ExcludedReplicasWaitForTheFirstAnswerOfADistantOne` failed before that. Waiting until the operator confirms would
 close the case, but then no two of three replicas could restart unattended beside a dead third.
 
+A client that refuses an earlier history [was tried](bug-K1.md). It protected a device that had resumed since `recover`, but
+not a running one, and locked devices out of the true directory after an abandoned `restore`.
+
 **Test.** `ExpectedFailureIsolatedExcludedReplicasDoNotServe`.
 
 **Cost.** See that entry.
