@@ -35,6 +35,18 @@ def test_backup_has_the_writes_that_the_local_replica_lacks(cluster: Cluster) ->
     check_restored_backup(cluster, backup)
 
 
+def test_replica_that_recovered_alone_is_backed_up(cluster: Cluster) -> None:
+    survivor = cluster.replicas[0]
+    kill_replicas(cluster.replicas)
+    survivor.start_process()
+    survivor.wait_for_state("waiting for replica")
+    run_successfully("recover", "--config", survivor.config_file, "--accept-data-loss",
+                     "--without", 1, 2)
+    survivor.wait_for_state("serving")
+    run_successfully("backup", "--config", survivor.config_file,
+                     "--out", cluster.directory / "backup")
+
+
 @pytest.mark.parametrize("cluster", [1], indirect=True)
 def test_interrupted_backup_is_repeated(cluster: Cluster) -> None:
     replica, = cluster.replicas

@@ -1,6 +1,5 @@
 #include "directory/recovery/checkpoint_sources.hpp"
 
-#include "directory/recovery/configuration.hpp"
 #include "directory/recovery/formation.hpp"
 
 namespace cedarline::directory::recovery {
@@ -65,13 +64,6 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view) {
     });
   }
   return sources;
-}
-
-std::uint32_t get_confirmation_size(const ClusterView& view) {
-  const Configuration& configuration = view.get_own_status().member().generation().configuration();
-  const std::uint32_t participant_count = ReplicaSet(configuration.participants()).count();
-  return participant_count == 0 ? view.get_majority_size()
-                                : std::min(participant_count, get_majority_size(configuration));
 }
 
 bool is_copy_confirmed(const ClusterView& view) {

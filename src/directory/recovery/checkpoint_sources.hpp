@@ -15,10 +15,6 @@ struct CheckpointSources {
 /// one from which the next generation starts.
 CheckpointSources find_checkpoint_sources(const ClusterView& view);
 
-/// Returns how many replicas must report a store's digest to confirm it for a backup. It is below a
-/// majority only while `recover` has left fewer participants.
-std::uint32_t get_confirmation_size(const ClusterView& view);
-
 /// Whether a copy of the own store may report its digest at once. It may not if the store is
 /// unconfirmed, or differs from another confirmed one, because either may have changed since.
 bool is_copy_confirmed(const ClusterView& view);

@@ -29,6 +29,10 @@ void wait_for_committed_entries(ReplicaState& state, const std::weak_ptr<RocksSt
   rpc::require_condition(member != nullptr, "the replica is not a voter");
   const std::uint64_t committed_revision =
       member->generation.revision_base() + member->client->read_last_revision();
+  // As many replicas as a commit needs. Only after `recover` can that be less than a majority.
+  const int quorum_size = static_cast<int>(
+      std::ranges::count(member->client->list_members(), false, &recovery::Member::is_learner) / 2 +
+      1);
   const TimePoint deadline = state.read_clock() + catch_up_timeout;
   for (TimePoint request_time = TimePoint::min();;) {
     if (state.read_clock() >= request_time) {
@@ -36,11 +40,13 @@ void wait_for_committed_entries(ReplicaState& state, const std::weak_ptr<RocksSt
       state.append_entry(encode_digest_entry({}));
       request_time = state.read_clock() + digest_request_interval;
     }
-    const std::uint64_t confirmed_revision = state.store_status.load().confirmed_revision();
+    const recovery::StoreStatus status = state.store_status.load();
+    const bool is_confirmed = status.agreed_revisions_size() >= quorum_size &&
+                              status.agreed_revisions(quorum_size - 1) > committed_revision;
     const recovery::StorePosition position = lock_store(store)->get_position();
     const bool is_caught_up = position.generation_id() == member->generation.id() &&
                               position.revision() >= committed_revision;
-    if (is_caught_up && (allows_unconfirmed || confirmed_revision > committed_revision)) {
+    if (is_caught_up && (allows_unconfirmed || is_confirmed)) {
       return;
     }
     if (state.read_clock() >= deadline) {

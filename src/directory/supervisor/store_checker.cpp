@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "directory/recovery/checkpoint_sources.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "runtime/files.hpp"
 
@@ -67,10 +66,12 @@ void StoreChecker::describe_comparison(recovery::StoreStatus& status) const {
   status.set_is_comparison_pending(is_comparison_pending());
   status.set_is_confirmed(is_confirmed_);
   status.set_is_unconfirmed_copy(is_unconfirmed_copy_);
-  status.set_confirmed_revision(confirmed_revision_);
+  status.mutable_agreed_revisions()->Clear();
+  for (const std::uint64_t revision : agreed_revisions_) {
+    status.add_agreed_revisions(revision);
+  }
   status.set_differing_replicas(differing_replicas_);
-  status.set_lacks_confirmation(status.confirmed_revision() == 0 ||
-                                status.differing_replicas() != 0);
+  status.set_lacks_confirmation(!status.is_confirmed() || status.differing_replicas() != 0);
 }
 
 bool StoreChecker::is_comparison_pending() const {
@@ -99,16 +100,17 @@ void StoreChecker::remove_copy_mark() {
   }
 }
 
-void StoreChecker::track_confirmation(const DigestEntry& report, DigestVerdict verdict,
-                                      const recovery::ClusterView& view) {
-  if (report.request_revision <= confirmed_revision_) {
-    return;
+void StoreChecker::track_agreement(const DigestEntry& report, DigestVerdict verdict,
+                                   std::uint32_t majority_size) {
+  const std::uint32_t agreeing_count =
+      std::min(comparison_.count_agreeing_reports(report.request_revision), peer_address_count_max);
+  for (std::uint32_t index = 0; index < agreeing_count; ++index) {
+    agreed_revisions_[index] = std::max(agreed_revisions_[index].load(), report.request_revision);
   }
-  if (comparison_.count_agreeing_reports(report.request_revision) >=
-      recovery::get_confirmation_size(view)) {
+  if (verdict == DigestVerdict::confirmed) {
     differing_replicas_ = 0;
-    confirmed_revision_ = report.request_revision;
-  } else if (verdict == DigestVerdict::different && report.replica_index < peer_address_count_max) {
+  } else if (verdict == DigestVerdict::different && agreeing_count < majority_size &&
+             report.replica_index < peer_address_count_max) {
     differing_replicas_ |= 1U << report.replica_index;
   }
 }
@@ -130,9 +132,9 @@ bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
     }
     return true;
   }
-  const recovery::ClusterView view = state_.get_view();
-  const DigestVerdict verdict = comparison_.add_report(*digest_entry, view.get_majority_size());
-  track_confirmation(*digest_entry, verdict, view);
+  const std::uint32_t majority_size = state_.get_view().get_majority_size();
+  const DigestVerdict verdict = comparison_.add_report(*digest_entry, majority_size);
+  track_agreement(*digest_entry, verdict, majority_size);
   switch (verdict) {
     case DigestVerdict::undecided:
       break;

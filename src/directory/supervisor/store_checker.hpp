@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 
 #include "directory/store/digest_comparison.hpp"
@@ -33,8 +34,8 @@ class StoreChecker {
   /// Whether each other replica has reported the own digest, or has no store that could outvote it.
   bool is_undisputed(const recovery::ClusterView& view) const;
   void remove_copy_mark();
-  void track_confirmation(const DigestEntry& report, DigestVerdict verdict,
-                          const recovery::ClusterView& view);
+  void track_agreement(const DigestEntry& report, DigestVerdict verdict,
+                       std::uint32_t majority_size);
   bool is_comparison_pending() const;
 
   ReplicaState& state_;
@@ -45,7 +46,7 @@ class StoreChecker {
   bool has_timed_out_ = false;
   std::atomic<bool> has_mismatch_ = false;
   // As in StoreStatus.
-  std::atomic<std::uint64_t> confirmed_revision_ = 0;
+  std::array<std::atomic<std::uint64_t>, peer_address_count_max> agreed_revisions_{};
   std::atomic<std::uint32_t> differing_replicas_ = 0;
   TimePoint comparison_deadline_ = no_deadline;
   TimePoint next_request_time_ = TimePoint::min();
