@@ -24,7 +24,15 @@ seeds. Before any rotation there is no copy, and the serial is 0. It then counts
 | The key file or a certificate | The replica stores no other copy, and cannot fetch one without its certificate. A copy in `data_dir` would put the keys into every snapshot of that volume, and a rollback would reinstate retired ones |
 | `replica.toml` | It names `data_dir`, so nothing stored can be found. A copy beside it would hide an operator's typing error behind old settings, such as a replaced machine's address |
 
-These four were reasoned, not tried in code.
+I built a prototype for each case, ran it once on real processes, and kept none.
+
+| Prototype | Result |
+|---|---|
+| Start with the `previous_seed` | With a key file from before `finish`, a client signed in under the retired key |
+| Start without it | That client had to fetch the new keys. But beside two replicas that were still at `begin`, both said `retired keys` and stopped serving |
+| Treat other keys in `network.toml` as damage | With a key file from before a rotation, a client signed in under the retired key |
+| A copy of the key file beside it, from the last start | The replica served with a zeroed key file, but exited if the keys had been rotated since. The certificates stay uncovered, and the secrets are in a second file, so the gain seemed too small |
+| Such a copy of `replica.toml` | The replica served with a zeroed file, and also ignored an edit with a mistyped key, which must be an error |
 
 **Test.** `test_etcd_whose_mapped_database_cannot_be_read_is_replaced` passes, at ff51f76 too.
 `test_replica_with_a_damaged_file_needs_no_operator` and `test_replica_serves_and_reports_a_damaged_network_file` failed before the

@@ -14,8 +14,11 @@ Models, as testers, listed these without a reproduction. Each test of a fix was 
 
 Both were reproduced with 240 clients and a cap of 12 a second, which should take 20 s. Neither was tried without a cap.
 
-- **Clients that are all near one replica get little more than its share:** 138 were signed in after 25 s. No fix was
-  attempted; the replicas would have to exchange their demand. `AdmissionTest.ExpectedFailureClientsNearOneReplicaGetTheWholeCapacity`.
+- **Clients that are all near one replica get little more than its share:** 138 were signed in after 25 s. I let each replica
+  also use what the others had left in the last second, by the sign-ins in the log. All 240 were then signed in, but a storm at all replicas
+  exceeded the cap: 141 sign-ins in 10 s instead of 120, and 153 with one replica dead. Each books slots before the log shows the others' demand.
+  Starting from the equal share after an idle period gave 141 and only 135 of 240. Neither was kept, because the cap must hold.
+  `AdmissionTest.ExpectedFailureClientsNearOneReplicaGetTheWholeCapacity`.
 - **A client that restarts while it waits abandons its slot:** 72 were signed in 25 s after a second restart. Identifying a resume
   by its device instead of its session gave 170. That was not kept: only the booking replica remembers a slot, and a
   device's distinct resumes would pass uncharged, as retransmissions. `AdmissionTest.ExpectedFailureClientsThatRestartWhileTheyWaitWasteNoCapacity`.
