@@ -63,10 +63,14 @@ code loses a write. It takes formations and admissions as single steps. The rule
 | When the placeholder is added and removed | `placeholder.pml` | `LATE_PLACEHOLDER`, `LASTING_PLACEHOLDER`, `NO_PLACEHOLDER` |
 | Replica 0 continues without its second voter | `two_voters.pml` | `IGNORED_PROMOTION`, `UNSTORED_CONFIGURATION`, `ANY_VOTER_COUNT` |
 | An initial voter is promoted without a wait | `reconfiguration.pml` | `PROMOTED_PARTICIPANT` |
+| The rank of a generation without a leader; a full disk as the source | `ancestors.pml` | `LEADERLESS_NUMBER`, `WITHDRAWN_FULL_DISK` |
+| The limit on ancestors; the logs that `recover` passes over | `ancestors.pml` | `DROPPED_STORE_ANCESTOR`, `UNFOLLOWED_LOG`, `UNREPORTED_LOG` |
+| Empty disks at a count of 1 | `sole_disk.pml` | `ANY_LAST_VOTER`, `EMPTY_FIRST_DISK`, `TWO_EMPTY_DISKS` |
+| Disks without a network id | `network_ids.pml` | `TRUSTED_NUMBERS`, `TRUSTED_CONFIGURATION`, `PARTICIPANTS_OBJECT`, `MINORITY_PROVES`, `NO_MAJORITY_EXCEPTION` |
 | A participant that has started proves a plan unanimous | `recovery.pml` | None: with three replicas, even one other acceptance was safe |
 
-Only the simulated tier and unit tests check the rest: disks without a network id, a full disk as the source, the rank of a
-generation without a leader, the logs that `recover` passes over, the limit on ancestors, and empty disks at a count of 1.
+`network_ids.pml` enumerates single formations; writing it found [a loss](bug-foreign-configuration-forms-minority.md).
+Only the simulated tier checks the withholding of a disk that precedes the listed ancestors, and a `recover` from a store.
 
 `RandomProceduresTest` mixes imports, backups, restores of all, some or one replica, interrupted recoveries and count
 changes with crashes, partitions, and foreign, wiped, redeployed and rolled-back disks and machines. It checks every

@@ -5,6 +5,20 @@
 #include "directory/recovery/history.hpp"
 
 namespace cedarline::directory::recovery {
+namespace {
+
+const Generation* find_disk_generation(const ClusterView& view, std::uint32_t index) {
+  if (!view.statuses[index]) {
+    return nullptr;
+  }
+  const MemberStatus& member = view.statuses[index]->member();
+  if (member.has_offer()) {
+    return member.offer().has_generation() ? &member.offer().generation() : nullptr;
+  }
+  return member.has_generation() ? &member.generation() : nullptr;
+}
+
+}  // namespace
 
 Configuration make_full_configuration(std::uint64_t generation_number,
                                       std::uint32_t replica_count) {
@@ -16,30 +30,28 @@ Configuration make_full_configuration(std::uint64_t generation_number,
   return configuration;
 }
 
-const Generation* find_newest_generation(const ClusterView& view) {
-  const auto rank_generation = [](const Generation& generation) {
+std::optional<std::uint32_t> find_newest_configuration_owner(const ClusterView& view) {
+  const auto rank_replica = [&](std::uint32_t index) {
+    const Generation& generation = *find_disk_generation(view, index);
     const Configuration& configuration = generation.configuration();
     return std::tuple(
         !generation.is_origin(), get_history_number(generation),
         generation.has_configuration() ? configuration.generation_number() : generation.number(),
         configuration.revision());
   };
-  const Generation* newest = nullptr;
-  for (const auto& status : view.statuses) {
-    if (!status) {
-      continue;
-    }
-    const MemberStatus& member = status->member();
-    if (member.has_offer() ? !member.offer().has_generation() : !member.has_generation()) {
-      continue;
-    }
-    const Generation& generation =
-        member.has_offer() ? member.offer().generation() : member.generation();
-    if (newest == nullptr || rank_generation(*newest) < rank_generation(generation)) {
-      newest = &generation;
+  std::optional<std::uint32_t> newest_index;
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    if (find_disk_generation(view, index) != nullptr &&
+        (!newest_index || rank_replica(*newest_index) < rank_replica(index))) {
+      newest_index = index;
     }
   }
-  return newest;
+  return newest_index;
+}
+
+const Generation* find_newest_generation(const ClusterView& view) {
+  const auto index = find_newest_configuration_owner(view);
+  return index ? find_disk_generation(view, *index) : nullptr;
 }
 
 Configuration find_newest_configuration(const ClusterView& view) {

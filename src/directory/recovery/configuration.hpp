@@ -8,8 +8,11 @@ namespace cedarline::directory::recovery {
 /// The configuration of replicas 0 to `replica_count` - 1.
 Configuration make_full_configuration(std::uint64_t generation_number, std::uint32_t replica_count);
 
-/// Returns the generation with the newest configuration on the disks in `view`, or null. An origin
-/// has stored no configuration, so it counts only if there is no other generation.
+/// Returns the replica whose disk has the newest configuration in `view`. An origin has stored no
+/// configuration, so it counts only if there is no other generation.
+std::optional<std::uint32_t> find_newest_configuration_owner(const ClusterView& view);
+
+/// Returns the generation of that replica, or null.
 const Generation* find_newest_generation(const ClusterView& view);
 
 /// Returns the newest configuration on the disks in `view`.

@@ -131,6 +131,13 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
     return describe_conflict(*index, plan.source_index);
   }
   const Offer& source = plan.source_offer;
+  // A foreign configuration may leave out its own disk, and the replicas that have the last writes.
+  if (const auto owner_index = find_newest_configuration_owner(view);
+      owner_index && !source.has_operator_override()) {
+    if (const auto index = find_unrelated_replica(view, *owner_index)) {
+      return describe_conflict(*index, *owner_index);
+    }
+  }
   const auto generation =
       derive_generation(plan, get_last_revision(source) - source.generation().revision_base());
   if (!generation) {

@@ -200,6 +200,36 @@ TEST_P(ForeignSingleReplicaTest, ReplacesNoDiskOfAnEarlierVersionEvenWithAnOverr
 INSTANTIATE_TEST_SUITE_P(Generation, ForeignSingleReplicaTest, testing::Values(3),
                          testing::PrintToStringParamName());
 
+/// Replica 2 has the disk of another network's only replica, and replica 0 has missed some writes.
+class ForeignConfigurationTest : public HistoryOfThreeTest {
+ protected:
+  void SetUp() override {
+    run_service({0, 1, 2});
+    kill_replicas({0});
+    written = run_service({1, 2});
+    kill_replicas({1, 2});
+    get_disk(2) = OperatorCommands::create_foreign_disk(3);
+    remove_network_id(get_disk(2), 4001);
+    *get_disk(2).generation->mutable_configuration() = recovery::make_full_configuration(4001, 1);
+  }
+
+  StoreState written;
+};
+
+TEST_F(ForeignConfigurationTest, LetsNoReplicaFormAlone) {
+  expect_wait({0, 2}, "replica 0 has entries that replica 2 lacks");
+  expect_service_with({1, 0}, written);
+}
+
+TEST_F(ForeignConfigurationTest, LetsNoReplicaOfAnEarlierVersionFormAlone) {
+  remove_network_id(get_disk(0), 1);
+  remove_network_id(get_disk(1), 1);
+  expect_wait({0, 1, 2}, "replica 0 has entries that replica 2 lacks");
+  tier.kill_replica(2);
+  get_disk(2) = {};
+  expect_service_with({0, 1, 2}, written);
+}
+
 TEST_F(HistoryOfThreeTest, ResumedVoterOfAnEarlierGenerationMakesNoDiskCountAsEmpty) {
   run_service({0, 1, 2});
   const Disk copy = get_disk(1);
