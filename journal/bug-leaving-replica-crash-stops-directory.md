@@ -29,6 +29,11 @@ promotion, which is a few commits. It may have acknowledged the promotion, and t
 `IGNORED_PROMOTION` is that trace. Asking the third replica as well was considered: it may have been removed since,
 without having stored that. The directory waits until the crashed replica restarts, or for `recover`.
 
+A second review found, by reasoning alone, that the window could be narrowed but not closed. The promotion cannot be committed
+unless replica 0's WAL holds it, so replica 0 could pause its member and search there. But if it holds the entry as a follower,
+it cannot tell a leader that committed and was cut off from one that died first. That leaves one commit, for a second reader of
+etcd's membership entries on which safety would depend. It was not built.
+
 **Test.** `CrashOfTheLastLeavingReplicaStopsNoWrite`, `RemovalRightAfterACrashStopsNoWrite` and
 `CrashWhileTheThirdCatchesUpStopsNoWrite` failed before the fix.
 `ExpectedFailureCrashDuringThePromotionOfTheThirdStopsNoWrite` shows the rest.
