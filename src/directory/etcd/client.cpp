@@ -1,6 +1,7 @@
 #include "directory/etcd/client.hpp"
 
 #include <atomic>
+#include <limits>
 #include <numeric>
 #include <thread>
 
@@ -26,6 +27,9 @@ constexpr const char* key_range_end = "log0";
 
 constexpr Duration request_timeout = 2s;
 constexpr Duration read_timeout = 10s;
+/// etcd 3.4 repeats a linearizable read every 500 ms, and its Raft loop blocks for 1 s on each
+/// answer after the second. A follower's read takes two round trips.
+constexpr Duration read_index_rtt_max = 400ms;
 /// etcd allows 128 operations in a transaction.
 constexpr std::uint64_t read_batch_size = 64;
 /// Bounds the memory of the appends that wait for a leader.
@@ -104,8 +108,8 @@ struct Client::State {
   }};
 };
 
-Client::Client(const std::shared_ptr<grpc::Channel>& channel)
-    : state_(std::make_unique<State>(channel)) {}
+Client::Client(const std::shared_ptr<grpc::Channel>& channel, Duration rtt_max)
+    : reads_through_log_(rtt_max > read_index_rtt_max), state_(std::make_unique<State>(channel)) {}
 
 Client::~Client() { state_->finished_appends.Shutdown(); }
 
@@ -142,8 +146,19 @@ bool Entry::raises_version_offset() const { return data.size() == loss_marker_si
 
 bool Entry::raises_minimum_version_offset() const { return data.size() == loss_marker_size - 1; }
 
+Consistency Client::prepare_read(Consistency consistency) {
+  if (consistency == Consistency::serializable || !reads_through_log_) {
+    return consistency;
+  }
+  // The comparison fails, so nothing is written. Once the member has applied this transaction, it
+  // has applied every entry that was committed before the call.
+  write_configuration(std::numeric_limits<std::int64_t>::max(), {});
+  return Consistency::serializable;
+}
+
 std::uint64_t Client::read_last_revision() {
-  return state_->count_entries(0, false).header().revision();
+  const bool is_serializable = prepare_read(Consistency::linearizable) == Consistency::serializable;
+  return state_->count_entries(0, is_serializable).header().revision();
 }
 
 bool Client::is_trimmed(std::uint64_t revision) {
@@ -251,7 +266,7 @@ void Client::read_database(Duration timeout, const std::stop_token& stop_token,
 
 ConfigurationRecord Client::read_configuration(Consistency consistency) {
   api::RangeRequest request;
-  request.set_serializable(consistency == Consistency::serializable);
+  request.set_serializable(prepare_read(consistency) == Consistency::serializable);
   request.set_key(configuration_key);
   const auto response =
       call_member(state_->key_values, &api::KV::Stub::Range, request, request_timeout);

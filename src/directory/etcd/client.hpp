@@ -11,7 +11,8 @@ inline constexpr std::uint64_t log_size_max = quota_size / 2;
 /// The MemberClient of a real etcd.
 class Client final : public MemberClient {
  public:
-  explicit Client(const std::shared_ptr<grpc::Channel>& channel);
+  /// `rtt_max` is the round trip to the most distant replica.
+  explicit Client(const std::shared_ptr<grpc::Channel>& channel, Duration rtt_max = {});
   ~Client() override;
 
   std::optional<Status> query_status(Duration timeout) override;
@@ -41,7 +42,10 @@ class Client final : public MemberClient {
   struct State;
 
   bool is_trimmed(std::uint64_t revision);
+  /// Returns the consistency that a request then needs for a read to have `consistency`.
+  Consistency prepare_read(Consistency consistency);
 
+  const bool reads_through_log_;
   std::unique_ptr<State> state_;
 };
 

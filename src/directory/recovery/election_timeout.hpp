@@ -54,7 +54,7 @@ class ElectionTimeoutPolicy {
   /// When the present leader will count as lasting.
   TimePoint stability_time_ = no_deadline;
   TimePoint election_deadline_ = no_deadline;
-  /// The member that has rejoined last may still stall after its first linearizable reads.
+  /// When the others will have voted for confirmation_duration, with this member next in turn.
   TimePoint replacement_time_ = no_deadline;
   TimePoint pause_end_time_ = TimePoint::min();
   bool has_requested_transfer_ = false;

@@ -21,7 +21,8 @@ constexpr Duration learner_eviction_delay = 2s;
 constexpr Duration admission_timeout_min = 3s;
 constexpr Duration admission_timeout_max = 12s;
 /// The request, and three reads and three commits on the leader. After a timeout a follower is
-/// asked, whose etcd stalls for 1 s after each read of over 1 s, which may end the leader's quorum.
+/// asked, whose etcd may stall for 1 s after each read of over 1 s, which may end the leader's
+/// quorum.
 constexpr int admission_round_trip_count = 7;
 constexpr Duration log_summary_timeout_min = 10s;
 constexpr const char* disk_full_activity = "the disk is full";

@@ -25,12 +25,12 @@ class EtcdMemberTest : public testing::Test {
     start_lone_member(data_directory);
   }
 
-  void start_lone_member(const fs::path& directory) {
+  void start_lone_member(const fs::path& directory, Duration rtt_max = {}) {
     std::vector<std::string> flags = make_identity_flags(address, {&address, 1});
     flags.insert(flags.end(), {"--listen-peer-urls=" + format_peer_url(address),
                                "--heartbeat-interval=2", "--election-timeout=10"});
     member.reset();
-    member = std::make_unique<MemberProcess>(host, directory, flags);
+    member = std::make_unique<MemberProcess>(host, directory, flags, rtt_max);
     ASSERT_TRUE(member->get_client()->query_status(60s));
   }
 
@@ -129,6 +129,21 @@ TEST_F(EtcdMemberTest, ReadsAndWatchesEverythingAfterTheTrimmedRevision) {
     }
   });
   EXPECT_EQ(watched_count, 19);
+}
+
+TEST_F(EtcdMemberTest, DistantMemberReadsThroughTheLogWithoutWriting) {
+  start_lone_member(data_directory, 850ms);
+  Client& client = *member->get_client();
+  EXPECT_EQ(client.read_configuration(Consistency::linearizable).revision, 0);
+  append_through(4);
+  client.write_configuration(0, {});
+  const std::uint64_t index = read_last_position(data_directory).value().index;
+  EXPECT_EQ(client.read_last_revision(), 5);
+  EXPECT_EQ(client.read_configuration(Consistency::linearizable).revision, 5);
+  append_through(20);
+  // Besides its 15 writes, append_through reads after each.
+  EXPECT_GT(read_last_position(data_directory).value().index, index + 2 * 15UL);
+  EXPECT_EQ(restart_from_seed(), 20);
 }
 
 TEST_F(EtcdMemberTest, SeedKeepsTheEntriesThatOnlyTheWalHolds) {
