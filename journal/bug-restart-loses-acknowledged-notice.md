@@ -8,8 +8,22 @@ restarted. All 12 were still shown online 40 s after their return. Without the r
 **Cause.** A replica stops repeating a notice that a supernode has acknowledged, and the supernode holds it only in memory. A client
 validates its session only after a silence of over 14 s.
 
-**Fix.** A client validates its session when its primary turns out to have lost its state, within the limit for claimed takeovers.
+**First fix, incomplete.** A client validated when its primary answered with a new attachment id. A model, as a tester, then found three other routes:
+the primary stays down, the client has no UDP, or earlier restarts have used up the limit for claims, which dropped the excess. In each, 3 to 6 of 6 devices never learned.
 
-**Test.** `TakeoverNoticeTest.SuspendedDeviceLearnsOfItAfterItsSupernodesRestart` failed before the fix. The tester's script holds.
+**Fix.** A client tracks which attachments hold its notices. A holder that answers with its state intact adds every locatable attachment. When no
+responsive holder is left, by any route, the client validates until it gets an answer. A pending update of its location hint counts as that
+validation, except in a call. A suspend of over 3 s causes one too, and a claim over the limit is deferred by 30 s.
 
-**Cost.** One request from each primary client of a supernode that restarts before that client has replaced it. Not measured in a storm.
+| Variant | Seeds of `NoticeContinuityTest` that fail |
+|---|---|
+| The first fix | 81 of 300 (an earlier form of the test), 5 of 24 |
+| Holders alone | 1 of 500: the supernodes with the lookup restarted, and the surviving standby never got the notice |
+| Holders and suspends | 0 of 1,200 |
+
+Validating always by a hint update sent a second request after each long partition, and was dropped.
+
+**Tests.** `NoticeContinuityTest` mixes suspends, restarts, deaths, clients without UDP and takeovers. It and `ClaimOverTheRateLimitIsDeferred` failed before.
+
+**Limit**, by reasoning. A notice is still lost if each supernode that takes it fails before passing it on, while the device keeps another attachment and
+is away for under 3 s. The periodic validation then ends the session.

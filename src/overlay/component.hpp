@@ -56,9 +56,13 @@ class Listener {
   /// user with a lower epoch has been replaced.
   virtual void handle_session_seen(TimePoint /*now*/, const link::SessionId& /*session*/) {}
 
-  /// Another peer claims, without proof, that this peer's session has been replaced. Or the primary
-  /// has restarted, and so may have lost a notice of that.
+  /// Another peer claims, without proof, that this peer's session has been replaced.
   virtual void handle_takeover_claimed(TimePoint /*now*/) {}
+
+  /// Every supernode that may have held a takeover notice for this peer has lost it. If
+  /// `is_hint_update_pending`, that update validates this peer's own session, or another call
+  /// follows.
+  virtual void handle_notice_holders_lost(TimePoint /*now*/, bool /*is_hint_update_pending*/) {}
 
   virtual void handle_notice_route_changed(TimePoint /*now*/, const NoticeRoute& /*route*/) {}
 

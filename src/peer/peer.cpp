@@ -134,6 +134,10 @@ struct Peer::Components final : overlay::Listener,
 
   void handle_takeover_claimed(TimePoint now) override { takeovers.handle_takeover_claimed(now); }
 
+  void handle_notice_holders_lost(TimePoint now, bool is_hint_update_pending) override {
+    takeovers.handle_notice_holders_lost(now, is_hint_update_pending);
+  }
+
   void handle_notice_route_changed(TimePoint now, const overlay::NoticeRoute& route) override {
     takeovers.handle_notice_route_changed(now, route);
   }

@@ -110,6 +110,11 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     entry->keepalive_time = now;  // Both timers fired together: the client was suspended.
     return;
   }
+  if (entry->holds_notices && response && entry->id == response->attachment_id()) {
+    entries_.add_notice_holders(now);
+  } else if (std::exchange(entry->holds_notices, false) && payload) {
+    probe_attachments(now);  // The other holders may have lost their state too.
+  }
   if (!response) {
     handle_loss(now, *entry, payload ? unanswered_retry_delay : Duration{});
     cache_.deprioritize_supernode(address, now + unanswered_retry_delay);
@@ -130,9 +135,6 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     return;
   }
   if (entry->is_confirmed() && entry->id != response->attachment_id()) {
-    if (entry->is_primary) {
-      context_.broadcast.handle_takeover_claimed(now);
-    }
     // The supernode lost the client's state. A removal makes the other components restore it.
     entry->id = 0;
     entry->is_primary = false;

@@ -119,4 +119,15 @@ std::size_t AttachmentSet::count_locatable_entries(TimePoint now) const {
   return count_entries([&](const Attachment& entry) { return is_locatable(now, entry); });
 }
 
+void AttachmentSet::add_notice_holders(TimePoint now) {
+  for (Attachment& entry : entries_) {
+    entry.holds_notices |= entry.is_confirmed() && is_locatable(now, entry);
+  }
+}
+
+bool AttachmentSet::has_responsive_notice_holder() const {
+  return std::ranges::any_of(
+      entries_, [](const Attachment& entry) { return entry.holds_notices && !entry.is_overdue; });
+}
+
 }  // namespace cedarline::peer

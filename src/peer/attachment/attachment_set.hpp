@@ -31,6 +31,9 @@ struct Attachment {
   bool is_dropping_traffic = false;
   bool is_directory_silent = false;
   bool is_forwarding_verified = false;
+  /// The supernode has been sent every takeover notice that the client may have missed, and is not
+  /// known to have lost its state since.
+  bool holds_notices = false;
   std::uint8_t failed_check_count = 0;
   TimePoint attach_time;
   /// When timeout_count next rises, unless is_overdue.
@@ -97,6 +100,11 @@ class AttachmentSet {
   /// Returns whether `entry` is usable, and a caller learns it from the index or the location hint.
   bool is_locatable(TimePoint now, const Attachment& entry) const;
   std::size_t count_locatable_entries(TimePoint now) const;
+
+  /// Call when an entry that holds the notices has answered with its state intact. No earlier
+  /// notice is then missing, and later ones go to every locatable entry.
+  void add_notice_holders(TimePoint now);
+  bool has_responsive_notice_holder() const;
 
   /// What the directory tells callers.
   overlay::AddressList location_hint;

@@ -39,7 +39,7 @@ void DirectoryFallback::start_session(std::span<const Address> supernodes) {
   earliest_request_time_ = TimePoint::min();
   replacement_deadline_ = TimePoint::min();
   fetch_count_ = 0;
-  is_request_open_ = false;
+  is_request_open_ = has_had_notice_holder_ = needs_validation_ = false;
   set_location_hint({}, supernodes);
 }
 
@@ -79,6 +79,22 @@ void DirectoryFallback::expedite_fetch(TimePoint now) {
   }
 }
 
+// The directory refuses the hint update of a replaced session, so that update is a validation too.
+void DirectoryFallback::update_notice_holders(TimePoint now, bool is_hint_stale) {
+  bool is_lost = false;
+  if (!attachments_.has_responsive_notice_holder()) {
+    // A session's first attachment is in the hint, or else the hint is stale.
+    is_lost = std::exchange(has_had_notice_holder_, true);
+    for (Attachment& entry : attachments_) {
+      entry.holds_notices |= entry.is_healthy();
+    }
+  }
+  if (is_lost || (needs_validation_ && !is_hint_stale)) {
+    needs_validation_ = is_hint_stale;
+    context_.broadcast.handle_notice_holders_lost(now, is_hint_stale);
+  }
+}
+
 void DirectoryFallback::update_requests(TimePoint now) {
   const bool is_attached = attachments_.count_entries(&Attachment::is_healthy) > 0;
   if (is_attached) {
@@ -98,6 +114,9 @@ void DirectoryFallback::update_requests(TimePoint now) {
       is_attached && context_.config.policy.location_hints &&
       (failure_count_ < attachments_max ? attachments_.count_locatable_entries(now)
                                         : attachments_.count_entries(is_hinted)) == 0;
+  if (is_attached) {
+    update_notice_holders(now, is_hint_stale);
+  }
   hint_update_time_ =
       is_hint_stale ? std::min(hint_update_time_, now + hint_update_delay) : no_deadline;
   if (now >= poll_timeout()) {
@@ -124,13 +143,15 @@ void DirectoryFallback::send_request(TimePoint now) {
   fetch_count_ += fetch_count_ < UINT8_MAX ? 1 : 0;
   directory_.fetch_supernodes(
       now, held,
-      [this, held, session_count = session_count_](TimePoint now,
-                                                   const Result<overlay::PoolSample>& sample) {
+      [this, held, session_count = session_count_,
+       is_validation = std::exchange(needs_validation_, false)](
+          TimePoint now, const Result<overlay::PoolSample>& sample) {
         if (session_count != session_count_) {
           return;
         }
         is_request_open_ = false;
         if (!sample) {
+          needs_validation_ |= is_validation;
           earliest_request_time_ =
               now + std::max<Duration>(sample.error().retry_after, failed_request_delay);
           replacement_deadline_ = TimePoint::min();  // The directory may be overloaded.

@@ -9,7 +9,8 @@ namespace cedarline::peer {
 
 /// Decides when attachment needs the directory: when the overlay offers no supernode, and when
 /// callers could learn none of the client's attachments. Every request adds to the directory's load
-/// in a storm, so both are delayed and backed off.
+/// in a storm, so both are delayed and backed off. It also reports when no attachment holds the
+/// client's takeover notices, because one of these requests may then spare a validation.
 class DirectoryFallback {
  public:
   /// `handle_result` runs after each request, with the supernodes that it returned.
@@ -37,6 +38,7 @@ class DirectoryFallback {
   TimePoint poll_timeout() const;
 
  private:
+  void update_notice_holders(TimePoint now, bool is_hint_stale);
   void send_request(TimePoint now);
   void set_location_hint(overlay::AddressList held, std::span<const Address> sample);
   Duration draw_fetch_delay(TimePoint now) const;
@@ -60,6 +62,10 @@ class DirectoryFallback {
   /// Since the hint was set.
   std::uint8_t failure_count_ = 0;
   bool is_request_open_ = false;
+  /// In this session.
+  bool has_had_notice_holder_ = false;
+  /// A notice may have been lost, and the next request is to validate the session.
+  bool needs_validation_ = false;
 };
 
 }  // namespace cedarline::peer

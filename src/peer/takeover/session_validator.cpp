@@ -14,6 +14,9 @@ constexpr Duration silence_min = attachment::primary_client_timeout;
 static_assert(silence_min < directory::notice_lifetime);
 /// A client replaces its supernodes sooner, and the new ones have no notice for its call.
 constexpr Duration call_silence_min = 3s;
+/// Liveness pings end a silence sooner or find the attachments overdue, unless the peer is
+/// suspended.
+constexpr Duration suspend_duration_min = 3s;
 /// The first delay spreads the devices of a site that reconnects.
 constexpr Backoff silence_backoff{2s, 60s};
 constexpr Duration poll_interval_min = 3s;
@@ -22,8 +25,9 @@ constexpr Duration poll_interval_per_supernode =
     poll_interval_min / attachment::polled_pool_size_max;
 /// Under a tenth of the clients are in a call.
 constexpr int call_poll_rate_factor = 10;
-/// Bounds the directory requests that a lying peer can cause.
-constexpr Rate claim_rate{.units_per_second = 1.0 / 30, .burst_units = 3};
+/// Bounds the directory requests that a lying peer, or a very slow link, can cause.
+constexpr Duration claim_interval = 30s;
+constexpr Rate claim_rate{.units_per_second = 1 / to_seconds(claim_interval), .burst_units = 3};
 
 }  // namespace
 
@@ -90,8 +94,7 @@ void SessionValidator::send_poll(TimePoint now) {
   if (!interval) {
     // No poll follows, so this one is repeated until it is answered.
     poll_time_ = no_deadline;
-    failure_count_ = 0;
-    validation_time_ = now;
+    require_validation(now);
     return;
   }
   poll_time_ = now + *interval;
@@ -103,32 +106,53 @@ void SessionValidator::send_poll(TimePoint now) {
                             });
 }
 
+void SessionValidator::require_validation(TimePoint deadline) {
+  failure_count_ = 0;
+  is_request_required_ = true;
+  validation_time_ = std::min(validation_time_, deadline);
+}
+
 void SessionValidator::restart_backoff(TimePoint now) {
   if (validation_time_ != no_deadline) {
-    failure_count_ = 0;
-    validation_time_ = std::min(validation_time_, now + silence_backoff.draw_delay(random_, 0));
+    require_validation(now + silence_backoff.draw_delay(random_, 0));
   }
 }
 
 void SessionValidator::handle_link_datagram(TimePoint now) {
-  if (now - std::exchange(last_link_datagram_time_, now) >
-      (call_party_ ? call_silence_min : silence_min)) {
+  const Duration silence = now - std::exchange(last_link_datagram_time_, now);
+  if (silence > (call_party_ ? call_silence_min : silence_min)) {
+    restart_backoff(now);
+  } else if (silence > suspend_duration_min && has_liveness_pings_ &&
+             route_.state == overlay::NoticeRoute::State::intact) {
+    // The supernodes that were sent a notice may have lost it, although another has not restarted.
+    if (suspend_limiter_.try_consume(now, claim_rate)) {
+      restart_backoff(now);
+    } else {
+      require_validation(now + claim_interval);
+    }
+  }
+}
+
+// A hint update says nothing of the call party's session.
+void SessionValidator::handle_notice_holders_lost(TimePoint now, bool is_hint_update_pending) {
+  if (call_party_ || !is_hint_update_pending) {
     restart_backoff(now);
   }
 }
 
 bool SessionValidator::try_accept_claim(TimePoint now) {
-  if (validation_time_ == no_deadline || !claim_limiter_.try_consume(now, claim_rate)) {
+  if (validation_time_ == no_deadline) {
     return false;
   }
-  failure_count_ = 0;
-  validation_time_ = now;
-  return true;
+  const bool is_accepted = claim_limiter_.try_consume(now, claim_rate);
+  require_validation(is_accepted ? now : now + claim_interval);
+  return is_accepted;
 }
 
 void SessionValidator::handle_timeout(TimePoint now) {
   if (validation_time_ <= now) {
     validation_time_ = now + draw_interval();
+    is_request_required_ = false;
     Session::RequestPaths paths;
     // A silent directory would only use up the supernodes' tunnels, which sign-ins need.
     if (failure_count_ &&
@@ -145,9 +169,9 @@ void SessionValidator::handle_timeout(TimePoint now) {
 }
 
 void SessionValidator::handle_result(TimePoint now, const Result<>& result) {
-  if (result || validation_time_ == no_deadline) {
+  if ((result && !is_request_required_) || validation_time_ == no_deadline) {
     failure_count_.reset();
-  } else if (failure_count_) {
+  } else if (!result && failure_count_) {
     validation_time_ =
         std::min(validation_time_, now + silence_backoff.draw_delay(random_, ++*failure_count_));
   }

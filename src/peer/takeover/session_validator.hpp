@@ -6,19 +6,24 @@
 namespace cedarline::peer {
 
 /// Asks the directory whether this session, and that of the call party, are still current: slowly
-/// at all times, soon after a silence in which a takeover notice may have been missed, and by
+/// at all times, soon after a takeover notice may have been missed or lost, and by
 /// polling while none can arrive. The session acts on the answer. No answer changes nothing.
 class SessionValidator {
  public:
-  SessionValidator(Session& session, const overlay::AttachmentService& attachments, Random& random)
-      : session_(session), attachments_(attachments), random_(random) {}
+  SessionValidator(Session& session, const overlay::AttachmentService& attachments, Random& random,
+                   bool has_liveness_pings)
+      : session_(session),
+        attachments_(attachments),
+        random_(random),
+        has_liveness_pings_(has_liveness_pings) {}
 
   void handle_change(TimePoint now, overlay::Change change);
   void set_call_party(TimePoint now, std::optional<UserId> user);
   void set_notice_route(TimePoint now, const overlay::NoticeRoute& route);
   void handle_link_datagram(TimePoint now);
+  void handle_notice_holders_lost(TimePoint now, bool is_hint_update_pending);
   /// See Listener::handle_takeover_claimed. Returns false without a session, or over the rate
-  /// limit.
+  /// limit, which defers the validation.
   bool try_accept_claim(TimePoint now);
 
   void handle_timeout(TimePoint now);
@@ -30,6 +35,8 @@ class SessionValidator {
   std::optional<Duration> get_poll_interval() const;
   void schedule_first_poll(TimePoint now);
   void send_poll(TimePoint now);
+  /// Sends a request by `deadline`, and repeats it until the directory answers.
+  void require_validation(TimePoint deadline);
   void restart_backoff(TimePoint now);
   void handle_result(TimePoint now, const Result<>& result);
 
@@ -43,10 +50,14 @@ class SessionValidator {
   overlay::NoticeRoute route_;
   TimePoint last_link_datagram_time_;
   RateLimiter claim_limiter_;
+  RateLimiter suspend_limiter_;
   std::optional<UserId> call_party_;
   /// Set from a silence or claim until the directory has answered: the number of requests that
   /// failed.
   std::optional<std::uint16_t> failure_count_;
+  /// The answer to a request that is already open would precede the latest silence or claim.
+  bool is_request_required_ = false;
+  bool has_liveness_pings_;
 };
 
 }  // namespace cedarline::peer

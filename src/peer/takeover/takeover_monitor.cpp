@@ -16,7 +16,7 @@ TakeoverMonitor::TakeoverMonitor(overlay::Context& context, Session& session,
     : context_(context),
       session_(session),
       port_(context.links, link::Channel::takeover, *this),
-      validator_(session, attachments, context.random) {
+      validator_(session, attachments, context.random, context.config.policy.liveness_pings) {
   if (context.config.supernode.mode != overlay::SupernodeMode::never) {
     relay_ = std::make_unique<NoticeRelay>(context, port_, locations, std::move(find_client));
   }

@@ -26,6 +26,9 @@ class TakeoverMonitor final : public overlay::Component, private link::Handler {
   void handle_notice_route_changed(TimePoint now, const overlay::NoticeRoute& route) override {
     validator_.set_notice_route(now, route);
   }
+  void handle_notice_holders_lost(TimePoint now, bool is_hint_update_pending) override {
+    validator_.handle_notice_holders_lost(now, is_hint_update_pending);
+  }
   void handle_takeover_claimed(TimePoint now) override { validator_.try_accept_claim(now); }
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override {

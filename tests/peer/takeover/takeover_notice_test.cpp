@@ -42,6 +42,12 @@ class TakeoverNoticeTest : public testing::Test, public DirectoryWorld {
     return add_peer(name, mode);
   }
 
+  void restart_supernode(std::size_t index) {
+    peers[index].host.node = nullptr;
+    peers.emplace_back(cluster, peers[index].host.address, SupernodeMode::always)
+        .submit_command(make_sign_in("supernode" + std::to_string(index)));
+  }
+
   void connect_call() {
     const CallId call_id = party->run_command({CommandKind::call, "ann"}).call_id;
     CEDARLINE_CHECK(
@@ -387,24 +393,44 @@ TEST_F(TakeoverNoticeTest, UnansweredValidationEndsNothing) {
   EXPECT_TRUE(old_device->get_status().is_signed_in);
 }
 
-// Without the sign-in the ends would receive the same messages, and the call would have to
-// continue.
 TEST_F(TakeoverNoticeTest, SuspendedDeviceLearnsOfItAfterItsSupernodesRestart) {
   Node* const suspended_node = std::exchange(old_device->host.node, nullptr);
   add_signed_in_device("ann");
   network.run_for(1s);
   for (std::size_t index = 0; is_supernode(peers[index]); ++index) {
-    peers[index].host.node = nullptr;
-    PeerDevice& restarted =
-        peers.emplace_back(cluster, peers[index].host.address, SupernodeMode::always);
-    CEDARLINE_CHECK(
-        !restarted.run_command(make_sign_in("supernode" + std::to_string(index))).error);
+    restart_supernode(index);
     network.run_for(1s);
   }
   old_device->host.node = suspended_node;
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
 
+// As if the supernodes that took the notice had died before they passed it on.
+TEST_F(TakeoverNoticeTest, SuspendedDeviceLearnsOfItAlthoughItsSupernodesHaveNoNotice) {
+  drop_notices();
+  old_device->host.node = nullptr;
+  add_signed_in_device("ann");
+  network.run_for(4s);
+  old_device->host.node = old_device;
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(TakeoverNoticeTest, PartyValidatesItsCallAfterItsSupernodesRestart) {
+  connect_call();
+  old_device->host.node = party->host.node = nullptr;
+  add_signed_in_device("ann");
+  network.run_for(500ms);
+  for (std::size_t index = 0; is_supernode(peers[index]); ++index) {
+    restart_supernode(index);
+  }
+  network.run_for(500ms);
+  party->host.node = party;
+  ASSERT_TRUE(wait_for_event(*party, EventKind::call_ended));
+  EXPECT_EQ(party->events.back().reason, CallEndReason::superseded);
+}
+
+// Without the sign-in the ends would receive the same messages, and the call would have to
+// continue.
 TEST_F(TakeoverNoticeTest, ExpectedFailureCallEndsAlthoughNeitherEndReachesAServer) {
   connect_call();
   const auto is_call_end = [this](const Address& address) {

@@ -1,0 +1,61 @@
+#include "peer/takeover/session_validator.hpp"
+
+#include <gtest/gtest.h>
+
+#include "support/directory_world.hpp"
+
+namespace cedarline::test {
+namespace {
+
+class SessionValidatorTest : public testing::Test,
+                             public DirectoryWorld,
+                             private Node,
+                             private overlay::AttachmentService {
+ protected:
+  SessionValidatorTest() {
+    network.add_host({0x0c000001, 5000}).node = this;
+    validator.handle_change(network.now, overlay::Change::signed_in);
+  }
+
+  bool wait_until_superseded(Duration timeout) {
+    return network.run_until([&] { return device.count_events(EventKind::superseded) > 0; },
+                             timeout);
+  }
+
+  SessionDevice& device = add_signed_in_device("ann");
+  peer::SessionValidator validator{device.get_session(), *this, cluster.random, true};
+
+ private:
+  void handle_datagram(TimePoint /*now*/, const Endpoint& /*source*/,
+                       ByteView /*datagram*/) override {}
+  void handle_timeout(TimePoint now) override { validator.handle_timeout(now); }
+  TimePoint poll_timeout() const override { return validator.poll_timeout(); }
+
+  const overlay::AddressList& get_attachments() const override { return attachments_; }
+  std::vector<Address> sample_supernodes(std::size_t /*count*/) override { return {}; }
+  void report_unresponsive(TimePoint /*now*/, const Address& /*supernode*/) override {}
+  void report_missing_relay(TimePoint /*now*/) override {}
+
+  overlay::AddressList attachments_;
+};
+
+TEST_F(SessionValidatorTest, ClaimOverTheRateLimitIsDeferred) {
+  while (validator.try_accept_claim(network.now)) {
+  }
+  network.run_for(1s);
+  add_signed_in_device("ann");
+  ASSERT_FALSE(validator.try_accept_claim(network.now));
+  EXPECT_TRUE(wait_until_superseded(31s));
+}
+
+TEST_F(SessionValidatorTest, FalseClaimsCauseFewRequests) {
+  const std::size_t previous_count = device.traced_datagram_count;
+  for (int count = 0; count < 300; ++count) {
+    validator.try_accept_claim(network.now);
+    network.run_for(1s);
+  }
+  EXPECT_LE(device.traced_datagram_count - previous_count, 25);
+}
+
+}  // namespace
+}  // namespace cedarline::test
