@@ -136,9 +136,11 @@ TEST_F(ElectionTest, CandidatesReplaceAPoolWhoseMembersRestartAndRefuse) {
   network.run_for(30s);
   for (Machine* supernode : supernodes) {
     supernode->config.supernode.mode = overlay::SupernodeMode::automatic;
+    supernode->config.supernode.uplink_kbps = 100;  // Otherwise it serves its clients again.
     supernode->start_peer();
   }
   network.run_for(10s);  // A keepalive interval, and the wait for a replacement.
+  ASSERT_EQ(count_promoted(supernodes), 0);
   EXPECT_THAT(count_promoted(candidates), testing::AllOf(testing::Ge(4), testing::Le(20)));
 }
 
