@@ -47,4 +47,5 @@ reserve is now the largest gossiped uplink's share if that exceeds a third, and 
 No admission covers that cheaply: a pool of 9,000 and three times 1,000 kbit/s could admit only the 15 calls that the small ones carry, of 67.
 One promoted client with a slow link would likewise cap a network with one large server. That refuses more calls than the bug drops, so it was not built.
 A relay always admits one call, so uplinks below about 350 kbit/s have no reserve. Calls that ring at
-the same time (`OverbookedPoolTest`), direct calls that later need a relay, and callees of commit ff51f76 can take from the reserve.
+the same time, direct calls that later need a relay, and callees of commit ff51f76 can take from the reserve.
+Calls beyond the reserve now [skip frames](bug-calls-drop-in-saturated-pool.md), and that entry has the causes of the drops above.

@@ -9,8 +9,16 @@
 
 namespace cedarline {
 
-/// The first three are queued while a supernode's uplink is full, the most urgent first.
-enum class TrafficClass : std::uint8_t { call_setup, attachment, presence, relayed_audio };
+/// All but the last are queued while a supernode's uplink is full, the most urgent first.
+enum class TrafficClass : std::uint8_t {
+  /// What two ends need to meet at a relay. The lookups and signals of calls without a path
+  /// overflow call_setup, and end only when these calls have one.
+  relay_setup,
+  call_setup,
+  attachment,
+  presence,
+  relayed_audio,
+};
 
 /// Sends datagrams of at most datagram_size_max bytes, unreliably. It never blocks, reports no
 /// errors, and never calls back into the sender. Idle TCP connections close after tcp_idle_timeout.

@@ -53,6 +53,9 @@ constexpr TrafficClass get_traffic_class(Channel channel) {
   if (channel == presence_client || channel == presence_server || channel == presence_index) {
     return TrafficClass::presence;
   }
+  if (channel == relay_server) {
+    return TrafficClass::relay_setup;
+  }
   const bool is_attachment = channel == attachment_client || channel == attachment_server ||
                              channel == reachability || channel == pool_gossip;
   return is_attachment ? TrafficClass::attachment : TrafficClass::call_setup;

@@ -13,7 +13,7 @@ namespace {
 constexpr Duration signalling_burst_duration = 40ms;
 /// Presence alone stays so far below it that no signal waits behind its large datagrams.
 constexpr Duration presence_burst_duration = 10ms;
-/// In each class, so that the queues take at most about 8 MB.
+/// In each class, so that the queues take at most about 11 MB.
 constexpr std::size_t queued_datagrams_max = 2048;
 constexpr std::size_t tcp_header_size = 54;
 constexpr Duration rate_averaging_time = 3s;
@@ -83,7 +83,8 @@ void UplinkScheduler::send_in_class(const Endpoint& destination, ByteView datagr
   }
   Queue& queue = queues_.at(to_underlying(traffic_class));
   if (queue.datagrams->size() < queued_datagrams_max) {
-    queue.virtual_time = std::max(queue.virtual_time, virtual_time_);
+    Share& share = shares_.at(queue.share_index);
+    share.virtual_time = std::max(share.virtual_time, virtual_time_);
     queue.datagrams.get_mutable().push_back(
         {destination, now_ + queue_delay_max, to_bytes(datagram)});
     ++queued_count_;
@@ -106,13 +107,15 @@ void UplinkScheduler::advance_time(TimePoint now) {
     }
   }
   while (queued_count_ > 0 && idle_time_ <= now + get_burst_duration()) {
-    Queue& queue = *std::ranges::min_element(queues_, {}, [](const Queue& candidate) {
-      return std::pair(candidate.datagrams->empty(), candidate.virtual_time);
+    Queue& queue = *std::ranges::min_element(queues_, {}, [this](const Queue& candidate) {
+      return std::pair(candidate.datagrams->empty(),
+                       shares_.at(candidate.share_index).virtual_time);
     });
     const Datagram& datagram = queue.datagrams->front();
-    virtual_time_ = queue.virtual_time;
-    queue.virtual_time +=
-        static_cast<double>(datagram.bytes.size() + udp_header_size) / queue.weight;
+    Share& share = shares_.at(queue.share_index);
+    virtual_time_ = share.virtual_time;
+    share.virtual_time +=
+        static_cast<double>(datagram.bytes.size() + udp_header_size) / share.weight;
     send_paced(datagram.destination, datagram.bytes,
                static_cast<TrafficClass>(&queue - queues_.data()));
     queue.datagrams.get_mutable().pop_front();
@@ -127,7 +130,8 @@ TimePoint UplinkScheduler::poll_timeout() const {
 }
 
 bool UplinkScheduler::has_signalling_backlog() const {
-  return has_backlog(TrafficClass::call_setup) || has_backlog(TrafficClass::attachment);
+  return has_backlog(TrafficClass::relay_setup) || has_backlog(TrafficClass::call_setup) ||
+         has_backlog(TrafficClass::attachment);
 }
 
 Duration UplinkScheduler::get_burst_duration() const {

@@ -16,7 +16,7 @@ inline constexpr std::size_t udp_header_size = 28;
 /// Averages over the last few seconds.
 struct SentRates {
   double total_kbps = 0;
-  /// TrafficClass::call_setup and attachment.
+  /// TrafficClass::relay_setup, call_setup and attachment.
   double signalling_kbps = 0;
   double presence_kbps = 0;
 };
@@ -70,10 +70,13 @@ class UplinkScheduler final : public Transport {
     TimePoint expiry;
     Bytes bytes;
   };
-  struct Queue {
+  struct Share {
     double weight = 0;
-    /// The bytes sent over the weight. The backlogged queue with the lowest value sends next.
+    /// The bytes sent over the weight. The backlogged share with the lowest value sends next.
     double virtual_time = 0;
+  };
+  struct Queue {
+    std::size_t share_index = 0;
     Lazy<std::deque<Datagram>> datagrams;
   };
 
@@ -100,8 +103,11 @@ class UplinkScheduler final : public Transport {
   /// Of the queue that sent last.
   double virtual_time_ = 0;
   std::size_t queued_count_ = 0;
-  /// Indexed by TrafficClass. Strict priority would let a flood of signals end every attachment.
-  std::array<Queue, 3> queues_{{{.weight = 4}, {.weight = 4}, {.weight = 1}}};
+  /// Strict priority would let a flood of signals end every attachment.
+  std::array<Share, 3> shares_{{{.weight = 4}, {.weight = 4}, {.weight = 1}}};
+  /// Indexed by TrafficClass. Of two queues with one share, the first has priority.
+  std::array<Queue, 4> queues_{
+      {{.share_index = 0}, {.share_index = 0}, {.share_index = 1}, {.share_index = 2}}};
 };
 
 }  // namespace cedarline::link

@@ -49,6 +49,13 @@ TEST_F(UplinkSchedulerTest, AudioPassesAndTheOtherClassesShareTheRestByWeight) {
   EXPECT_NEAR(sent_kbits[presence], 1075, 30);
 }
 
+TEST_F(UplinkSchedulerTest, RelaySetupTakesOnlyFromCallSetup) {
+  offer_load({call_setup, relay_setup, attachment, presence}, 10s);
+  EXPECT_NEAR(sent_kbits[relay_setup], 4360, 60);
+  EXPECT_NEAR(sent_kbits[attachment], 4360, 60);
+  EXPECT_NEAR(sent_kbits[presence], 1090, 30);
+}
+
 TEST_F(UplinkSchedulerTest, SignallingKeepsItsShareWhenAudioExceedsTheUplink) {
   scheduler.set_uplink_kbps(200);
   offer_load({call_setup, relayed_audio}, 10s);

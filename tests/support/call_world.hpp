@@ -53,6 +53,24 @@ struct CallWorld final : Node {
   int hint_request_count = 0;
 };
 
+/// Drops one traffic class, as a full uplink does with a class that overflows.
+struct ClassFilter final : Transport {
+  explicit ClassFilter(Transport& transport) : transport(transport) {}
+
+  void send(const Endpoint& destination, ByteView datagram) override {
+    transport.send(destination, datagram);
+  }
+  void send_in_class(const Endpoint& destination, ByteView datagram,
+                     TrafficClass traffic_class) override {
+    if (traffic_class != dropped_class) {
+      send(destination, datagram);
+    }
+  }
+
+  Transport& transport;
+  std::optional<TrafficClass> dropped_class;
+};
+
 /// Owns an overlay::Context, and records the output of its components.
 struct CallNode : Node,
                   overlay::Observer,
@@ -103,11 +121,12 @@ struct CallNode : Node,
 
   CallWorld& world;
   TestNetwork::Host& host;
+  ClassFilter transport{host};
   crypto::SessionKeys keys = crypto::generate_session_keys(world.suite, world.random);
   DropCounters drops;
-  link::LinkTable links{
-      {host, world.random, world.suite, keys.exchange, world.config.network.ticket_keys, drops}};
-  overlay::Context context{{host, world.random, world.suite, *this, *this, *this},
+  link::LinkTable links{{transport, world.random, world.suite, keys.exchange,
+                         world.config.network.ticket_keys, drops}};
+  overlay::Context context{{transport, world.random, world.suite, *this, *this, *this},
                            world.config,
                            keys,
                            links,

@@ -10,6 +10,8 @@ static_assert(first_echo_delay_max < hedge_interval_min);
 constexpr Duration search_overdue_margin = 1s;
 /// An isolated end with working UDP normally meets the other at a spare relay within this time.
 constexpr Duration udp_suspicion_delay = 1s;
+/// A relay repeats its notice each second, and one may be lost.
+constexpr Duration rate_limit_lifetime = 2500ms;
 /// Ends a call, after more than a year of audio, before a nonce could repeat.
 constexpr std::uint32_t packets_per_path_max = std::uint32_t{1} << 31;
 
@@ -142,6 +144,9 @@ void CallConnection::handle_relay_notice(TimePoint now, Path& path, const Endpoi
     sender_.send_probe(now, path, path.remote);
   } else if (notice.type == call::MediaType::draining) {
     path.is_draining = true;
+    if (std::ranges::equal(notice.payload, call::rate_limit_payload)) {
+      rate_limit_time_ = now;
+    }
   } else if (notice.type == call::MediaType::unknown_reservation) {
     is_first_relay_trusted_ &= path.id != PathId::first_relay;
     if (path.is_confirmed() || (path.is_own && !path.is_provisional)) {
@@ -212,9 +217,12 @@ void CallConnection::handle_state(TimePoint now, PathId path_id, const Endpoint&
 
 void CallConnection::send_audio(TimePoint now, ByteView payload) {
   sender_.set_send_time(now);
+  const Path* send_path = state_.find_send_path(paths_);
+  const bool is_rate_limited = now < rate_limit_time_ + rate_limit_lifetime &&
+                               (send_path == nullptr || send_path->is_draining);
   // TCP acknowledges each copy, on the uplink that may be full.
   audio_.send_frame(now, payload, is_redundant() && !paths_.is_paced(now),
-                    should_yield_uplink(now));
+                    is_rate_limited || should_yield_uplink(now));
 }
 
 // Stalled TCP connections may deliver too little for the other end to measure a backlog.

@@ -121,6 +121,8 @@ class CallConnection {
   TimePoint receive_time_ = never;
   /// Since when the other end has asked for all paths.
   TimePoint remote_search_time_ = no_deadline;
+  /// When a relay last said that it has room for only a few frames a second.
+  TimePoint rate_limit_time_ = never;
   /// Since when this end has been isolated.
   TimePoint isolation_time_ = no_deadline;
   TimePoint close_time_ = no_deadline;

@@ -60,7 +60,10 @@ call::RelayType CallState::get_relay_type(const Path& path) const {
   if (is_closing()) {
     return call::RelayType::closing_data;
   }
-  return local.phase == call::EndState::ANSWERED && remote_.requested_path == path.id
+  // A busy relay forwards only a few standby packets, and copies of audio displace the request for
+  // this path among them. So the requester activates the relay itself.
+  return local.phase == call::EndState::ANSWERED &&
+                 (remote_.requested_path == path.id || local.requested_path == path.id)
              ? call::RelayType::data
              : call::RelayType::standby_data;
 }

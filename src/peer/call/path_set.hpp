@@ -64,6 +64,10 @@ struct Path {
   bool is_spare = false;
   /// It is a spare that this end does not try now.
   bool is_dormant = false;
+  /// The other end has known it as a spare, and so tries it without a signal.
+  bool was_spare = false;
+  /// A spare that has had no room is requested again at this time.
+  TimePoint spare_retry_time = never;
 
   /// For a spare, when it last ceased to be dormant.
   TimePoint creation_time;

@@ -18,7 +18,13 @@ constexpr Duration paced_attempt_interval = 8s;
 constexpr Duration paced_timeout_min = 3s;
 /// Covers two unanswered hellos, and then the handshakes over TCP.
 constexpr Duration fallback_timeout_min = 1500ms;
+/// A call without a path looks this long for a relay with room for all of its frames.
+constexpr Duration full_rate_search_duration = 1s;
+/// A later refusal starts a new series.
+constexpr Duration refusal_lifetime = 10s;
 constexpr int parallel_request_count = 3;
+constexpr std::size_t retried_spares_max =
+    offers_per_end_max - relays_per_end_max - parallel_request_count;
 constexpr std::size_t sample_size = 32;
 constexpr std::size_t tried_supernodes_max = 24;
 
@@ -35,8 +41,10 @@ Duration compute_attempt_interval(call::Reservation::Purpose purpose, int attemp
   return paced_count < 0 ? Duration{} : backoff.get_limit(paced_count / 2);
 }
 
-Bytes encode_reservation(const Path& path, call::Reservation::Purpose purpose = {}) {
+Bytes encode_reservation(const Path& path, call::Reservation::Purpose purpose = {},
+                         bool accepts_rate_limit = false) {
   call::Reservation reservation;
+  reservation.set_accepts_rate_limit(accepts_rate_limit);
   reservation.set_purpose(purpose);
   reservation.set_secret(path.secret.data(), path.secret.size());
   return wire::serialize_message(reservation);
@@ -103,10 +111,16 @@ void RelayReserver::request_reservation(TimePoint now, Path& path) {
   const Duration timeout = (has_link ? 0 : handshake_count) * rtt.get_rtt() +
                            2 * rtt.get_retransmit_timeout() + get_hedge_interval(rtt);
   context_.port.send_request(
-      now, link, link::Channel::relay_server, encode_reservation(path, purpose_),
+      now, link, link::Channel::relay_server,
+      encode_reservation(path, purpose_, should_accept_rate_limit(now)),
       std::max(
           {timeout, get_timeout_min(now), is_udp_suspected ? fallback_timeout_min : Duration{}}),
       callbacks_.wrap_callback(std::bind_front(&RelayReserver::handle_result, this, path.id)));
+}
+
+bool RelayReserver::should_accept_rate_limit(TimePoint now) const {
+  return is_isolated_ && now < refusal_time_ + refusal_lifetime &&
+         now >= first_refusal_time_ + full_rate_search_duration;
 }
 
 void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteView> response) {
@@ -125,7 +139,14 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
     path->is_revoked = false;
     path->remote.protocol = result->observed_address() != 0 ? Protocol::udp : Protocol::tcp;
   } else if (path->receive_time == never) {
-    paths_.erase_path(id);
+    // Signals may not get through to name another relay, so two spares wait for a rate limit.
+    if (result && is_isolated_ && std::exchange(path->was_spare, false) &&
+        list_own_paths(true).size() < retried_spares_max) {
+      path->is_spare = path->is_dormant = true;
+      path->spare_retry_time = now + full_rate_search_duration;
+    } else {
+      paths_.erase_path(id);
+    }
     is_pool_full_ = is_pool_full_ || (result && result->holds_recovery_reserve());
     alternative_ = result ? wire::to_address(result->alternative()) : Address{};
     if (!response) {
@@ -133,6 +154,10 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
     }
     if (purpose_ == call::Reservation::RECOVERY) {
       context_.attachments.report_missing_relay(now);
+      if (result) {
+        first_refusal_time_ = now < refusal_time_ + refusal_lifetime ? first_refusal_time_ : now;
+        refusal_time_ = now;
+      }
     }
   }
 }
@@ -214,7 +239,9 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
   const TimePoint now = schedule.now;
   if (demand.is_isolated) {
     for (Path* spare : list_own_paths(true)) {
-      request_reservation(now, *spare);
+      if (schedule.is_due(spare->spare_retry_time)) {
+        request_reservation(now, *spare);
+      }
     }
     return;
   }
@@ -236,7 +263,7 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
     if (std::ranges::none_of(paths_, has_address) &&
         ++spare_count + get_relay_count_max(demand) <= offers_per_end_max) {
       Path& spare = add_own_path(now, address);
-      spare.is_spare = spare.is_dormant = true;
+      spare.is_spare = spare.is_dormant = spare.was_spare = true;
       // This releases nothing, and opens a link: after a mass failure, handshakes are slow.
       if (!absl::c_linear_search(context_.attachments.get_attachments(), address)) {
         send_release(now, spare);
@@ -258,6 +285,7 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
   if (std::exchange(purpose_, demand.purpose) < demand.purpose) {
     attempt_count_ = 0;
   }
+  is_isolated_ = demand.is_isolated;
   update_spares(schedule, demand);
   const PathList own_paths = list_own_paths(false);
   PathList working_paths;

@@ -48,6 +48,7 @@ class RelayReserver {
   void record_attempt(TimePoint now, const Address& supernode);
   PathList list_own_paths(bool is_spare);
   void erase_spares();
+  bool should_accept_rate_limit(TimePoint now) const;
   void update_spares(Schedule& schedule, const Demand& demand);
   Duration get_timeout_min(TimePoint now) const;
   Duration get_join_timeout(TimePoint now) const;
@@ -73,6 +74,10 @@ class RelayReserver {
   int attempt_count_ = 0;
   bool has_had_relay_ = false;
   bool is_pool_full_ = false;
+  bool is_isolated_ = false;
+  /// Of the latest series of refusals of a call in progress.
+  TimePoint first_refusal_time_ = never;
+  TimePoint refusal_time_ = never;
   call::Reservation::Purpose purpose_ = call::Reservation::FIRST_PATH;
   TimePoint attempt_time_ = never;
   /// When there was last no supernode left to try.

@@ -31,7 +31,7 @@ enum class MediaType : std::uint8_t {
   packet,  ///< token, packet
   challenge,
   unknown_reservation,
-  draining,
+  draining,  ///< rate_limit_payload may follow.
   not_attached,
   signal_reply,  ///< The payload follows.
 };
@@ -48,6 +48,9 @@ inline constexpr std::size_t packet_size_max =
     packet_size_min + sizeof(std::uint32_t) + audio_frame_size_max;
 // A notice may go to an unvalidated address, so it is no larger than the datagram that causes it.
 static_assert(notice_size <= prefix_size + packet_size_min && notice_size <= signal_prefix_size);
+
+/// In a draining notice: until the call moves, the relay has room for only a few frames a second.
+inline constexpr ByteArray<1> rate_limit_payload{1};
 
 /// A relay forgets a reservation whose owner has sent nothing for this long.
 inline constexpr Duration reservation_idle_timeout = 12s;

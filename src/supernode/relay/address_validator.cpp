@@ -26,11 +26,11 @@ bool AddressValidator::is_cookie_valid(TimePoint now, const Endpoint& source,
 }
 
 void AddressValidator::send_notice(TimePoint now, const Endpoint& destination, call::MediaType type,
-                                   call::Token token, ByteView payload) const {
+                                   call::Token token, TrafficClass traffic_class,
+                                   ByteView payload) const {
   const call::MediaDatagram notice{type, token, compute_cookie(now, destination),
                                    destination.address, payload};
-  transport_.send_in_class(destination, call::encode_datagram(notice).get_view(),
-                           TrafficClass::call_setup);
+  transport_.send_in_class(destination, call::encode_datagram(notice).get_view(), traffic_class);
 }
 
 }  // namespace cedarline::supernode

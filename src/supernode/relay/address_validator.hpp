@@ -13,7 +13,7 @@ class AddressValidator {
 
   bool is_cookie_valid(TimePoint now, const Endpoint& source, call::Cookie cookie) const;
   void send_notice(TimePoint now, const Endpoint& destination, call::MediaType type,
-                   call::Token token, ByteView payload = {}) const;
+                   call::Token token, TrafficClass traffic_class, ByteView payload = {}) const;
 
  private:
   call::Cookie compute_cookie(TimePoint time, const Endpoint& endpoint) const;

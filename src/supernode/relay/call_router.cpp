@@ -168,7 +168,7 @@ std::uint64_t CallRouter::add_return_route(TimePoint now, const ReturnRoute& rou
 void CallRouter::send_notice(TimePoint now, const Origin& origin, call::MediaType type,
                              call::Token token, ByteView payload) {
   if (!origin.is_forwarded()) {
-    validator_.send_notice(now, origin.endpoint, type, token, payload);
+    validator_.send_notice(now, origin.endpoint, type, token, TrafficClass::call_setup, payload);
     return;
   }
   const wire::Writer notice =

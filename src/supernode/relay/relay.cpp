@@ -32,6 +32,12 @@ constexpr std::size_t end_bytes_per_period_max =
 constexpr double full_pool_utilization = 0.95;
 /// For the probes of all standbys.
 constexpr double standby_uplink_share = 0.05;
+/// Bounds the admission of calls that no relay has room for. They share what the others leave of
+/// the ceiling, and the allowance of standbys.
+constexpr double rate_limited_uplink_share = 0.1;
+/// Five frames a second each way, and the states of two ends that look for another relay.
+constexpr double rate_limited_charge_kbps = 25;
+constexpr std::size_t rate_limited_allowance_bytes = 2500;
 /// An evicted call keeps its guarantee for the time that its ends need to change to their standby.
 constexpr Duration eviction_grace = 700ms;
 
@@ -62,7 +68,9 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
   Reservation* reservation = find_reservation(parsed->token);
   if (reservation == nullptr) {
     ++context_.drops.unauthenticated;
-    validator_.send_notice(now, source, call::MediaType::unknown_reservation, parsed->token);
+    // Anyone can cause this notice, so it must not displace those of reservations.
+    validator_.send_notice(now, source, call::MediaType::unknown_reservation, parsed->token,
+                           TrafficClass::call_setup);
     return;
   }
   if (context_.get_uplink_kbps() < uplink_kbps_) {
@@ -86,7 +94,8 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
   if (parsed->type == call::RelayType::data && !try_activate(now, *reservation)) {
     // Standbys are overbooked. Both ends learn from their next packet that this one is void.
     erase_reservation(reservation->token);
-    validator_.send_notice(now, source, call::MediaType::unknown_reservation, parsed->token);
+    validator_.send_notice(now, source, call::MediaType::unknown_reservation, parsed->token,
+                           TrafficClass::relay_setup);
     return;
   }
   const std::size_t size = ip_udp_header_size + call::prefix_size + parsed->payload.size();
@@ -107,14 +116,19 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
 
 bool Relay::try_activate(TimePoint now, Reservation& reservation) {
   if (!reservation.active_expiry) {
-    if (!has_uplink_for(call::Reservation::RECOVERY)) {
+    const bool has_room = has_uplink_for(call::Reservation::RECOVERY);
+    if (!has_room && !reservation.is_recovery) {
       return false;
     }
     add_to_totals(reservation, -1);
     reservation.active_expiry = now;
     reservation.provisional_expiry.reset();
     reservation.charge_kbps = active_charge_kbps;
+    reservation.guarantee_expiry = has_room ? no_deadline : now;
     add_to_totals(reservation, 1);
+    if (!has_room) {
+      send_draining_notices(now, reservation);
+    }
   }
   reservation.active_expiry = now + active_lifetime;
   return true;
@@ -129,9 +143,14 @@ std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation
   if (is_guaranteed && sender.byte_count < active_allowance_bytes) {
     return TrafficClass::relayed_audio;
   }
+  if (reservation.is_rate_limited() && sender.byte_count < rate_limited_allowance_bytes &&
+      try_consume(overflow_limiter_,
+                  get_budget().ceiling_kbps - active_count_ * active_charge_kbps)) {
+    return TrafficClass::relayed_audio;
+  }
   if (sender.byte_count < standby_allowance_bytes &&
       try_consume(standby_limiter_, standby_uplink_share * context_.get_uplink_kbps())) {
-    return TrafficClass::call_setup;
+    return TrafficClass::relay_setup;
   }
   const bool has_spare_uplink =
       sender.byte_count < end_bytes_per_period_max &&
@@ -144,7 +163,8 @@ bool Relay::try_bind(TimePoint now, const Endpoint& source, const call::RelayDat
                      Reservation& reservation) {
   if (datagram.type != call::RelayType::bind ||
       !validator_.is_cookie_valid(now, source, datagram.cookie)) {
-    validator_.send_notice(now, source, call::MediaType::challenge, datagram.token);
+    validator_.send_notice(now, source, call::MediaType::challenge, datagram.token,
+                           TrafficClass::relay_setup);
     return false;
   }
   if (datagram.bind_tag !=
@@ -167,9 +187,13 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
   const Reservation* existing = find_reservation(call::derive_token(*secret, Side::owner));
   const bool is_owner = existing != nullptr && existing->owner == message.session->user;
   if (message.request) {
-    const bool is_admitted = existing == nullptr && can_admit(request->purpose());
+    const bool is_admitted =
+        existing == nullptr && accepts_reservations() &&
+        (has_uplink_for(request->purpose()) ||
+         (request->accepts_rate_limit() && has_uplink_for_rate_limited_call()));
     if (is_admitted) {
-      add_reservation(now, message, *secret, false);
+      add_reservation(now, message, *secret, false).is_recovery =
+          request->purpose() == call::Reservation::RECOVERY;
     }
     call::ReservationResult result;
     result.set_is_granted(is_admitted || is_owner);
@@ -196,7 +220,16 @@ void Relay::reserve_provisionally(TimePoint now, const link::Message& message,
 }
 
 bool Relay::can_admit(call::Reservation::Purpose purpose) const {
-  return !host_.is_draining() && reservations_.size() < reservations_max && has_uplink_for(purpose);
+  return accepts_reservations() && has_uplink_for(purpose);
+}
+
+bool Relay::accepts_reservations() const {
+  return !host_.is_draining() && reservations_.size() < reservations_max;
+}
+
+bool Relay::has_uplink_for_rate_limited_call() const {
+  return rate_limited_count_ * rate_limited_charge_kbps <
+         rate_limited_uplink_share * context_.get_uplink_kbps();
 }
 
 bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
@@ -220,10 +253,11 @@ void Relay::add_to_totals(const Reservation& reservation, int sign) {
     active_load_kbps_ += sign * reservation.charge_kbps;
     active_count_ += sign;
   }
+  rate_limited_count_ += reservation.is_rate_limited() ? sign : 0;
 }
 
-void Relay::add_reservation(TimePoint now, const link::Message& request,
-                            const crypto::ShortKey& secret, bool is_provisional) {
+Relay::Reservation& Relay::add_reservation(TimePoint now, const link::Message& request,
+                                           const crypto::ShortKey& secret, bool is_provisional) {
   const UserId owner = request.session->user;
   if (const auto& tokens = tokens_by_owner_[owner]; tokens.size() >= reservations_per_user_max) {
     erase_reservation(std::ranges::min(
@@ -245,6 +279,7 @@ void Relay::add_reservation(TimePoint now, const link::Message& request,
        .owner = owner,
        .charge_kbps = is_provisional ? 0 : standby_charge_kbps});
   add_to_totals(reservations_.back(), 1);
+  return reservations_.back();
 }
 
 void Relay::erase_reservation(call::Token token) {
@@ -298,8 +333,10 @@ void Relay::handle_drain_started(TimePoint now) { evict_excess_calls(now); }
 void Relay::send_draining_notices(TimePoint now, const Reservation& reservation) {
   for (const Side side : {Side::owner, Side::guest}) {
     if (const auto& endpoint = reservation.ends[to_underlying(side)].endpoint) {
-      validator_.send_notice(now, *endpoint, call::MediaType::draining,
-                             call::replace_side(reservation.token, side));
+      validator_.send_notice(
+          now, *endpoint, call::MediaType::draining, call::replace_side(reservation.token, side),
+          TrafficClass::relay_setup,
+          reservation.is_rate_limited() ? ByteView(call::rate_limit_payload) : ByteView{});
     }
   }
 }

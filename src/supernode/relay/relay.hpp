@@ -51,6 +51,7 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
 
   struct Reservation {
     bool holds_uplink() const { return active_expiry && guarantee_expiry == no_deadline; }
+    bool is_rate_limited() const { return is_recovery && active_expiry && !holds_uplink(); }
 
     std::array<End, 2> ends;  ///< Indexed by call::Side.
     /// Only the owner's packets change it.
@@ -65,12 +66,16 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
     crypto::ShortKey secret{};
     UserId owner{};
     double charge_kbps = 0;
+    /// Its call had no other path, so it gets a few frames a second if the relay has no room.
+    bool is_recovery = false;
   };
 
   void handle_message(TimePoint now, const link::Message& message) override;
   bool has_uplink_for(call::Reservation::Purpose purpose) const;
-  void add_reservation(TimePoint now, const link::Message& request, const crypto::ShortKey& secret,
-                       bool is_provisional);
+  bool accepts_reservations() const;
+  bool has_uplink_for_rate_limited_call() const;
+  Reservation& add_reservation(TimePoint now, const link::Message& request,
+                               const crypto::ShortKey& secret, bool is_provisional);
   void erase_reservation(call::Token token);
   Reservation* find_reservation(call::Token token);
   bool try_bind(TimePoint now, const Endpoint& source, const call::RelayDatagram& datagram,
@@ -102,7 +107,9 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   double load_kbps_ = 0;
   double active_load_kbps_ = 0;
   int active_count_ = 0;
+  int rate_limited_count_ = 0;
   RateLimiter standby_limiter_;
+  RateLimiter overflow_limiter_;
   RateLimiter spare_limiter_;
 };
 

@@ -1,6 +1,7 @@
 // Calls in a pool that is short of uplink, and has no candidate to promote.
 #include <list>
 
+#include "link/uplink_scheduler.hpp"
 #include "peer/call/call_fixture.hpp"
 
 namespace cedarline::test {
@@ -77,13 +78,28 @@ struct OverbookedPoolTest : FullPoolTest {
 };
 
 // A ringing call holds no uplink, because most become direct.
-TEST_F(OverbookedPoolTest, ExpectedFailureCallsThatRangTogetherSurviveTheLossOfAQuarter) {
+TEST_F(OverbookedPoolTest, CallsThatRangTogetherSurviveTheLossOfAQuarter) {
   stream_all_calls(5s);
   supernodes.erase(get_supernode_address(2));
   supernodes.erase(get_supernode_address(5));
   stream_all_calls(25s);
   for (const auto& [client, id] : connected_ends) {
     EXPECT_EQ(client->find_event(EventKind::call_ended), nullptr) << client->name;
+  }
+}
+
+// Each end retries two spares. If the ends meet at none, only a signal can name another relay.
+TEST_F(OverbookedPoolTest, ExpectedFailureCallsSurviveTheLossOfHalfWithoutSignals) {
+  stream_all_calls(5s);
+  for (const std::uint32_t index : {0, 2, 4, 6}) {
+    supernodes.erase(get_supernode_address(index));
+  }
+  for (auto& [address, supernode] : supernodes) {
+    supernode.transport.dropped_class = TrafficClass::call_setup;
+  }
+  stream_all_calls(25s);
+  for (const auto& [client, id] : connected_ends) {
+    EXPECT_LT(to_seconds(client->get_audio_gap_max()), 10) << client->name;
   }
 }
 
@@ -97,6 +113,52 @@ TEST_F(FullPoolTest, DirectCallConnects) {
   can_punch = true;
   connect_call();
   EXPECT_TRUE(caller.path.is_direct);
+}
+
+/// A call loses both relays. The other supernodes have a backlog, and deliver no signal.
+struct SaturatedPoolTest : CallTest {
+  void fail_relays(std::uint32_t uplink_kbps) {
+    connect_call();
+    stream_audio(3s);
+    uplink.set_uplink_kbps(uplink_kbps);
+    world.config.supernode.uplink_kbps = uplink_kbps;
+    while (uplink.is_idle()) {
+      uplink.send_in_class({}, Bytes(1000), TrafficClass::presence);
+    }
+    for (const Address& relay : caller.path.relays) {
+      supernodes.erase(relay);
+    }
+    for (auto& [address, supernode] : supernodes) {
+      supernode.context.uplink = &uplink;
+      supernode.transport.dropped_class = TrafficClass::call_setup;
+    }
+  }
+
+  std::size_t count_frames(Duration duration) {
+    caller.audio_frames.clear();
+    callee.audio_frames.clear();
+    stream_audio(duration);
+    return std::min(caller.audio_frames.size(), callee.audio_frames.size());
+  }
+
+  link::UplinkScheduler uplink{network.add_host({9, 1}), 1000};
+};
+
+TEST_F(SaturatedPoolTest, EndsMeetAtASpareAndGetItsGuarantee) {
+  fail_relays(1000);
+  stream_audio(1500ms);
+  EXPECT_GE(count_frames(2s), 99U);
+}
+
+TEST_F(SaturatedPoolTest, CallSkipsFramesUntilARelayHasRoom) {
+  fail_relays(150);
+  stream_audio(10s);
+  EXPECT_GE(count_frames(30s), 4 * 30U);
+  expect_gaps_below(4s);
+  uplink.set_uplink_kbps(1000);
+  world.config.supernode.uplink_kbps = 1000;
+  stream_audio(5s);
+  EXPECT_GE(count_frames(2s), 99U);
 }
 
 }  // namespace

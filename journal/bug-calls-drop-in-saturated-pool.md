@@ -1,0 +1,39 @@
+# Calls dropped although the surviving relays had room
+
+**Found by** a model, with [`relay-capacity` and a second loss](bug-relay-admission-reserve.md), which is now
+`scenarios/cases/relay-capacity-loss.toml`. Seed 5 dropped two calls. Its 16 survivors had room for 80 relayed calls and carried 56 of 74.
+
+**Causes,** from traces of the relays and of each dropped call, also in a half-size pool.
+
+1. Lookups and signals offered the queue of call setup three times its share. Grants, challenges and probes waited in it too, and
+   two ends need all three to meet.
+2. A relay with a backlog forwards 750 bytes a second on a standby. Copies of audio took them, so the request for that path
+   did not arrive, and only its arrival made the standby active.
+3. Each end gave up its five spares at their first refusal. Any other relay must be named by a signal.
+4. A relay that had filled since its grant revoked the call's only path. A call had all of its frames or none.
+
+**Fix.**
+
+1. `TrafficClass::relay_setup` has priority within the share of call setup.
+2. The end that requests a path also activates it.
+3. Two refused spares are requested again after 1 s.
+4. After 1 s of refusals, a call without a path accepts a rate limit. A recovery that finds its relay full gets one too. The
+   ends then send five frames a second and keep looking. They use what full calls leave of the ceiling, and a standby's allowance.
+
+The wire gains `accepts_rate_limit`, and a byte after `draining`. An old relay refuses as before, and an old end takes the notice as a plain `draining`.
+
+| Simulated, one run each | Dropped calls before; after | Longest presence lag before; after | Failed calls before; after |
+|---|---|---|---|
+| Seeds 3, 4, 5 | 0, 0, 2; 0, 0, 0 | 43, **65**, 42 s; 47, **65**, 55 s | 3.4, 6.9, 7.6%; 4.1, 8.6, 9.0% |
+| 2,000 clients, 12 supernodes, 3.6 calls an hour, one loss at 90 s; seeds 2 and 4 | 2, 1; 0, **1** | 47, 58; 42, **64** s | 15, 26%; 18, 29% |
+
+**What failed.** The first fix alone left a drop on seed 5. A share of its own for the new class, with the limited frames in it, took uplink from
+attachments and presence: the half-size pool exceeded 60 s on three of six seeds. Weights of 8:2:4:2 still did so on two of four, and orphans took up to 40 s.
+
+**Tests.** Both cases of `SaturatedPoolTest` failed with the relay's notices and probes back in the old class. `CallSkipsFramesUntilARelayHasRoom` failed without the second
+fix and without the third. `OverbookedPoolTest.CallsThatRangTogetherSurviveTheLossOfAQuarter` had been expected to fail.
+
+**Cost.** The calls that now continue take uplink, and new calls yield to them: see the table. Orphans took 13 to 19 s at p99, against 12 to 14 s.
+Five frames a second keep a call up, but are no intelligible speech.
+
+**Open.** Ends that meet at no spare still need a signal (`ExpectedFailureCallsSurviveTheLossOfHalfWithoutSignals`). The remaining drop of the half-size pool was not traced.
