@@ -19,7 +19,12 @@ sender cannot tell, so it acts as before; the receiver must then too. Repeat tha
 invite. The deadline of 4.5 s makes the number of messages finite, so retries do not help. The only choice is which error remains, and
 a success without a ring would break `no_stale_ring`.
 
-**Test.** `LateRingTest` sweeps the round trips from 1 to 2 s. `LostNoticeTest` is expected to fail.
+The argument holds, but the error did not: it said that the callee "did not ring", which the caller cannot know. It now says that no ring was
+confirmed and that one may have happened, as does `cancelled`. The code stays `unreachable`, because the call has certainly ended and a retry is safe.
+`outcome_unknown` for every dated invite would cover each call to an offline user too, and using it only after a reply would show a blocked caller that the user is online.
+`LostNoticeTest.ErrorDoesNotDenyTheRingAndTheRingEnds` failed with the old message.
+
+**Test.** `LateRingTest` sweeps the round trips from 1 to 2 s. The other `LostNoticeTest` is expected to fail.
 `DistantCallTest` had required the late ring at 1.2 and 1.4 s, and now forbids it.
 
 **Cost.** A margin of 60 ms: a call whose notice would arrive in the last 60 ms fails.

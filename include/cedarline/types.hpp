@@ -53,7 +53,7 @@ enum class ErrorCode : std::uint8_t {
   rate_limited,
   unavailable,      ///< The directory did not answer, and the command had no effect.
   outcome_unknown,  ///< A write that may or may not have been applied.
-  unreachable,      ///< The callee did not ring before the deadline.
+  unreachable,      ///< No ring was confirmed in time. The call has ended, but may have rung.
   busy,
   blocked,
   unknown_call,

@@ -204,7 +204,8 @@ Error OutgoingCall::describe_failure(EndCause cause) const {
   const auto retry_after = to_milliseconds(failure_retry_after);
   switch (cause) {
     case call::EndState::HUNG_UP:
-      return {ErrorCode::cancelled, "a later command cancelled the call before it rang"};
+      return {ErrorCode::cancelled,
+              "a later command cancelled the call, which may have rung briefly"};
     case call::EndState::BUSY:
       return {ErrorCode::busy, user + " is in another call", retry_after};
     case call::EndState::BLOCKED:
@@ -223,8 +224,13 @@ Error OutgoingCall::describe_failure(EndCause cause) const {
     return {ErrorCode::unavailable, "the sign-in did not complete before the call's deadline",
             retry_after};
   }
-  // Mentioning a reply would tell a blocked caller that the user is online.
-  return {ErrorCode::unreachable, user + " did not ring before the deadline", retry_after};
+  // The notice of a ring may be lost. Mentioning a reply would tell a blocked caller that the user
+  // is online.
+  return {
+      ErrorCode::unreachable,
+      user +
+          " confirmed no ring before the deadline; the call has ended, but may have rung briefly",
+      retry_after};
 }
 
 OutgoingCall* find_dial(const CallContext& context, UserId user) {

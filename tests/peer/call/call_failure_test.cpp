@@ -59,6 +59,17 @@ TEST_F(LostNoticeTest, ExpectedFailureCalleeRingsOnlyIfTheCallSucceeds) {
   EXPECT_EQ(wait_for_reply(caller, dial), std::nullopt);
 }
 
+TEST_F(LostNoticeTest, ErrorDoesNotDenyTheRingAndTheRingEnds) {
+  sign_in_both();
+  const CommandId dial = dial_callee(caller);
+  ASSERT_TRUE(wait_for_event(callee, EventKind::ringing, 1s));
+  filter = [&](const Packet& packet) { return packet.destination.address != caller.host.address; };
+  ASSERT_EQ(wait_for_reply(caller, dial), ErrorCode::unreachable);
+  EXPECT_NE(caller.replies.at(dial).error->message.find("may have rung"), std::string::npos);
+  EXPECT_TRUE(wait_for_event(callee, EventKind::call_ended, 1s));
+  EXPECT_EQ(caller.find_event(EventKind::call_connected), nullptr);
+}
+
 using RedialTest = CallTest;
 
 TEST_F(RedialTest, InviteThatOvertakesTheHangUpRings) {
