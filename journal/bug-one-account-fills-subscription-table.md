@@ -18,8 +18,7 @@ since any account can join it.
 **Test.** All six cases of `PresenceQuotaTest` failed before the fix. The limiters of tickets and scans have no test of their
 own. On three cores the tester's script prints `holds` even without the fix, so its verdict is no evidence.
 
-**Cost.** A poller above a quota is refused, and moves to another member. Several accounts together can still take the
-uplink (two), the verifications (eight) or the streams (about 900).
+**Cost.** A poller above a quota is refused, and moves to another member.
 
 ## Many accounts at one address
 
@@ -28,9 +27,11 @@ to be evicted. They also evicted an honest poller of 20,000, which had over twic
 
 A full table now first evicts the largest streams of the IP address with the most subscriptions, if it has over twice the requester's.
 An account at another address is evicted only if it has over twice as many as the requester's whole address. The clients at one address
-get 60,000 subscriptions of a server, which would otherwise exceed its own quota at the members.
+get 60,000 subscriptions of a server, which would otherwise exceed its own quota at the members. The responses to the supernodes at
+one address get three quarters of the index's uplink; four accounts had taken all of it. They get about 150 streams, and
+half of the reserve of verifications and scans, which 64 accounts had exhausted.
 
-**Tests.** `FullTableEvictsManySmallAccountsOfOneIp`, `SmallAccountsOfOneIpDoNotEvictALargerPoller` and
-`ClientsOfOneIpGetAFifthOfTheSubscriptions` failed before.
+**Tests.** The six cases of `PresenceQuotaTest` with `OneIp` in their names failed before.
 
-**Cost.** A client at an address that has used its 60,000 moves to another attachment. Users at the attacker's own address are not protected.
+**Cost.** A client at an address that has used its 60,000 moves to another attachment. Users at the attacker's own address are not protected, and neither
+is anyone from an attacker with several addresses.

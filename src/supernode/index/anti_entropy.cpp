@@ -197,7 +197,7 @@ void AntiEntropy::handle_repair_response(TimePoint now, std::size_t index, Range
   window_size_ = std::min(window_size_ + 1, window_size_max);
   is_paused_ = false;
   store_.apply_batch(
-      now, UserId{}, as_byte_view(response->batch()),
+      now, Sender{}, as_byte_view(response->batch()),
       {response->unused_counts().data(), static_cast<std::size_t>(response->unused_counts_size())});
   const Range bucket_range = store_.get_bucket_range(index);
   if (range.first != bucket_range.first + bucket.repaired_width || range.last > bucket_range.last ||

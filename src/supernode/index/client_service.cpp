@@ -186,9 +186,9 @@ Duration ClientService::get_delay() const {
   return delay < loading_delay ? delay : messenger_.get_budget().get_delay();
 }
 
-void ClientService::handle_newer_ticket(TimePoint now, UserId sender,
+void ClientService::handle_newer_ticket(TimePoint now, const Sender& sender,
                                         const std::string& encoded_ticket) {
-  const auto session = ticket_limiter_.try_consume(now, ticket_rate, to_underlying(sender))
+  const auto session = sender.try_charge(now, ticket_limiter_, ticket_rate)
                            ? verify_encoded_ticket(context_, as_byte_view(encoded_ticket))
                            : std::nullopt;
   const overlay::AttachedClient* client = session ? host_.find_client(session->user) : nullptr;

@@ -19,7 +19,7 @@ class ClientService final : private Feed::Owner {
                                              const pb::Request& request);
 
   /// Forwards the ticket to the attached session that it replaces, and detaches that session.
-  void handle_newer_ticket(TimePoint now, UserId sender, const std::string& encoded_ticket);
+  void handle_newer_ticket(TimePoint now, const Sender& sender, const std::string& encoded_ticket);
   void run_maintenance(TimePoint now, bool is_sweep_due);
 
   Feed& get_feed() { return feed_; }

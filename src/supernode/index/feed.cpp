@@ -143,7 +143,8 @@ void Feed::open_stream(TimePoint now, SubscriberKey key, const Sender& sender, S
   close_stream(key);
   if (indexes_.size() >= streams_max ||
       (account != UserId{} &&
-       get_usage(account).stream_count >= owner_.get_account_streams_max())) {
+       (get_usage(account).stream_count >= owner_.get_account_streams_max() ||
+        get_ip_usage(sender.address.ip).stream_count >= owner_.get_ip_streams_max()))) {
     return;
   }
   if (subscribers_.size() >= 2 * streams_max) {
@@ -158,7 +159,7 @@ void Feed::open_stream(TimePoint now, SubscriberKey key, const Sender& sender, S
   }
   *subscriber = {.key = key,
                  .account = account,
-                 .ip = account != UserId{} ? sender.address.ip : 0,
+                 .ip = sender.get_charged_ip(),
                  .stream = stream,
                  .generation = subscriber->generation,
                  .is_queued = subscriber->is_queued};

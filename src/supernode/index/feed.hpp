@@ -27,6 +27,7 @@ class Feed {
     /// Sets the fields that do not concern the stream. Returns the time until the next Check.
     virtual Duration complete_check(TimePoint now, SubscriberKey key, pb::Check& check) = 0;
     virtual std::size_t get_account_streams_max() const { return 1; }
+    virtual std::size_t get_ip_streams_max() const { return SIZE_MAX; }
   };
 
   /// The most subscriptions of one account, and of all accounts at one IP address.

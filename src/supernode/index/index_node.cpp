@@ -26,7 +26,7 @@ std::optional<pb::Response> IndexNode::handle_supernode_request(TimePoint now, c
       clients.get_sessions().handle_check(now, sender.address, request.check());
       return std::nullopt;
     case pb::Request::kNewerTicket:
-      clients.handle_newer_ticket(now, sender.account, request.newer_ticket());
+      clients.handle_newer_ticket(now, sender, request.newer_ticket());
       return pb::Response{};
     case pb::Request::BODY_NOT_SET:
       ++context.drops.malformed;

@@ -82,14 +82,14 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const S
                                        request.delay_ms() * 1ms >= loading_delay);
   }
   if (request.has_delegation()) {
-    store_.apply_batch(now, sender.account, as_byte_view(request.delegation()), {});
+    store_.apply_batch(now, sender, as_byte_view(request.delegation()), {});
     if (is_backlogged() || request.delegation().size() > batch_size_max) {
       return make_refusal();
     }
     queued_batches_.push_back(request.delegation());
     return pb::Response{};
   }
-  store_.apply_batch(now, sender.account, as_byte_view(request.broadcast()), {});
+  store_.apply_batch(now, sender, as_byte_view(request.broadcast()), {});
   return std::nullopt;
 }
 
@@ -112,6 +112,11 @@ std::size_t MemberService::count_hosted_groups() const {
 // ahead, or know of empty groups earlier.
 std::size_t MemberService::get_account_streams_max() const {
   return 16 + 2 * count_hosted_groups();
+}
+
+// Eight accounts, and twice an even share of the pollers in case the whole pool has one address.
+std::size_t MemberService::get_ip_streams_max() const {
+  return 8 * get_account_streams_max() + (2 * count_hosted_groups() << membership_.get_depth());
 }
 
 double MemberService::compute_poller_load() const {
@@ -153,7 +158,7 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
     const Version held_version = get_version(held.get());
     const bool is_stored =
         update.kind == UpdateKind::complete && version.is_live()
-            ? store_.store_record(now, sender.account, update, /*may_defer_verification=*/false)
+            ? store_.store_record(now, sender, update, /*may_defer_verification=*/false)
             : held && version.is_detached() && may_detach(now, sender.address, *held) &&
                   store_.detach_record(update.user, version);
     if (is_stored) {
@@ -212,8 +217,8 @@ void MemberService::send_newer_ticket(TimePoint now, const Address& supernode,
 }
 
 pb::Response MemberService::list_publications(TimePoint now, const Sender& sender, Range range) {
-  if (!scan_limiter_.try_consume(now, scan_rate, to_underlying(sender.account),
-                                 static_cast<double>(get_records().size()))) {
+  if (!sender.try_charge(now, scan_limiter_, scan_rate,
+                         static_cast<double>(get_records().size()))) {
     return make_refusal();
   }
   pb::Response response;

@@ -31,6 +31,7 @@ class MemberService final : private Feed::Owner {
   }
   Duration complete_check(TimePoint now, SubscriberKey key, pb::Check& check) override;
   std::size_t get_account_streams_max() const override;
+  std::size_t get_ip_streams_max() const override;
 
   std::optional<pb::Response> handle_publication(TimePoint now, const Sender& sender,
                                                  ByteView batch);

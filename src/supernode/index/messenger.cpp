@@ -84,19 +84,26 @@ bool Messenger::deliver_loopback_request(TimePoint now) {
   return true;
 }
 
-bool Messenger::try_charge_response(TimePoint now, UserId account, const pb::Response& response) {
+bool Messenger::try_charge_response(TimePoint now, const Sender& sender, bool is_client,
+                                    const pb::Response& response) {
   // A member sends its partner at most half as much in repairs.
   const double rate = budget_.get_rate_max() / 2;
   constexpr double burst_size_min = 32'000;
-  return response_limiters_[account].try_consume(
-      now, {rate, std::max(rate, burst_size_min)},
-      static_cast<double>(response.ByteSizeLong() + datagram_overhead));
+  constexpr double ip_rate_factor = 1.5;
+  const double burst_size = std::max(rate, burst_size_min);
+  const auto size = static_cast<double>(response.ByteSizeLong() + datagram_overhead);
+  return response_limiters_[sender.account].try_consume(now, {rate, burst_size}, size) &&
+         (is_client || sender.account == UserId{} ||
+          ip_response_limiters_[sender.address.ip].try_consume(
+              now, {ip_rate_factor * rate, ip_rate_factor * burst_size}, size));
 }
 
 void Messenger::erase_full_limiters(TimePoint now) {
-  absl::erase_if(response_limiters_,
-                 [now](const auto& entry) { return entry.second.is_full(now); });
+  const auto is_full = [now](const auto& entry) { return entry.second.is_full(now); };
+  absl::erase_if(response_limiters_, is_full);
   response_limiters_.rehash(0);
+  absl::erase_if(ip_response_limiters_, is_full);
+  ip_response_limiters_.rehash(0);
 }
 
 void Messenger::handle_message(TimePoint now, link::Channel channel, const link::Message& message) {
@@ -121,7 +128,7 @@ void Messenger::handle_message(TimePoint now, link::Channel channel, const link:
   }
   const auto response = is_from_client ? owner_.handle_client_request(now, message, *request)
                                        : owner_.handle_supernode_request(now, sender, *request);
-  if (response && message.request && try_charge_response(now, sender.account, *response)) {
+  if (response && message.request && try_charge_response(now, sender, is_from_client, *response)) {
     send_response(now, *message.request, *response);
   }
   owner_.send_pending(now);

@@ -5,7 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/rate_limiter.hpp"
+#include "base/shared_rate_limiter.hpp"
 #include "overlay/component.hpp"
 #include "protocol/presence/messages.hpp"
 #include "supernode/index/uplink_budget.hpp"
@@ -28,6 +28,13 @@ struct Sender {
   /// Is charged for the request. 0 for this supernode itself, and for a stream's updates and
   /// Checks.
   UserId account{};
+
+  /// Returns the IP address that is charged together with the account, or 0 if none is.
+  std::uint32_t get_charged_ip() const { return account != UserId{} ? address.ip : 0; }
+  bool try_charge(TimePoint now, SharedRateLimiter& limiter, const Rate& rate,
+                  double units = 1) const {
+    return limiter.try_consume(now, rate, to_underlying(account), units, get_charged_ip());
+  }
 };
 
 /// Sends every message of the index, and charges it to one uplink budget.
@@ -88,8 +95,10 @@ class Messenger {
   };
 
   void handle_message(TimePoint now, link::Channel channel, const link::Message& message);
-  /// Returns false if the responses to `account` exceed its share of the uplink.
-  bool try_charge_response(TimePoint now, UserId account, const pb::Response& response);
+  /// Returns false if the responses to the account of `sender` exceed its share of the uplink, or
+  /// those to all supernodes at its IP address do. Each client has its own limits.
+  bool try_charge_response(TimePoint now, const Sender& sender, bool is_client,
+                           const pb::Response& response);
 
   overlay::Context& context_;
   Address own_address_;
@@ -100,6 +109,7 @@ class Messenger {
   UplinkBudget budget_;
   /// Those that are not full.
   absl::flat_hash_map<UserId, RateLimiter> response_limiters_;
+  absl::flat_hash_map<std::uint32_t, RateLimiter> ip_response_limiters_;
   std::deque<std::pair<pb::Request, Callback>> loopback_requests_;
 };
 

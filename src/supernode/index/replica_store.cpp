@@ -28,7 +28,7 @@ const RecordEntry* ReplicaStore::find_verified_entry(UserId user) {
   return nullptr;
 }
 
-bool ReplicaStore::store_record(TimePoint now, UserId sender, Update update,
+bool ReplicaStore::store_record(TimePoint now, const Sender& sender, Update update,
                                 bool may_defer_verification) {
   const UserId user = update.user;
   const Version version = update.record.version;
@@ -52,7 +52,7 @@ bool ReplicaStore::store_record(TimePoint now, UserId sender, Update update,
     const bool has_ticket = held != nullptr && held_record->ticket == update.record.ticket;
     update.kind = has_ticket ? UpdateKind::body : UpdateKind::complete;
     is_verified = !has_ticket || held->is_verified;
-    if (!verification_limiter_.try_consume(now, verification_rate, to_underlying(sender))) {
+    if (!sender.try_charge(now, verification_limiter_, verification_rate)) {
       return false;
     }
     if (!verify_update(context_, update, update.record.ticket.claims.signing_key)) {
@@ -87,7 +87,7 @@ bool ReplicaStore::detach_record(UserId user, const Version& version) {
   return true;
 }
 
-void ReplicaStore::apply_batch(TimePoint now, UserId sender, ByteView batch,
+void ReplicaStore::apply_batch(TimePoint now, const Sender& sender, ByteView batch,
                                std::span<const std::uint32_t> unused_counts) {
   const auto updates = parse_updates(batch);
   if (!updates) {

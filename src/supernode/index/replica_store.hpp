@@ -34,12 +34,13 @@ class ReplicaStore {
   const RecordEntry* find_verified_entry(UserId user);
 
   /// Stores the record in `update` if it is newer, applicable and not found forged. `sender` is
-  /// charged for the verification; 0 for a repair, which this member has requested.
-  bool store_record(TimePoint now, UserId sender, Update update, bool may_defer_verification);
+  /// charged for the verification; account 0 for a repair, which this member has requested.
+  bool store_record(TimePoint now, const Sender& sender, Update update,
+                    bool may_defer_verification);
   /// Sets the detached bit of the record of `user`, unless that is newer than `version`.
   bool detach_record(UserId user, const Version& version);
   /// Applies a batch from another member of the group. `unused_counts` may be empty.
-  void apply_batch(TimePoint now, UserId sender, ByteView batch,
+  void apply_batch(TimePoint now, const Sender& sender, ByteView batch,
                    std::span<const std::uint32_t> unused_counts);
 
   /// The hosted range as of the last sweep.

@@ -75,6 +75,30 @@ struct PresenceQuotaTest : testing::Test, PresenceNetwork {
     }
   }
 
+  void expect_presence_beside_forged_records(std::size_t account_count) {
+    Bytes batch;
+    while (append_update(batch, {.version = {Epoch{1}, 2}, .ticket = eve.ticket}, {})) {
+    }
+    pb::Request request;
+    request.set_publication(batch.data(), batch.size());
+    const Bytes payload = wire::serialize_message(request);
+    std::vector<PresenceRequester*> senders{&eve};
+    while (senders.size() < account_count) {
+      senders.push_back(&add_account_of_eve());
+    }
+    network.run_for(50us);  // No other message then arrives together with one of the flood.
+    network.filter = [this](Packet& packet) {
+      packet.extra_delay = packet.source.ip == eve.host.address.ip ? 25us : 0us;
+      return true;
+    };
+    std::size_t message_count = 0;
+    expect_new_users_see_each_other([&] {
+      link::Port& port = senders[++message_count % senders.size()]->port;
+      port.send_message(network.now, port.connect(network.now, pool[0]),
+                        link::Channel::presence_index, payload);
+    });
+  }
+
   link::Channel channel = link::Channel::presence_index;
   std::deque<PresenceRequester> accounts_of_eve;
   PresenceRequester eve{*this, allocate_address(), "eve"};
@@ -143,6 +167,17 @@ TEST_F(PresenceQuotaTest, ChecksOfOneAccountsStreamsDoNotTakeTheUplink) {
   expect_new_users_see_each_other();
 }
 
+TEST_F(PresenceQuotaTest, ChecksOfOneIpsStreamsDoNotTakeTheUplink) {
+  for (int index = 0; index < 128; ++index) {
+    PresenceRequester& sender = add_account_of_eve();
+    for (std::uint32_t stream_id = 1; stream_id <= 16; ++stream_id) {
+      open_stream(sender, stream_id, 0);
+    }
+  }
+  EXPECT_LT(supernodes[0].index.get_statistics().poller_count, 160);
+  expect_new_users_see_each_other();
+}
+
 TEST_F(PresenceQuotaTest, ResponsesToOneAccountDoNotTakeTheUplink) {
   pb::Request request;
   request.set_lookup(1);
@@ -151,8 +186,7 @@ TEST_F(PresenceQuotaTest, ResponsesToOneAccountDoNotTakeTheUplink) {
       [&] { eve.send_request(pool[0], link::Channel::presence_index, payload); });
 }
 
-// journal/bug-one-account-fills-subscription-table.md
-TEST_F(PresenceQuotaTest, ExpectedFailureResponsesToSeveralAccountsOfOneIpDoNotTakeTheUplink) {
+TEST_F(PresenceQuotaTest, ResponsesToSeveralAccountsOfOneIpDoNotTakeTheUplink) {
   pb::Request request;
   request.set_lookup(1);
   const Bytes payload = wire::serialize_message(request);
@@ -167,21 +201,11 @@ TEST_F(PresenceQuotaTest, ExpectedFailureResponsesToSeveralAccountsOfOneIpDoNotT
 }
 
 TEST_F(PresenceQuotaTest, ForgedRecordsOfOneAccountDoNotTakeAllVerifications) {
-  Bytes batch;
-  while (append_update(batch, {.version = {Epoch{1}, 2}, .ticket = eve.ticket}, {})) {
-  }
-  pb::Request request;
-  request.set_publication(batch.data(), batch.size());
-  const Bytes payload = wire::serialize_message(request);
-  network.run_for(50us);  // No other message then arrives together with one of the flood.
-  network.filter = [this](Packet& packet) {
-    packet.extra_delay = packet.source == eve.host.address ? 25us : 0us;
-    return true;
-  };
-  expect_new_users_see_each_other([&] {
-    eve.port.send_message(network.now, eve.port.connect(network.now, pool[0]),
-                          link::Channel::presence_index, payload);
-  });
+  expect_presence_beside_forged_records(1);
+}
+
+TEST_F(PresenceQuotaTest, ForgedRecordsOfOneIpDoNotTakeAllVerifications) {
+  expect_presence_beside_forged_records(64);
 }
 
 }  // namespace
