@@ -27,3 +27,11 @@ Validating always by a hint update sent a second request after each long partiti
 
 **Limit**, by reasoning. A notice is still lost if each supernode that takes it fails before passing it on, while the device keeps another attachment and
 is away for under 3 s. The periodic validation then ends the session.
+
+**Cost.** `cedarline simulate` at 6,000 clients, seeds 1 to 3. Validations count as datagrams, but not as attempts. No difference clearly exceeds that between seeds.
+
+| | `pool-loss` before | After | `sharp-storm` before | After |
+|---|---|---|---|---|
+| `directory_amplification` | 3.68, 3.05, 3.02 | 2.99, 2.57, 2.87 | 1.13, 1.13, 1.15 | 1.14, 1.12, 1.21 |
+| `directory_attempts_per_second_max` | 752, 646, 640 | 585, 443, 616 | 91, 101, 98 | 107, 97, 113 |
+| `directory_datagrams_per_second` | 491, 462, 475 | 471, 449, 476 | 329, 329, 332 | 328, 332, 331 |
