@@ -23,5 +23,12 @@ unattended peer exits. `RestoreTest.ExpectedFailureLostLoginIsNotSupersededByIts
 
 Answering `not_signed_in` until the first login after a loss made that test pass, and broke
 `DeviceReplacedBeforeTheBackupIsSupersededAfterItsSuccessorHasResumed`, so [a replaced unattended peer would win](bug-replaced-unattended-peer-wins-after-restore.md)
-again. Telling the two apart needs each user's epoch in the backup, stored at the first resume. That was not tried: notices and tickets name only the new
-epoch, so a running device would still be told `superseded`.
+again.
+
+A second attempt told the two apart by the row's `generation`, which a resume does not change. Storing the backup's epoch instead would change what a
+replayed log entry writes. While no password login had followed the loss, a refusal named that generation. The device stored the one of its own challenge, and took
+`superseded` for `not_signed_in` unless its own was lower. The test above then passed, as did both tests of replaced devices.
+
+A running device still got `superseded`: `ExpectedFailureRunningLostLoginIsNotSupersededByItsPredecessor`. It ends its session on a notice or a
+ticket, which name only the new epoch. To cover it, a replaced device would have to await the directory before it reports a takeover, which the 5 s do not allow while it is cut
+off, or both signed formats would have to change. Unattended peers are nearly always running, and the rest needs a new format of the `session` file, so it was not kept.

@@ -177,6 +177,19 @@ TEST_F(LostSessionTest, RequestThatTheResumeOvertakesFailsAsNotSignedIn) {
   EXPECT_EQ(get_outcome(ann->replies.at(id)), ErrorCode::not_signed_in);
 }
 
+// A notice or a ticket tells it of the resume, and neither shows that its own login is the newer.
+TEST_F(RunningPeerRestoreTest, ExpectedFailureRunningLostLoginIsNotSupersededByItsPredecessor) {
+  const auto backup = cluster.create_backup();
+  ann->kill_process();
+  const WholePeer& newer = add_user("ann");
+  network.run_for(15s);
+  cluster.restore_backup(backup);
+  restart_peer(*ann);
+  network.run_for(presence_lag_max);
+  CEDARLINE_CHECK(ann->get_status().is_signed_in);
+  EXPECT_EQ(newer.count_events(EventKind::superseded), 0);
+}
+
 TEST_F(RunningPeerRestoreTest, RefusalBeforeTheOwnGrantReportsNoOtherDevice) {
   cluster.restore_backup(cluster.create_backup());
   network.run_for(30s);
