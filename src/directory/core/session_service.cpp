@@ -413,6 +413,9 @@ SessionService::Outcome SessionService::find_location(UserId caller, UserId user
     add_addresses(*response.mutable_pool()->mutable_supernodes(), decode_hint(row->hint));
   } else if (!context_.state.get_accounts().find_account(user)) {
     return tl::unexpected(Failure{ErrorCode::unknown_user});
+  } else if (context_.state.get_accounts().has_blocked(user, caller)) {
+    // An imported account has no session row until its first sign-in.
+    response.set_verdict(proto::CALLER_BLOCKED);
   }
   return response;
 }

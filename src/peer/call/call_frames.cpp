@@ -109,8 +109,10 @@ std::optional<CallFrame> parse_call_frame(ByteView plaintext) {
   const auto type = reader.read<FrameType>();
   std::optional<CallFrame> frame;
   if (type == FrameType::audio || type == FrameType::audio_after_pause) {
-    frame = AudioFrame{reader.read<std::uint32_t>(), reader.read_remaining(),
-                       type == FrameType::audio_after_pause};
+    const auto sequence = reader.read<std::uint32_t>();
+    if (const ByteView payload = reader.read_remaining(); !payload.empty()) {
+      frame = AudioFrame{sequence, payload, type == FrameType::audio_after_pause};
+    }
   } else if (type == FrameType::state) {
     frame = parse_state_frame(reader.read_bytes(reader.read<std::uint8_t>()));
   }

@@ -101,6 +101,12 @@ TEST_F(TakeoverTest, ImportedBlockListAppliesUntilTheCallerIsUnblocked) {
   EXPECT_TRUE(request_permit(second_device, caller));
 }
 
+TEST_F(TakeoverTest, ImportedBlockListAppliesBeforeTheFirstSignIn) {
+  cluster.import_account({.name = "eve", .blocked = {crypto::derive_user_id("bob")}}, password);
+  EXPECT_EQ(get_error_code(fetch_location(add_signed_in_device("bob"), "eve")), ErrorCode::blocked);
+  EXPECT_TRUE(fetch_location(add_signed_in_device("ann"), "eve"));
+}
+
 TEST_F(TakeoverTest, LateSignOutOfReplacedSessionChangesNothing) {
   SessionDevice& old_device = add_signed_in_device("ann");
   std::vector<Packet> sign_out_packets;

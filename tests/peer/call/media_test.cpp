@@ -325,5 +325,14 @@ TEST(CallFrameTest, LargestStateHasThePaddedSize) {
   EXPECT_EQ(std::get<peer::StateFrame>(*peer::parse_call_frame(encoded.get_view())).state, state);
 }
 
+TEST(CallFrames, AudioFrameWithoutAPayloadIsMalformed) {
+  for (const bool follows_pause : {false, true}) {
+    for (const Bytes& payload : {Bytes(), Bytes(1)}) {
+      const wire::Writer encoded = peer::encode_frame(peer::AudioFrame{7, payload, follows_pause});
+      EXPECT_EQ(peer::parse_call_frame(encoded.get_view()).has_value(), !payload.empty());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cedarline::test
