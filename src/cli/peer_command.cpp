@@ -6,6 +6,7 @@
 #include "console/consoles.hpp"
 #include "console/json_protocol.hpp"
 #include "console/output.hpp"
+#include "console/output_queue.hpp"
 #include "console/text_output.hpp"
 #include "runtime/process.hpp"
 
@@ -52,10 +53,11 @@ void run_peer(const PeerArguments& arguments) {
   if (!arguments.account_file.empty()) {
     const auto format_event =
         arguments.is_json ? console::format_json_event : console::format_text_event;
-    options.on_event = [format_event](const Event& event) {
-      console::print_line(format_event(event));
-    };
+    console::OutputQueue output;
+    options.on_event = [&](const Event& event) { output.post_line(format_event(event)); };
+    options.on_warning = [&](const std::string& message) { output.post_warning(message); };
     if (!console::run_unattended_peer(std::move(options), arguments.account_file, signal)) {
+      signal.request_termination();
       console::print_to_standard_error(
           fmt::format("cedarline: another device has signed in with the account of {}\n",
                       arguments.account_file.string()));

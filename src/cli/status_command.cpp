@@ -10,12 +10,20 @@ namespace {
 
 constexpr Duration watch_interval = 1s;
 constexpr int not_serving_status = 1;
+constexpr int output_failure_status = 2;
 
 struct StatusArguments {
   std::filesystem::path network_file;
   bool is_json = false;
   bool is_watching = false;
 };
+
+/// Returns false if the reader has exited.
+bool try_print_line(std::string line) {
+  const std::error_code error = console::print_line(std::move(line));
+  exit_on_failure(error && error != std::errc::broken_pipe ? output_failure_status : 0);
+  return !error;
+}
 
 void run_status(const StatusArguments& arguments) {
   const overlay::NetworkConfig network =
@@ -25,15 +33,16 @@ void run_status(const StatusArguments& arguments) {
   if (arguments.is_watching) {
     const std::string clear_screen =
         !arguments.is_json && isatty(STDOUT_FILENO) != 0 ? "\x1b[H\x1b[J" : "";
-    while (std::ferror(stdout) == 0) {
+    while (true) {
       const auto next_query_time = std::chrono::steady_clock::now() + watch_interval;
-      console::print_line(clear_screen + format_status(status::query_network_status(network)));
+      if (!try_print_line(clear_screen + format_status(status::query_network_status(network)))) {
+        return;
+      }
       std::this_thread::sleep_until(next_query_time);
     }
-    return;
   }
   const status::NetworkStatus status = status::query_network_status(network);
-  console::print_line(format_status(status));
+  try_print_line(format_status(status));
   exit_on_failure(status.can_carry_calls() ? 0 : not_serving_status);
 }
 

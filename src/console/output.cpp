@@ -2,10 +2,9 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <mutex>
-#include <system_error>
 #include <tuple>
-#include <utility>
 
 #include "runtime/clock.hpp"
 #include "runtime/standard_stream.hpp"
@@ -19,20 +18,16 @@ constexpr Duration shutdown_wait_max = 2s;
 
 class OutputStream {
  public:
-  explicit OutputStream(int descriptor) : stream_(descriptor) {}
+  explicit OutputStream(int descriptor) : descriptor_(descriptor) {}
 
-  /// Returns the error of the first write of a series that fails.
   std::error_code write_text(std::string_view text) {
     const std::scoped_lock lock(mutex_);
     while (!text.empty() && wait_until_writable()) {
-      const ssize_t size = stream_.write_prefix(text);
+      const ssize_t size = runtime::write_prefix(descriptor_, text);
       if (size >= 0) {
         text.remove_prefix(size);
-        is_failing_ = false;
       } else if (errno != EAGAIN && errno != EINTR) {
-        return std::exchange(is_failing_, true) || errno == EPIPE
-                   ? std::error_code()
-                   : std::error_code(errno, std::generic_category());
+        return {errno, std::generic_category()};
       }
     }
     return {};
@@ -43,31 +38,33 @@ class OutputStream {
     if (remaining_wait_ <= Duration{}) {
       return false;
     }
-    if (runtime::wait_until_writable_or_terminated(stream_.get_descriptor())) {
+    if (runtime::wait_until_writable_or_terminated(descriptor_)) {
       return true;
     }
     const TimePoint start_time = runtime::read_boot_clock();
-    const bool is_writable =
-        runtime::wait_until_writable(stream_.get_descriptor(), remaining_wait_);
+    const bool is_writable = runtime::wait_until_writable(descriptor_, remaining_wait_);
     remaining_wait_ =
         is_writable ? remaining_wait_ - (runtime::read_boot_clock() - start_time) : Duration{};
     return is_writable;
   }
 
-  const runtime::StandardStream stream_;
+  const int descriptor_;
   std::mutex mutex_;
   Duration remaining_wait_ = shutdown_wait_max;
-  bool is_failing_ = false;
 };
 
 }  // namespace
 
-void print_line(std::string line) {
+std::error_code print_line(std::string line) {
   static OutputStream stream(STDOUT_FILENO);
+  static std::atomic<bool> is_failing = false;
   line += '\n';
-  if (const std::error_code error = stream.write_text(line)) {
+  const std::error_code error = stream.write_text(line);
+  const bool was_failing = is_failing.exchange(static_cast<bool>(error));
+  if (error && !was_failing && error != std::errc::broken_pipe) {
     print_warning("cannot write to standard output: " + error.message());
   }
+  return error;
 }
 
 void print_to_standard_error(std::string_view text) {

@@ -11,6 +11,7 @@
 #include "config/values.hpp"
 #include "directory/replica/health.hpp"
 #include "runtime/clock.hpp"
+#include "runtime/log_output.hpp"
 #include "status/status_query.hpp"
 
 namespace cedarline::local_network {
@@ -171,7 +172,7 @@ void LocalNetwork::wait_for_termination() {
       for (RunningNode& node : *nodes) {
         const std::optional<int> status = node.process.poll_exit();
         if (status && exited_nodes.insert(node.layout.name).second) {
-          std::fprintf(stderr, "cedarline: %s\n", describe_exit(node, *status).c_str());
+          runtime::write_log(fmt::format("cedarline: {}\n", describe_exit(node, *status)));
         }
       }
     }

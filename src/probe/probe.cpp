@@ -5,7 +5,7 @@
 #include "base/constants.hpp"
 #include "client/account_file.hpp"
 #include "config/values.hpp"
-#include "console/output.hpp"
+#include "console/output_queue.hpp"
 #include "monitoring/http_server.hpp"
 #include "probe/probe_metrics.hpp"
 #include "runtime/clock.hpp"
@@ -65,6 +65,7 @@ bool run_probe(const ProbeOptions& options, const runtime::TerminationSignal& si
   if (!address) {
     throw InputError("metrics address: " + address.error().message);
   }
+  console::OutputQueue output;
   ProbeMetrics metrics;
   const monitoring::HttpServer server(
       "metrics address", *address,
@@ -85,7 +86,7 @@ bool run_probe(const ProbeOptions& options, const runtime::TerminationSignal& si
     const ProbeResult result =
         place_probe_call(clients.at(index % 2).client, clients.at((index + 1) % 2).client);
     metrics.add_result(result);
-    console::print_line(format_result(result));
+    output.post_line(format_result(result));
     have_all_succeeded = have_all_succeeded && result.outcome == ProbeOutcome::success;
   }
   return have_all_succeeded;

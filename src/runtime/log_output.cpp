@@ -17,13 +17,12 @@ namespace {
 constexpr Duration stall_timeout = 100ms;
 
 bool try_write(std::string_view text, Duration timeout) {
-  static const StandardStream stream(STDERR_FILENO);
-  while (!text.empty() && wait_until_writable(stream.get_descriptor(), timeout)) {
-    const ssize_t size = TEMP_FAILURE_RETRY(stream.write_prefix(text));
-    if (size < 0) {
+  while (!text.empty() && wait_until_writable(STDERR_FILENO, timeout)) {
+    if (const ssize_t size = write_prefix(STDERR_FILENO, text); size >= 0) {
+      text.remove_prefix(size);
+    } else if (errno != EINTR) {
       break;
     }
-    text.remove_prefix(size);
   }
   return text.empty();
 }

@@ -1,26 +1,14 @@
-// Standard output or error, which the process shares with its parent.
+// Standard output or error. The parent shares their file status flags, so O_NONBLOCK cannot be set.
 #pragma once
 
 #include <sys/types.h>
 
-#include <climits>
 #include <string_view>
 
 namespace cedarline::runtime {
 
-class StandardStream {
- public:
-  explicit StandardStream(int descriptor);
-
-  int get_descriptor() const { return descriptor_; }
-
-  /// Does not block if the descriptor is writable. Returns the result of write(2).
-  ssize_t write_prefix(std::string_view text) const;
-
- private:
-  int descriptor_;
-  /// A writable pipe takes this much without blocking.
-  std::size_t write_size_max_ = PIPE_BUF;
-};
+/// Returns the result of write(2). A write to a pipe, socket or terminal that blocks is interrupted
+/// by SIGURG after a few milliseconds, and fails with EINTR if it has written nothing.
+ssize_t write_prefix(int descriptor, std::string_view text);
 
 }  // namespace cedarline::runtime

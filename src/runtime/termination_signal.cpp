@@ -52,6 +52,8 @@ bool TerminationSignal::wait_for(Duration timeout) const {
   return wait_for_event({.fd = event_descriptor_.get(), .events = POLLIN}, timeout);
 }
 
+void TerminationSignal::request_termination() const { eventfd_write(event_descriptor_.get(), 1); }
+
 bool TerminationSignal::wait_until_readable(int descriptor) const {
   return wait_for_event_or_signal({.fd = descriptor, .events = POLLIN}, event_descriptor_.get());
 }

@@ -16,6 +16,9 @@ class TerminationSignal {
   bool wait_for(Duration timeout) const;
   bool is_received() const { return wait_for(Duration{}); }
 
+  /// Has the effect of a first signal, which bounds every wait for the reader of the output.
+  void request_termination() const;
+
   /// Returns true once `descriptor` is readable, or false if it is not and a signal was received.
   bool wait_until_readable(int descriptor) const;
 
