@@ -6,7 +6,7 @@
 
 **Cause.** The loop tested `ferror(stdout)`, which nothing set since the output uses write(2).
 
-**Fix.** `print_line` returns its error. `status` ends with its reader, and exits with status 2 on any other write error.
+**Fix.** `write_line` returns its error. `status` ends with its reader, and exits with status 2 on any other write error.
 
 **Test.** The three `test_status_*` cases of `test_unread_output.py` failed before the fix.
 

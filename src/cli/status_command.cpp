@@ -20,7 +20,7 @@ struct StatusArguments {
 
 /// Returns false if the reader has exited.
 bool try_print_line(std::string line) {
-  const std::error_code error = console::print_line(std::move(line));
+  const std::error_code error = console::write_line(std::move(line));
   exit_on_failure(error && error != std::errc::broken_pipe ? output_failure_status : 0);
   return !error;
 }

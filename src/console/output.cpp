@@ -5,6 +5,7 @@
 #include <atomic>
 #include <mutex>
 #include <tuple>
+#include <utility>
 
 #include "runtime/clock.hpp"
 #include "runtime/standard_stream.hpp"
@@ -55,7 +56,9 @@ class OutputStream {
 
 }  // namespace
 
-std::error_code print_line(std::string line) {
+void print_line(std::string line) { std::ignore = write_line(std::move(line)); }
+
+std::error_code write_line(std::string line) {
   static OutputStream stream(STDOUT_FILENO);
   static std::atomic<bool> is_failing = false;
   line += '\n';

@@ -10,7 +10,9 @@
 namespace cedarline::console {
 
 /// Writes one whole line to standard output. Warns of the first error of a series, except EPIPE.
-std::error_code print_line(std::string line);
+void print_line(std::string line);
+/// The same, and returns the error.
+std::error_code write_line(std::string line);
 
 void print_to_standard_error(std::string_view text);
 void print_warning(const std::string& message);
