@@ -1,4 +1,6 @@
-# CPU cost of the bug fixes from `ff51f76` to `0894ab2`
+# Cost of the bug fixes since `ff51f76`
+
+## CPU per operation, at `0894ab2`
 
 `0894ab2` took 10% to 38% more CPU time per operation than `ff51f76`, by the median. Kamailio and coturn, which did
 not change, took up to 23% more in the same runs, so the share that the fixes caused is not isolated.
@@ -39,3 +41,24 @@ The reference systems, in the same runs:
 - A timeout of 160 s per run interrupted five of the six runs in the set-up of the last measurement, `cedarline_cold`,
   after all figures above were printed. Its only result is 4,412 µs, at `ff51f76`, so it has no comparison.
 - `bench/` is the same in both commits, but each built the load generators from its own sources. `overload` was not run.
+
+## The loss of the pool, at `945a53e`
+
+The commits ran `cedarline storm scenarios/pool-loss.toml --seed N` alternately, `ff51f76` first, on the same kind of machine. Each
+used its own harness, so only `945a53e` let hosts behind a NAT stand for election. No run was discarded. All six were valid, kept the
+seven promises and dropped no call. Bold figures miss the scenario's `[expect]`.
+
+| Seed | Commit | Failed calls | Callable, p99 | Orphans, p99 | Audio gap, p99 | Presence, max | CPU time |
+|---|---|---|---|---|---|---|---|
+| 20271 | `ff51f76` | 2 of 1,637 | 1.72 s | **7.25 s** | 1.46 s | 34 s | 1,597 s |
+| 20271 | `945a53e` | 2 of 1,639 | 1.67 s | 3.56 s | 1.77 s | 41 s | 1,699 s |
+| 20274 | `ff51f76` | 3 of 1,685 | 1.83 s | **4.40 s** | 1.37 s | 28 s | 1,854 s |
+| 20274 | `945a53e` | 2 of 1,679 | 1.79 s | 3.94 s | 1.86 s | 29 s | 1,997 s |
+| 20277 | `ff51f76` | 1 of 1,706 | 1.78 s | 3.68 s | 1.42 s | 34 s | 1,971 s |
+| 20277 | `945a53e` | 0 of 1,699 | 1.77 s | 3.34 s | 1.30 s | 29 s | 1,970 s |
+
+The median CPU time, of the whole machine, rose by 6%, which is inside the range of `ff51f76`. The median audio gap rose from 1.42 to 1.77 s.
+
+Seed 20271 also ran three times at `945a53e` on a shared machine whose hypervisor withheld a third to two thirds of the CPU time
+demanded. All three runs were invalid: the load generator fell behind by 2.9 to 6.3 s. They had 21 to 2,234 violations of
+`no_stale_ring`, of which those read were late replies, and failed 1.1% to 7.4% of the calls.
