@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 
 #include "link/uplink_scheduler.hpp"
 #include "wire/protobuf.hpp"
@@ -213,7 +214,10 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
 
 void Relay::reserve_provisionally(TimePoint now, const link::Message& message,
                                   const crypto::ShortKey& secret) {
-  if (can_admit(call::Reservation::FIRST_PATH) &&
+  // Any caller causes this reservation, even a blocked one, so it replaces only its own kind.
+  const Reservation* replaced = find_reservation_to_replace(message.session->user);
+  if ((replaced == nullptr || replaced->provisional_expiry) &&
+      can_admit(call::Reservation::FIRST_PATH) &&
       find_reservation(call::derive_token(secret, Side::owner)) == nullptr) {
     add_reservation(now, message, secret, true);
   }
@@ -256,12 +260,24 @@ void Relay::add_to_totals(const Reservation& reservation, int sign) {
   rate_limited_count_ += reservation.is_rate_limited() ? sign : 0;
 }
 
+const Relay::Reservation* Relay::find_reservation_to_replace(UserId owner) {
+  const auto entry = tokens_by_owner_.find(owner);
+  if (entry == tokens_by_owner_.end() || entry->second.size() < reservations_per_user_max) {
+    return nullptr;
+  }
+  return find_reservation(std::ranges::min(entry->second, {}, [this](call::Token token) {
+    const Reservation& reservation = *find_reservation(token);
+    return std::tuple(reservation.active_expiry.has_value(), !reservation.provisional_expiry,
+                      reservation.ends[to_underlying(Side::guest)].endpoint.has_value(),
+                      reservation.expiry);
+  }));
+}
+
 Relay::Reservation& Relay::add_reservation(TimePoint now, const link::Message& request,
                                            const crypto::ShortKey& secret, bool is_provisional) {
   const UserId owner = request.session->user;
-  if (const auto& tokens = tokens_by_owner_[owner]; tokens.size() >= reservations_per_user_max) {
-    erase_reservation(std::ranges::min(
-        tokens, {}, [this](call::Token token) { return find_reservation(token)->expiry; }));
+  if (const Reservation* replaced = find_reservation_to_replace(owner)) {
+    erase_reservation(replaced->token);
   }
   if (reservations_.empty()) {
     period_start_ = now;

@@ -15,7 +15,7 @@
 namespace cedarline::supernode {
 
 inline constexpr std::size_t reservations_max = 16'384;
-/// Past it, a reservation replaces the user's least recently used one.
+/// Past it, a reservation replaces the one that the user needs least.
 inline constexpr std::size_t reservations_per_user_max = 8;
 
 class Relay final : public overlay::SupernodeComponent, private link::Handler {
@@ -78,6 +78,8 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
                                const crypto::ShortKey& secret, bool is_provisional);
   void erase_reservation(call::Token token);
   Reservation* find_reservation(call::Token token);
+  /// Returns nothing while `owner` is below reservations_per_user_max.
+  const Reservation* find_reservation_to_replace(UserId owner);
   bool try_bind(TimePoint now, const Endpoint& source, const call::RelayDatagram& datagram,
                 Reservation& reservation);
   void send_draining_notices(TimePoint now, const Reservation& reservation);

@@ -255,6 +255,30 @@ TEST_F(RelayTest, BoundsAndExpiresTheReservationsOfOneUser) {
   EXPECT_EQ(supernode.relay.poll_timeout(), no_deadline);
 }
 
+TEST_F(RelayTest, UnansweredInvitesReplaceNeitherACallNorItsStandby) {
+  ASSERT_TRUE(reserve_relay(owner, {0}));
+  ASSERT_TRUE(reserve_relay(owner, {1}));
+  start_call(0);
+  send_bind(guest_address, fetch_cookie(guest_address), {1});
+  const link::Message reply{.source = {owner.host.address}, .session = link::SessionId{owner.user}};
+  for (std::uint8_t index = 2; index < 20; ++index) {
+    network.run_for(10ms);
+    supernode.relay.reserve_provisionally(network.now, reply, {index});
+  }
+  // A callee reserves explicitly if its router has no room.
+  for (std::uint8_t index = 20; index < 30; ++index) {
+    ASSERT_TRUE(reserve_relay(owner, {index}));
+  }
+  supernode.relay.reserve_provisionally(network.now, reply, {30});
+  for (const std::uint8_t index : {0, 1, 30}) {
+    received.clear();
+    send_data(owner.host.address, Side::owner, {index});
+    EXPECT_EQ(count_received(guest_address, MediaType::packet), index < 2 ? 1 : 0);
+    EXPECT_EQ(count_received(owner.host.address, MediaType::unknown_reservation),
+              index < 2 ? 0 : 1);
+  }
+}
+
 TEST_F(RelayTest, OnlyTheOwnersClosingDataReleasesTheReservation) {
   ASSERT_TRUE(reserve_relay(owner, secret));
   send_bind(guest_address, fetch_cookie(guest_address));
