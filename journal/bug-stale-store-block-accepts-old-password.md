@@ -11,7 +11,7 @@ same offsets.
 **Fix.** Each table file gets random block boundaries, so the old bytes are not a valid block at the offset and size
 that the new index names, and the read fails its checksum. This is a probabilistic check, weaker than the checksum
 itself: both ends of a block coincide by chance for an estimated 1 in 10,000 blocks, and 1 in 400 first blocks. The
-scrub remains the backstop. A per-file mask or nonce would be stronger, but replicas of ff51f76 could not open such a
+scrub remains the backstop, and small files [needed more](bug-stale-block-in-small-table-file.md). A per-file mask or nonce would be stronger, but replicas of ff51f76 could not open such a
 checkpoint during a rolling upgrade. RocksDB's `format_version` 6 solves it, and Debian 12 lacks that release.
 
 **Test.** `CompactionTest.StaleDiskBlocksGiveNoOutdatedValue` failed before the fix.

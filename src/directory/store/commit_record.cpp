@@ -11,10 +11,15 @@ constexpr std::uint8_t current_version = 3;
 }  // namespace
 
 std::string encode_commit_record(const recovery::StorePosition& position,
-                                 std::uint64_t commit_number, const StateDigest& digest) {
+                                 std::uint64_t commit_number, const StateDigest& digest,
+                                 std::size_t padding_field_count) {
   wire::Writer header;
   header.write(current_version, commit_number, digest);
-  return std::string(as_string_view(header.get_view())) + position.SerializeAsString();
+  std::string record(as_string_view(header.get_view()));
+  for (std::size_t count = 0; count < padding_field_count; ++count) {
+    record.append({recovery::StorePosition::kRevisionFieldNumber << 3, 0});
+  }
+  return record + position.SerializeAsString();
 }
 
 std::uint64_t get_commit_number(std::string_view value) {

@@ -10,6 +10,7 @@
 #include "directory/disk/media_error.hpp"
 #include "directory/store/pacing_rate_limiter.hpp"
 #include "directory/store/random_block_boundaries.hpp"
+#include "directory/store/random_padding.hpp"
 #include "directory/store/table_footer.hpp"
 #include "directory/store/wal_gap_filter.hpp"
 
@@ -90,6 +91,7 @@ void check_status(const rocksdb::Status& status) {
 rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thread_count) {
   rocksdb::Options options;
   set_table_format(options, rocksdb::NewLRUCache(cache_size));
+  options.compaction_filter_factory = create_random_padding();
   // Most of the data is hashes.
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;

@@ -60,5 +60,51 @@ TEST_F(CompactionTest, StaleDiskBlocksGiveNoOutdatedValue) {
   EXPECT_THROW(RocksStore(path).get_value(as_byte_view(key)), CorruptStoreError);
 }
 
+TEST_F(CompactionTest, StaleDiskBlocksOfASmallFileGiveNoOutdatedValue) {
+  constexpr std::size_t disk_block_size = 4096;
+  constexpr int trial_count = 8;
+  int outdated_count = 0;
+  for (int trial = 0; trial < trial_count; ++trial) {
+    const std::filesystem::path copy_path = directory.get_path() / fmt::format("copy{}", trial);
+    std::filesystem::copy(path, copy_path);
+    auto database = open_database(copy_path, make_database_options(1 << 20, 1));
+    check_status(database->instance->Put({}, "key", "old value"));
+    std::string old_contents = runtime::read_file(compact_table(*database->instance)).value();
+    check_status(database->instance->Put({}, "key", "new value"));
+    const std::filesystem::path table_path = compact_table(*database->instance);
+    database.reset();
+
+    // The stale range covers the value's table block, and ends before the file's properties.
+    const std::size_t end = runtime::read_file(table_path)->find("new value") + 64;
+    const std::size_t begin = end - std::min(end, disk_block_size);
+    old_contents.resize(end);
+    std::fstream(table_path).seekp(static_cast<std::streamoff>(begin))
+        << old_contents.substr(begin);
+    try {
+      EXPECT_EQ(RocksStore(copy_path).get_value(as_byte_view("key")), make_bytes("old value"));
+      ++outdated_count;
+    } catch (const CorruptStoreError&) {
+      continue;
+    }
+  }
+  // Two files have the same padding once in 16,384 trials.
+  EXPECT_LE(outdated_count, 1);
+}
+
+TEST_F(CompactionTest, PaddingOfTheCommitRecordNeitherAccumulatesNorChangesThePosition) {
+  std::string position;
+  {
+    RocksStore store(path);
+    commit_value(store, "key", "value");
+    position = store.get_position().SerializeAsString();
+  }
+  auto database = open_database(path, make_database_options(1 << 20, 1));
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_LT(std::filesystem::file_size(compact_table(*database->instance)), 36 << 10);
+  }
+  database.reset();
+  EXPECT_EQ(RocksStore(path).get_position().SerializeAsString(), position);
+}
+
 }  // namespace
 }  // namespace cedarline::directory
