@@ -23,7 +23,8 @@ std::vector<std::uint32_t> RecoveryAdvice::list_missing_replicas() const {
 
 std::string RecoveryAdvice::describe_cause() const {
   if (missing_replicas == 0) {
-    return "Too many disks are empty or damaged.";
+    return "The replicas conflict, or too many disks are empty or damaged: `state` in each one's "
+           "/health says which, and how to repair it.";
   }
   return fmt::format("The directory waits for replica {}.",
                      fmt::join(list_missing_replicas(), " and replica "));
@@ -38,7 +39,7 @@ std::string RecoveryAdvice::format_command() const {
 std::string RecoveryAdvice::describe_loss_condition() const {
   if (missing_replicas == 0 || copy_count == 0) {
     return fmt::format("It loses the acknowledged writes that only the {} hold.",
-                       missing_replicas == 0 ? "faulty disks" : "missing replicas");
+                       missing_replicas == 0 ? "faulty or conflicting disks" : "missing replicas");
   }
   return fmt::format(
       "It loses no acknowledged write unless at least {} of the running replicas also had a disk "

@@ -11,7 +11,7 @@ namespace cedarline::directory {
 struct RecoveryAdvice {
   /// The committed count.
   std::uint8_t replica_count = 0;
-  /// The set whose return would end the wait. Empty if too many disks have lost their data.
+  /// The set whose return would end the wait. Empty if the offers allow no plan.
   std::uint8_t missing_replicas = 0;
   /// The set that `cedarline recover` has to exclude.
   std::uint8_t unreachable_replicas = 0;

@@ -6,7 +6,7 @@ namespace cedarline::directory::recovery {
 
 /// The replicas have no quorum, and cannot safely form a generation by themselves.
 struct BlockedFormation {
-  /// The replicas whose return would end the wait. Empty if too many disks have lost their data.
+  /// The replicas whose return would end the wait. Empty if the offers allow no plan.
   ReplicaSet missing;
   /// The replicas that an override has to exclude.
   ReplicaSet unreachable;

@@ -125,6 +125,15 @@ bool lacks_store_copies(const FormationPlan& plan) {
                                                          plan.participants.size()));
 }
 
+/// The source may be the foreign side, so its history number abandons no entry of the own disk,
+/// which may lack a network id.
+bool may_accept_foreign_source(const ReplicaStatus& own, const Offer& source,
+                               Generation generation) {
+  generation.set_history_number(derive_history_number(0, 0));
+  return own.member().offer().is_withheld() ||
+         (!source.has_operator_override() && !find_replacement_objection(own, generation));
+}
+
 /// Returns why the planned generation could not serve, or may not replace some participant's data.
 std::optional<std::string> find_plan_defect(const FormationPlan& plan, const ClusterView& view) {
   if (const auto index = find_unrelated_replica(view, plan.source_index)) {
@@ -148,6 +157,16 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
   if (!source.has_operator_override() && source.has_log()) {
     continued.set_network_id(source.generation().network_id());
     continued.set_history_number(get_history_number(source.generation()));
+  }
+  // The own key file may be the foreign one, which must not block the others.
+  if (const std::uint64_t source_network_id =
+          source.has_log() ? source.generation().network_id() : source.store().network_id();
+      is_foreign(source_network_id, plan.network_id)) {
+    if (!may_accept_foreign_source(view.get_own_status(), source, continued)) {
+      return fmt::format("the data of replica {} belongs to another network than the key file",
+                         plan.source_index);
+    }
+    continued.set_network_id(source_network_id);
   }
   for (const std::uint32_t index : plan.participants) {
     ReplicaStatus disk = *view.statuses[index];

@@ -403,4 +403,19 @@ std::optional<std::string> find_withholding_reason(const ClusterView& view,
   return reason;
 }
 
+std::string describe_withholding(const ClusterView& view, std::string_view reason) {
+  const Positions positions = list_applied_positions(view.get_own_status());
+  const auto index = find_replica(view, [&](const ReplicaStatus& status) {
+    const std::uint64_t key_network_id = status.store().keys().network_id();
+    return is_foreign(key_network_id, view.network_id) &&
+           std::ranges::count(positions, key_network_id, &StorePosition::network_id) > 0;
+  });
+  return index
+             ? fmt::format(
+                   "{} than the key file: copy the key file and network.toml from replica {}, and "
+                   "restart",
+                   foreign_description, *index)
+             : fmt::format("{}: stop the replica, and move that data away", reason);
+}
+
 }  // namespace cedarline::directory::recovery

@@ -75,4 +75,7 @@ std::string describe_unlisted_member(std::uint32_t index);
 std::optional<std::string> find_withholding_reason(const ClusterView& view,
                                                    const Generation& own_generation);
 
+/// Returns the advice for a replica that withholds its disk for `reason`.
+std::string describe_withholding(const ClusterView& view, std::string_view reason);
+
 }  // namespace cedarline::directory::recovery

@@ -315,7 +315,16 @@ void StartGuard::update_accepted_plan(const recovery::ClusterView& view) {
     set_activity("waiting for calls from other replicas");
   } else if (!accepted_plan_ || accepted_plan_->id != plan->id) {
     mark_origin(*plan);
+    set_activity("no quorum: comparing the logs");
     accept_plan_if_safe(std::move(*plan), view);
+  } else {
+    const auto index = std::ranges::find_if(plan->participants, [&](std::uint32_t other_index) {
+      return view.statuses[other_index]->member().plan_id() != plan->id;
+    });
+    if (index != plan->participants.end()) {
+      set_activity(
+          fmt::format("no quorum: replica {} has not accepted the plan; read its state", *index));
+    }
   }
 }
 
@@ -439,11 +448,10 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
 }
 
 void StartGuard::set_activity(const std::string& activity) {
-  state_.member_status.modify([&](auto& status) {
-    status.set_activity(withholding_reason_
-                            ? *withholding_reason_ + ": stop the replica, and move that data away"
-                            : activity);
-  });
+  const std::string text =
+      withholding_reason_ ? recovery::describe_withholding(state_.get_view(), *withholding_reason_)
+                          : activity;
+  state_.member_status.modify([&](auto& status) { status.set_activity(text); });
 }
 
 }  // namespace cedarline::directory

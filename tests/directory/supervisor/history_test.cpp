@@ -782,6 +782,74 @@ TEST_F(HistoryOfThreeTest, RestoredDiskUnderAnotherNetworksKeysSupersedesNothing
   expect_service_with({1, 2}, written);
 }
 
+/// Replica 0 has another network's key file, and every disk is an origin.
+class ForeignKeysTest : public HistoryOfThreeTest {
+ protected:
+  void SetUp() override {
+    backup = run_service({0, 1, 2});
+    for (const std::uint32_t index : {0, 1, 2}) {
+      commands.restore_backup(index, backup);
+    }
+  }
+
+  void start_with_foreign_keys() {
+    tier.start_replica(0);
+    tier.machines[0].supervisor->network_id = network_id + 1;
+  }
+
+  StoreState backup;
+};
+
+TEST_F(ForeignKeysTest, BlockNoFormationAfterARestoreAndAreNamed) {
+  start_with_foreign_keys();
+  expect_service_with({1, 2}, backup);
+  tier.machines[1].supervisor->loaded_key_status.modify(
+      [](recovery::KeyStatus& keys) { keys.set_network_id(network_id); });
+  tier.run_for(1s);
+  EXPECT_THAT(tier.get_member_status(0).activity(),
+              HasSubstr("copy the key file and network.toml from replica 1"));
+}
+
+TEST_F(ForeignKeysTest, BlockNoFormationWithAnEmptyDisk) {
+  get_disk(0) = {};
+  start_with_foreign_keys();
+  expect_service_with({1, 2}, backup);
+}
+
+TEST_F(ForeignKeysTest, BlockNoOverride) {
+  get_disk(2) = {};
+  start_with_foreign_keys();
+  expect_wait({1, 2}, "2 of 3 disks are empty or damaged");
+  commands.force_recovery();
+  expect_service_with({1, 2}, backup);
+}
+
+TEST_F(HistoryOfThreeTest, ForeignDiskWithItsKeysReplacesNoDiskOfAnEarlierVersion) {
+  const StoreState written = run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  get_disk(0) = OperatorCommands::create_foreign_disk(3);
+  get_disk(0).generation->set_history_number(5);
+  tier.start_replica(0);
+  tier.machines[0].supervisor->network_id = get_disk(0).generation->network_id();
+  remove_network_id(get_disk(1), 1);
+  remove_network_id(get_disk(2), 1);
+  expect_wait({1, 2}, "the data of replica 0 belongs to another network");
+  tier.restart_replica(0);
+  expect_service_with({1, 2}, written);
+}
+
+TEST_F(HistoryOfThreeTest, StateNamesTheReplicaThatHasNotAcceptedThePlan) {
+  run_service({0, 1, 2});
+  kill_replicas({0, 1, 2});
+  tier.log_summary_duration = 1h;
+  start_replicas({0, 1, 2});
+  tier.run_for(5s);
+  EXPECT_THAT(
+      (std::array{tier.get_member_status(0).activity(), tier.get_member_status(1).activity(),
+                  tier.get_member_status(2).activity()}),
+      testing::Contains(HasSubstr("has not accepted the plan")));
+}
+
 TEST_F(HistoryOfThreeTest, FormationWaitsForASlowLogSummary) {
   const StoreState written = run_service({0, 1, 2});
   kill_replicas({0, 1, 2});
