@@ -18,9 +18,12 @@ That request was sent for 4.5 s only, and a full disk kept bob's record for good
 may hold that record, and a write that fails outright erases it, which needs no space. `IsRevokedOnceTheNetworkReturns` and
 `IsErasedFromAFullDiskAlthoughTheNetworkIsDown` failed before. Both are simulated.
 
+If only syncs were slow, the next write still waited behind them. A cancellation now withdraws the record: a write that has not renamed it fails, which keeps the
+previous session, and otherwise a second thread unlinks it. No rename starts meanwhile, so a later record is safe.
+`test_cancelled_sign_in_is_not_resumed_after_a_kill_on_a_slow_disk` failed before, on real processes with syncs of 3 s. It costs one short thread for each such cancellation.
+
 **Open, without a fix**, if neither the disk nor the directory takes a change between the cancellation and the kill:
 `ExpectedFailureIsNotResumedAlthoughTheNetworkWasDownToo`. Take the last change, to disk or directory, that a sign-in needs before its `ok`.
 In one run it is confirmed in time, the reply is `ok`, and the peer is killed. In another it takes effect but its confirmation is late,
 the sign-in is cancelled, and the peer is killed. Disk and directory are then equal in both runs, and the first must resume. So does the second.
-A further confirming write only becomes that last change. On a disk that delays only syncs, a second thread could unlink the record
-sooner; that was not tried.
+A further confirming write only becomes that last change. That leaves a read-only disk, one that stalls unlinks too, and a power loss.

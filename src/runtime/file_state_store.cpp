@@ -4,6 +4,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/check.hpp"
 #include "base/constants.hpp"
 #include "runtime/clock.hpp"
 
@@ -122,6 +123,35 @@ void FileStateStore::queue_record(StateKey key, ByteView record) {
   queue_write(key, record, is_essential(key), no_deadline);
 }
 
+// The writer may be in a sync, and the caller must not wait for the disk, so a thread unlinks.
+void FileStateStore::withdraw_record(StateKey key, const RecordPredicate& is_withdrawn) {
+  CEDARLINE_CHECK(key == StateKey::session);
+  const std::scoped_lock lock(mutex_);
+  if (!unrenamed_session_.empty() && is_withdrawn(unrenamed_session_)) {
+    unrenamed_session_.clear();
+  }
+  if (is_unlinking_ || renamed_session_.empty() || !is_withdrawn(renamed_session_)) {
+    return;
+  }
+  try {
+    unlinker_ = std::jthread(std::bind_front(&FileStateStore::unlink_session, this,
+                                             slots_[to_underlying(key)].renamed_count));
+    is_unlinking_ = true;
+  } catch (const std::system_error&) {
+    return;  // The next write replaces the record.
+  }
+}
+
+void FileStateStore::unlink_session(std::uint64_t renamed_count) {
+  std::unique_lock lock(mutex_);
+  slot_changed_.wait(lock, [this] { return !is_renaming_; });
+  if (slots_[to_underlying(StateKey::session)].renamed_count == renamed_count) {
+    try_unlocked(lock, [this] { std::filesystem::remove(get_path(StateKey::session)); });
+  }
+  is_unlinking_ = false;
+  slot_changed_.notify_all();
+}
+
 FileStateStore::Write FileStateStore::start_write(StateKey key, ByteView record,
                                                   TimePoint deadline) {
   const std::scoped_lock lock(mutex_);
@@ -211,6 +241,8 @@ bool FileStateStore::write_record(StateKey key, std::unique_lock<std::mutex>& lo
   const bool is_staged = is_presence && std::exchange(staged_presence_, std::nullopt) == record;
   const std::filesystem::path path = get_path(key);
   const TimePoint start_time = read_boot_clock();
+  const bool is_session = key == StateKey::session;
+  unrenamed_session_ = is_session ? record : Bytes();
   if (!record.empty() && !is_staged && !try_unlocked(lock, [&] {
         std::string contents(as_string_view(record));
         contents += as_string_view(compute_digest(record));
@@ -224,15 +256,31 @@ bool FileStateStore::write_record(StateKey key, std::unique_lock<std::mutex>& lo
     staged_presence_ = record;
     return false;
   }
+  if (is_session) {
+    slot_changed_.wait(lock, [this] { return !is_unlinking_; });
+    if (unrenamed_session_ != record) {
+      try_unlocked(lock, [&] { std::filesystem::remove(get_temporary_path(path)); });
+      return false;
+    }
+  }
+  const Bytes previous_session = renamed_session_;
+  if (is_session) {
+    renamed_session_ = std::exchange(unrenamed_session_, {});
+  }
   const std::uint64_t previous_count = std::exchange(slot.renamed_count, count);
-  if (!try_unlocked(lock, [&] {
-        if (record.empty()) {
-          std::filesystem::remove(path);
-        } else {
-          rename_temporary_file(path);
-        }
-      })) {
+  is_renaming_ = true;
+  const bool is_renamed = try_unlocked(lock, [&] {
+    if (record.empty()) {
+      std::filesystem::remove(path);
+    } else {
+      rename_temporary_file(path);
+    }
+  });
+  is_renaming_ = false;
+  slot_changed_.notify_all();
+  if (!is_renamed) {
     slot.renamed_count = previous_count;
+    renamed_session_ = previous_session;
     return false;
   }
   return !is_durable || try_unlocked(lock, [&] { sync_directory(directory_); });

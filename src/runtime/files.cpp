@@ -22,8 +22,6 @@ std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
 }
 
-std::string get_temporary_path(const std::filesystem::path& path) { return path.string() + ".tmp"; }
-
 }  // namespace
 
 bool write_fully(int descriptor, std::string_view contents) {
@@ -60,6 +58,8 @@ std::optional<std::string> read_file(const std::filesystem::path& path, std::siz
   }
   return contents;
 }
+
+std::string get_temporary_path(const std::filesystem::path& path) { return path.string() + ".tmp"; }
 
 void write_temporary_file(const std::filesystem::path& path, std::string_view contents,
                           const WriteOptions& options) {

@@ -36,6 +36,7 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
 void write_temporary_file(const std::filesystem::path& path, std::string_view contents,
                           const WriteOptions& options);
 void rename_temporary_file(const std::filesystem::path& path);
+std::string get_temporary_path(const std::filesystem::path& path);
 
 /// Makes the creation, renaming and removal of the directory's entries durable.
 void sync_directory(const std::filesystem::path& directory);

@@ -169,6 +169,22 @@ def test_sign_in_on_a_slow_disk_is_refused_in_time_and_then_succeeds(network: Ne
     second.wait_for_event("signed_in", epoch=2)
 
 
+def test_cancelled_sign_in_is_not_resumed_after_a_kill_on_a_slow_disk(network: Network) -> None:
+    network.start_user("bob")
+    (network.directory / "second").mkdir(mode=0o700)
+    second = start_peer_on_slow_disk(network, "second")
+    second.get_status()
+    reply = second.try_command("sign_in", user="bob", password=make_password("bob"))
+    assert reply["error"] == "storage_failure"
+    wait_until((network.directory / "second" / "session").exists)
+    for replica in network.replicas:
+        network.signal_node(replica, signal.SIGKILL)
+    second.send_request("sign_in", user="carl", password=make_password("carl"))
+    time.sleep(1)  # Less than one sync, so no later record can have been written.
+    second.stop_process(signal.SIGKILL)
+    assert network.start_peer("second").get_status().get("user") != "bob"
+
+
 def test_command_that_waits_behind_a_slow_disk_is_answered_in_time(network: Network) -> None:
     network.start_user("ann").stop_process(signal.SIGKILL)
     for replica in network.replicas:

@@ -126,6 +126,36 @@ TEST(StateSync, EmptyRecordNeedsNoNewFile) {
   EXPECT_FALSE(std::filesystem::exists(files.root.get_path() / "session"));
 }
 
+TEST(StateSync, SessionThatIsWithdrawnBeforeItsRenameLeavesThePreviousOne) {
+  const test::TemporaryDirectory root;
+  {
+    FileStateStore store(root.get_path());
+    ASSERT_TRUE(store.store_record(StateKey::session, Bytes{1}));
+    const std::scoped_lock stall(get_disk_mutex());
+    store.queue_record(StateKey::session, Bytes{2});
+    while (!std::filesystem::exists(root.get_path() / "session.tmp")) {
+      std::this_thread::yield();
+    }
+    store.withdraw_record(StateKey::session, [](ByteView record) { return record[0] == 2; });
+  }
+  EXPECT_FALSE(std::filesystem::exists(root.get_path() / "session.tmp"));
+  EXPECT_EQ(FileStateStore(root.get_path()).load_record(StateKey::session), Bytes{1});
+}
+
+TEST(StateSync, WithdrawalNeverRemovesALaterSession) {
+  const test::TemporaryDirectory root;
+  for (int round = 0; round < 50; ++round) {
+    {
+      FileStateStore store(root.get_path());
+      store.queue_record(StateKey::session, Bytes{2});
+      std::this_thread::sleep_for(round * 40us);
+      store.queue_record(StateKey::session, Bytes{1});
+      store.withdraw_record(StateKey::session, [](ByteView record) { return record[0] == 2; });
+    }
+    ASSERT_EQ(FileStateStore(root.get_path()).load_record(StateKey::session), Bytes{1}) << round;
+  }
+}
+
 TEST(StateSync, UnreadableCacheIsAbsent) {
   const test::TemporaryDirectory root;
   for (const char* name : {"contacts", "supernode-cache", "uptime-history"}) {

@@ -169,6 +169,10 @@ void DeviceStore::abandon_enrollment(TimePoint now) {
   if (std::exchange(enrollment_, nullptr)) {
     ++abandoned_count_;
     repeat_write(now);
+    // That write follows the enrollment's own syncs, and a kill may come first.
+    context_.state_store.withdraw_record(overlay::StateKey::session, [this](ByteView record) {
+      return parse_user_name(record) != record_.user_name;
+    });
   }
 }
 

@@ -282,7 +282,7 @@ TEST_F(SessionEndTest, CancelledSignInKeepsTheRecordThatAFullDiskDidNotReplace) 
   EXPECT_EQ(device.get_status().user, "ann");
 }
 
-// Neither the disk nor the directory can record the cancellation.
+// Neither the directory nor the disk, which delays unlinks too, can record the cancellation.
 TEST_F(CancelledSignInTest, ExpectedFailureIsNotResumedAlthoughTheNetworkWasDownToo) {
   cut_off_peer(device_);
   expect_cancellation_to_survive_a_kill();
