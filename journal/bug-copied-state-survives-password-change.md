@@ -27,3 +27,5 @@ at the reply. So either both can resume, or neither, or the change is [always re
 "Neither" was tried: the retry sent a fresh nonce without waiting for its write. The test then passed, but the killed device itself got a false
 `superseded` and needed the password, so it was not kept. Replying `outcome_unknown` until the second write has ended does not help: a
 copy from just before the retry that gets `ok` again equals the disk.
+
+Renaming a fresh nonce into place without a sync would survive a kill on a disk that delays only syncs. It was not built: a power loss could then leave no valid record, which is "neither" again.
