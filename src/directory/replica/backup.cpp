@@ -59,7 +59,7 @@ std::uint64_t download_from_any_replica(const ReplicaConfig& config, const DataD
   if (!failures.empty()) {
     throw std::runtime_error(fmt::format("the backup failed {}", fmt::join(failures, "; ")));
   }
-  throw InputError("no replica is serving");
+  throw InputError("no replica is serving, or none can be reached at peer_addresses");
 }
 
 /// Only what an interrupted backup leaves at `partial_path` may be deleted.
