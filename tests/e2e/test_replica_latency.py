@@ -12,7 +12,7 @@ from pathlib import Path
 
 from cluster import (PEER_PORT, RECOVERY_TIMEOUT, UNUSED_PORT, Cluster, Replica, start_replicas,
                      wait_until_serving)
-from driver import Peer, wait_until
+from driver import Peer, run_cedarline, wait_until
 
 PEER_PORT_COUNT = 3
 CONSECUTIVE_WRITE_COUNT = 10
@@ -130,6 +130,17 @@ def test_replicas_connect_although_the_handshakes_outlast_three_polls(tmp_path: 
         for replica in cluster.replicas:
             wait_until(replica.get_health)
             wait_until(lambda: replica.get_metric("reachable_replicas") == 3)
+
+
+def test_recover_counts_a_distant_replica_as_running(tmp_path: Path) -> None:
+    with Cluster(tmp_path) as cluster, DelayProxy(cluster, cluster.replicas[2:], 0.85) as proxy:
+        proxy.handshake_duration = proxy.round_trip
+        first, _, distant = cluster.replicas
+        for replica in (first, distant):
+            replica.start_process()
+            wait_until(replica.get_health)
+        result = run_cedarline("recover", "--config", first.config_file, "--without", 1)
+        assert "--accept-data-loss" in result.stderr, result.stderr
 
 
 @contextlib.contextmanager

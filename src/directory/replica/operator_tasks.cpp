@@ -252,7 +252,8 @@ void force_recovery(const fs::path& config_file, RecoveryOptions options, std::o
       choose_epoch_floor(options.epoch_floor, find_highest_history_number(view), 0));
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     if (view.statuses[index]) {
-      connect_to_replica(config, index).call_method(&ControlClient::Stub::SetOverride, request);
+      connect_to_replica(config, index)
+          .call_method(&ControlClient::Stub::SetOverride, request, first_call_timeout);
     }
   }
   wait_for_view(config, is_serving, "no replica serves yet: see their states and logs");

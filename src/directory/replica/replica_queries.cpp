@@ -10,8 +10,8 @@
 namespace cedarline::directory {
 namespace {
 
-/// Includes the handshakes with a replica on another continent.
-constexpr Duration status_timeout = 2s;
+/// How long a replica that refuses connections may take to start listening.
+constexpr Duration listen_timeout = 2s;
 constexpr Duration wait_timeout = 2min;
 constexpr Duration wait_poll_interval = 200ms;
 /// Counts from the first known address. It allows for one lost query, which the resolver repeats
@@ -75,8 +75,16 @@ ControlClient connect_to_replica(const ReplicaConfig& config, std::uint32_t inde
 std::optional<recovery::ReplicaStatus> query_status(const ReplicaConfig& config,
                                                     std::uint32_t index) {
   try {
-    return connect_to_replica(config, index)
-        .call_method(&ControlClient::Stub::GetStatus, rpc::StatusRequest(), status_timeout);
+    ControlClient client = connect_to_replica(config, index);
+    try {
+      return client.call_method(&ControlClient::Stub::GetStatus, rpc::StatusRequest(),
+                                listen_timeout);
+    } catch (const rpc::RpcError&) {
+      // This fails at once unless the connection is established, or its handshakes still run.
+      return client.call_method(&ControlClient::Stub::GetStatus, rpc::StatusRequest(),
+                                first_call_timeout - listen_timeout,
+                                /*waits_for_connection=*/false);
+    }
   } catch (const rpc::RpcError&) {
     return std::nullopt;
   } catch (const InputError&) {

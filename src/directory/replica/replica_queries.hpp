@@ -7,6 +7,9 @@
 
 namespace cedarline::directory {
 
+/// With its handshakes, the first call on a connection takes four round trips of up to 1 s.
+inline constexpr Duration first_call_timeout = 5s;
+
 /// Returns `config` with each host name in peer_addresses replaced by its address, so that no query
 /// waits for DNS. A name that fails, or takes much longer than the first, is reported on standard
 /// error, and its replica does not answer.

@@ -40,7 +40,8 @@ void send_request(const ReplicaConfig& config, recovery::ReplicaSet replicas,
                   const rpc::ResizeRequest& request) {
   for (const std::uint32_t index : recovery::list_indexes(replicas)) {
     try {
-      connect_to_replica(config, index).call_method(&ControlClient::Stub::Resize, request);
+      connect_to_replica(config, index)
+          .call_method(&ControlClient::Stub::Resize, request, first_call_timeout);
     } catch (const rpc::RpcError& error) {
       throw std::runtime_error(
           fmt::format("replica {}: {}; repair that and repeat the command", index, error.what()));
@@ -58,7 +59,8 @@ void repeat_request_after_restart(const ReplicaConfig& config, const recovery::C
       continue;
     }
     try {
-      connect_to_replica(config, index).call_method(&ControlClient::Stub::Resize, request);
+      connect_to_replica(config, index)
+          .call_method(&ControlClient::Stub::Resize, request, first_call_timeout);
     } catch (const rpc::RpcError&) {
       continue;  // The next view shows whether the replica still lacks the target.
     }

@@ -18,8 +18,9 @@ class ControlClient {
       : stub_(rpc::create_channel("ipv4:" + to_string(address), tls_files, replica_index)) {}
 
   template <typename Method, typename Request>
-  auto call_method(Method method, const Request& request, Duration timeout = default_timeout) {
-    return rpc::call_method(stub_, method, request, timeout);
+  auto call_method(Method method, const Request& request, Duration timeout = default_timeout,
+                   bool waits_for_connection = true) {
+    return rpc::call_method(stub_, method, request, timeout, waits_for_connection);
   }
 
   auto open_batch_stream(grpc::ClientContext& context, rpc::Empty& response) {
