@@ -27,6 +27,9 @@ The wire gains `accepts_rate_limit`, and a byte after `draining`. An old relay r
 | Seeds 3, 4, 5 | 0, 0, 2; 0, 0, 0 | 43, **65**, 42 s; 47, **65**, 55 s | 3.4, 6.9, 7.6%; 4.1, 8.6, 9.0% |
 | 2,000 clients, 12 supernodes, 3.6 calls an hour, one loss at 90 s; seeds 2 and 4 | 2, 1; 0, **1** | 47, 58; 42, **64** s | 15, 26%; 18, 29% |
 
+On real processes, three supernodes capped at 300 kbit/s carried one call each, and one was killed. Its call got no frame again before, and 4.7 a second after.
+It was back at 50 within 5 s of another call's end. Mixed versions were not run.
+
 **What failed.** The first fix alone left a drop on seed 5. A share of its own for the new class, with the limited frames in it, took uplink from
 attachments and presence: the half-size pool exceeded 60 s on three of six seeds. Weights of 8:2:4:2 still did so on two of four, and orphans took up to 40 s.
 
@@ -34,6 +37,23 @@ attachments and presence: the half-size pool exceeded 60 s on three of six seeds
 fix and without the third. `OverbookedPoolTest.CallsThatRangTogetherSurviveTheLossOfAQuarter` had been expected to fail.
 
 **Cost.** The calls that now continue take uplink, and new calls yield to them: see the table. Orphans took 13 to 19 s at p99, against 12 to 14 s.
+`relay-capacity` itself failed 2.3 and 0.7% of calls on seeds 3 and 4, against 2.1 and 0.2%. `pool-loss` with 4,000 clients failed none on seeds 1 and 2,
+against 0.8% and none, and its orphans took 2.9 and **4.1** s, against 3.4 and 3.2 s. The later runs also include other fixes of that day.
 Five frames a second keep a call up, but are no intelligible speech.
 
 **Open.** Ends that meet at no spare still need a signal (`ExpectedFailureCallsSurviveTheLossOfHalfWithoutSignals`). The remaining drop of the half-size pool was not traced.
+
+## The lag of presence (open)
+
+It is [K16](bug-K16.md): after the loss, calls leave a survivor 300 to 450 kbit/s, and control traffic fills that for about 50 s. For the first 15 s, signalling
+leaves presence about 45 kbit/s. The change that was traced on seed 4 came from a client of such a supernode, and reached no watcher for 54 s.
+
+| Attempt, on seed 4 | Longest lag | Failed calls | Orphans callable, p99 |
+|---|---|---|---|
+| None | 65 s | 8.6% | 14 s |
+| Shares of 4:4:2 | 64 s | 8.4% | 19 s |
+| Shares of 2:4:2 | 58 s | 11.3% | 21 s |
+| A relay whose uplink has been 88% full for 8 s admits no new call | 55 s | 17.5% | 22 s |
+
+The last also kept seeds 3 and 5 and the half-size pool's seed 4 under 57 s, without a drop, but orphans took up to 40 s. Neither of the last two was kept. Each trades
+7 late samples of 5,000 for users who cannot be called, and would act in every storm; only this case was measured.

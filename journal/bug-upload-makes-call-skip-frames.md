@@ -38,3 +38,22 @@ new relay hid the queue. `DeepBufferTest` guards against the second version.
 
 **Cost.** Finding out skips frames once for each upload. A TCP end shares the upload's losses, and each stalls it for a round
 trip of 3 s.
+
+## A TCP end beside an upload (open)
+
+The link allows more than 63%: the call needs 4% of it. These runs had real processes, a router with `tc tbf` at 2 Mbit/s and 3 s, and one CUBIC upload
+for 90 s, one run each. The cells have the share of frames that arrived.
+
+| The call's connection | Unchanged | 32 KB unsent, not 2 | No frame limit | Both |
+|---|---|---|---|---|
+| BBR, that machine's default | 58% | 63% | 71% | 80% |
+| CUBIC | 72% | 82% | 82% | 92% |
+| Reno | 66% | | | |
+
+Three things lose frames. The limit skips some while it tests whose queue this is. The kernel's window was seen at 4 segments under BBR and 11 under CUBIC, at
+round trips of about 2.5 s, and the backlog limit then drops the rest. And each loss stalls the connection.
+
+None of the changes was kept. The two limits are [what keeps a call alive on a slow link](bug-K37.md), and the frames that they drop here would be 3 s late or more.
+An unprivileged process can by default choose only Reno or the system's algorithm, and Reno gained little.
+
+`SharedQueueTest.ExpectedFailureDeepQueueOfAnUploadCostsNoFrame` shows the first cause: 16% of a minute's frames over TCP, and 12% over UDP. The emulator has no congestion window.

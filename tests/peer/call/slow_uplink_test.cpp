@@ -101,6 +101,13 @@ TEST_P(SharedQueueTest, LimitEndsIfItDoesNotDrainADeepQueue) {
   EXPECT_GT(callee.audio_frames.size(), 2950);
 }
 
+// Only skipping frames shows that a queue of over 2 s is not the call's own.
+TEST_P(SharedQueueTest, ExpectedFailureDeepQueueOfAnUploadCostsNoFrame) {
+  start_call_with_upload(3s);
+  stream_voice(60s);
+  EXPECT_EQ(callee.audio_frames.size(), callee.audio_frames.rbegin()->first + 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(UsesTcp, SharedQueueTest, testing::Bool());
 
 /// The parameter is the time in seconds from the end of a backlog to the block of UDP.
