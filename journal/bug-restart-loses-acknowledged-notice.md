@@ -25,8 +25,10 @@ Validating always by a hint update sent a second request after each long partiti
 
 **Tests.** `NoticeContinuityTest` mixes suspends, restarts, deaths, clients without UDP and takeovers. It and `ClaimOverTheRateLimitIsDeferred` failed before.
 
-**Limit**, by reasoning. A notice is still lost if each supernode that takes it fails before passing it on, while the device keeps another attachment and
-is away for under 3 s. The periodic validation then ends the session.
+**Open.** A notice is still lost if each supernode that takes it fails before passing it on, while the device keeps another attachment and
+is away for under 3 s. The device cannot ring, and its periodic validation ends the session within an hour.
+`UnforwardedNoticeTest.ExpectedFailureDeviceLearnsOfItAlthoughThoseSupernodesRestart` shows it. Not tried: a supernode could acknowledge a notice only
+once it has passed it on, but for a device that is dead, as most are, the replicas would then repeat it.
 
 **Cost.** `cedarline simulate` at 6,000 clients, seeds 1 to 3. Validations count as datagrams, but not as attempts. No difference clearly exceeds that between seeds.
 

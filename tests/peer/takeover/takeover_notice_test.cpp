@@ -415,6 +415,36 @@ TEST_F(TakeoverNoticeTest, SuspendedDeviceLearnsOfItAlthoughItsSupernodesHaveNoN
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
 
+/// Only supernodes without the old device take the notice, and for 1 s cannot pass it on.
+class UnforwardedNoticeTest : public TakeoverNoticeTest {
+ protected:
+  UnforwardedNoticeTest() {
+    drop_notices_to_attachments(*old_device);
+    const auto notice_filter = network.filter;
+    network.filter = [&](Packet& packet) {
+      return notice_filter(packet) &&
+             wire::parse_header(packet.datagram).value().family != wire::Family::link;
+    };
+    add_signed_in_device("ann");
+    network.run_for(1s);
+    network.filter = notice_filter;
+  }
+};
+
+TEST_F(UnforwardedNoticeTest, DeviceLearnsOfItLater) {
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(UnforwardedNoticeTest, ExpectedFailureDeviceLearnsOfItAlthoughThoseSupernodesRestart) {
+  const std::vector<std::string> attachments = old_device->get_status().supernodes;
+  for (std::size_t index = 0; is_supernode(peers[index]); ++index) {
+    if (std::ranges::count(attachments, to_string(peers[index].host.address)) == 0) {
+      restart_supernode(index);
+    }
+  }
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
 TEST_F(TakeoverNoticeTest, PartyValidatesItsCallAfterItsSupernodesRestart) {
   connect_call();
   old_device->host.node = party->host.node = nullptr;
