@@ -92,6 +92,8 @@ rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thr
   rocksdb::Options options;
   set_table_format(options, rocksdb::NewLRUCache(cache_size));
   options.compaction_filter_factory = create_random_padding();
+  // With a filter, RocksDB's default is to rewrite every file after 30 days.
+  options.periodic_compaction_seconds = 0;
   // Most of the data is hashes.
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;

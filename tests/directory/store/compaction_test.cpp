@@ -42,6 +42,11 @@ TEST_F(CompactionTest, ScrubSurvivesTheReplacementOfItsFile) {
   EXPECT_FALSE(std::filesystem::exists(replaced_path));
 }
 
+TEST_F(CompactionTest, PaddingEnablesNoPeriodicRewrite) {
+  const auto database = open_database(path, make_database_options(1 << 20, 1));
+  EXPECT_EQ(database->instance->GetOptions().periodic_compaction_seconds, 0);
+}
+
 TEST_F(CompactionTest, StaleDiskBlocksGiveNoOutdatedValue) {
   constexpr std::size_t stale_size = std::size_t{16} << 10;
   const std::string key = "key008000";
