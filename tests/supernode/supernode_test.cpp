@@ -46,6 +46,22 @@ struct ElectionTest : testing::Test, test::AttachmentNetwork {
     EXPECT_THAT(candidate.peer->roles, ElementsAre(Role::candidate));
     return candidate;
   }
+
+  /// Returns the four restarted supernodes, which now have `uplink_kbps`, and 60 candidates.
+  std::pair<Machines, Machines> restart_pool_as_automatic(std::uint32_t uplink_kbps) {
+    config.supernode.capacity = 400;
+    const Machines supernodes = add_supernodes(4);
+    config.supernode.capacity = 16;  // The 64 peers then need at least four replacements.
+    const Machines candidates = add_stable_peers(60);
+    network.run_for(30s);
+    for (Machine* supernode : supernodes) {
+      supernode->config.supernode.mode = overlay::SupernodeMode::automatic;
+      supernode->config.supernode.uplink_kbps = uplink_kbps;
+      supernode->start_peer();
+    }
+    network.run_for(10s);  // A keepalive interval, and the wait for a replacement.
+    return {supernodes, candidates};
+  }
 };
 
 TEST_F(ElectionTest, ColdStartGrowsThePoolToTheDemandAndASurplusShrinksIt) {
@@ -129,19 +145,15 @@ TEST_F(ElectionTest, ClientThatClaimsToBeDetachedPromotesFewCandidates) {
 }
 
 TEST_F(ElectionTest, CandidatesReplaceAPoolWhoseMembersRestartAndRefuse) {
-  config.supernode.capacity = 400;
-  const Machines supernodes = add_supernodes(4);
-  config.supernode.capacity = 16;  // The 64 peers then need at least four replacements.
-  const Machines candidates = add_stable_peers(60);
-  network.run_for(30s);
-  for (Machine* supernode : supernodes) {
-    supernode->config.supernode.mode = overlay::SupernodeMode::automatic;
-    supernode->config.supernode.uplink_kbps = 100;  // Otherwise it serves its clients again.
-    supernode->start_peer();
-  }
-  network.run_for(10s);  // A keepalive interval, and the wait for a replacement.
+  const auto [supernodes, candidates] = restart_pool_as_automatic(/*uplink_kbps=*/100);
   ASSERT_EQ(count_promoted(supernodes), 0);
   EXPECT_THAT(count_promoted(candidates), testing::AllOf(testing::Ge(4), testing::Le(20)));
+}
+
+TEST_F(ElectionTest, PoolWhoseMembersRestartAndMayServeLeavesNoPeerWithoutAPrimary) {
+  const auto [supernodes, candidates] = restart_pool_as_automatic(config.supernode.uplink_kbps);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+  EXPECT_LE(count_promoted(candidates), 20);
 }
 
 TEST_F(ElectionTest, RestartedPoolWithoutHistoryServesItsClientsAgainWithin5Seconds) {

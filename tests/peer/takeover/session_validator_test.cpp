@@ -48,6 +48,16 @@ TEST_F(SessionValidatorTest, ClaimOverTheRateLimitIsDeferred) {
   EXPECT_TRUE(wait_until_superseded(31s));
 }
 
+// The hint update names no call party, so it validates only the own session.
+TEST_F(SessionValidatorTest, PendingHintUpdateReplacesTheValidationOnlyOutsideACall) {
+  add_signed_in_device("ann");
+  validator.handle_notice_holders_lost(network.now, /*is_hint_update_pending=*/true);
+  ASSERT_FALSE(wait_until_superseded(5s));
+  validator.set_call_party(network.now, crypto::derive_user_id("bob"));
+  validator.handle_notice_holders_lost(network.now, /*is_hint_update_pending=*/true);
+  EXPECT_TRUE(wait_until_superseded(3s));
+}
+
 TEST_F(SessionValidatorTest, FalseClaimsCauseFewRequests) {
   const std::size_t previous_count = device.traced_datagram_count;
   for (int count = 0; count < 300; ++count) {
