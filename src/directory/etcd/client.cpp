@@ -328,10 +328,10 @@ void Client::remove_member(std::uint64_t member_id) {
   call_member(state_->cluster, &api::Cluster::Stub::MemberRemove, request, request_timeout);
 }
 
-void Client::transfer_leadership(std::uint64_t member_id) {
+void Client::transfer_leadership(std::uint64_t member_id, Duration timeout) {
   api::MemberRequest request;
   request.set_id(member_id);
-  call_member(state_->maintenance, &api::Maintenance::Stub::MoveLeader, request, request_timeout);
+  call_member(state_->maintenance, &api::Maintenance::Stub::MoveLeader, request, timeout);
 }
 
 }  // namespace cedarline::directory::etcd

@@ -32,7 +32,7 @@ class Client final : public MemberClient {
   void add_placeholder() override;
   void promote_learner(std::uint64_t member_id) override;
   void remove_member(std::uint64_t member_id) override;
-  void transfer_leadership(std::uint64_t member_id) override;
+  void transfer_leadership(std::uint64_t member_id, Duration timeout) override;
 
   /// Delivers a consistent copy of the database file, followed by its SHA-256 hash.
   void read_database(Duration timeout, const std::stop_token& stop_token,

@@ -82,8 +82,8 @@ class MemberClient {
   virtual void add_placeholder() = 0;
   virtual void promote_learner(std::uint64_t member_id) = 0;
   virtual void remove_member(std::uint64_t member_id) = 0;
-  /// The local member must be the leader.
-  virtual void transfer_leadership(std::uint64_t member_id) = 0;
+  /// The local member must be the leader. The transfer may continue after `timeout`.
+  virtual void transfer_leadership(std::uint64_t member_id, Duration timeout) = 0;
 };
 
 }  // namespace cedarline::directory::etcd

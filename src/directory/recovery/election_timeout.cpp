@@ -29,11 +29,10 @@ bool is_next_to_replace(const ClusterView& view, const Configuration& configurat
     voters[index] = view.statuses[index]->store().is_caught_up();
   }
   voters.set(view.own_index);
-  const ReplicaSet required_voters =
-      ReplicaSet(configuration.participants()) |
-      make_replica_range(
-          std::max(configuration.replica_count(), view.get_own_status().target_replica_count()));
-  if ((required_voters & ~voters).any()) {
+  // In a change of the count, the last two voters need each other, and a leaving one cannot rejoin.
+  const ReplicaSet replicas = make_replica_range(configuration.replica_count());
+  if (voters != replicas || (ReplicaSet(configuration.participants()) & ~replicas).any() ||
+      view.get_own_status().target_replica_count() > configuration.replica_count()) {
     return false;
   }
   return view.own_index == std::ranges::min(list_indexes(voters), {}, [&](std::uint32_t index) {
@@ -55,15 +54,28 @@ bool ElectionTimeoutPolicy::is_timeout_short(const ClusterView& view) const {
 
 bool ElectionTimeoutPolicy::is_timeout_short_for(const ClusterView& view, ReplicaSet replicas,
                                                  std::span<const Duration> rtts) const {
-  const auto near_count = std::ranges::count_if(list_indexes(replicas), [&](std::uint32_t index) {
-    return 3 * rtts[index] <= 2 * election_timeout_;
-  });
-  const std::uint32_t majority_size = get_majority_size(find_newest_configuration(view));
+  const auto near_count = std::ranges::count_if(
+      list_indexes(replicas), [&](std::uint32_t index) { return is_within_timeout(rtts[index]); });
+  // While the count changes, more replicas vote than it says.
+  const Configuration configuration = find_newest_configuration(view);
+  const std::uint32_t majority_size = std::max<std::uint32_t>(
+      get_majority_size(configuration), ReplicaSet(configuration.participants()).count() / 2 + 1);
   return near_count < majority_size && replicas.count() >= majority_size;
+}
+
+bool ElectionTimeoutPolicy::begin_paused_transfer(TimePoint now, const ClusterView& view) {
+  if (is_within_timeout(view.rtt_max)) {
+    return false;
+  }
+  transfer_end_time_ = now + compute_election_timeout(view.rtt_max);
+  return true;
 }
 
 Duration ElectionTimeoutPolicy::choose_pause(TimePoint now, const ClusterView& view) {
   const MemberStatus& own = view.get_own_status().member();
+  if (own.is_leader() && is_transfer_paused(now)) {
+    return compute_election_timeout(view.rtt_max) / pauses_per_election_timeout;
+  }
   // A near replica that has restarted needs this election before it can vote.
   ReplicaSet voters = view.get_reachable_replicas();
   for (const std::uint32_t index : list_indexes(voters)) {
@@ -108,8 +120,7 @@ ElectionTimeoutPolicy::Action ElectionTimeoutPolicy::choose_action(TimePoint now
     election_deadline_ = no_deadline;
     return Action::none;
   }
-  // Only once: etcd abandons a transfer after the leader's election timeout, so under load it
-  // fails.
+  // Only once: a leader whose transfer fails stops instead.
   if (is_stable && is_next && own.is_leader() && !std::exchange(has_requested_transfer_, true)) {
     stability_time_ = no_deadline;
     return Action::transfer_leadership;

@@ -44,7 +44,15 @@ class ElectionTimeoutPolicy {
   /// pauses lengthen its timeout until a leader has lasted for the timeout that the links need.
   Duration choose_pause(TimePoint now, const ClusterView& view);
 
+  /// etcd abandons a transfer of leadership after the leader's election timeout, in which the
+  /// successor must acknowledge the last entry. Returns whether that may be too short, in which
+  /// case choose_pause lengthens it, and the caller must not wait for the transfer.
+  bool begin_paused_transfer(TimePoint now, const ClusterView& view);
+  bool is_transfer_paused(TimePoint now) const { return now < transfer_end_time_; }
+
  private:
+  bool is_within_timeout(Duration rtt) const { return 3 * rtt <= 2 * election_timeout_; }
+
   /// Whether `replicas` are a majority, and those of them within the timeout's range are not.
   bool is_timeout_short_for(const ClusterView& view, ReplicaSet replicas,
                             std::span<const Duration> rtts) const;
@@ -57,6 +65,7 @@ class ElectionTimeoutPolicy {
   /// When the others will have voted for confirmation_duration, with this member next in turn.
   TimePoint replacement_time_ = no_deadline;
   TimePoint pause_end_time_ = TimePoint::min();
+  TimePoint transfer_end_time_ = TimePoint::min();
   bool has_requested_transfer_ = false;
 };
 

@@ -23,6 +23,9 @@ constexpr Duration status_timeout = 250ms;
 /// etcd answers no status request while it syncs its database, so a timeout does not mean that it
 /// has lost its leader. Its last answer stays published for this long.
 constexpr Duration status_lifetime = 3s;
+constexpr Duration transfer_timeout = 2s;
+/// For etcd to begin a transfer: one tick of the shortest election timeout.
+constexpr Duration transfer_start_timeout = 30ms;
 constexpr Duration maintenance_interval = 2s;
 /// How long etcd waits for its start-up proposal before it repeats it.
 constexpr Duration proposal_retry_interval = 5600ms;
@@ -68,13 +71,28 @@ bool has_quorum_without_own_member(const recovery::ClusterView& view) {
   return list_other_active_voters(view).size() >= view.get_majority_size();
 }
 
-void transfer_leadership_at_random(etcd::MemberClient& client, const recovery::ClusterView& view,
-                                   std::uint64_t random_value) {
+void transfer_leadership(etcd::MemberClient& client, std::uint64_t successor_id, TimePoint now,
+                         const recovery::ClusterView& view,
+                         recovery::ElectionTimeoutPolicy& timeout_policy) {
+  log_event("leader_transfer_started");
+  const bool is_paused = timeout_policy.begin_paused_transfer(now, view);
+  try {
+    client.transfer_leadership(successor_id, is_paused ? transfer_start_timeout : transfer_timeout);
+  } catch (const rpc::RpcError& error) {
+    if (!is_paused || error.get_code() != grpc::DEADLINE_EXCEEDED) {
+      throw;
+    }
+  }
+}
+
+void transfer_leadership_at_random(etcd::MemberClient& client, std::uint64_t random_value,
+                                   TimePoint now, const recovery::ClusterView& view,
+                                   recovery::ElectionTimeoutPolicy& timeout_policy) {
   const std::vector<std::uint32_t> voters = list_other_active_voters(view);
   if (view.get_own_status().member().is_leader() && !voters.empty()) {
-    log_event("leader_transfer_started");
     const std::uint32_t successor_index = voters[random_value % voters.size()];
-    client.transfer_leadership(view.statuses[successor_index]->member().member_id());
+    transfer_leadership(client, view.statuses[successor_index]->member().member_id(), now, view,
+                        timeout_policy);
   }
 }
 
@@ -193,8 +211,9 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     } else {
       run_due_task(process, *member, status, now, view, tasks);
     }
+    const bool is_paused = pause > 0s || tasks.timeout_policy.is_transfer_paused(now);
     if (const auto exit_status = process.wait_for_exit(
-            is_active_voter(status) && pause == 0s ? status_interval : state_poll_interval)) {
+            is_active_voter(status) && !is_paused ? status_interval : state_poll_interval)) {
       return fmt::format("etcd exited with status {}", *exit_status);
     }
   }
@@ -212,15 +231,16 @@ void MemberSupervisor::run_due_task(RunningMember& process, const VotingMember& 
     }
     request_promotion(view, tasks.promotion_failure_count);
   } else if (const auto successor_id = tasks.transfer_policy.choose_successor(now, view)) {
-    log_event("leader_transfer_started");
-    member.client->transfer_leadership(*successor_id);
+    transfer_leadership(*member.client, *successor_id, now, view, tasks.timeout_policy);
   } else if (tasks.timeout_action == recovery::ElectionTimeoutPolicy::Action::transfer_leadership) {
-    transfer_leadership_at_random(*member.client, view, io_.draw_nonce());
+    transfer_leadership_at_random(*member.client, io_.draw_nonce(), now, view,
+                                  tasks.timeout_policy);
   } else if (is_active_voter(status) && now >= tasks.next_maintenance_time) {
     tasks.next_maintenance_time = now + maintenance_interval;
     if (process.has_damaged_files()) {
       // A learner gets a copy of the leader's database.
-      transfer_leadership_at_random(*member.client, view, io_.draw_nonce());
+      transfer_leadership_at_random(*member.client, io_.draw_nonce(), now, view,
+                                    tasks.timeout_policy);
     }
     maintain_log(member, view);
     if (tasks.is_newly_promoted || has_predecessor(*member.client, view.own_index)) {
@@ -228,7 +248,10 @@ void MemberSupervisor::run_due_task(RunningMember& process, const VotingMember& 
       tasks.is_newly_promoted = false;
     }
   } else if (status && status->leader_id != 0 && status->leader_id == status->member_id) {
-    advance_reconfiguration(now, member, view, absent_replicas, tasks.removal_arbiter);
+    if (const auto remaining_id =
+            advance_reconfiguration(now, member, view, absent_replicas, tasks.removal_arbiter)) {
+      transfer_leadership(*member.client, *remaining_id, now, view, tasks.timeout_policy);
+    }
   }
 } catch (const rpc::RpcError& error) {
   ++tasks.promotion_failure_count;

@@ -37,7 +37,7 @@ class MembershipSnapshot {
 
   const recovery::Membership& get_membership() const { return membership_; }
 
-  /// `step` is no AddLearner.
+  /// `step` is no AddLearner or TransferLeadership.
   void run_step(recovery::MembershipStep step) const {
     etcd::MemberClient& client = *member_.client;
     if (auto* write = std::get_if<recovery::WriteConfiguration>(&step)) {
@@ -48,10 +48,8 @@ class MembershipSnapshot {
       client.remove_member(removal->member_id);
     } else if (const auto* promotion = std::get_if<recovery::PromoteLearner>(&step)) {
       client.promote_learner(promotion->member_id);
-    } else if (std::holds_alternative<recovery::AddPlaceholder>(step)) {
-      client.add_placeholder();
     } else {
-      client.transfer_leadership(std::get<recovery::TransferLeadership>(step).member_id);
+      client.add_placeholder();
     }
   }
 
@@ -150,18 +148,22 @@ void remove_predecessors(const VotingMember& member, const recovery::ClusterView
 }
 
 // The compare-and-set rejects a configuration that was derived from a stale read.
-void advance_reconfiguration(TimePoint now, const VotingMember& member,
-                             const recovery::ClusterView& view,
-                             recovery::ReplicaSet absent_replicas,
-                             recovery::RemovalArbiter& arbiter) {
+std::optional<std::uint64_t> advance_reconfiguration(TimePoint now, const VotingMember& member,
+                                                     const recovery::ClusterView& view,
+                                                     recovery::ReplicaSet absent_replicas,
+                                                     recovery::RemovalArbiter& arbiter) {
   const MembershipSnapshot snapshot(member, Consistency::serializable);
   if (arbiter.is_left_to_claimant(now, snapshot.get_membership(), view, absent_replicas)) {
-    return;
+    return std::nullopt;
   }
   if (const auto step =
           recovery::plan_reconfiguration_step(snapshot.get_membership(), view, absent_replicas)) {
+    if (const auto* transfer = std::get_if<recovery::TransferLeadership>(&*step)) {
+      return transfer->member_id;
+    }
     snapshot.run_step(*step);
   }
+  return std::nullopt;
 }
 
 }  // namespace cedarline::directory

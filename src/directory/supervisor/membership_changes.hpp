@@ -22,9 +22,10 @@ void promote_learner(const SupervisorState& state, const rpc::PromoteRequest& re
 void remove_predecessors(const VotingMember& member, const recovery::ClusterView& view);
 
 /// Takes the step of recovery::plan_reconfiguration_step, if any. The member is the leader.
-void advance_reconfiguration(TimePoint now, const VotingMember& member,
-                             const recovery::ClusterView& view,
-                             recovery::ReplicaSet absent_replicas,
-                             recovery::RemovalArbiter& arbiter);
+/// Returns the member that has to lead instead, if the own replica is leaving.
+std::optional<std::uint64_t> advance_reconfiguration(TimePoint now, const VotingMember& member,
+                                                     const recovery::ClusterView& view,
+                                                     recovery::ReplicaSet absent_replicas,
+                                                     recovery::RemovalArbiter& arbiter);
 
 }  // namespace cedarline::directory

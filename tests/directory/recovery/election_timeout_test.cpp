@@ -88,6 +88,34 @@ TEST_F(ElectionTimeoutTest, MemberStopsIfNoLeaderLastsWhileAnotherRejoins) {
   EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::election_duration_max), Action::stop_member);
 }
 
+TEST_F(ElectionTimeoutTest, VotersAtACountOfOneArePausedButNotReplaced) {
+  view.rtt_max = 500ms;
+  Configuration configuration = make_full_configuration(generation_number, 3);
+  configuration.set_replica_count(1);
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    *get_member(view, index).mutable_generation()->mutable_configuration() = configuration;
+  }
+  EXPECT_TRUE(policy.is_timeout_short(view));
+  EXPECT_EQ(choose_action_after(1h), Action::none);
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    get_member(view, index).set_has_leader(false);
+    get_member(view, index).set_voter_count(3);
+  }
+  EXPECT_GT(policy.choose_pause(now, view), 0s);
+  EXPECT_EQ(choose_action_after(ElectionTimeoutPolicy::election_duration_max), Action::stop_member);
+}
+
+TEST_F(ElectionTimeoutTest, DistantLeaderIsPausedUntilItsTransferEnds) {
+  get_member(view, 0).set_is_leader(true);
+  EXPECT_FALSE(policy.begin_paused_transfer(now, view));
+  view.rtt_max = 500ms;
+  EXPECT_TRUE(policy.begin_paused_transfer(now, view));
+  EXPECT_GT(policy.choose_pause(now + 1s, view), 0s);
+  EXPECT_EQ(policy.choose_pause(now + compute_election_timeout(view.rtt_max), view), 0s);
+  get_member(view, 0).set_is_leader(false);
+  EXPECT_EQ(policy.choose_pause(now + 1s, view), 0s);
+}
+
 TEST_F(ElectionTimeoutTest, LeaderStopsAfterAFailedTransfer) {
   get_member(view, 0).set_is_leader(true);
   get_member(view, 1).set_has_short_election_timeout(false);

@@ -93,7 +93,9 @@ class FakeMemberClient final : public etcd::MemberClient {
     commit_entry({.type = Type::remove, .member_id = member_id});
   }
 
-  void transfer_leadership(std::uint64_t /*member_id*/) override { member_->resign_leadership(); }
+  void transfer_leadership(std::uint64_t /*member_id*/, Duration /*timeout*/) override {
+    member_->resign_leadership();
+  }
 
  private:
   std::vector<recovery::Member> add_member(Type type, const recovery::MemberAddress& address) {
