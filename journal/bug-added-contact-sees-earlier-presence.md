@@ -13,7 +13,8 @@ publishes one after each change of its lists. Later reads do not raise that vers
 for each addition.
 
 **Tests.** Three cases of `AddedContactTest` failed before. The other two guard the end of the wait. On real processes, 5 of 5
-new contacts were shown `online` before, and none after.
+new contacts were shown `online` before, and none after. `AdmittedWatcherTest` covers `unblock_user`, where a tester also saw it,
+and a watcher that added the owner first.
 
 **Cost.** A contact that has just changed its lists shows one delivery later to a watcher that has just read its own. An owner may
 not know its list version, after a lost reply or a `restore`, so the wait ends after 30 s. A record that outlives that, because its

@@ -63,6 +63,41 @@ TEST_F(AddedContactTest, InvisibleUserThatLosesItsSupernodesIsNeverShown) {
   EXPECT_TRUE(list_presences_shown_to_dan().empty());
 }
 
+/// The parameter is the command with which Ann gives Dan access, after Dan has added her.
+struct AdmittedWatcherTest : AddedContactTest, testing::WithParamInterface<CommandKind> {
+  AdmittedWatcherTest() {
+    EXPECT_FALSE(dan->run_command({add_contact, "ann"}).error);
+    if (GetParam() == unblock_user) {
+      EXPECT_FALSE(ann->run_command({block_user, "dan"}).error);
+      EXPECT_FALSE(ann->run_command({add_contact, "dan"}).error);
+    }
+    network.run_for(presence_lag_max);
+  }
+
+  void admit_dan_after_choosing(Presence presence) {
+    drop_packets_between_ann_and_supernodes();
+    EXPECT_FALSE(ann->run_command({.kind = set_presence, .presence = presence}).error);
+    EXPECT_FALSE(ann->run_command({GetParam(), "dan"}).error);
+    EXPECT_EQ(dan->run_command({list_contacts}).contacts.at(0).presence, Presence::offline);
+  }
+};
+
+TEST_P(AdmittedWatcherTest, InvisibleUserThatLosesItsSupernodesIsNeverShown) {
+  admit_dan_after_choosing(Presence::invisible);
+  network.run_for(presence_lag_max);
+  EXPECT_TRUE(list_presences_shown_to_dan().empty());
+}
+
+TEST_P(AdmittedWatcherTest, OnlyThePresenceSinceTheAccessIsShown) {
+  admit_dan_after_choosing(Presence::away);
+  network.run_for(2s);
+  network.filter = nullptr;
+  network.run_for(presence::bound::delivery);
+  EXPECT_EQ(list_presences_shown_to_dan(), std::vector{Presence::away});
+}
+
+INSTANTIATE_TEST_SUITE_P(Command, AdmittedWatcherTest, testing::Values(add_contact, unblock_user));
+
 TEST_F(AddedContactTest, LaterListChangesAndReadsDoNotProlongTheWait) {
   add_dan_after_choosing(Presence::away);
   EXPECT_FALSE(dan->run_command({add_contact, "ann"}).error);
