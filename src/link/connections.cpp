@@ -118,6 +118,15 @@ void Connections::reset_suspected_link(const Address& address) {
   }
 }
 
+void Connections::reset_expired_udp_link(TimePoint now, LinkId id) {
+  Link* link = links_.find_link(id);
+  if (link != nullptr && link->is_initiator && link->has_presented_credentials() &&
+      link->remote.protocol == Protocol::udp &&
+      protocol_selector_.has_udp_expired(now, link->receive_time)) {
+    links_.reset_link(*link);
+  }
+}
+
 void Connections::handle_unanswered_request(TimePoint now, Link& link) {
   if (link.is_initiator && link.state != Link::State::awaiting_cookie &&
       now - link.receive_time >= nat_timeout_min) {

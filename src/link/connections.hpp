@@ -97,6 +97,8 @@ class Connections {
 
   /// Makes the link to `address` choose its protocol again, if it uses UDP and that may be blocked.
   void reset_suspected_link(const Address& address);
+  /// The same, if no supernode has answered over UDP for so long that a new link would try TCP.
+  void reset_expired_udp_link(TimePoint now, LinkId id);
   /// Makes a long-silent link choose its protocol and keys again.
   void handle_unanswered_request(TimePoint now, Link& link);
 

@@ -167,6 +167,10 @@ void LinkTable::handle_timeout(TimePoint now) {
     Transmission& transmission = *transmissions_.at(request_id);
     if (now < transmission.deadline) {
       increment_saturating(transmission.timeout_count);
+      // Other channels are left out: a supernode that was paused would reset all its links at once.
+      if (transmission.destination == Channel::attachment_server) {
+        connections_.reset_expired_udp_link(now, transmission.link);
+      }
       send_transmission(now, request_id);
       continue;
     }

@@ -1,5 +1,6 @@
 #include "link/protocol_selector.hpp"
 
+#include <algorithm>
 #include <array>
 
 namespace cedarline::link {
@@ -41,6 +42,10 @@ void ProtocolSelector::handle_supernode_answer(TimePoint now, Protocol protocol)
   if (protocol == Protocol::udp) {
     supernode_udp_expiry_ = now + supernode_udp_lifetime;
   }
+}
+
+bool ProtocolSelector::has_udp_expired(TimePoint now, TimePoint receive_time) const {
+  return now >= std::max(supernode_udp_expiry_, receive_time + supernode_udp_lifetime);
 }
 
 bool ProtocolSelector::handle_replica_answer(TimePoint now, Protocol protocol) {

@@ -28,6 +28,9 @@ class ProtocolSelector {
                                              Duration unanswered_duration) const;
 
   void handle_supernode_answer(TimePoint now, Protocol protocol);
+  /// Returns whether UDP is no longer known to work, for a link that last received at
+  /// `receive_time`. Only a new handshake would then try TCP.
+  bool has_udp_expired(TimePoint now, TimePoint receive_time) const;
   /// Until a supernode next answers over UDP, TCP is tried as early as at a start.
   void suspect_udp_block() { supernode_udp_expiry_ = TimePoint::min(); }
   /// Also holds after a route change.
