@@ -170,6 +170,10 @@ class AttachmentService {
 
   /// Reports that a connected call has no path, and that a request for a relay has failed.
   virtual void report_missing_relay(TimePoint now) = 0;
+
+  /// Reports that this peer has begun to serve at `address`. Without an attachment, it attaches
+  /// there.
+  virtual void report_own_service(TimePoint now, const Address& address) = 0;
 };
 
 /// The signed-in user's lists, as this device holds them.

@@ -495,6 +495,10 @@ void Supernode::start_serving(TimePoint now) {
   update_uplink(now);
   update_role(now);
   report_role(now);
+  // An operator-run peer serves before its first attach requests can have been answered.
+  if (!is_operator_run()) {
+    attachments_.report_own_service(now, gossip_.get_own_address());
+  }
   // Until the pool knows of the new capacity, other candidates promote themselves for the same
   // deficit, so the announcement does not wait for the next rounds of gossip.
   constexpr int announcement_count = 3;

@@ -303,6 +303,7 @@ struct CallClient final : CallNode,
 
   const overlay::AddressList& get_attachments() const override { return attachments; }
   std::vector<Address> sample_supernodes(std::size_t) override { return world.supernode_addresses; }
+  void report_own_service(TimePoint, const Address&) override {}
   void report_unresponsive(TimePoint, const Address&) override {}
   void report_missing_relay(TimePoint) override {}
 

@@ -238,6 +238,7 @@ struct PresenceDevice final : PresenceNode, overlay::AttachmentService, link::Ha
   const overlay::AddressList& get_attachments() const override { return attachments; }
   std::vector<Address> sample_supernodes(std::size_t) override { return {}; }
   void report_unresponsive(TimePoint, const Address&) override {}
+  void report_own_service(TimePoint, const Address&) override {}
   void report_missing_relay(TimePoint) override {}
 
   link::Port port{links, link::Channel::attachment_client, *this};

@@ -136,6 +136,14 @@ void Attachments::report_missing_relay(TimePoint now) {
   }
 }
 
+void Attachments::report_own_service(TimePoint now, const Address& address) {
+  if (is_active_ && entries_.count_entries(&Attachment::is_healthy) == 0) {
+    cache_.erase_deferral(address);  // It has refused itself while it did not serve.
+    cache_.add_supernodes(now, {&address, 1});
+    deadline_ = next_search_time_ = now;
+  }
+}
+
 void Attachments::handle_message(TimePoint now, const link::Message& message) {
   const auto body = wire::parse_message<attachment::ClientMessage>(message.payload);
   if (!body) {

@@ -34,6 +34,7 @@ class Attachments final : public overlay::Component,
   std::vector<Address> sample_supernodes(std::size_t count) override;
   void report_unresponsive(TimePoint now, const Address& supernode) override;
   void report_missing_relay(TimePoint now) override;
+  void report_own_service(TimePoint now, const Address& address) override;
 
   bool has_primary() const { return has_primary_; }
   /// get_attachments also lists silent ones, until they are replaced.

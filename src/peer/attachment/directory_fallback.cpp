@@ -37,7 +37,6 @@ void DirectoryFallback::start_session(std::span<const Address> supernodes) {
   ++session_count_;
   fetch_time_ = hint_update_time_ = no_deadline;
   earliest_request_time_ = TimePoint::min();
-  replacement_deadline_ = TimePoint::min();
   fetch_count_ = 0;
   is_request_open_ = has_had_notice_holder_ = needs_validation_ = false;
   set_location_hint({}, supernodes);

@@ -53,7 +53,8 @@ class DirectoryFallback {
   TimePoint hint_update_time_ = no_deadline;
   TimePoint earliest_request_time_ = TimePoint::min();
   TimePoint request_time_ = TimePoint::min();
-  /// Until then, the pool's size bounds the back-off.
+  /// Until then, the pool's size bounds the back-off. Only an attachment, of any session, sets it:
+  /// the pool's size does not bound the number of clients that it has never served.
   TimePoint replacement_deadline_ = TimePoint::min();
   /// The largest that the directory has reported since the client last had a healthy attachment.
   std::uint32_t supernode_count_ = 0;

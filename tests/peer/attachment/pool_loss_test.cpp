@@ -33,6 +33,44 @@ TEST_P(ReplacedPoolTest, ClientsOfASmallPoolFindANewSupernodeWithin5Seconds) {
 
 INSTANTIATE_TEST_SUITE_P(OutageSeconds, ReplacedPoolTest, testing::Values(5, 15, 25, 45));
 
+TEST_F(PoolLossTest, ClientsThatSignInAgainAfterTheLossFindANewSupernodeWithin5Seconds) {
+  const Machines clients = start_and_kill_pool();
+  network.run_for(3s);
+  for (Machine* client : clients) {
+    client->peer->restart_session(network.now);
+  }
+  network.run_for(20s);
+  const Machine& replacement = *add_machines(1, overlay::SupernodeMode::always).front();
+  network.run_for(5s);
+  EXPECT_EQ(get_clients_of(replacement).size(), clients.size());
+}
+
+TEST_F(PoolLossTest,
+       ExpectedFailureClientsThatStartWithoutAPoolFindItsFirstSupernodeWithin5Seconds) {
+  const Machines clients = add_clients(20);
+  network.run_for(20s);
+  const Machine& supernode = *add_machines(1, overlay::SupernodeMode::always).front();
+  network.run_for(5s);
+  EXPECT_EQ(get_clients_of(supernode).size(), clients.size());
+}
+
+TEST_F(PoolLossTest, ElectedPeerAttachesToItselfAndUpdatesItsHintWithin1Second) {
+  const Machine& machine = *add_machines(1, overlay::SupernodeMode::automatic).front();
+  ASSERT_TRUE(network.run_until([&] { return machine.get_role() == Role::supernode; }, 1min));
+  network.run_for(1s);
+  EXPECT_TRUE(machine.is_attached_to(machine));
+  EXPECT_THAT(last_fetch_attachments, testing::ElementsAre(machine.host.address));
+}
+
+TEST_F(PoolLossTest, ElectedPeerAttachesToItselfWithin1SecondAlthoughItsCacheNamesDeadSupernodes) {
+  Machine& machine = *start_and_kill_pool().front();
+  machine.config.supernode.mode = overlay::SupernodeMode::automatic;
+  machine.start_peer();
+  ASSERT_TRUE(network.run_until([&] { return machine.get_role() == Role::supernode; }, 1min));
+  network.run_for(1s);
+  EXPECT_TRUE(machine.is_attached_to(machine));
+}
+
 TEST_F(PoolLossTest, ClientsBackOffFromTheDirectoryInALongOutage) {
   const Machines clients = start_and_kill_pool();
   network.run_for(3min);

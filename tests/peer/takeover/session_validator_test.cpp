@@ -33,6 +33,7 @@ class SessionValidatorTest : public testing::Test,
 
   const overlay::AddressList& get_attachments() const override { return attachments_; }
   std::vector<Address> sample_supernodes(std::size_t /*count*/) override { return {}; }
+  void report_own_service(TimePoint, const Address&) override {}
   void report_unresponsive(TimePoint /*now*/, const Address& /*supernode*/) override {}
   void report_missing_relay(TimePoint /*now*/) override {}
 
