@@ -26,12 +26,12 @@ A model suspected it, and it repeats in simulation. 60 accounts of 5,000 subscri
 to be evicted. They also evicted an honest poller of 20,000, which had over twice as many as each of them.
 
 A full table now first evicts the largest streams of the IP address with the most subscriptions, if it has over twice the requester's.
-An account at another address is evicted only if it has over twice as many as the requester's whole address. The clients at one address
-get 60,000 subscriptions of a server, which would otherwise exceed its own quota at the members. The responses to the supernodes at
+An account at another address is evicted only if it has over twice as many as the requester's whole address. A fixed limit for the clients at one address
+[refused honest users](bug-address-quota-freezes-presence.md), and was replaced. The responses to the supernodes at
 one address get three quarters of the index's uplink; four accounts had taken all of it. They get about 150 streams, and
 half of the reserve of verifications and scans, which 64 accounts had exhausted.
 
-**Tests.** The six cases of `PresenceQuotaTest` with `OneIp` in their names failed before.
+**Tests.** The six cases of `PresenceQuotaTest` that then had `OneIp` in their names failed before.
 
-**Cost.** A client at an address that has used its 60,000 moves to another attachment. Users at the attacker's own address are not protected, and neither
+**Cost.** Users at the attacker's own address are not protected, and neither
 is anyone from an attacker with several addresses.

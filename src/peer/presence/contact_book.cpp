@@ -266,6 +266,13 @@ bool ContactBook::handle_update(TimePoint now, const Update& update) {
   return true;
 }
 
+void ContactBook::detach_contacts(TimePoint now) {
+  for (Observation& observation : observations_) {
+    observation.is_detached = true;
+    evaluate_contact(now, *get_contacts().find_contact(observation.get_user()), observation);
+  }
+}
+
 ContactBook::Observation* ContactBook::accept_record(Update update, Observation* held) {
   const Record& record = update.record;
   const bool is_new_epoch = held == nullptr || held->record->version.epoch != record.version.epoch;

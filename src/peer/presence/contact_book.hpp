@@ -51,6 +51,8 @@ class ContactBook {
   Digest compute_subscription_digest() const;
   /// Returns false if the subscription of `update.user` must be sent again.
   bool handle_update(TimePoint now, const Update& update);
+  /// Shows every contact as offline until an update says otherwise.
+  void detach_contacts(TimePoint now);
 
   DueContacts handle_timeout(TimePoint now);
   TimePoint poll_timeout() const { return timeout_; }

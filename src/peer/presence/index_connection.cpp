@@ -11,6 +11,11 @@ namespace {
 /// be published again at once.
 constexpr Duration incomplete_record_delay = 1s;
 constexpr Backoff failover_backoff{500ms, 4s};
+/// After a refusal for a quota. Each retry may send the whole contact list.
+constexpr Backoff quota_backoff{500ms, 30s};
+/// How long a presence stays shown after such a refusal. An eviction is noticed at the next poll.
+constexpr Duration refused_duration_max = presence_lag_max / 2;
+static_assert(client_check_interval + check_delay_max + refused_duration_max < presence_lag_max);
 constexpr int incomplete_servers_max = 2;
 
 }  // namespace
@@ -33,7 +38,7 @@ void IndexConnection::mark_changed(TimePoint now, Granularity change) {
 }
 
 void IndexConnection::mark_subscription_changed(TimePoint now, UserId user) {
-  if (state_.server != Address{}) {
+  if (state_.server != Address{} && !is_subscription_suspended()) {
     state_.subscription.mark_changed(user);
     schedule_send(now);
   }
@@ -84,7 +89,7 @@ void IndexConnection::handle_check(TimePoint now, const Address& supernode,
   if (state_.change || was_backlogged) {
     schedule_send(now);
   }
-  if (state_.subscription.is_comparable(check) &&
+  if (!is_subscription_suspended() && state_.subscription.is_comparable(check) &&
       check.digest() != owner_.compute_subscription_digest()) {
     open_stream(now);
   }
@@ -100,6 +105,13 @@ void IndexConnection::handle_stream_closed(TimePoint now, const Address& superno
 
 void IndexConnection::handle_timeout(TimePoint now) {
   state_.send_time = no_deadline;
+  if (now >= state_.expiry_time) {
+    state_.expiry_time = no_deadline;
+    owner_.expire_held_versions(now);
+  }
+  if (now >= state_.resume_time) {
+    resume_subscription(now);
+  }
   const overlay::SessionInfo* session = directory_.get_session();
   const overlay::AddressList& attachments = attachments_.get_attachments();
   if (session == nullptr || session->ticket.claims.epoch != state_.version.epoch ||
@@ -144,9 +156,31 @@ void IndexConnection::select_server(TimePoint now) {
 }
 
 void IndexConnection::open_stream(TimePoint now) {
-  state_.subscription = {StreamId{++stream_count_}, owner_.list_watched_users()};
+  state_.subscription = {StreamId{++stream_count_}, is_subscription_suspended()
+                                                        ? std::vector<UserId>()
+                                                        : owner_.list_watched_users()};
   state_.publications_in_flight_count = 0;
   state_.poll_time = now;
+}
+
+void IndexConnection::suspend_subscription(TimePoint now) {
+  state_.resume_time =
+      now + quota_backoff.draw_delay(context_.random, state_.quota_refusal_count, 0.5);
+  state_.quota_refusal_count = std::min(state_.quota_refusal_count + 1, UINT8_MAX);
+  state_.expiry_time = std::min(state_.expiry_time, now + refused_duration_max);
+  open_stream(now);
+}
+
+void IndexConnection::resume_subscription(TimePoint now) {
+  state_.resume_time = no_deadline;
+  if (state_.server == Address{}) {
+    return;
+  }
+  if (attachments_.get_attachments().size() > 1) {
+    leave_server(now);
+  } else {
+    open_stream(now);
+  }
 }
 
 void IndexConnection::leave_server(TimePoint now) {
@@ -232,12 +266,19 @@ void IndexConnection::handle_response(TimePoint now, bool is_subscription,
   const bool is_accepted = response && !response->is_refused();
   if (is_accepted && is_subscription) {
     state_.subscription.acknowledge_request();
+    if (!is_subscription_suspended() && !state_.subscription.has_changes() &&
+        !state_.subscription.is_request_in_flight()) {
+      state_.quota_refusal_count = 0;
+      state_.expiry_time = no_deadline;
+    }
     schedule_send(state_.subscription.has_changes() ? now : no_deadline);
     state_.poll_time = now + client_check_interval + check_delay_max;
     handle_check(now, Address(state_.server), response->check());
   } else if (is_accepted) {
     --state_.publications_in_flight_count;
     state_.failure_count = 0;
+  } else if (response && response->is_over_quota() && !is_subscription_suspended()) {
+    suspend_subscription(now);
   } else if (response && is_subscription && state_.subscription.is_open() &&
              state_.failure_count++ == 0) {
     open_stream(now);  // The server has closed the stream.

@@ -20,6 +20,8 @@ class IndexConnection {
     virtual std::optional<Version> get_held_version(UserId user) const = 0;
     /// Of the watched users and of their held versions.
     virtual Digest compute_subscription_digest() const = 0;
+    /// No server has room for the subscription, so the held versions may be outdated.
+    virtual void expire_held_versions(TimePoint now) = 0;
   };
 
   IndexConnection(overlay::Context& context, overlay::DirectoryService& directory,
@@ -46,7 +48,9 @@ class IndexConnection {
   overlay::AddressList list_servers() const;
 
   void handle_timeout(TimePoint now);
-  TimePoint poll_timeout() const { return std::min(state_.send_time, state_.poll_time); }
+  TimePoint poll_timeout() const {
+    return std::min({state_.send_time, state_.poll_time, state_.resume_time, state_.expiry_time});
+  }
 
  private:
   using Leases = std::array<Lease, attachments_max>;
@@ -66,6 +70,8 @@ class IndexConnection {
     std::optional<Granularity> change;
     std::uint8_t publications_in_flight_count = 0;
     std::uint8_t failure_count = 0;
+    /// The refusals for a quota since a server last accepted the whole subscription.
+    std::uint8_t quota_refusal_count = 0;
     /// The servers since the last complete Check.
     std::uint8_t incomplete_server_count = 0;
     /// While set, changes that can wait cause neither a record nor a new subscription.
@@ -76,12 +82,19 @@ class IndexConnection {
     TimePoint selection_time;
     TimePoint poll_time = no_deadline;
     TimePoint send_time = no_deadline;
+    /// While set, the stream watches nobody and serves only to publish the record.
+    TimePoint resume_time = no_deadline;
+    /// When the held versions expire, unless a server accepts the whole subscription first.
+    TimePoint expiry_time = no_deadline;
   };
 
   void schedule_send(TimePoint time) { state_.send_time = std::min(state_.send_time, time); }
   void mark_changed(TimePoint now, Granularity change);
   void select_server(TimePoint now);
   void open_stream(TimePoint now);
+  bool is_subscription_suspended() const { return state_.resume_time != no_deadline; }
+  void suspend_subscription(TimePoint now);
+  void resume_subscription(TimePoint now);
   /// Publishes a record if the last one is outdated, or schedules that.
   void update_record(TimePoint now, const crypto::Ticket& ticket);
   void publish_record(TimePoint now, const crypto::Ticket& ticket, const Leases& leases);

@@ -1,5 +1,8 @@
 #include "supernode/index/client_service.hpp"
 
+#include <limits>
+#include <numeric>
+
 #include "protocol/presence/lag_bound.hpp"
 
 namespace cedarline::presence {
@@ -12,9 +15,11 @@ constexpr Rate publication_rate{.units_per_second = 1 / to_seconds(publication_i
 constexpr Rate subscription_rate{.units_per_second = 20, .burst_units = 120};
 /// A client that is a supernode also looks up the recipients of takeover notices.
 constexpr Rate lookup_rate{.units_per_second = 20, .burst_units = 40};
-/// For all clients at one IP address: six times the mean of a whole server. The server must stay
-/// within its own quota at a member, or all of its clients would lose that group.
-constexpr std::size_t ip_subscriptions_max = 60'000;
+/// The distinct users that a server watches in one group. It must stay within its quota at a
+/// member, with room for removals in transit, or all of its clients would lose that group.
+constexpr std::size_t group_users_max = poller_subscriptions_max - 5000;
+/// At depth 0 it is its own member. The rest of that table is for pollers too small to be evicted.
+constexpr std::size_t local_users_max = 280'000;
 /// For all senders together. Each ticket costs one signature verification.
 constexpr Rate ticket_rate{.units_per_second = 200, .burst_units = 200};
 
@@ -28,6 +33,10 @@ constexpr Duration fresh_record_report_delay = 2s;
 
 SubscriberKey make_key(UserId user) { return SubscriberKey{to_underlying(user)}; }
 
+std::size_t get_quarter_index(UserId user) {
+  return get_position(user) >> (std::numeric_limits<Position>::digits - 2);
+}
+
 }  // namespace
 
 ClientService::ClientService(overlay::Context& context, overlay::SupernodeHost& host,
@@ -36,8 +45,7 @@ ClientService::ClientService(overlay::Context& context, overlay::SupernodeHost& 
       host_(host),
       messenger_(messenger),
       membership_(membership),
-      feed_(messenger, *this, link::Channel::presence_client,
-            {.account_users_max = client_subscriptions_max, .ip_users_max = ip_subscriptions_max}),
+      feed_(messenger, *this, link::Channel::presence_client, client_subscriptions_max),
       watches_(feed_, context.record_pool),
       publications_(context.record_pool),
       sessions_(context, messenger, membership, feed_, watches_, publications_),
@@ -160,13 +168,29 @@ bool ClientService::handle_publication(const link::SessionId& session, ByteView 
 }
 
 void ClientService::handle_user_added(TimePoint now, UserId user) {
+  ++quarter_user_counts_[get_quarter_index(user)];
   watches_.add_user(user);
   sessions_.mark_watch_changed(now, user);
 }
 
 void ClientService::handle_user_removed(TimePoint now, UserId user) {
+  --quarter_user_counts_[get_quarter_index(user)];
   watches_.erase_user(user);
   sessions_.mark_watch_changed(now, user);
+}
+
+// Past depth 2 a quarter stands for each of its groups. Hashed ids fill the whole table first.
+bool ClientService::has_room_for_user(UserId user) const {
+  const auto& counts = quarter_user_counts_;
+  const std::size_t index = get_quarter_index(user);
+  switch (membership_.get_depth()) {
+    case 0:
+      return std::reduce(counts.begin(), counts.end()) < local_users_max;
+    case 1:
+      return counts[index] + counts[index ^ 1U] < group_users_max;
+    default:
+      return counts[index] < group_users_max;
+  }
 }
 
 Duration ClientService::complete_check(TimePoint now, SubscriberKey key, pb::Check& check) {

@@ -40,6 +40,7 @@ class ClientService final : private Feed::Owner {
   bool is_absence_known(UserId user) const override { return !watches_.is_awaited(user); }
   void handle_user_added(TimePoint now, UserId user) override;
   void handle_user_removed(TimePoint now, UserId user) override;
+  bool has_room_for_user(UserId user) const override;
   Duration complete_check(TimePoint now, SubscriberKey key, pb::Check& check) override;
 
   /// Returns how far this supernode is behind, as an estimate for the whole index.
@@ -52,6 +53,8 @@ class ClientService final : private Feed::Owner {
   overlay::SupernodeHost& host_;
   Messenger& messenger_;
   Membership& membership_;
+  /// The distinct watched users in each quarter of the positions.
+  std::array<std::uint32_t, 4> quarter_user_counts_{};
   Feed feed_;
   WatchTable watches_;
   PublicationTable publications_;

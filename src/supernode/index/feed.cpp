@@ -50,7 +50,9 @@ pb::Response Feed::handle_subscribe(TimePoint now, SubscriberKey key, const Send
   if (subscriber->try_accept_sequence(request.sequence()) &&
       !apply_changes(now, *subscriber, request)) {
     close_stream(key);
-    return make_refusal();
+    pb::Response refusal = make_refusal();
+    refusal.set_is_over_quota(true);
+    return refusal;
   }
   subscriber->link = sender.link;
   subscriber->request_time = now;
@@ -92,7 +94,8 @@ void Feed::evict_largest_subscriber(const Subscriber& requester) {
   const auto exceeds = [](std::uint32_t user_count, const Usage& usage) {
     return user_count >= eviction_count_min && user_count > 2 * usage.user_count;
   };
-  const Usage ip_usage = get_ip_usage(requester.ip);
+  // This supernode's own poller cannot move to another member.
+  const Usage ip_usage = requester.account != UserId{} ? get_ip_usage(requester.ip) : Usage{};
   if (const auto [user_count, ip] = find_largest_usage(usage_by_ip_);
       exceeds(user_count, ip_usage)) {
     // The largest first, which spares the ordinary users of a shared address.
@@ -120,22 +123,23 @@ void Feed::evict_largest_subscriber(const Subscriber& requester) {
   }
 }
 
-bool Feed::try_admit_subscription(TimePoint now, const Subscriber& subscriber) {
+bool Feed::try_admit_subscription(TimePoint now, const Subscriber& subscriber, UserId user) {
   if (subscriber.account != UserId{} &&
-      (get_usage(subscriber.account).user_count >= quotas_.account_users_max ||
-       get_ip_usage(subscriber.ip).user_count >= quotas_.ip_users_max)) {
+      get_usage(subscriber.account).user_count >= account_users_max_) {
     return false;
   }
-  if (subscriptions_.size() < subscriptions_max) {
-    return true;
-  }
-  if (closed_user_count_ < eviction_count_min) {
-    evict_largest_subscriber(subscriber);
-  }
-  if (closed_user_count_ >= eviction_count_min) {
+  // Each iteration erases at least eviction_count_min subscriptions.
+  while (subscriptions_.size() >= subscriptions_max ||
+         (!owner_.has_room_for_user(user) && !has_subscriber(user))) {
+    if (closed_user_count_ < eviction_count_min) {
+      evict_largest_subscriber(subscriber);
+    }
+    if (closed_user_count_ < eviction_count_min) {
+      return false;
+    }
     erase_closed_subscriptions(now, {});
   }
-  return subscriptions_.size() < subscriptions_max;
+  return true;
 }
 
 void Feed::open_stream(TimePoint now, SubscriberKey key, const Sender& sender, StreamId stream) {
@@ -183,7 +187,7 @@ bool Feed::apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscr
     }
   }
   for (const auto& [user, version] : read_versions(request.added())) {
-    if (!try_admit_subscription(now, subscriber)) {
+    if (!try_admit_subscription(now, subscriber, user)) {
       return false;
     }
     const auto entries = subscriptions_.find_entries(user);

@@ -11,6 +11,9 @@
 
 namespace cedarline::presence {
 
+/// The quota of a poller's account at a member.
+inline constexpr std::size_t poller_subscriptions_max = 100'000;
+
 /// Identifies a client, or a supernode and a group. It has at most one stream.
 enum class SubscriberKey : std::uint64_t {};
 
@@ -24,20 +27,19 @@ class Feed {
     /// `user` has gained its first subscriber, or lost its last.
     virtual void handle_user_added(TimePoint now, UserId user) = 0;
     virtual void handle_user_removed(TimePoint /*now*/, UserId /*user*/) {}
+    /// Returns whether `user` may gain a first subscriber. If not, the table counts as full.
+    virtual bool has_room_for_user(UserId /*user*/) const { return true; }
     /// Sets the fields that do not concern the stream. Returns the time until the next Check.
     virtual Duration complete_check(TimePoint now, SubscriberKey key, pb::Check& check) = 0;
     virtual std::size_t get_account_streams_max() const { return 1; }
     virtual std::size_t get_ip_streams_max() const { return SIZE_MAX; }
   };
 
-  /// The most subscriptions of one account, and of all accounts at one IP address.
-  struct Quotas {
-    std::size_t account_users_max = 0;
-    std::size_t ip_users_max = SIZE_MAX;
-  };
-
-  Feed(Messenger& messenger, Owner& owner, link::Channel destination, const Quotas& quotas)
-      : messenger_(messenger), owner_(owner), destination_(destination), quotas_(quotas) {}
+  Feed(Messenger& messenger, Owner& owner, link::Channel destination, std::size_t account_users_max)
+      : messenger_(messenger),
+        owner_(owner),
+        destination_(destination),
+        account_users_max_(account_users_max) {}
 
   /// The account and the IP address of `sender` are charged for the stream. Account 0 has no quota.
   pb::Response handle_subscribe(TimePoint now, SubscriberKey key, const Sender& sender,
@@ -121,10 +123,11 @@ class Feed {
   /// Adds to the usage of the subscriber's account and IP address.
   void add_usage(const Subscriber& subscriber, int stream_count, int user_count);
   /// Closes streams of the IP address or else the account with the most subscriptions, if those are
-  /// a large share of the table and over twice those of `requester`.
+  /// a large share of the table and over twice those of `requester`. Account 0 counts as having
+  /// none.
   void evict_largest_subscriber(const Subscriber& requester);
-  /// Returns whether `subscriber` may add one subscription, and makes room for it.
-  bool try_admit_subscription(TimePoint now, const Subscriber& subscriber);
+  /// Returns whether `subscriber` may subscribe to `user`, and makes room for it.
+  bool try_admit_subscription(TimePoint now, const Subscriber& subscriber, UserId user);
   /// Returns false if a limit has been reached.
   bool apply_changes(TimePoint now, Subscriber& subscriber, const pb::Subscribe& request);
   Digest compute_entry_digest(UserId user) const;
@@ -136,7 +139,7 @@ class Feed {
   Messenger& messenger_;
   Owner& owner_;
   link::Channel destination_;
-  Quotas quotas_;
+  std::size_t account_users_max_;
   /// A closed element is reused once its subscriptions have been erased.
   std::vector<Subscriber> subscribers_;
   absl::flat_hash_map<SubscriberKey, SubscriberIndex> indexes_;

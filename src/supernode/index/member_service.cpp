@@ -3,7 +3,6 @@
 namespace cedarline::presence {
 namespace {
 
-constexpr std::size_t poller_subscriptions_max = 100'000;
 /// Records that list_publications reads: about a tenth of a core.
 constexpr Rate scan_rate{.units_per_second = 2e6, .burst_units = 4e6};
 /// In even shares of the pollers: a member sheds those beyond it, and discourages new ones from
@@ -21,8 +20,7 @@ MemberService::MemberService(overlay::Context& context, Messenger& messenger,
     : context_(context),
       messenger_(messenger),
       membership_(membership),
-      feed_(messenger, *this, link::Channel::presence_index,
-            {.account_users_max = poller_subscriptions_max}),
+      feed_(messenger, *this, link::Channel::presence_index, poller_subscriptions_max),
       // The member that took the new record from its server may not have held the old one.
       store_(context, membership, feed_,
              [this](TimePoint now, const crypto::Ticket& ticket) {

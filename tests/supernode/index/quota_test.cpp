@@ -75,6 +75,35 @@ struct PresenceQuotaTest : testing::Test, PresenceNetwork {
     }
   }
 
+  bool open_client_stream(PresenceRequester& client, int user_count) {
+    client.send_request(pool[0], link::Channel::attachment_server, {});
+    network.run_for(10ms);
+    return open_stream(client, 1, user_count);
+  }
+
+  /// Each has the longest contact list. Returns how many were not refused.
+  int attach_clients_of_one_ip(int client_count) {
+    channel = link::Channel::presence_server;
+    int open_count = 0;
+    for (int index = 0; index < client_count; ++index) {
+      open_count += open_client_stream(add_account_of_eve(), contacts_max) ? 1 : 0;
+    }
+    return open_count;
+  }
+
+  /// Attaches clients with ever shorter lists, until not even one more user is accepted.
+  void fill_remaining_subscriptions(bool has_separate_ips = false) {
+    for (int user_count = 4096; user_count > 0;) {
+      network.run_for(30s);  // The subscriptions of a refused stream are erased meanwhile.
+      PresenceRequester& client =
+          has_separate_ips
+              ? accounts_of_eve.emplace_back(*this, allocate_address(),
+                                             "client" + std::to_string(accounts_of_eve.size()))
+              : add_account_of_eve();
+      user_count /= open_client_stream(client, user_count) ? 1 : 2;
+    }
+  }
+
   void expect_presence_beside_forged_records(std::size_t account_count) {
     Bytes batch;
     while (append_update(batch, {.version = {Epoch{1}, 2}, .ticket = eve.ticket}, {})) {
@@ -136,18 +165,78 @@ TEST_F(PresenceQuotaTest, SmallAccountsOfOneIpDoNotEvictALargerPoller) {
   EXPECT_TRUE(exchange_request(poller, poll));
 }
 
-// Their server would exceed its own quota at every member, and fail all of its clients.
-TEST_F(PresenceQuotaTest, ClientsOfOneIpGetAFifthOfTheSubscriptions) {
-  channel = link::Channel::presence_server;
-  int open_count = 0;
-  for (int index = 0; index < 20; ++index) {
-    PresenceRequester& client = add_account_of_eve();
-    client.send_request(pool[0], link::Channel::attachment_server, {});
-    network.run_for(10ms);
-    open_count += open_stream(client, 1, contacts_max) ? 1 : 0;
-  }
-  EXPECT_EQ(open_count, 12);
+TEST_F(PresenceQuotaTest, ClientsOfOneIpAreNotRefusedWhileTheTableHasRoom) {
+  EXPECT_EQ(attach_clients_of_one_ip(50), 50);
   expect_new_users_see_each_other();
+}
+
+TEST_F(PresenceQuotaTest, ClientsOfOneIpYieldAFullTable) {
+  EXPECT_LE(attach_clients_of_one_ip(62), 60);
+  fill_remaining_subscriptions();
+  expect_new_users_see_each_other();
+}
+
+TEST_F(PresenceQuotaTest, ClientsAndPollersOfOneIpDoNotExcludeTheServerFromItsOwnMember) {
+  attach_clients_of_one_ip(40);
+  network.run_for(5s);
+  channel = link::Channel::presence_index;
+  fill_table_from_one_ip(100'000);
+  expect_new_users_see_each_other();
+}
+
+// Their server would exceed its own quota at every member, and fail all of its clients.
+TEST_F(PresenceQuotaTest, ClientsOfOneIpDoNotExceedTheirServersQuotaAtAMember) {
+  add_supernodes(23);
+  network.run_for(2min);
+  EXPECT_LT(attach_clients_of_one_ip(50), 40);
+  network.run_for(20s);
+  add_users(8);
+  for (int index = 0; index < 8; ++index) {
+    link_accounts("watcher", "user" + std::to_string(index));
+  }
+  PresenceDevice& watcher = add_device("watcher", {0});
+  for (int index = 0; index < 8; ++index) {
+    EXPECT_TRUE(watcher.wait_until_shown("user" + std::to_string(index), Presence::online, 10s));
+  }
+}
+
+TEST_F(PresenceQuotaTest, RefusedClientBacksOffPublishesAndShowsNoStalePresence) {
+  for (int index = 0; index < 2000; ++index) {
+    accounts["ann"].contacts.insert("offline" + std::to_string(index));
+  }
+  add_supernodes(1);
+  network.run_for(1min);
+  PresenceDevice& ann = add_device("ann", {1});
+  PresenceDevice& bob = add_device("bob", {0});
+  ASSERT_TRUE(ann.wait_until_shown("bob", Presence::online, 10s));
+  // No address has enough subscriptions to be evicted.
+  channel = link::Channel::presence_server;
+  for (int index = 0; index < 60; ++index) {
+    open_client_stream(
+        accounts_of_eve.emplace_back(*this, allocate_address(), "client" + std::to_string(index)),
+        contacts_max);
+  }
+  fill_remaining_subscriptions(/*has_separate_ips=*/true);
+  supernodes[1].crash_process();
+  ann.repair_attachments();
+  bob.run_command({.kind = CommandKind::set_presence, .presence = Presence::busy});
+  ann.run_command({.kind = CommandKind::set_presence, .presence = Presence::away});
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(ann.shown_presence["bob"], Presence::offline);
+  EXPECT_EQ(bob.shown_presence["ann"], Presence::away);
+
+  int datagram_count = 0;
+  network.filter = [&](Packet& packet) {
+    datagram_count += packet.source == ann.host.address ? 1 : 0;
+    return true;
+  };
+  network.run_for(1min);
+  EXPECT_LT(datagram_count, 20);
+
+  for (PresenceRequester& client : accounts_of_eve) {
+    supernodes[0].detach_client(client.ticket.claims.user, overlay::DetachReason::signed_out);
+  }
+  EXPECT_TRUE(ann.wait_until_shown("bob", Presence::busy, 35s));
 }
 
 TEST_F(PresenceQuotaTest, ClosedStreamsTakeNoRoomFromOthers) {
