@@ -181,6 +181,10 @@ struct CallSupernode final : CallNode, overlay::SupernodeHost {
   void detach_superseded(TimePoint, const link::SessionId&) override {}
   std::vector<Address> sample_supernodes(std::size_t) override { return {}; }
   std::uint32_t get_supernode_count() const override { return 1; }
+  std::optional<Address> select_other_relay() override {
+    ++refusal_count;
+    return other_relay;
+  }
   void set_relay_utilization(double value) override { utilization = value; }
 
   link::Port port{links, link::Channel::attachment_server, *this};
@@ -190,6 +194,9 @@ struct CallSupernode final : CallNode, overlay::SupernodeHost {
   std::map<UserId, overlay::AttachedClient> clients;
   bool has_started_drain = false;
   double utilization = 0;
+  /// The alternative that a refusal of a reservation names.
+  std::optional<Address> other_relay;
+  int refusal_count = 0;
 };
 
 struct CallClient final : CallNode,

@@ -217,12 +217,17 @@ void CallConnection::handle_state(TimePoint now, PathId path_id, const Endpoint&
 
 void CallConnection::send_audio(TimePoint now, ByteView payload) {
   sender_.set_send_time(now);
-  const Path* send_path = state_.find_send_path(paths_);
-  const bool is_rate_limited = now < rate_limit_time_ + rate_limit_lifetime &&
-                               (send_path == nullptr || send_path->is_draining);
   // TCP acknowledges each copy, on the uplink that may be full.
   audio_.send_frame(now, payload, is_redundant() && !paths_.is_paced(now),
-                    is_rate_limited || should_yield_uplink(now));
+                    is_rate_limited(now) || should_yield_uplink(now));
+}
+
+bool CallConnection::is_rate_limited(TimePoint now) {
+  if (now >= rate_limit_time_ + rate_limit_lifetime) {
+    return false;
+  }
+  const Path* send_path = state_.find_send_path(paths_);
+  return send_path == nullptr || send_path->is_draining;
 }
 
 // Stalled TCP connections may deliver too little for the other end to measure a backlog.
@@ -356,6 +361,7 @@ void CallConnection::update_paths(Schedule& schedule) {
                    .serves_tcp_caller = state_.local.owns_all_relays && remote_uses_tcp_,
                    .start_time = start_time_,
                    .is_isolated = selector_.is_isolated(),
+                   .is_rate_limited = is_rate_limited(schedule.now),
                    .purpose = get_reservation_purpose(schedule),
                    .receive_path = state_.local.requested_path,
                    .send_path = state_.get_remote().requested_path});
@@ -408,11 +414,12 @@ bool CallConnection::needs_second_relay(Schedule& schedule) {
              : audio_.is_streaming(schedule.now) || !is_punch_pending(schedule);
 }
 
-call::Reservation::Purpose CallConnection::get_reservation_purpose(Schedule& schedule) const {
+call::Reservation::Purpose CallConnection::get_reservation_purpose(Schedule& schedule) {
   const bool has_good_path = std::ranges::any_of(paths_, [](const Path& path) {
     return path.may_deliver() && !path.is_draining && !path.is_degraded;
   });
-  if (has_good_path && !is_isolated(schedule)) {
+  // The path of a dead relay looks good, but a rate-limited call would have moved to a live one.
+  if (has_good_path && !is_isolated(schedule) && !is_rate_limited(schedule.now)) {
     return call::Reservation::STANDBY;
   }
   return state_.local.phase == call::EndState::ANSWERED ? call::Reservation::RECOVERY

@@ -91,7 +91,7 @@ class CallConnection {
   void detect_udp_block(Schedule& schedule);
   bool is_punch_pending(Schedule& schedule) const;
   bool needs_second_relay(Schedule& schedule);
-  call::Reservation::Purpose get_reservation_purpose(Schedule& schedule) const;
+  call::Reservation::Purpose get_reservation_purpose(Schedule& schedule);
   bool may_send(Schedule& schedule) const;
   void publish_state(TimePoint now);
   void send_due_states(Schedule& schedule);
@@ -99,6 +99,8 @@ class CallConnection {
   bool has_media_path() const { return receive_time_ != never; }
   /// Returns whether no media path is expected to work.
   bool is_isolated(Schedule& schedule) const;
+  /// Returns whether the relay in use has room for only a few frames a second.
+  bool is_rate_limited(TimePoint now);
   /// Returns whether the audio reaches nobody, and may be what fills the uplink.
   bool should_yield_uplink(TimePoint now) const;
   /// One lost segment stalls a TCP connection for about 300 ms; two rarely stall together.

@@ -147,17 +147,25 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
     } else {
       paths_.erase_path(id);
     }
-    is_pool_full_ = is_pool_full_ || (result && result->holds_recovery_reserve());
+    record_failure(now, supernode, response.has_value(), result);
+  }
+}
+
+void RelayReserver::record_failure(TimePoint now, const Address& supernode, bool has_response,
+                                   const std::optional<call::ReservationResult>& result) {
+  is_pool_full_ = is_pool_full_ || (result && result->holds_recovery_reserve());
+  // The timeout of a dead supernode must not erase the alternative that a live one has named.
+  if (result || supernode == alternative_) {
     alternative_ = result ? wire::to_address(result->alternative()) : Address{};
-    if (!response) {
-      context_.attachments.report_unresponsive(now, supernode);
-    }
-    if (purpose_ == call::Reservation::RECOVERY) {
-      context_.attachments.report_missing_relay(now);
-      if (result) {
-        first_refusal_time_ = now < refusal_time_ + refusal_lifetime ? first_refusal_time_ : now;
-        refusal_time_ = now;
-      }
+  }
+  if (!has_response) {
+    context_.attachments.report_unresponsive(now, supernode);
+  }
+  if (purpose_ == call::Reservation::RECOVERY) {
+    context_.attachments.report_missing_relay(now);
+    if (result) {
+      first_refusal_time_ = now < refusal_time_ + refusal_lifetime ? first_refusal_time_ : now;
+      refusal_time_ = now;
     }
   }
 }
@@ -369,13 +377,15 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
 }
 
 std::optional<Address> RelayReserver::choose_supernode(TimePoint now, const Demand& demand) {
+  // A supernode at which the call has a path may have restarted or have room again, and its refusal
+  // names another. So it is a candidate once all others have failed.
+  const bool allows_duplicate =
+      exhaustion_time_ != never && (demand.is_isolated || demand.is_rate_limited);
   const auto is_candidate = [&](const Address& address) {
     return !absl::c_linear_search(tried_supernodes_, address) &&
-           std::ranges::none_of(paths_, [&](const Path& path) {
-             // A silent relay may have restarted, so it is a candidate once all others have failed.
-             return path.is_relay() && !path.is_dormant && path.remote.address == address &&
-                    !(demand.is_isolated && exhaustion_time_ != never);
-           });
+           (allows_duplicate || std::ranges::none_of(paths_, [&](const Path& path) {
+              return path.is_relay() && !path.is_dormant && path.remote.address == address;
+            }));
   };
   const std::vector<Address> supernodes = list_supernodes(now, demand);
   const auto match = absl::c_find_if(supernodes, is_candidate);

@@ -21,6 +21,8 @@ class RelayReserver {
     /// When the other end first had the keys; no_deadline before.
     TimePoint start_time;
     bool is_isolated = false;
+    /// The relay in use has room for only a few frames a second.
+    bool is_rate_limited = false;
     call::Reservation::Purpose purpose{};
     /// The paths that this end and the other ask to receive on; nothing for all.
     std::optional<PathId> receive_path;
@@ -63,6 +65,8 @@ class RelayReserver {
   void send_release(TimePoint now, const Path& path);
   void release_relay(TimePoint now, const Path& path);
   void handle_result(PathId id, TimePoint now, std::optional<ByteView> response);
+  void record_failure(TimePoint now, const Address& supernode, bool has_response,
+                      const std::optional<call::ReservationResult>& result);
 
   CallContext& context_;
   PathSet& paths_;

@@ -117,14 +117,18 @@ TEST_F(FullPoolTest, DirectCallConnects) {
 
 /// A call loses both relays. The other supernodes have a backlog, and deliver no signal.
 struct SaturatedPoolTest : CallTest {
-  void fail_relays(std::uint32_t uplink_kbps) {
-    connect_call();
-    stream_audio(3s);
+  void saturate_uplink(std::uint32_t uplink_kbps) {
     uplink.set_uplink_kbps(uplink_kbps);
-    world.config.supernode.uplink_kbps = uplink_kbps;
     while (uplink.is_idle()) {
       uplink.send_in_class({}, Bytes(1000), TrafficClass::presence);
     }
+  }
+
+  void fail_relays(std::uint32_t uplink_kbps) {
+    connect_call();
+    stream_audio(3s);
+    saturate_uplink(uplink_kbps);
+    world.config.supernode.uplink_kbps = uplink_kbps;
     for (const Address& relay : caller.path.relays) {
       supernodes.erase(relay);
     }
@@ -159,6 +163,84 @@ TEST_F(SaturatedPoolTest, CallSkipsFramesUntilARelayHasRoom) {
   world.config.supernode.uplink_kbps = 1000;
   stream_audio(5s);
   EXPECT_GE(count_frames(2s), 99U);
+}
+
+/// The ends know two supernodes and have a path at each. Only the first has room for a call.
+struct RateLimitedCallTest : SaturatedPoolTest {
+  RateLimitedCallTest() {
+    world.supernode_addresses = {first_relay, second_relay};
+    caller.sign_in({first_relay, second_relay});
+    callee.sign_in({first_relay, second_relay});
+    callee.publish_location();
+    network.run_for(2s);
+    EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+    EXPECT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
+    stream_audio(3s);
+    saturate_uplink(150);
+    supernodes.at(second_relay).context.uplink = &uplink;
+  }
+
+  void expect_rate_limit() {
+    stream_audio(15s);
+    const std::size_t frame_count = count_frames(5s);
+    EXPECT_GE(frame_count, 4 * 5U);
+    EXPECT_LE(frame_count, 6 * 5U);
+  }
+
+  void expect_full_rate() {
+    stream_audio(8s);
+    EXPECT_GE(count_frames(10s), 499U);
+  }
+
+  const Address first_relay = get_supernode_address(0);
+  const Address second_relay = get_supernode_address(1);
+};
+
+TEST_F(RateLimitedCallTest, MovesToARelayThatRestartedAfterACrash) {
+  supernodes.erase(first_relay);
+  expect_rate_limit();
+  supernodes.try_emplace(first_relay, world, first_relay);
+  expect_full_rate();
+}
+
+TEST_F(RateLimitedCallTest, MovesToARelayThatRestartedAfterADrain) {
+  supernodes.at(first_relay).has_started_drain = true;
+  stream_audio(5s);
+  supernodes.erase(first_relay);
+  expect_rate_limit();
+  supernodes.try_emplace(first_relay, world, first_relay);
+  expect_full_rate();
+}
+
+TEST_F(RateLimitedCallTest, MovesToAnotherRelayThatHasRoomAgain) {
+  supernodes.at(first_relay).context.uplink = &uplink;
+  expect_rate_limit();
+  ASSERT_FALSE(caller.path.relays.empty());
+  const bool uses_first_relay = caller.path.relays.front() == first_relay;
+  supernodes.at(uses_first_relay ? second_relay : first_relay).context.uplink = nullptr;
+  expect_full_rate();
+}
+
+TEST_F(RateLimitedCallTest, MovesToANewRelayThatOnlyARefusalNames) {
+  // The request to the dead attachment then times out after the refusal.
+  caller.attach_to({second_relay, first_relay});
+  callee.attach_to({second_relay, first_relay});
+  supernodes.erase(first_relay);
+  expect_rate_limit();
+  supernodes.at(second_relay).other_relay = get_supernode_address(2);
+  expect_full_rate();
+}
+
+TEST_F(RateLimitedCallTest, EachEndRequestsAtMostOneRelayPerSecond) {
+  supernodes.at(first_relay).context.uplink = &uplink;
+  expect_rate_limit();
+  const auto count_refusals = [&] {
+    return supernodes.at(first_relay).refusal_count + supernodes.at(second_relay).refusal_count;
+  };
+  const int previous_count = count_refusals();
+  EXPECT_GE(count_frames(60s), 4 * 60U);
+  EXPECT_GT(count_refusals(), previous_count);
+  EXPECT_LE(count_refusals() - previous_count, 2 * 60);
 }
 
 }  // namespace
