@@ -9,6 +9,7 @@ import pytest
 from cluster import Cluster, Replica, kill_replicas, start_replicas
 from driver import run_cedarline, run_successfully, wait_until
 from mock_disk import TEST_PROGRAMS
+from test_resize import request_addition
 
 
 def erase_account(replica: Replica) -> None:
@@ -109,6 +110,21 @@ def test_unconfirmed_store_is_not_backed_up_and_keeps_its_log(cluster: Cluster) 
     wait_until(lambda: sound.count_events("digest_mismatch")
                or sound.count_events("transfer_started"))
     assert not sound.count_events("transfer_started")
+
+
+def test_stores_are_confirmed_during_an_addition(cluster: Cluster) -> None:
+    *remaining, absent = cluster.replicas
+    added = request_addition(cluster, 5)
+    absent.stop_process()
+    wait_until(lambda: all(replica.get_metric("participants") == 2 for replica in remaining))
+    kill_replicas(remaining)
+    start_replicas(remaining)
+    start_replicas(added)
+    wait_until(lambda: remaining[0].get_metric("replicas") == 5)
+    run_successfully("backup", "--config", remaining[0].config_file,
+                     "--out", cluster.directory / "backup")
+    wait_until(lambda: all(replica.get_metric("digest_confirmations_total") > 0
+                           for replica in remaining + added))
 
 
 def replace_outdated_store_by_differing_one(cluster: Cluster) -> None:

@@ -1,6 +1,7 @@
 #include "directory/store/digest_comparison.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "wire/codec.hpp"
 
@@ -41,18 +42,26 @@ std::uint32_t DigestComparison::count_agreeing_reports(std::uint64_t request_rev
                                [&](const auto& pair) { return pair.second == round.own_digest; });
 }
 
-DigestVerdict DigestComparison::add_report(const DigestEntry& report, std::uint32_t majority_size) {
+DigestVerdict DigestComparison::add_report(const DigestEntry& report, std::uint32_t majority_size,
+                                           std::uint32_t committed_count) {
   const auto match = rounds_.find(report.request_revision);
   if (match == rounds_.end() ||
       !match->second.reported_digests.emplace(report.replica_index, report.digest).second) {
     return DigestVerdict::undecided;
   }
-  const Round& round = match->second;
+  Round& round = match->second;
   const auto equal_count = std::ranges::count_if(
       round.reported_digests, [&](const auto& pair) { return pair.second == report.digest; });
   if (report.digest == round.own_digest) {
     agreeing_indexes_.insert(report.replica_index);
-    return equal_count == majority_size ? DigestVerdict::confirmed : DigestVerdict::undecided;
+    const auto committed_equal_count =
+        std::ranges::count_if(round.reported_digests, [&](const auto& pair) {
+          return pair.first < committed_count && pair.second == report.digest;
+        });
+    const bool has_majority = equal_count >= majority_size ||
+                              (committed_count > 1 && committed_equal_count > committed_count / 2);
+    return has_majority && !std::exchange(round.is_confirmed, true) ? DigestVerdict::confirmed
+                                                                    : DigestVerdict::undecided;
   }
   return equal_count >= majority_size ? DigestVerdict::outvoted : DigestVerdict::different;
 }

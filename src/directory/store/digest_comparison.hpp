@@ -38,7 +38,11 @@ enum class DigestVerdict : std::uint8_t {
 class DigestComparison {
  public:
   void record_own_digest(std::uint64_t request_revision, std::uint64_t digest);
-  DigestVerdict add_report(const DigestEntry& report, std::uint32_t majority_size);
+  /// `majority_size` includes the replicas that are being added. A majority of the first
+  /// `committed_count` replicas also confirms, unless that count is below 2. It outvotes no store,
+  /// because a disjoint set of `majority_size` replicas could outvote it in the same round.
+  DigestVerdict add_report(const DigestEntry& report, std::uint32_t majority_size,
+                           std::uint32_t committed_count = 0);
   /// Returns how many replicas have reported the own digest for that request.
   std::uint32_t count_agreeing_reports(std::uint64_t request_revision) const;
   /// Whether that replica has ever reported the own digest.
@@ -51,6 +55,7 @@ class DigestComparison {
     std::uint64_t own_digest = 0;
     /// By replica index.
     std::map<std::uint64_t, std::uint64_t> reported_digests;
+    bool is_confirmed = false;
   };
 
   /// By request revision.

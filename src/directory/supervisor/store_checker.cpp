@@ -132,8 +132,11 @@ bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
     }
     return true;
   }
-  const std::uint32_t majority_size = state_.get_view().get_majority_size();
-  const DigestVerdict verdict = comparison_.add_report(*digest_entry, majority_size);
+  const recovery::ClusterView view = state_.get_view();
+  const std::uint32_t majority_size = view.get_majority_size();
+  const DigestVerdict verdict = comparison_.add_report(
+      *digest_entry, majority_size,
+      view.get_own_status().member().generation().configuration().replica_count());
   track_agreement(*digest_entry, verdict, majority_size);
   switch (verdict) {
     case DigestVerdict::undecided:

@@ -96,6 +96,35 @@ TEST(DigestComparisonTest, MajorityIsConfirmedOncePerRequest) {
   EXPECT_EQ(comparison.add_report({10, 0xA, 2}, 2), undecided);
 }
 
+TEST(DigestComparisonTest, MajorityOfCommittedCountConfirmsButDoesNotOutvote) {
+  using enum DigestVerdict;
+  DigestComparison comparison;
+  comparison.record_own_digest(10, 0xA);
+  EXPECT_EQ(comparison.add_report({10, 0xA, 0}, 3, 3), undecided);
+  EXPECT_EQ(comparison.add_report({10, 0xA, 1}, 3, 3), confirmed);
+  EXPECT_EQ(comparison.add_report({10, 0xA, 3}, 3, 3), undecided) << "once per request";
+  comparison.record_own_digest(20, 0xA);
+  EXPECT_EQ(comparison.add_report({20, 0xB, 0}, 3, 3), different);
+  EXPECT_EQ(comparison.add_report({20, 0xB, 1}, 3, 3), different);
+}
+
+TEST(DigestComparisonTest, AddedReplicaCountsOnlyTowardTheLargerMajority) {
+  using enum DigestVerdict;
+  DigestComparison comparison;
+  comparison.record_own_digest(10, 0xA);
+  EXPECT_EQ(comparison.add_report({10, 0xA, 0}, 3, 3), undecided);
+  EXPECT_EQ(comparison.add_report({10, 0xA, 3}, 3, 3), undecided);
+  EXPECT_EQ(comparison.add_report({10, 0xA, 4}, 3, 3), confirmed);
+}
+
+TEST(DigestComparisonTest, SingleStoreDoesNotConfirmItselfDuringAnAddition) {
+  using enum DigestVerdict;
+  DigestComparison comparison;
+  comparison.record_own_digest(10, 0xA);
+  EXPECT_EQ(comparison.add_report({10, 0xA, 0}, 2, 1), undecided);
+  EXPECT_EQ(comparison.add_report({10, 0xB, 1}, 2, 1), different);
+}
+
 TEST(DigestComparisonTest, DecodesOnlyItsOwnEntries) {
   Bytes bytes = encode_digest_entry({10, 0xA, 2});
   EXPECT_EQ(decode_digest_entry(bytes).value_or(DigestEntry()).digest, 0xA);
