@@ -25,3 +25,12 @@ The other rules for a call without a path do not apply to it:
 On real processes, one run each, every call had its full rate within 2 s of a restart, 5 s of hang-ups on another relay, and 5 s of a new supernode's start.
 
 **Cost.** Each end of a limited call sends up to one request a second, as it did in a pool with more supernodes than paths.
+
+`scenarios/cases/relay-capacity-loss.toml`, simulated, one run each, before; after:
+
+| Seed | Dropped calls | Failed calls | Violations of `presence_lag` |
+|---|---|---|---|
+| 3 | 0; 0 | 3.1; 3.2% | 320; 18 |
+| 5 | 0; 0 | 3.7; 3.2% | 46; 35 |
+
+**Open.** All four runs exceed the 60 s of `presence_lag`. These seeds kept it when the rate limit was added. The cause was not traced.
