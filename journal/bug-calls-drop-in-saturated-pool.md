@@ -27,6 +27,14 @@ The wire gains `accepts_rate_limit`, and a byte after `draining`. An old relay r
 | Seeds 3, 4, 5 | 0, 0, 2; 0, 0, 0 | 43, **65**, 42 s; 47, **65**, 55 s | 3.4, 6.9, 7.6%; 4.1, 8.6, 9.0% |
 | 2,000 clients, 12 supernodes, 3.6 calls an hour, one loss at 90 s; seeds 2 and 4 | 2, 1; 0, **1** | 47, 58; 42, **64** s | 15, 26%; 18, 29% |
 
+A review did not reproduce the figures of seed 5 with the scenario as committed, over all of its 1,620 s. Both of these runs, one each, fail `presence_lag`.
+The second includes other fixes of that day.
+
+| Commit | Dropped calls | Presence samples over 60 s | Longest lag | Failed calls | Orphans callable, p99 |
+|---|---|---|---|---|---|
+| `945a53e` | 4 | 97 of 9,899 | **100 s** | 2.5% | 14 s |
+| `450c513` | 0 | 35 of 9,964 | **87 s** | 3.2% | 22 s |
+
 On real processes, three supernodes capped at 300 kbit/s carried one call each, and one was killed. Its call got no frame again before, and 4.7 a second after.
 It was back at 50 within 5 s of another call's end. Mixed versions were not run.
 
