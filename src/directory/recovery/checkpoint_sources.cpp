@@ -41,7 +41,7 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view) {
   const bool is_log_inspected = own.member().has_offer() || own.member().role() != ROLE_STOPPED;
   const std::optional<MemberStatus> member = find_unfollowed_log(view);
   if (!member || !is_log_inspected || !view.is_polled || own.member().offer().is_withheld() ||
-      find_replacement_objection(own, member->generation())) {
+      find_replacement_objection(own, member->generation(), view.network_id)) {
     return {};
   }
   CheckpointSources sources{
@@ -50,6 +50,7 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view) {
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     const auto& status = view.statuses[index];
     if (status && !view.relay_indexes.contains(index) && status->store().is_verified() &&
+        !is_foreign(status->store().position().network_id(), view.network_id) &&
         can_follow_log(status->store(), *member)) {
       sources.indexes.push_back(index);
     }

@@ -131,7 +131,27 @@ bool may_accept_foreign_source(const ReplicaStatus& own, const Offer& source,
                                Generation generation) {
   generation.set_history_number(derive_history_number(0, 0));
   return own.member().offer().is_withheld() ||
-         (!source.has_operator_override() && !find_replacement_objection(own, generation));
+         (!source.has_operator_override() &&
+          !find_replacement_objection(own, generation, generation.network_id()));
+}
+
+std::uint64_t get_source_network_id(const Offer& source) {
+  return source.has_log() ? source.generation().network_id() : source.store().network_id();
+}
+
+/// A source without a network id labels the generation with that of its key file. Returns a
+/// participant that has another one, and does not withhold its disk.
+std::optional<std::uint32_t> find_key_conflict(const FormationPlan& plan, const ClusterView& view) {
+  if (get_source_network_id(plan.source_offer) != 0) {
+    return std::nullopt;
+  }
+  const std::uint64_t network_id = get_key_network_id(*view.statuses[plan.source_index]);
+  const auto found = std::ranges::find_if(plan.participants, [&](std::uint32_t index) {
+    const ReplicaStatus& status = *view.statuses[index];
+    return !status.member().offer().is_withheld() &&
+           is_foreign(get_key_network_id(status), network_id);
+  });
+  return found != plan.participants.end() ? std::optional(*found) : std::nullopt;
 }
 
 /// Returns why the planned generation could not serve, or may not replace some participant's data.
@@ -158,15 +178,20 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
     continued.set_network_id(source.generation().network_id());
     continued.set_history_number(get_history_number(source.generation()));
   }
-  // The own key file may be the foreign one, which must not block the others.
-  if (const std::uint64_t source_network_id =
-          source.has_log() ? source.generation().network_id() : source.store().network_id();
-      is_foreign(source_network_id, plan.network_id)) {
+  if (const auto index = find_key_conflict(plan, view)) {
+    return fmt::format(
+        "the key files of replica {} and replica {} belong to different networks; replace the "
+        "wrong one",
+        *index, plan.source_index);
+  }
+  // The own key file may be the foreign one, which must not block the others. It then does not
+  // vote.
+  if (plan.has_foreign_source()) {
     if (!may_accept_foreign_source(view.get_own_status(), source, continued)) {
       return fmt::format("the data of replica {} belongs to another network than the key file",
                          plan.source_index);
     }
-    continued.set_network_id(source_network_id);
+    continued.set_network_id(get_source_network_id(source));
   }
   for (const std::uint32_t index : plan.participants) {
     ReplicaStatus disk = *view.statuses[index];
@@ -174,7 +199,8 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
       // compare_logs finds out which of the two is damaged.
       disk.mutable_member()->clear_committed_position();
     }
-    if (!disk.member().offer().is_withheld() && find_replacement_objection(disk, continued)) {
+    if (!disk.member().offer().is_withheld() &&
+        find_replacement_objection(disk, continued, continued.network_id())) {
       return describe_conflict(index, plan.source_index);
     }
   }
@@ -213,6 +239,10 @@ void set_ancestors(Generation& generation, const FormationPlan& plan,
 bool FormationPlan::needs_loss_marker() const {
   return history_number > (source_offer.has_log() ? get_history_number(source_offer.generation())
                                                   : get_history_number(source_offer.store()));
+}
+
+bool FormationPlan::has_foreign_source() const {
+  return is_foreign(get_source_network_id(source_offer), network_id);
 }
 
 bool have_same_override(const Offer& left, const Offer& right) {

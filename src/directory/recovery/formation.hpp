@@ -37,6 +37,8 @@ struct FormationPlan {
 
   /// Whether the generation starts a history, so that its seed needs a loss marker.
   bool needs_loss_marker() const;
+  /// Whether the source's data belongs to another network than the own key file.
+  bool has_foreign_source() const;
 };
 
 bool have_same_override(const Offer& left, const Offer& right);

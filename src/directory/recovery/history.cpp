@@ -14,6 +14,7 @@ namespace {
 /// The shortest list of ancestors from which any version has dropped one.
 constexpr int truncated_ancestor_count_min = 16;
 constexpr const char* foreign_description = "data_dir belongs to another network";
+constexpr const char* foreign_keys_description = "the key file belongs to another network";
 
 using Positions = absl::InlinedVector<const StorePosition*, 2>;
 
@@ -225,6 +226,20 @@ bool has_confirmed_quorum(const ClusterView& view, const std::vector<std::uint32
   return !has_ended && voters.size() >= get_majority_size(generation.configuration());
 }
 
+/// Whether a majority has the key file of one other network, and withholds no disk.
+bool has_foreign_key_majority(const ClusterView& view) {
+  const auto count_replicas = [&](std::uint64_t network_id) {
+    return std::ranges::count_if(view.statuses, [&](const auto& status) {
+      return status && get_key_network_id(*status) == network_id &&
+             !status->member().offer().is_withheld();
+    });
+  };
+  return std::ranges::any_of(view.statuses, [&](const auto& status) {
+    return status && is_foreign(get_key_network_id(*status), view.network_id) &&
+           count_replicas(get_key_network_id(*status)) > view.get_replica_count() / 2;
+  });
+}
+
 /// Whether the unlisted replica `index` may belong to a directory in which the listed replicas are
 /// a minority. One that has missed its removal cannot be told from such a one.
 bool may_belong_to_majority(const ClusterView& view, std::uint32_t index,
@@ -270,7 +285,12 @@ bool contains_entries(const Generation& generation, const StorePosition& positio
 }
 
 std::optional<std::string> find_replacement_objection(const ReplicaStatus& disk,
-                                                      const Generation& replacement) {
+                                                      const Generation& replacement,
+                                                      std::uint64_t key_network_id) {
+  if (is_foreign(replacement.network_id(), key_network_id)) {
+    return fmt::format("generation {} belongs to another network than the key file",
+                       replacement.number());
+  }
   for (const StorePosition* position : list_applied_positions(disk)) {
     if (is_foreign(position->network_id(), replacement.network_id())) {
       return foreign_description;
@@ -376,17 +396,32 @@ std::optional<std::string> find_withholding_reason(const ClusterView& view,
       })) {
     return foreign_description;
   }
-  if (const auto voters = list_active_voters(view);
-      has_confirmed_quorum(view, voters, own_generation)) {
-    return find_replacement_objection(own, view.statuses[voters.front()]->member().generation());
+  const std::vector<std::uint32_t> voters = list_active_voters(view);
+  const bool has_quorum = has_confirmed_quorum(view, voters, own_generation);
+  // A disk with the id of the key file may be the only sound one, unless the majority serves.
+  const bool has_network_id =
+      own_generation.network_id() != 0 ||
+      std::ranges::count(positions, view.network_id, &StorePosition::network_id) > 0;
+  if ((has_quorum || !has_network_id) && has_foreign_key_majority(view)) {
+    return foreign_keys_description;
+  }
+  if (has_quorum) {
+    // A minority of another network shows no fault of the own disk.
+    const Generation& generation = view.statuses[voters.front()]->member().generation();
+    return is_foreign(generation.network_id(), view.network_id)
+               ? std::nullopt
+               : find_replacement_objection(own, generation, view.network_id);
   }
   if (const Generation* const generation = find_unrelated_majority(view)) {
-    return find_replacement_objection(own, *generation);
+    return find_replacement_objection(own, *generation, view.network_id);
   }
   // Any other conflict blocks the formation, because nothing shows which side is faulty.
   std::optional<std::string> reason;
   find_replica(view, [&](const ReplicaStatus& status) {
     const Generation& generation = status.member().generation();
+    if (is_foreign(generation.network_id(), view.network_id)) {
+      return false;
+    }
     const auto is_outdated = [&](const StorePosition* position) {
       return (position->network_id() == 0 || generation.network_id() == view.network_id) &&
              is_prefix_of(status.store().position(), generation) &&
@@ -396,20 +431,41 @@ std::optional<std::string> find_withholding_reason(const ClusterView& view,
     const bool is_fork = has_entries_of_larger_directory(status, view.network_id, own_generation) &&
                          has_entries_missing_from(own, own_generation, generation);
     if (is_fork || std::ranges::any_of(positions, is_outdated)) {
-      reason = find_replacement_objection(own, generation);
+      reason = find_replacement_objection(own, generation, view.network_id);
     }
     return reason.has_value();
   });
   return reason;
 }
 
+bool is_withholding_retained(const ClusterView& view, std::string_view reason) {
+  if (reason == foreign_keys_description) {
+    return std::ranges::none_of(
+        list_indexes(view.get_reachable_replicas()), [&](std::uint32_t index) {
+          return index != view.own_index &&
+                 get_key_network_id(*view.statuses[index]) == view.network_id;
+        });
+  }
+  const Generation* const newest = find_newest_generation(view);
+  return newest == nullptr ||
+         find_replacement_objection(view.get_own_status(), *newest, view.network_id);
+}
+
 std::string describe_withholding(const ClusterView& view, std::string_view reason) {
+  const bool has_foreign_keys = reason == foreign_keys_description;
   const Positions positions = list_applied_positions(view.get_own_status());
   const auto index = find_replica(view, [&](const ReplicaStatus& status) {
-    const std::uint64_t key_network_id = status.store().keys().network_id();
+    const std::uint64_t key_network_id = get_key_network_id(status);
     return is_foreign(key_network_id, view.network_id) &&
-           std::ranges::count(positions, key_network_id, &StorePosition::network_id) > 0;
+           (has_foreign_keys ||
+            std::ranges::count(positions, key_network_id, &StorePosition::network_id) > 0);
   });
+  if (has_foreign_keys) {
+    return fmt::format(
+        "{} than a majority's: if theirs is the right one, copy the key file and network.toml "
+        "from {}, and restart",
+        reason, index ? fmt::format("replica {}", *index) : "one of them");
+  }
   return index
              ? fmt::format(
                    "{} than the key file: copy the key file and network.toml from replica {}, and "

@@ -33,6 +33,11 @@ inline bool is_foreign(std::uint64_t stored_network_id, std::uint64_t network_id
   return stored_network_id != 0 && network_id != 0 && stored_network_id != network_id;
 }
 
+/// Returns 0 for a replica of an earlier version.
+inline std::uint64_t get_key_network_id(const ReplicaStatus& status) {
+  return status.store().keys().network_id();
+}
+
 StorePosition make_position(const Generation& generation, std::uint64_t revision);
 
 /// Returns the position of a store that `restore` made from a backup at `position`. Its generation
@@ -43,10 +48,12 @@ StorePosition make_restored_position(StorePosition position);
 bool contains_entries(const Generation& generation, const StorePosition& position);
 
 /// The only decision on deleting or replacing a log or a store. Returns why the data of `disk` has
-/// to be kept, unless `replacement` is of the same network, and either contains each entry that the
-/// disk has applied or belongs to a later `recover` or `restore`.
+/// to be kept, unless `replacement` is of the same network as the disk and as `key_network_id`, and
+/// either contains each entry that the disk has applied or belongs to a later `recover` or
+/// `restore`.
 std::optional<std::string> find_replacement_objection(const ReplicaStatus& disk,
-                                                      const Generation& replacement);
+                                                      const Generation& replacement,
+                                                      std::uint64_t key_network_id);
 
 /// A history with an UnconfirmedStart is contested by a replica of a larger directory that has
 /// entries beyond that start. It then does not serve, and replaces nothing. Describes the conflict
@@ -74,6 +81,11 @@ std::string describe_unlisted_member(std::uint32_t index);
 /// nor be replaced. Such a replica offers an empty disk, and never votes.
 std::optional<std::string> find_withholding_reason(const ClusterView& view,
                                                    const Generation& own_generation);
+
+/// Whether `reason` still applies. It outlasts the generation that gave it, unless the newest one
+/// may replace the data. If it is the key file, it ends once another replica has the same network
+/// id.
+bool is_withholding_retained(const ClusterView& view, std::string_view reason);
 
 /// Returns the advice for a replica that withholds its disk for `reason`.
 std::string describe_withholding(const ClusterView& view, std::string_view reason);

@@ -58,8 +58,8 @@ recovery::Generation download_seed(SupervisorState& state, MemberIo& io,
 }  // namespace
 
 void adopt_generation(const SupervisorState& state, recovery::Generation& generation) {
-  if (const auto objection =
-          recovery::find_replacement_objection(state.get_own_status(), generation)) {
+  if (const auto objection = recovery::find_replacement_objection(state.get_own_status(),
+                                                                  generation, state.network_id)) {
     throw std::runtime_error(*objection);
   }
   // A replica of an earlier version sends no id.

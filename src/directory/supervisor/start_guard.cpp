@@ -58,6 +58,13 @@ bool is_any_relaying(const recovery::ClusterView& view) {
       view.statuses, [](const auto& status) { return status && status->member().is_relaying(); });
 }
 
+std::string describe_foreign_replica(std::uint32_t index) {
+  return fmt::format(
+      "replica {} serves another network than the key file's: stop the replica that has the wrong "
+      "key file",
+      index);
+}
+
 /// A relay has the seed only if it becomes a voter itself.
 bool can_get_seed(const recovery::ClusterView& view, const recovery::FormationPlan& plan) {
   const auto relay = view.relay_indexes.find(plan.source_index);
@@ -179,13 +186,11 @@ void StartGuard::expire_override() {
   }
 }
 
-// The reason outlasts the generation that gave it, unless the newest one may replace the data, or
-// an operator may have chosen this disk.
+// Under an override the reason is found anew, because the operator may have chosen this disk.
 bool StartGuard::update_withholding() {
   const recovery::ClusterView view = state_.get_view();
-  const recovery::Generation* const newest = recovery::find_newest_generation(view);
   if (withholding_reason_ && !state_.operator_override.load() &&
-      (newest == nullptr || recovery::find_replacement_objection(view.get_own_status(), *newest))) {
+      recovery::is_withholding_retained(view, *withholding_reason_)) {
     return true;
   }
   const auto reason = recovery::find_withholding_reason(view, inspection_.offer.generation());
@@ -338,10 +343,12 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
   const std::uint32_t own_index = view.own_index;
   if (offer_.is_disk_full()) {
     set_activity(disk_full_activity);
+  } else if (plan.has_foreign_source()) {
+    set_activity(describe_foreign_replica(plan.source_index));
   }
   // A full disk may hold the only copy of a write, so it still provides the seed if that fits.
-  const bool is_voter = !offer_.is_disk_full() && can_get_seed(view, plan) &&
-                        std::ranges::count(plan.voters, own_index) > 0;
+  const bool is_voter = !offer_.is_disk_full() && !plan.has_foreign_source() &&
+                        can_get_seed(view, plan) && std::ranges::count(plan.voters, own_index) > 0;
   // Any other participant keeps its log and its offer, and later joins as a learner.
   if (is_voter) {
     state_.member_status.modify([](recovery::MemberStatus& status) {
@@ -382,6 +389,10 @@ std::optional<MemberStart> StartGuard::try_formation(const std::stop_token& stop
 std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView& view,
                                                      std::uint32_t voter_index) {
   const recovery::ReplicaStatus& voter = *view.statuses[voter_index];
+  if (recovery::is_foreign(voter.member().generation().network_id(), view.network_id)) {
+    set_activity(describe_foreign_replica(voter_index));
+    return std::nullopt;
+  }
   if (!recovery::is_member(view.own_index, voter)) {
     set_activity("not a member: the directory has fewer replicas");
     return std::nullopt;

@@ -28,7 +28,7 @@ class ReplacementTest : public testing::Test {
   }
 
   StorePosition& get_position() { return *disk.mutable_store()->mutable_position(); }
-  auto find_objection() const { return find_replacement_objection(disk, replacement); }
+  auto find_objection() const { return find_replacement_objection(disk, replacement, network_id); }
 
   Generation own;
   ReplicaStatus disk;
@@ -58,6 +58,16 @@ TEST_F(ReplacementTest, OnlyALaterHistoryOfTheSameNetworkAbandonsEntries) {
   replacement.set_network_id(network_id + 2);
   EXPECT_THAT(find_objection(), Optional(HasSubstr("another network")));
   replacement.clear_network_id();
+  EXPECT_TRUE(find_objection());
+}
+
+TEST_F(ReplacementTest, GenerationThatIsForeignToTheKeyFileReplacesNoDiskWithoutANetworkId) {
+  get_position().clear_network_id();
+  replacement.set_history_number(get_history_number(own) + 1);
+  EXPECT_EQ(find_objection(), std::nullopt);
+  replacement.set_network_id(network_id + 1);
+  EXPECT_THAT(find_objection(), Optional(HasSubstr("another network than the key file")));
+  disk.Clear();
   EXPECT_TRUE(find_objection());
 }
 

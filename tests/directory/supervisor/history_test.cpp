@@ -83,6 +83,14 @@ class HistoryTest : public testing::Test {
     tier.machines[index].address_count = address_count;
   }
 
+  /// The replica has another network's key file until its next start.
+  void start_with_foreign_keys(std::uint32_t index) {
+    tier.start_replica(index);
+    SupervisorState& state = *tier.machines[index].supervisor;
+    state.network_id = network_id + 1;
+    state.loaded_key_status.modify([&](auto& keys) { keys.set_network_id(state.network_id); });
+  }
+
   bool is_blocked(std::uint32_t index) {
     return recovery::find_blocked_formation(tier.machines[index].supervisor->get_view())
         .has_value();
@@ -777,8 +785,7 @@ TEST_F(HistoryOfThreeTest, RestoredDiskUnderAnotherNetworksKeysSupersedesNothing
   const StoreState written = run_service({0, 1, 2});
   kill_replicas({1, 2});
   commands.restore_backup(0, backup);
-  tier.start_replica(0);
-  tier.machines[0].supervisor->network_id = network_id + 1;
+  start_with_foreign_keys(0);
   expect_service_with({1, 2}, written);
 }
 
@@ -792,33 +799,25 @@ class ForeignKeysTest : public HistoryOfThreeTest {
     }
   }
 
-  void start_with_foreign_keys() {
-    tier.start_replica(0);
-    tier.machines[0].supervisor->network_id = network_id + 1;
-  }
-
   StoreState backup;
 };
 
 TEST_F(ForeignKeysTest, BlockNoFormationAfterARestoreAndAreNamed) {
-  start_with_foreign_keys();
+  start_with_foreign_keys(0);
   expect_service_with({1, 2}, backup);
-  tier.machines[1].supervisor->loaded_key_status.modify(
-      [](recovery::KeyStatus& keys) { keys.set_network_id(network_id); });
-  tier.run_for(1s);
   EXPECT_THAT(tier.get_member_status(0).activity(),
               HasSubstr("copy the key file and network.toml from replica 1"));
 }
 
 TEST_F(ForeignKeysTest, BlockNoFormationWithAnEmptyDisk) {
   get_disk(0) = {};
-  start_with_foreign_keys();
+  start_with_foreign_keys(0);
   expect_service_with({1, 2}, backup);
 }
 
 TEST_F(ForeignKeysTest, BlockNoOverride) {
   get_disk(2) = {};
-  start_with_foreign_keys();
+  start_with_foreign_keys(0);
   expect_wait({1, 2}, "2 of 3 disks are empty or damaged");
   commands.force_recovery();
   expect_service_with({1, 2}, backup);
@@ -829,14 +828,73 @@ TEST_F(HistoryOfThreeTest, ForeignDiskWithItsKeysReplacesNoDiskOfAnEarlierVersio
   kill_replicas({0, 1, 2});
   get_disk(0) = OperatorCommands::create_foreign_disk(3);
   get_disk(0).generation->set_history_number(5);
-  tier.start_replica(0);
-  tier.machines[0].supervisor->network_id = get_disk(0).generation->network_id();
+  start_with_foreign_keys(0);
   remove_network_id(get_disk(1), 1);
   remove_network_id(get_disk(2), 1);
   expect_wait({1, 2}, "the data of replica 0 belongs to another network");
   tier.restart_replica(0);
   expect_service_with({1, 2}, written);
 }
+
+/// The parameter is whether the disks have a network id.
+class NetworkIdTest : public HistoryOfThreeTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    written = run_service({0, 1, 2});
+    kill_replicas({0, 1, 2});
+    if (!GetParam()) {
+      for (const std::uint32_t index : {0, 1, 2}) {
+        remove_network_id(get_disk(index), 1);
+      }
+    }
+  }
+
+  void expect_service_without_replica_0() {
+    start_with_foreign_keys(0);
+    expect_service_with({1, 2}, written);
+    EXPECT_EQ(tier.get_member_status(0).role(), recovery::ROLE_STOPPED);
+    EXPECT_THAT(tier.get_member_status(0).activity(),
+                HasSubstr("copy the key file and network.toml from replica 1"));
+    for (const std::uint32_t index : {1, 2}) {
+      tier.kill_replica(index);
+      expect_service_with({1, 2}, written);
+    }
+    tier.kill_replica(0);
+    expect_service_with({0, 1, 2}, written);
+  }
+
+  StoreState written;
+};
+
+TEST_P(NetworkIdTest, RunningForeignSingleReplicaReplacesNoStore) {
+  get_disk(0) = OperatorCommands::create_foreign_disk(3);
+  get_disk(0).generation->set_history_number(5);
+  *get_disk(0).generation->mutable_configuration() = recovery::make_full_configuration(3, 1);
+  start_with_foreign_keys(0);
+  start_replicas({1, 2});
+  tier.run_for(service_timeout);
+  ASSERT_TRUE(tier.get_member_status(0).has_leader()) << tier.describe_replicas();
+  for (const std::uint32_t index : {1, 2}) {
+    EXPECT_EQ(get_disk(index).store->written.position.network_id(), GetParam() ? network_id : 0);
+    EXPECT_THAT(tier.get_member_status(index).activity(),
+                HasSubstr("replica 0 serves another network"));
+  }
+  tier.kill_replica(0);
+  get_disk(0) = {};
+  expect_service_with({0, 1, 2}, written);
+}
+
+TEST_P(NetworkIdTest, ReplicaWithForeignKeysAndAnEmptyDiskDoesNotVote) {
+  get_disk(0) = {};
+  expect_service_without_replica_0();
+}
+
+TEST_P(NetworkIdTest, ReplicaWithForeignKeysAndAnIntactDiskDoesNotVote) {
+  expect_service_without_replica_0();
+}
+
+INSTANTIATE_TEST_SUITE_P(HasNetworkId, NetworkIdTest, testing::Bool(),
+                         testing::PrintToStringParamName());
 
 TEST_F(HistoryOfThreeTest, StateNamesTheReplicaThatHasNotAcceptedThePlan) {
   run_service({0, 1, 2});

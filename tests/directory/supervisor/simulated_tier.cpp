@@ -52,6 +52,7 @@ class SimulatedTier::Process final : public SupervisorState {
         member_io_(create_fake_member_io(environment, index)),
         store_io_(create_fake_store_io(environment, index)) {
     network_id = simulation::network_id;
+    loaded_key_status.modify([&](auto& keys) { keys.set_network_id(network_id); });
     target_replica_count = environment.machines[index].address_count;
     used_address_count = environment.machines[index].used_address_count;
     environment.scheduler.start_task(index, [this] {
