@@ -11,8 +11,9 @@ were formations that accepted a plan which could not finish.
 
 `find_replacement_objection` (`recovery/history.cpp`) is the only decision on deleting or replacing a log or a store.
 It takes what a disk has applied: the store's position, also of a store that has failed since, and the log's committed
-position. The replacement must be of the same network, and either list that position among its ancestors or have a
-higher history number.
+position. The replacement must be of the same network as the disk and
+[the key file](bug-foreign-single-replica-replaces-upgraded-stores.md), and either list that position among its ancestors
+or have a higher history number.
 
 | Caller | Guards |
 |---|---|
@@ -74,7 +75,7 @@ Only the simulated tier checks the withholding of a disk that precedes the liste
 
 `RandomProceduresTest` mixes imports, backups, restores of all, some or one replica, interrupted recoveries and count
 changes with crashes, partitions, and foreign, wiped, redeployed and rolled-back disks and machines. It checks every
-applied entry, where each history starts, and the loss that `recover` states. The simulated tier has no keys, so it
+applied entry, where each history starts, and the loss that `recover` states. The simulated tier has only the keys' network id, so it
 rotates none, and its commands are models of the real ones. With the old rules, 11 of 30 seeds fail. CI runs 60 seeds.
 
 The first long run, of 500 seeds, lost nothing, but four seeds stalled for 60 s. In the three that were traced, the watchdog counted

@@ -139,13 +139,18 @@ std::uint64_t get_source_network_id(const Offer& source) {
   return source.has_log() ? source.generation().network_id() : source.store().network_id();
 }
 
-/// A source without a network id labels the generation with that of its key file. Returns a
-/// participant that has another one, and does not withhold its disk.
+/// Returns a replica of another network than the source's key file, if the plan depends on it.
 std::optional<std::uint32_t> find_key_conflict(const FormationPlan& plan, const ClusterView& view) {
+  const std::uint64_t network_id = get_key_network_id(*view.statuses[plan.source_index]);
+  if (const Generation* const newest = find_newest_generation(view);
+      newest != nullptr && is_foreign(newest->network_id(), network_id) &&
+      !plan.source_offer.has_operator_override()) {
+    return find_newest_configuration_owner(view);
+  }
   if (get_source_network_id(plan.source_offer) != 0) {
     return std::nullopt;
   }
-  const std::uint64_t network_id = get_key_network_id(*view.statuses[plan.source_index]);
+  // The source would label the generation with the id of its key file, which may be the wrong one.
   const auto found = std::ranges::find_if(plan.participants, [&](std::uint32_t index) {
     const ReplicaStatus& status = *view.statuses[index];
     return !status.member().offer().is_withheld() &&

@@ -238,6 +238,15 @@ TEST_F(ForeignConfigurationTest, LetsNoReplicaOfAnEarlierVersionFormAlone) {
   expect_service_with({0, 1, 2}, written);
 }
 
+TEST_F(ForeignConfigurationTest, WithItsKeysLetsNoReplicaFormAlone) {
+  get_disk(2).generation->set_network_id(network_id + 1);
+  start_with_foreign_keys(2);
+  expect_wait({0}, "the key files of replica 2 and replica 0 belong to different networks");
+  tier.kill_replica(2);
+  get_disk(2) = {};
+  expect_service_with({0, 1, 2}, written);
+}
+
 TEST_F(HistoryOfThreeTest, ResumedVoterOfAnEarlierGenerationMakesNoDiskCountAsEmpty) {
   run_service({0, 1, 2});
   const Disk copy = get_disk(1);
@@ -891,6 +900,27 @@ TEST_P(NetworkIdTest, ReplicaWithForeignKeysAndAnEmptyDiskDoesNotVote) {
 
 TEST_P(NetworkIdTest, ReplicaWithForeignKeysAndAnIntactDiskDoesNotVote) {
   expect_service_without_replica_0();
+}
+
+TEST_P(NetworkIdTest, WithholdingEndsOnceTheMajorityHasTheRightKeys) {
+  const Disk own_disk = get_disk(1);
+  for (const std::uint32_t index : {1, 2}) {
+    get_disk(index) = OperatorCommands::create_foreign_disk(3);
+    get_disk(index).generation->set_history_number(5);
+    *get_disk(index).generation->mutable_configuration() = recovery::make_full_configuration(3, 3);
+    get_disk(index).generation->mutable_configuration()->set_participants(0b110);
+    get_disk(index).generation->mutable_configuration()->set_initial_voters(0b110);
+    start_with_foreign_keys(index);
+  }
+  tier.run_for(5s);
+  tier.start_replica(0);
+  tier.run_for(5s);
+  EXPECT_TRUE(tier.get_member_status(0).offer().is_withheld()) << tier.describe_replicas();
+  EXPECT_THAT(tier.get_member_status(0).activity(), HasSubstr("than a majority's"));
+  kill_replicas({1, 2});
+  get_disk(1) = own_disk;
+  get_disk(2) = {};
+  expect_service_with({0, 1, 2}, written);
 }
 
 INSTANTIATE_TEST_SUITE_P(HasNetworkId, NetworkIdTest, testing::Bool(),

@@ -1,0 +1,20 @@
+# A foreign single replica with its keys replaced the stores of an upgraded directory
+
+**Found by.** A model, as a tester.
+
+**Symptom.** At the upgrade from commit ff51f76, replica 0 started with the `data_dir` and key file of another network's single
+replica, and served alone. The other two moved their stores to `replaced-1`, downloaded its store, and then advised moving their
+data away. With network ids they kept their stores, but gave the same advice, also after replica 0 was repaired.
+
+| Cause | Fix |
+|---|---|
+| Any higher history abandoned a position without a network id | `find_replacement_objection` takes the key file's id, and refuses a generation that is foreign to it. No store with a foreign id is downloaded |
+| A foreign quorum made a sound replica withhold its disk, until its restart | It waits, and names the foreign replica. It withholds only against [a majority's keys](bug-foreign-key-leader-locks-out-sound-replicas.md), until another replica has its own |
+| A configuration with a foreign id could name a lagging replica as the only participant, which then formed without acknowledged writes | `find_key_conflict` blocks that plan |
+
+The third was found by reading, and shown only in the simulated tier.
+
+**Test.** Both cases of `RunningForeignSingleReplicaReplacesNoStore`, and `WithItsKeysLetsNoReplicaFormAlone`, failed before the
+fix. `WithholdingEndsOnceTheMajorityHasTheRightKeys` was added after it. The tester's script holds. No model has key files.
+
+**Cost.** Sound replicas wait until the operator stops a foreign replica that serves alone.
