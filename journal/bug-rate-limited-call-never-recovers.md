@@ -33,4 +33,5 @@ On real processes, one run each, every call had its full rate within 2 s of a re
 | 3 | 0; 0 | 3.1; 3.2% | 320; 18 |
 | 5 | 0; 0 | 3.7; 3.2% | 46; 35 |
 
-**Open.** All four runs exceed the 60 s of `presence_lag`. These seeds kept it when the rate limit was added. The cause was not traced.
+**Open.** All four runs exceed the 60 s of `presence_lag`. [Earlier runs](bug-calls-drop-in-saturated-pool.md) of these seeds kept it, but over the whole scenario
+commit 945a53e, which has no rate limit, exceeds it on seed 5 too. The cause was not traced.
