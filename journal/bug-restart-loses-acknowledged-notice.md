@@ -13,7 +13,7 @@ the primary stays down, the client has no UDP, or earlier restarts have used up 
 
 **Fix.** A client tracks which attachments hold its notices. A holder that answers with its state intact adds every locatable attachment. When no
 responsive holder is left, by any route, the client validates until it gets an answer. A pending update of its location hint counts as that
-validation, except in a call. A suspend of over 3 s causes one too, and a claim over the limit is deferred by 30 s.
+validation, except in a call. A [silence of over 3 s](bug-late-link-after-suspend-loses-notice.md) causes one too, and a claim over the limit is deferred by 30 s.
 
 | Variant | Seeds of `NoticeContinuityTest` that fail |
 |---|---|

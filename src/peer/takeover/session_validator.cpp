@@ -14,9 +14,8 @@ constexpr Duration silence_min = attachment::primary_client_timeout;
 static_assert(silence_min < directory::notice_lifetime);
 /// A client replaces its supernodes sooner, and the new ones have no notice for its call.
 constexpr Duration call_silence_min = 3s;
-/// Liveness pings end a silence sooner or find the attachments overdue, unless the peer is
-/// suspended.
-constexpr Duration suspend_duration_min = 3s;
+/// Liveness pings end a silence sooner, unless the peer is suspended or disconnected.
+constexpr Duration pinged_silence_min = 3s;
 /// The first delay spreads the devices of a site that reconnects.
 constexpr Backoff silence_backoff{2s, 60s};
 constexpr Duration poll_interval_min = 3s;
@@ -25,7 +24,7 @@ constexpr Duration poll_interval_per_supernode =
     poll_interval_min / attachment::polled_pool_size_max;
 /// Under a tenth of the clients are in a call.
 constexpr int call_poll_rate_factor = 10;
-/// Bounds the directory requests that a lying peer, or a very slow link, can cause.
+/// Bounds the directory requests that a lying peer can cause.
 constexpr Duration claim_interval = 30s;
 constexpr Rate claim_rate{.units_per_second = 1 / to_seconds(claim_interval), .burst_units = 3};
 
@@ -41,6 +40,7 @@ void SessionValidator::handle_change(TimePoint now, overlay::Change change) {
   if (change == overlay::Change::signed_in) {
     validation_time_ = now + draw_interval();
     last_link_datagram_time_ = now;
+    has_unvalidated_silence_ = false;
     failure_count_.reset();
     poll_time_ = no_deadline;
   } else if (session_.get_session() == nullptr) {
@@ -65,6 +65,7 @@ void SessionValidator::set_notice_route(TimePoint now, const overlay::NoticeRout
       restart_backoff(now);
     }
   }
+  validate_silence_if_attached(now);
   schedule_first_poll(now);
 }
 
@@ -122,14 +123,18 @@ void SessionValidator::handle_link_datagram(TimePoint now) {
   const Duration silence = now - std::exchange(last_link_datagram_time_, now);
   if (silence > (call_party_ ? call_silence_min : silence_min)) {
     restart_backoff(now);
-  } else if (silence > suspend_duration_min && has_liveness_pings_ &&
-             route_.state == overlay::NoticeRoute::State::intact) {
+  } else if (silence > pinged_silence_min && has_liveness_pings_) {
     // The supernodes that were sent a notice may have lost it, although another has not restarted.
-    if (suspend_limiter_.try_consume(now, claim_rate)) {
-      restart_backoff(now);
-    } else {
-      require_validation(now + claim_interval);
-    }
+    has_unvalidated_silence_ = true;
+    validate_silence_if_attached(now);
+  }
+}
+
+// A client that a full pool refuses has a silence between any two attempts, and no presence.
+void SessionValidator::validate_silence_if_attached(TimePoint now) {
+  if (route_.state != overlay::NoticeRoute::State::detached &&
+      std::exchange(has_unvalidated_silence_, false)) {
+    restart_backoff(now);
   }
 }
 

@@ -38,6 +38,7 @@ class SessionValidator {
   /// Sends a request by `deadline`, and repeats it until the directory answers.
   void require_validation(TimePoint deadline);
   void restart_backoff(TimePoint now);
+  void validate_silence_if_attached(TimePoint now);
   void handle_result(TimePoint now, const Result<>& result);
 
   Session& session_;
@@ -50,13 +51,14 @@ class SessionValidator {
   overlay::NoticeRoute route_;
   TimePoint last_link_datagram_time_;
   RateLimiter claim_limiter_;
-  RateLimiter suspend_limiter_;
   std::optional<UserId> call_party_;
   /// Set from a silence or claim until the directory has answered: the number of requests that
   /// failed.
   std::optional<std::uint16_t> failure_count_;
   /// The answer to a request that is already open would precede the latest silence or claim.
   bool is_request_required_ = false;
+  /// A silence has ended while the route was detached.
+  bool has_unvalidated_silence_ = false;
   bool has_liveness_pings_;
 };
 

@@ -1,4 +1,4 @@
-// Seeded schedules in which devices are suspended and replaced while supernodes restart or die.
+// Seeded schedules in which devices are suspended, cut off and replaced while supernodes fail.
 #include <map>
 #include <set>
 
@@ -28,16 +28,27 @@ class NoticeContinuityTest : public testing::TestWithParam<int>, public Director
 
   NoticeContinuityTest() : DirectoryWorld(3, harness::get_model_suite(), GetParam()) {
     network.filter = [this](const Packet& packet) {
+      if (cut_addresses.contains(packet.source) ||
+          cut_addresses.contains(packet.destination.address)) {
+        return false;
+      }
       return packet.destination.protocol != Protocol::udp ||
              !(tcp_only_addresses.contains(packet.source) ||
                tcp_only_addresses.contains(packet.destination.address));
     };
-    supernodes.resize(3 + random.draw_below(random.draw_bernoulli(0.7) ? 4 : 10));
-    for (std::size_t index = 0; index < supernodes.size(); ++index) {
+  }
+
+  void add_supernodes(std::size_t count) {
+    for (; count > 0; --count) {
+      const std::size_t index = supernodes.size();
+      supernodes.push_back(nullptr);
       cluster.import_account({.name = fmt::format("supernode{}", index)}, password);
       restart_supernode(index);
     }
     network.run_for(10s);
+  }
+
+  void add_clients() {
     for (std::uint32_t index = 0; index < client_count; ++index) {
       const Address address{0x0d000001 + (index << 16), 5000};
       if (random.draw_bernoulli(0.3)) {
@@ -90,7 +101,17 @@ class NoticeContinuityTest : public testing::TestWithParam<int>, public Director
     return start_time + window;
   }
 
+  void schedule_suspend(PeerDevice* device, TimePoint start_time, TimePoint end_time) {
+    steps.emplace(start_time, [device] { device->host.node = nullptr; });
+    steps.emplace(end_time, [device] { device->host.node = device; });
+  }
+
   /// The new device is a SessionDevice, which tells the overlay nothing.
+  void schedule_sign_in(std::size_t index, TimePoint time) {
+    steps.emplace(
+        time, [this, index] { add_device().start_command(make_sign_in(get_user_name(index))); });
+  }
+
   void schedule_takeover(std::size_t index) {
     Client& client = clients[index];
     const Duration takeover_delay = random.draw_duration({}, schedule_duration);
@@ -102,12 +123,46 @@ class NoticeContinuityTest : public testing::TestWithParam<int>, public Director
         "client {} (is_tcp_only {}): suspended from {:.2f} s to {:.2f} s, replaced at {:.2f} s",
         index, tcp_only_addresses.contains(client.device->host.address), to_seconds(suspend_delay),
         to_seconds(resume_delay), to_seconds(takeover_delay));
-    PeerDevice* device = client.device;
-    steps.emplace(network.now + suspend_delay, [device] { device->host.node = nullptr; });
-    steps.emplace(network.now + resume_delay, [device] { device->host.node = device; });
-    steps.emplace(network.now + takeover_delay, [this, index] {
-      add_device().start_command(make_sign_in(get_user_name(index)));
-    });
+    schedule_suspend(client.device, network.now + suspend_delay, network.now + resume_delay);
+    schedule_sign_in(index, network.now + takeover_delay);
+  }
+
+  void schedule_cut(const Address& address, TimePoint start_time, TimePoint end_time) {
+    steps.emplace(start_time, [this, address] { cut_addresses.insert(address); });
+    steps.emplace(end_time, [this, address] { cut_addresses.erase(address); });
+  }
+
+  /// The link is cut from the start of a suspend until up to 4 s after its end. Some devices keep
+  /// running instead.
+  void schedule_takeover_during_cut(std::size_t index) {
+    Client& client = clients[index];
+    const Duration resume_delay = random.draw_duration(schedule_duration, 12s);
+    const Duration link_delay = random.draw_duration({}, random.draw_bernoulli(0.7) ? 1500ms : 4s);
+    const bool is_suspended = random.draw_bernoulli(0.8);
+    client.start_time = network.now + resume_delay + link_delay;
+    client.description = fmt::format(
+        "client {} (is_tcp_only {}, is_suspended {}): resumes at {:.2f} s, its link {:.2f} s later",
+        index, tcp_only_addresses.contains(client.device->host.address), is_suspended,
+        to_seconds(resume_delay), to_seconds(link_delay));
+    schedule_cut(client.device->host.address, network.now, client.start_time);
+    if (is_suspended) {
+      schedule_suspend(client.device, network.now, network.now + resume_delay);
+    }
+    schedule_sign_in(index, network.now + random.draw_duration({}, 500ms));
+  }
+
+  /// Each supernode either restarts, or keeps its state but is cut off while the notices are sent.
+  /// The first `hinted_count` mostly restart. Returns the time of the last fault.
+  TimePoint schedule_restarts_and_cuts(std::size_t hinted_count) {
+    const TimePoint restart_time = network.now + random.draw_duration(4500ms, 5500ms);
+    for (std::size_t index = 0; index < supernodes.size(); ++index) {
+      if (random.draw_bernoulli(index < hinted_count ? 0.8 : 0.2)) {
+        steps.emplace(restart_time, [this, index] { restart_supernode(index); });
+      } else {
+        schedule_cut(supernodes[index]->host.address, network.now, restart_time + 500ms);
+      }
+    }
+    return restart_time + 500ms;
   }
 
   void run_steps() {
@@ -117,8 +172,26 @@ class NoticeContinuityTest : public testing::TestWithParam<int>, public Director
     }
   }
 
+  void run_and_check_deadlines(TimePoint fault_end_time) {
+    const TimePoint origin = network.now;
+    run_steps();
+    network.run_for(20s);
+    ASSERT_EQ(count_signed_in(), clients.size());
+    for (const Client& client : clients) {
+      SCOPED_TRACE(fmt::format("{}; faults until {:.2f} s", client.description,
+                               to_seconds(fault_end_time - origin)));
+      const auto event =
+          std::ranges::find(client.device->events, EventKind::superseded, &Event::kind);
+      const TimePoint end_time =
+          event == client.device->events.end() ? network.now : TimePoint(event->time);
+      EXPECT_LE(to_seconds(end_time - std::max(client.start_time, fault_end_time)),
+                to_seconds(takeover_deadline));
+    }
+  }
+
   SeededRandom random{static_cast<std::uint64_t>(GetParam())};
   std::set<Address> tcp_only_addresses;
+  std::set<Address> cut_addresses;
   std::deque<PeerDevice> peers;
   std::vector<PeerDevice*> supernodes;
   std::vector<Client> clients;
@@ -126,26 +199,34 @@ class NoticeContinuityTest : public testing::TestWithParam<int>, public Director
 };
 
 TEST_P(NoticeContinuityTest, ReplacedDeviceLearnsOfItInTime) {
+  add_supernodes(3 + random.draw_below(random.draw_bernoulli(0.7) ? 4 : 10));
+  add_clients();
   restart_pool(random.draw_below(5));
   network.run_for(random.draw_duration({}, 15s));
-  const TimePoint origin = network.now;
   const TimePoint fault_end_time = schedule_supernode_faults();
   for (std::size_t index = 0; index < clients.size(); ++index) {
     schedule_takeover(index);
   }
-  run_steps();
-  network.run_for(20s);
-  ASSERT_EQ(count_signed_in(), clients.size());
-  for (const Client& client : clients) {
-    SCOPED_TRACE(fmt::format("{}; faults until {:.2f} s", client.description,
-                             to_seconds(fault_end_time - origin)));
-    const auto event =
-        std::ranges::find(client.device->events, EventKind::superseded, &Event::kind);
-    const TimePoint end_time =
-        event == client.device->events.end() ? network.now : TimePoint(event->time);
-    EXPECT_LE(to_seconds(end_time - std::max(client.start_time, fault_end_time)),
-              to_seconds(takeover_deadline));
+  run_and_check_deadlines(fault_end_time);
+}
+
+TEST_P(NoticeContinuityTest, ReplacedDeviceLearnsOfItAfterItsLinkReturns) {
+  const std::size_t hinted_count = 1 + random.draw_below(random.draw_bernoulli(0.7) ? 2 : 6);
+  add_supernodes(hinted_count);
+  add_clients();
+  add_supernodes(1 + random.draw_below(2));
+  network.run_for(random.draw_duration(60s, 90s));
+  for (std::size_t count = random.draw_below(5); count > 0; --count) {
+    for (const Client& client : clients) {
+      schedule_suspend(client.device, network.now, network.now + 3500ms);
+    }
+    run_steps();
+    network.run_for(2500ms);
   }
+  for (std::size_t index = 0; index < clients.size(); ++index) {
+    schedule_takeover_during_cut(index);
+  }
+  run_and_check_deadlines(schedule_restarts_and_cuts(hinted_count));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, NoticeContinuityTest, testing::Range(1, 25));
