@@ -40,6 +40,25 @@ TEST_P(UdpBlockTest, ClientsAttachOverTcpWithin15Seconds) {
   EXPECT_TRUE(network.run_until([this] { return are_all_clients_callable(); }, 12s));
 }
 
+TEST_P(UdpBlockTest, SupernodeAttachesToAnotherOverTcpWithin15Seconds) {
+  const Address blocked_address = clients.front()->get_attachments().front();
+  bool has_tcp_answer = false;
+  network.filter = [&](const Packet& packet) {
+    const bool is_inbound = packet.destination.address == blocked_address;
+    if (packet.destination.protocol == Protocol::udp) {
+      return is_inbound == (packet.source == blocked_address);
+    }
+    has_tcp_answer |= is_inbound && packet.source != blocked_address &&
+                      packet.destination.protocol == Protocol::tcp_accepted;
+    return true;
+  };
+  const auto is_attached_to_another = [&] {
+    return std::ranges::any_of(get_machine(blocked_address).get_attachments(),
+                               [&](const Address& address) { return address != blocked_address; });
+  };
+  EXPECT_TRUE(network.run_until([&] { return has_tcp_answer && is_attached_to_another(); }, 15s));
+}
+
 TEST_P(UdpBlockTest, SilentSupernodeDrawsNoTcpConnectionWhileAnotherAnswersOverUdp) {
   get_machine(clients.front()->get_attachments().front()).peer.reset();
   int tcp_packet_count = 0;
