@@ -17,4 +17,5 @@ The third was found by reading, and shown only in the simulated tier.
 **Test.** Both cases of `RunningForeignSingleReplicaReplacesNoStore`, and `WithItsKeysLetsNoReplicaFormAlone`, failed before the
 fix. `WithholdingEndsOnceTheMajorityHasTheRightKeys` was added after it. The tester's script holds. No model has key files.
 
-**Cost.** Sound replicas wait until the operator stops a foreign replica that serves alone.
+**Open.** Sound replicas wait until the operator stops a foreign replica that serves alone, although they are a majority
+(`ExpectedFailureMajorityServesBesideAForeignSingleReplica`). Forming without it was not tried.

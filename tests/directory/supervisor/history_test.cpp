@@ -858,6 +858,13 @@ class NetworkIdTest : public HistoryOfThreeTest, public testing::WithParamInterf
     }
   }
 
+  void start_foreign_single_replica() {
+    get_disk(0) = OperatorCommands::create_foreign_disk(3);
+    get_disk(0).generation->set_history_number(5);
+    *get_disk(0).generation->mutable_configuration() = recovery::make_full_configuration(3, 1);
+    start_with_foreign_keys(0);
+  }
+
   void expect_service_without_replica_0() {
     start_with_foreign_keys(0);
     expect_service_with({1, 2}, written);
@@ -876,10 +883,7 @@ class NetworkIdTest : public HistoryOfThreeTest, public testing::WithParamInterf
 };
 
 TEST_P(NetworkIdTest, RunningForeignSingleReplicaReplacesNoStore) {
-  get_disk(0) = OperatorCommands::create_foreign_disk(3);
-  get_disk(0).generation->set_history_number(5);
-  *get_disk(0).generation->mutable_configuration() = recovery::make_full_configuration(3, 1);
-  start_with_foreign_keys(0);
+  start_foreign_single_replica();
   start_replicas({1, 2});
   tier.run_for(service_timeout);
   ASSERT_TRUE(tier.get_member_status(0).has_leader()) << tier.describe_replicas();
@@ -891,6 +895,11 @@ TEST_P(NetworkIdTest, RunningForeignSingleReplicaReplacesNoStore) {
   tier.kill_replica(0);
   get_disk(0) = {};
   expect_service_with({0, 1, 2}, written);
+}
+
+TEST_P(NetworkIdTest, ExpectedFailureMajorityServesBesideAForeignSingleReplica) {
+  start_foreign_single_replica();
+  expect_service_with({1, 2}, written);
 }
 
 TEST_P(NetworkIdTest, ReplicaWithForeignKeysAndAnEmptyDiskDoesNotVote) {

@@ -80,7 +80,7 @@ struct WatchTableTest : testing::Test, PresenceNetwork, Messenger::Owner, Feed::
   PresenceRequester node{*this, allocate_address(), "bob"};
   UserId user = node.ticket.claims.user;
   Messenger messenger{node.context, node.host.address, *this};
-  Feed feed{messenger, *this, link::Channel::presence_client, {10}};
+  Feed feed{messenger, *this, link::Channel::presence_client, 10};
   WatchTable table{feed, nullptr};
 };
 
