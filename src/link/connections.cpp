@@ -315,13 +315,11 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
     ++dependencies_.drops.unauthenticated;
     return;
   }
+  protocol_selector_.handle_supernode_answer(now, source.protocol);
   using enum Link::State;
   if (type == DatagramType::cookie && link->state == awaiting_cookie) {
     handle_cookie(now, source, *link, reader);
-    return;
-  }
-  record_answer(now, source, *link);
-  if (type == DatagramType::to_initiator && link->state != awaiting_cookie) {
+  } else if (type == DatagramType::to_initiator && link->state != awaiting_cookie) {
     if (wire::Writer frame; decrypt_packet(*link, reader, frame)) {
       handle_frame(now, source, *link, frame.get_view());
     }
@@ -339,18 +337,10 @@ void Connections::handle_initiator_datagram(TimePoint now, const Endpoint& sourc
   }
 }
 
-void Connections::record_answer(TimePoint now, const Endpoint& source, const Link& link) {
-  if (!link.is_loopback) {
-    protocol_selector_.handle_supernode_answer(now, source.protocol);
-  }
-}
-
 void Connections::handle_cookie(TimePoint now, const Endpoint& source, Link& link,
                                 wire::Reader& reader) {
   link.initiator.cookie = reader.read<std::uint64_t>();
   const auto remote_key = reader.read<crypto::PublicKey>();
-  link.is_loopback = remote_key == dependencies_.exchange_keys.public_key;
-  record_answer(now, source, link);
   if (!reader.is_complete() || !derive_keys(link, link.initiator.cookie, remote_key)) {
     ++dependencies_.drops.malformed;
     return;

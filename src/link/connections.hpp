@@ -145,7 +145,6 @@ class Connections {
                                  ConnectionId connection_id, wire::Reader& reader);
   void handle_initiator_datagram(TimePoint now, const Endpoint& source, DatagramType type,
                                  ConnectionId connection_id, wire::Reader& reader);
-  void record_answer(TimePoint now, const Endpoint& source, const Link& link);
   void handle_cookie(TimePoint now, const Endpoint& source, Link& link, wire::Reader& reader);
   void handle_open(TimePoint now, const Endpoint& source, ConnectionId connection_id,
                    wire::Reader& reader);

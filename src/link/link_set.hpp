@@ -49,8 +49,6 @@ struct Link {
   /// Whether the initiator has sent to Channel::presence_index, and to any other channel.
   bool has_index_traffic : 1 = false;
   bool has_other_traffic : 1 = false;
-  /// This initiated link ends at its own peer, so its datagrams do not leave the host.
-  bool is_loopback : 1 = false;
   ConnectionId connection_id{};
   /// While awaiting_cookie, when the handshake began.
   TimePoint receive_time;

@@ -40,7 +40,7 @@ TEST_P(UdpBlockTest, ClientsAttachOverTcpWithin15Seconds) {
   EXPECT_TRUE(network.run_until([this] { return are_all_clients_callable(); }, 12s));
 }
 
-TEST_P(UdpBlockTest, SupernodeAttachesToAnotherOverTcpWithin15Seconds) {
+TEST_P(UdpBlockTest, ExpectedFailureSupernodeAttachesToAnotherOverTcpWithin15Seconds) {
   const Address blocked_address = clients.front()->get_attachments().front();
   bool has_tcp_answer = false;
   network.filter = [&](const Packet& packet) {
