@@ -11,5 +11,5 @@ of a write. `add-replicas` refused.
 
 **Test.** `test_recover_counts_a_distant_replica_as_running` failed before the fix.
 
-**Cost.** A query of a silent replica takes 3 s instead of 2 s; of one that refuses connections, 2 s as before. By calculation,
-`recover` can still outlast the override's 10 s if it includes three replicas at over 0.8 s, because it calls them in turn.
+**Cost.** A query of a silent replica takes 3 s instead of 2 s; of one that refuses connections, 2 s as before.
+`recover` still [outlasted its override](bug-recover-override-expires-at-long-round-trips.md), because it called the replicas in turn.

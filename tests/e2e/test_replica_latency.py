@@ -8,11 +8,12 @@ import signal
 import threading
 import time
 from collections.abc import Iterator
+from datetime import datetime
 from pathlib import Path
 
-from cluster import (PEER_PORT, RECOVERY_TIMEOUT, UNUSED_PORT, Cluster, Replica, start_replicas,
-                     wait_until_serving)
-from driver import Peer, run_cedarline, wait_until
+from cluster import (PEER_PORT, RECOVERY_TIMEOUT, UNUSED_PORT, Cluster, Replica, kill_replicas,
+                     start_replicas, wait_until_serving)
+from driver import Peer, run_cedarline, run_successfully, wait_until
 
 PEER_PORT_COUNT = 3
 CONSECUTIVE_WRITE_COUNT = 10
@@ -141,6 +142,26 @@ def test_recover_counts_a_distant_replica_as_running(tmp_path: Path) -> None:
             wait_until(replica.get_health)
         result = run_cedarline("recover", "--config", first.config_file, "--without", 1)
         assert "--accept-data-loss" in result.stderr, result.stderr
+
+
+def test_recover_sends_the_overrides_concurrently(tmp_path: Path) -> None:
+    """An override expires after 10 s, less than the handshakes with four distant replicas."""
+    with Cluster(tmp_path) as cluster, DelayProxy(cluster, [], 0) as proxy:
+        survivors = cluster.replicas[:2]
+        cluster.import_accounts(1)
+        start_replicas(cluster.replicas)
+        kill_replicas(cluster.replicas)
+        for replica in survivors:
+            replica.start_process()
+        for replica in survivors:
+            replica.wait_for_state("waiting for replica 2")
+        proxy.handshake_duration = 1.0
+        run_successfully("recover", "--config", survivors[0].config_file, "--without", 2,
+                         "--accept-data-loss")
+        first_time, second_time = (
+            datetime.fromisoformat(replica.list_events("override_set")[0]["time"])
+            for replica in survivors)
+        assert abs(second_time - first_time).total_seconds() < proxy.handshake_duration
 
 
 @contextlib.contextmanager
