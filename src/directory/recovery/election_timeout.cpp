@@ -41,6 +41,14 @@ bool is_next_to_replace(const ClusterView& view, const Configuration& configurat
          });
 }
 
+/// Returns the replicas that stay while a reduction removes participants, and otherwise none.
+ReplicaSet find_remaining_replicas(const ClusterView& view) {
+  const Configuration configuration = find_newest_configuration(view);
+  const ReplicaSet remaining = make_replica_range(
+      std::max(configuration.replica_count(), view.get_own_status().target_replica_count()));
+  return (ReplicaSet(configuration.participants()) & ~remaining).any() ? remaining : ReplicaSet();
+}
+
 bool is_any_leader(const ClusterView& view) {
   const std::vector<std::uint32_t> voters = list_active_voters(view);
   return !voters.empty() && view.statuses[voters.front()]->member().is_leader();
@@ -88,11 +96,20 @@ Duration ElectionTimeoutPolicy::choose_pause(TimePoint now, const ClusterView& v
   for (const std::uint32_t index : list_indexes(voters)) {
     rtts[index] = std::max(rtts[index], view.recent_rtts[index]);
   }
-  if (own.role() != ROLE_VOTER || !is_timeout_short_for(view, voters, rtts)) {
+  // Only a remaining replica can finish a reduction, so the leaving ones must wait for its election
+  // even if they are a majority.
+  const ReplicaSet successors = voters & find_remaining_replicas(view);
+  const bool are_successors_distant =
+      successors.any() && std::ranges::none_of(list_indexes(successors), [&](std::uint32_t index) {
+        return is_within_timeout(rtts[index]);
+      });
+  if (own.role() != ROLE_VOTER ||
+      !(are_successors_distant || is_timeout_short_for(view, voters, rtts))) {
     return {};
   }
   const Duration needed_timeout = compute_election_timeout(std::ranges::max(rtts));
-  if (own.voter_count() > 0 && list_active_voters(view).empty()) {
+  // During a transfer to a successor, the distant statuses still show the previous leader.
+  if (own.voter_count() > 0 && (successors.any() || list_active_voters(view).empty())) {
     pause_end_time_ = now + needed_timeout;
   }
   return now < pause_end_time_ ? needed_timeout / pauses_per_election_timeout : Duration();

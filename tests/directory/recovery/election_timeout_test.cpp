@@ -27,6 +27,17 @@ class ElectionTimeoutTest : public testing::Test {
     return policy.choose_action(now += duration, view);
   }
 
+  /// Stores `replica_count` on every replica, and keeps all of them as participants.
+  void reduce_replica_count(std::uint32_t replica_count) {
+    Configuration configuration =
+        make_full_configuration(generation_number, view.get_replica_count());
+    configuration.set_replica_count(replica_count);
+    for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+      view.statuses[index]->set_target_replica_count(replica_count);
+      *get_member(view, index).mutable_generation()->mutable_configuration() = configuration;
+    }
+  }
+
   ClusterView view = make_distant_view(3);
   ElectionTimeoutPolicy policy{0ms};
   TimePoint now;
@@ -114,6 +125,43 @@ TEST_F(ElectionTimeoutTest, DistantLeaderIsPausedUntilItsTransferEnds) {
   EXPECT_EQ(policy.choose_pause(now + compute_election_timeout(view.rtt_max), view), 0s);
   get_member(view, 0).set_is_leader(false);
   EXPECT_EQ(policy.choose_pause(now + 1s, view), 0s);
+}
+
+TEST_F(ElectionTimeoutTest, LeavingMajorityIsPausedInTheElectionOfADistantSuccessor) {
+  view.own_index = 1;
+  view.rtts = {800ms, 0ms, 0ms};
+  get_member(view, 1).set_has_leader(false);
+  get_member(view, 1).set_voter_count(3);
+  EXPECT_EQ(policy.choose_pause(now, view), 0s);
+  reduce_replica_count(1);
+  EXPECT_GT(policy.choose_pause(now, view), 0s);
+  EXPECT_FALSE(policy.is_timeout_short(view));
+  get_member(view, 1).set_has_leader(true);
+  get_member(view, 1).set_voter_count(0);
+  EXPECT_GT(policy.choose_pause(now + 1s, view), 0s);
+  EXPECT_EQ(policy.choose_pause(now + compute_election_timeout(800ms), view), 0s);
+}
+
+TEST_F(ElectionTimeoutTest, LeavingMemberIsNotPausedUnlessEverySuccessorIsDistant) {
+  view = make_distant_view(5);
+  view.own_index = 4;
+  view.rtts = {800ms, 0ms, 0ms, 0ms, 0ms};
+  get_member(view, 4).set_has_leader(false);
+  get_member(view, 4).set_voter_count(5);
+  reduce_replica_count(3);
+  EXPECT_EQ(policy.choose_pause(now, view), 0s);
+  reduce_replica_count(1);
+  get_member(view, 0).set_role(ROLE_LEARNER);
+  EXPECT_EQ(policy.choose_pause(now, view), 0s);
+}
+
+TEST_F(ElectionTimeoutTest, DistantSuccessorIsPausedWhileStatusesShowThePreviousLeader) {
+  get_member(view, 2).set_is_leader(true);
+  get_member(view, 0).set_has_leader(false);
+  get_member(view, 0).set_voter_count(3);
+  EXPECT_EQ(policy.choose_pause(now, view), 0s);
+  reduce_replica_count(1);
+  EXPECT_GT(policy.choose_pause(now, view), 0s);
 }
 
 TEST_F(ElectionTimeoutTest, LeaderStopsAfterAFailedTransfer) {
