@@ -15,7 +15,8 @@ pool keeps refusing sends one in all.
 **Test.** `NoticeContinuityTest.ReplacedDeviceLearnsOfItAfterItsLinkReturns` cuts the links of clients and supernodes. 42 of 100 seeds failed before,
 and 0 of 400 after. On real processes, all 20 devices learned within 3.4 s of their link's return.
 
-**Cost.** At most one validation for each silence, so one in 3 s. By reasoning, a client whose round trip stays above 1.5 s can approach that rate.
+**Cost.** At most one validation for each silence, so one in 3 s. A model, as a tester, counted an idle client's packets to the directory in 90 s:
+1 or 2 at round trips of up to 1.2 s, 11 at 0.8 s with 10% loss, and 35 at 1.6 to 2.2 s (70 over TCP). Commit 945a53e sent 1 or 2 (10 over TCP).
 `pool-loss` at 6,000 clients, seeds 1 to 7 and 22:
 
 | | Before | After |
