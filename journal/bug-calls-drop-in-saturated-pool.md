@@ -28,7 +28,7 @@ The wire gains `accepts_rate_limit`, and a byte after `draining`. An old relay r
 | 2,000 clients, 12 supernodes, 3.6 calls an hour, one loss at 90 s; seeds 2 and 4 | 2, 1; 0, **1** | 47, 58; 42, **64** s | 15, 26%; 18, 29% |
 
 A review did not reproduce the figures of seed 5 with the scenario as committed, over all of its 1,620 s. Both of these runs, one each, fail `presence_lag`.
-The second includes other fixes of that day.
+The second includes other fixes.
 
 | Commit | Dropped calls | Presence samples over 60 s | Longest lag | Failed calls | Orphans callable, p99 |
 |---|---|---|---|---|---|
@@ -46,7 +46,7 @@ fix and without the third. `OverbookedPoolTest.CallsThatRangTogetherSurviveTheLo
 
 **Cost.** The calls that now continue take uplink, and new calls yield to them: see the table. Orphans took 13 to 19 s at p99, against 12 to 14 s.
 `relay-capacity` itself failed 2.3 and 0.7% of calls on seeds 3 and 4, against 2.1 and 0.2%. `pool-loss` with 4,000 clients failed none on seeds 1 and 2,
-against 0.8% and none, and its orphans took 2.9 and **4.1** s, against 3.4 and 3.2 s. The later runs also include other fixes of that day.
+against 0.8% and none, and its orphans took 2.9 and **4.1** s, against 3.4 and 3.2 s. The later runs also include other fixes.
 Five frames a second keep a call up, but are no intelligible speech.
 
 **Open.** Ends that meet at no spare still need a signal (`ExpectedFailureCallsSurviveTheLossOfHalfWithoutSignals`). The remaining drop of the half-size pool was not traced.

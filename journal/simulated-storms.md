@@ -61,6 +61,6 @@ scenario's `[expect]`.
 
 ## At commit a85e397
 
-Seeds 107 and 108 ran with the other fixes of that day, and with the wider scope of the checker. None violated a promise or dropped a call.
+Seeds 107 and 108 ran with the later fixes, and with the wider scope of the checker. None violated a promise or dropped a call.
 `pool-loss` failed 0 of 1,705 and 2 of 1,694 calls, and passed. `sharp-storm` failed none of 3,453; seed 107 missed `audio_gap_p99` with 1.01 s.
 Both runs of `real-morning` were stopped after 7 minutes, without a result.
