@@ -19,3 +19,6 @@ failed before the fix. The tester's script takes over a minute. It now holds at 
 transfers timed out without a change of leader, presumably until `rtt_max` showed the rise.
 
 **Cost.** During such a reduction, a paused member delays its messages until three round trips after each election.
+
+**Mixed builds.** A model, as a tester, ran the removal at 0.7 to 0.9 s with replica 0 still at commit 945a53e. In 4 of 5 runs no write succeeded for about
+70 s, and the command then succeeded. That case has no test.

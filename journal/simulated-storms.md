@@ -64,3 +64,25 @@ scenario's `[expect]`.
 Seeds 107 and 108 ran with the later fixes, and with the wider scope of the checker. None violated a promise or dropped a call.
 `pool-loss` failed 0 of 1,705 and 2 of 1,694 calls, and passed. `sharp-storm` failed none of 3,453; seed 107 missed `audio_gap_p99` with 1.01 s.
 Both runs of `real-morning` were stopped after 7 minutes, without a result.
+
+## At commit 2e67272
+
+The full populations, with the command above. None violated a promise or dropped a call.
+
+| Scenario | Seed | Failed calls | Callable, p99 | Orphans, p99 | Audio gap, p99 | Presence, max |
+|---|---|---|---|---|---|---|
+| `real-morning` | 101 | 0 of 2,880 | 2.75 | 2.49 | **2.90** | 36 |
+| `real-morning` | 102 | 0 of 2,798 | **3.02** | 2.19 | 0.87 | 36 |
+| `real-morning` | 90419 | 0 of 2,793 | **3.15** | 2.29 | 1.07 | 44 |
+| `sharp-storm` | 101 | 0 of 1,780 | 1.42 | 1.55 | 0.50 | 34 |
+| `sharp-storm` | 102 | 0 of 1,680 | 1.32 | 1.28 | **2.10** | 35 |
+| `sharp-storm` | 103 | 0 of 1,736 | 1.40 | 1.49 | **1.54** | 35 |
+| `pool-loss` | 101 | 0 of 1,759 | 1.60 | 3.62 | 1.32 | 28 |
+| `pool-loss` | 102 | 4 of 1,674 | 1.56 | 3.48 | 1.23 | 55 |
+| `pool-loss` | 103 | 3 of 1,705 | 1.73 | 3.54 | **2.19** | 54 |
+| `pool-loss` | 104 | 3 of 1,630 | 1.51 | 3.44 | 1.34 | 36 |
+| `pool-loss` | 105 | 2 of 1,716 | 1.59 | 3.36 | 1.25 | 43 |
+| `pool-loss` | 106 | 0 of 1,707 | 1.68 | **4.52** | 1.28 | 40 |
+
+Seed 90419 also missed `overload_exits`. The longest presence lag and the failed calls of `pool-loss`, and the audio gaps of `sharp-storm`, are higher than in
+the first table. The cause was not traced.
