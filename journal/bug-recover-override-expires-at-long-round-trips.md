@@ -1,4 +1,4 @@
-# `recover` failed with four running replicas at a round trip of 0.9 s
+# `recover` fails with four running replicas at a round trip of 0.9 s (open)
 
 **Found by.** A model, as a tester.
 
@@ -7,8 +7,7 @@
 **Cause.** The command called the replicas in turn, each on a new connection of four round trips. The last got the override 10.8 s after
 the first, whose copy expires after 10 s.
 
-**Fix.** The calls are concurrent, so they end within 5 s of each other for any number of replicas.
+**Attempt.** With concurrent calls (a3144cd), the test passed and the tester's script held. That is undone for now: `test_interrupted_commands.py`
+kills the command before each request of its main thread, and so no longer reached a partly sent override. That test needs a replacement as strict first.
 
-**Test.** `test_recover_sends_the_overrides_concurrently` failed before the fix. The tester's script now holds (34 s, one run).
-
-**Cost.** If one replica refuses, those with higher indexes now get the override too. It expires there as on the others.
+**Test.** `test_recover_sends_the_overrides_concurrently` is expected to fail.
