@@ -22,6 +22,11 @@ If only syncs were slow, the next write still waited behind them. A cancellation
 previous session, and otherwise a second thread unlinks it. No rename starts meanwhile, so a later record is safe.
 `test_cancelled_sign_in_is_not_resumed_after_a_kill_on_a_slow_disk` failed before, on real processes with syncs of 3 s. It costs one short thread for each such cancellation.
 
+A kill between that unlink and the next write's rename then lost the previous user's session, as a tester saw in 2 of 10 runs. The thread now also writes the
+previous record in place, without a sync. It unlinks first, so the cancelled record goes as early as before. `SessionThatIsWithdrawnAfterItsRenameIsReplacedWithoutASync` failed before.
+On real processes with syncs of 3 s and a kill 1 s after the cancellation, the next start had no user before, and resumed the previous one after. A kill
+before the thread's write, a power loss before the next sync, or a disk that stays full still costs that user a password sign-in.
+
 **Open, without a fix**, if neither the disk nor the directory takes a change between the cancellation and the kill:
 `ExpectedFailureIsNotResumedAlthoughTheNetworkWasDownToo`. Take the last change, to disk or directory, that a sign-in needs before its `ok`.
 In one run it is confirmed in time, the reply is `ok`, and the peer is killed. In another it takes effect but its confirmation is late,

@@ -76,8 +76,8 @@ class StateStore {
   }
 
   /// Keeps a restart from finding an earlier record of `key` that matches `is_withdrawn`, without
-  /// waiting for a sync in progress: its write fails, or else it is erased. This is best effort, so
-  /// the caller must also commit another record.
+  /// waiting for a sync in progress: its write fails, or else the latest record replaces it. This
+  /// is best effort, so the caller must first commit another record.
   using RecordPredicate = std::function<bool(ByteView record)>;
   virtual void withdraw_record(StateKey /*key*/, const RecordPredicate& /*is_withdrawn*/) {}
 

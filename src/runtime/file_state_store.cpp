@@ -25,6 +25,12 @@ crypto::Digest compute_digest(ByteView record) {
   return crypto::get_sodium_suite().compute_hash(record);
 }
 
+std::string encode_file(ByteView record) {
+  std::string contents(as_string_view(record));
+  contents += as_string_view(compute_digest(record));
+  return contents;
+}
+
 /// A record that cannot be recomputed is always synced.
 bool is_essential(StateKey key) { return key == StateKey::session || key == StateKey::presence; }
 
@@ -133,20 +139,30 @@ void FileStateStore::withdraw_record(StateKey key, const RecordPredicate& is_wit
   if (is_unlinking_ || renamed_session_.empty() || !is_withdrawn(renamed_session_)) {
     return;
   }
+  const Slot& slot = slots_[to_underlying(key)];
+  const Bytes latest = slot.record.value_or(Bytes());
   try {
-    unlinker_ = std::jthread(std::bind_front(&FileStateStore::unlink_session, this,
-                                             slots_[to_underlying(key)].renamed_count));
+    unlinker_ =
+        std::jthread(std::bind_front(&FileStateStore::unlink_session, this, slot.renamed_count,
+                                     latest.empty() || is_withdrawn(latest) ? Bytes() : latest));
     is_unlinking_ = true;
   } catch (const std::system_error&) {
     return;  // The next write replaces the record.
   }
 }
 
-void FileStateStore::unlink_session(std::uint64_t renamed_count) {
+void FileStateStore::unlink_session(std::uint64_t renamed_count, const Bytes& replacement) {
   std::unique_lock lock(mutex_);
   slot_changed_.wait(lock, [this] { return !is_renaming_; });
   if (slots_[to_underlying(StateKey::session)].renamed_count == renamed_count) {
-    try_unlocked(lock, [this] { std::filesystem::remove(get_path(StateKey::session)); });
+    try_unlocked(lock, [&] {
+      const std::filesystem::path path = get_path(StateKey::session);
+      if (replacement.empty()) {
+        std::filesystem::remove(path);
+      } else {
+        overwrite_file(path, encode_file(replacement), {.is_durable = false});
+      }
+    });
   }
   is_unlinking_ = false;
   slot_changed_.notify_all();
@@ -244,9 +260,7 @@ bool FileStateStore::write_record(StateKey key, std::unique_lock<std::mutex>& lo
   const bool is_session = key == StateKey::session;
   unrenamed_session_ = is_session ? record : Bytes();
   if (!record.empty() && !is_staged && !try_unlocked(lock, [&] {
-        std::string contents(as_string_view(record));
-        contents += as_string_view(compute_digest(record));
-        write_temporary_file(path, contents, {.is_durable = is_durable});
+        write_temporary_file(path, encode_file(record), {.is_durable = is_durable});
       })) {
     return false;
   }

@@ -77,8 +77,9 @@ class FileStateStore final : public overlay::StateStore {
   /// Releases `lock` for each file operation. Returns whether the record was written.
   bool write_record(overlay::StateKey key, std::unique_lock<std::mutex>& lock);
 
-  /// Removes the session's file if it is that of the write with `renamed_count`.
-  void unlink_session(std::uint64_t renamed_count);
+  /// Removes the session's file if it is that of the write with `renamed_count`, and writes
+  /// `replacement` there without a sync, unless that is empty.
+  void unlink_session(std::uint64_t renamed_count, const Bytes& replacement);
 
   std::filesystem::path directory_;
   DirectoryLock lock_;

@@ -142,6 +142,23 @@ TEST(StateSync, SessionThatIsWithdrawnBeforeItsRenameLeavesThePreviousOne) {
   EXPECT_EQ(FileStateStore(root.get_path()).load_record(StateKey::session), Bytes{1});
 }
 
+TEST(StateSync, SessionThatIsWithdrawnAfterItsRenameIsReplacedWithoutASync) {
+  const test::TemporaryDirectory root;
+  const auto path = root.get_path() / "session";
+  FileStateStore store(root.get_path());
+  ASSERT_TRUE(store.store_record(StateKey::session, Bytes{1}));
+  const std::optional<std::string> previous_contents = read_file(path);
+  ASSERT_TRUE(store.store_record(StateKey::session, Bytes{2}));
+  const std::scoped_lock stall(get_disk_mutex());
+  store.queue_record(StateKey::session, Bytes{1});
+  store.withdraw_record(StateKey::session, [](ByteView record) { return record[0] == 2; });
+  for (const TimePoint deadline = read_boot_clock() + 20s; read_file(path) != previous_contents;) {
+    ASSERT_LT(read_boot_clock(), deadline) << "the previous session has not been restored";
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms{0600});
+}
+
 TEST(StateSync, WithdrawalNeverRemovesALaterSession) {
   const test::TemporaryDirectory root;
   for (int round = 0; round < 50; ++round) {
