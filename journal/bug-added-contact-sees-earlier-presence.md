@@ -16,6 +16,11 @@ for each addition.
 new contacts were shown `online` before, and none after. `AdmittedWatcherTest` covers `unblock_user`, where a tester also saw it,
 and a watcher that added the owner first.
 
+**The key from its owner.** A watcher that cannot reach the directory asks the owner for the key, and took the list version of its held record
+for that of its access. So `invisible` and then `unblock_user` showed `online` if the reply overtook the next record. The reply now ends with the owner's
+list version, which earlier versions ignore and omit, so both ends must be upgraded. `KeyFromItsOwnerDoesNotShowThePresenceFromBeforeInvisible` failed before,
+in 3 of its 10 simulated rounds.
+
 **Cost.** A contact that has just changed its lists shows one delivery later to a watcher that has just read its own. An owner may
 not know its list version, after a lost reply or a `restore`, so the wait ends after 30 s. A record that outlives that, because its
 owner and all its supernodes die right after the addition, is shown until it lapses. Only an upgraded watcher waits.

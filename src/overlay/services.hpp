@@ -64,6 +64,8 @@ struct PresenceKey {
 struct OwnerKey {
   PresenceKey key;
   std::uint32_t epoch_floor = 0;
+  /// The owner's, at which the contact has access; 0 from an earlier version.
+  std::uint32_t list_version = 0;
 };
 
 /// What the signed-in user may know about one contact.

@@ -6,6 +6,14 @@ namespace {
 constexpr std::size_t requests_max = 8;
 constexpr Duration request_interval = 1s;
 
+/// Reads each field separately, because an earlier version omits the last.
+overlay::OwnerKey parse_owner_key(ByteView plaintext) {
+  wire::Reader reader(plaintext);
+  return {.key = reader.read<overlay::PresenceKey>(),
+          .epoch_floor = reader.read<std::uint32_t>(),
+          .list_version = reader.read<std::uint32_t>()};
+}
+
 }  // namespace
 
 PresenceKeyExchange::Request::Request(CallContext& context, TimePoint now, UserId owner)
@@ -66,8 +74,7 @@ bool PresenceKeyExchange::handle_datagram(TimePoint now, const Endpoint& source,
   request->signals.handle_notice(source, datagram);
   if (const auto plaintext =
           call::decrypt_key_reply(context_.peer.suite, request->ephemeral_keys, datagram.payload)) {
-    context_.contacts.handle_contact_key(now, request->owner,
-                                         wire::Reader(*plaintext).read<overlay::OwnerKey>());
+    context_.contacts.handle_contact_key(now, request->owner, parse_owner_key(*plaintext));
     requests_.erase(request);
   }
   return true;

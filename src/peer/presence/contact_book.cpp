@@ -344,13 +344,16 @@ void ContactBook::apply_access(TimePoint now, const AccessRead& read,
   evaluate_contact(now, std::move(contact), observation);
 }
 
-void ContactBook::apply_contact_key(TimePoint now, UserId user, const overlay::PresenceKey& key) {
+void ContactBook::apply_contact_key(TimePoint now, UserId user, const overlay::OwnerKey& key) {
   Observation* observation = find_observation(user);
-  if (observation == nullptr || !decrypt_record(*observation->record, key)) {
+  if (observation == nullptr || !decrypt_record(*observation->record, key.key)) {
     return;
   }
+  // The held record may be from before the access.
+  const std::uint32_t list_version =
+      std::max(observation->record->content.list_version, key.list_version);
   overlay::ContactEntry contact{get_contacts().find_contact(user)->user_name,
-                                {user, observation->record->content.list_version, key}};
+                                {user, list_version, key.key}};
   update_contact(get_header(), user, contact);
   evaluate_contact(now, std::move(contact), *observation);
 }

@@ -63,7 +63,7 @@ class ContactBook {
   /// Ignores a read that a change, a list or a decrypted record has overtaken.
   void apply_access(TimePoint now, const AccessRead& read, const overlay::ContactAccess& access);
   /// Ignores a key that does not decrypt the contact's record.
-  void apply_contact_key(TimePoint now, UserId user, const overlay::PresenceKey& key);
+  void apply_contact_key(TimePoint now, UserId user, const overlay::OwnerKey& key);
 
   UserId get_owner() const { return owner_; }
   bool has_list() const { return contacts_ != nullptr; }

@@ -67,13 +67,15 @@ std::optional<overlay::OwnerKey> PresenceClient::get_key_for(const link::Session
       synchronizer_.is_book_current() && !book_.is_blocked(watcher.user) &&
       book_.get_held_version(watcher.user).value_or(presence::Version{}).epoch == watcher.epoch;
   const auto& own = synchronizer_.get_own_access();
-  return has_access ? std::optional(overlay::OwnerKey{own->key, own->epoch_floor}) : std::nullopt;
+  return has_access
+             ? std::optional(overlay::OwnerKey{own->key, own->epoch_floor, own->list_version})
+             : std::nullopt;
 }
 
 void PresenceClient::handle_contact_key(TimePoint now, UserId contact,
                                         const overlay::OwnerKey& key) {
   synchronizer_.handle_epoch_floor(now, key.epoch_floor);
-  book_.apply_contact_key(now, contact, key.key);
+  book_.apply_contact_key(now, contact, key);
   cache_.schedule_store(now);
 }
 

@@ -17,7 +17,7 @@ enum class SignalType : std::uint8_t {
   invite_reply,
   packet,       ///< token, packet
   key_request,  ///< ticket, owner, ephemeral key, signature
-  key_reply,    ///< ephemeral key, encrypted presence key
+  key_reply,    ///< ephemeral key, encrypted overlay::OwnerKey
 };
 
 /// From the location hint that the caller obtained for this dial; zero if it has none.

@@ -98,6 +98,27 @@ TEST_P(AdmittedWatcherTest, OnlyThePresenceSinceTheAccessIsShown) {
 
 INSTANTIATE_TEST_SUITE_P(Command, AdmittedWatcherTest, testing::Values(add_contact, unblock_user));
 
+// Bob keeps asking ann for her key. In some rounds her reply overtakes her next record.
+TEST_F(AddedContactTest, KeyFromItsOwnerDoesNotShowThePresenceFromBeforeInvisible) {
+  network.filter = [this](const Packet& packet) {
+    return !cluster.is_replica(packet.source) ||
+           (packet.destination.address != bob->host.address &&
+            wire::parse_header(packet.datagram)->family != wire::Family::tunnel);
+  };
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_FALSE(ann->run_command({block_user, "bob"}).error);
+    network.run_for(presence_lag_max);
+    ASSERT_EQ(get_shown_presence(*bob), Presence::offline);
+    const std::size_t event_count = bob->events.size();
+    EXPECT_FALSE(ann->run_command({.kind = set_presence, .presence = Presence::invisible}).error);
+    EXPECT_FALSE(ann->run_command({unblock_user, "bob"}).error);
+    network.run_for(15s);
+    EXPECT_EQ(bob->events.size(), event_count) << round;
+    choose_presence(Presence::online);
+    ASSERT_EQ(get_shown_presence(*bob), Presence::online) << round;
+  }
+}
+
 TEST_F(AddedContactTest, LaterListChangesAndReadsDoNotProlongTheWait) {
   add_dan_after_choosing(Presence::away);
   EXPECT_FALSE(dan->run_command({add_contact, "ann"}).error);
