@@ -28,3 +28,8 @@ confirmed and that one may have happened, as does `cancelled`. The code stays `u
 `DistantCallTest` had required the late ring at 1.2 and 1.4 s, and now forbids it.
 
 **Cost.** A margin of 60 ms: a call whose notice would arrive in the last 60 ms fails.
+
+**A second ring.** A model, as a tester, saw a `call_id` ring again after its `call_ended`, at the callee's newer session. A caller that has not heard of a ring keeps
+inviting until its deadline, so that a takeover does not fail the call. Each ring has its own permit and proof of freshness, so no promise is broken, and
+[the manual](../docs/calls.md#commands) now says so. The same session rings again if the caller also misses its `reject` for two loss timeouts.
+The two `DatedInviteTest.DialWhose*` tests show both cases, and that the second ring reaches the caller.

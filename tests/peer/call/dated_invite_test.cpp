@@ -64,6 +64,40 @@ TEST_F(DatedInviteTest, DoesNotRingALaterSession) {
   EXPECT_FALSE(deliver_invite(new_device));
 }
 
+TEST_F(DatedInviteTest, DialWhoseRingTheCallerMissedRingsTheNextSessionWithTheSameId) {
+  capture_invite();
+  filter = [this](const Packet& packet) {
+    return packet.destination.address != caller.host.address;
+  };
+  ASSERT_TRUE(deliver_invite(callee));
+  callee.session.reset();
+  callee.links.set_ticket(nullptr);
+  callee.manager.handle_change(network.now, overlay::Change::superseded);
+  EXPECT_EQ(wait_for_end(callee, 0s), CallEndReason::superseded);
+  CallClient new_device(world, {3, 1}, "bob");
+  new_device.sign_in(list_supernodes(3));
+  filter = nullptr;
+  ASSERT_TRUE(wait_for_event(new_device, EventKind::ringing, command_timeout));
+  EXPECT_EQ(new_device.find_event(EventKind::ringing)->call_id, call_id);
+  EXPECT_EQ(run_command(new_device, CommandKind::answer), std::nullopt);
+  EXPECT_TRUE(wait_for_event(caller, EventKind::call_connected, command_timeout));
+}
+
+TEST_F(DatedInviteTest, DialWhoseRejectionTheCallerMissedRingsAgainWithTheSameId) {
+  capture_invite();
+  filter = [this](const Packet& packet) {
+    return packet.destination.address != caller.host.address;
+  };
+  ASSERT_TRUE(deliver_invite(callee));
+  EXPECT_EQ(run_command(callee, CommandKind::reject), std::nullopt);
+  network.run_for(2s);
+  callee.events.clear();
+  filter = nullptr;
+  ASSERT_TRUE(wait_for_event(callee, EventKind::ringing, command_timeout));
+  EXPECT_EQ(run_command(callee, CommandKind::reject), std::nullopt);
+  EXPECT_EQ(wait_for_end(caller), CallEndReason::rejected);
+}
+
 TEST_F(DatedInviteTest, DoesNotRingAfterItWasWithheld) {
   capture_invite();
   network.run_for(call::invite_age_max);
