@@ -8,6 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
+import psutil
 import pytest
 
 from cluster import RECOVERY_TIMEOUT, Cluster, kill_replicas, start_replicas
@@ -86,12 +87,16 @@ def test_voter_verifies_the_database_that_the_leader_sends(tmp_path: Path,
         wait_until(lambda: cluster.replicas[0].get_metric("applied_revision") > 100, LAG_TIMEOUT)
         leader, follower, _ = cluster.list_leader_first()
         etcd_pid, = follower.list_child_pids()
+        start_revision = 0.0
 
         def pause_follower_and_get_lag() -> float:
-            os.kill(etcd_pid, signal.SIGSTOP)  # The scrub resumes it.
+            nonlocal start_revision
+            # The scrub resumes it, and it can then catch up before it is paused again.
+            if psutil.Process(etcd_pid).status() != psutil.STATUS_STOPPED:
+                os.kill(etcd_pid, signal.SIGSTOP)
+                start_revision = leader.get_metric("applied_revision")
             return leader.get_metric("applied_revision") - start_revision
 
-        start_revision = leader.get_metric("applied_revision")
         wait_until(lambda: pause_follower_and_get_lag() > LAG_ENTRY_COUNT, LAG_TIMEOUT)
         load.kill()
         if not is_damaged:
