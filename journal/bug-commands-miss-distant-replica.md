@@ -12,4 +12,4 @@ of a write. `add-replicas` refused.
 **Test.** `test_recover_counts_a_distant_replica_as_running` failed before the fix.
 
 **Cost.** A query of a silent replica takes 3 s instead of 2 s; of one that refuses connections, 2 s as before.
-`recover` can still [outlast its override](bug-recover-override-expires-at-long-round-trips.md), because it calls the replicas in turn.
+`recover` still [outlasted its override](bug-recover-override-expires-at-long-round-trips.md), because it called the replicas in turn.

@@ -3,23 +3,26 @@
 test_key_files.py also kills `init` and `rotate-keys` before each rename.
 """
 
+import asyncio
 import itertools
 import json
 import shutil
 import signal
 import ssl
 import subprocess
+import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from cluster import CLIENT_PORT, Cluster, kill_replicas, start_replicas
-from driver import CEDARLINE, Argument, run_cedarline, run_successfully
+from cluster import CLIENT_PORT, Cluster, Replica, kill_replicas, replace_toml_value, start_replicas
+from driver import CEDARLINE, Argument, run_cedarline, run_successfully, wait_until
 from test_backup import check_restored_backup
 from test_histories import create_backup, get_new_epoch, make_restore_command
 from test_import import write_lines
 from test_key_files import STEPS, is_reload_accepted
+from test_replica_latency import DelayProxy
 from test_resize import add_replicas
 
 # Each file is either copied, or written under another name and renamed.
@@ -145,18 +148,58 @@ def test_restore(cluster: Cluster) -> None:
         replica.stop_process()
 
 
-@pytest.mark.parametrize("request_number", [1, 2])
-def test_recover(cluster: Cluster, request_number: int) -> None:
-    survivors = cluster.replicas[:2]
+class OverrideProxy(DelayProxy):
+    """Forwards only the first connection from `source` to each of `blocked_replicas`.
+
+    `recover` opens one connection for the status, and then another for the override.
+    """
+
+    def __init__(self, cluster: Cluster, source: Replica, blocked_replicas: list[Replica]) -> None:
+        self.connection_counts = {replica.host: 0 for replica in blocked_replicas}
+        self._source = source
+        super().__init__(cluster, [], 0)
+
+    async def _forward_connection(self, host: str, port: int, ends: set[Replica],
+                                  reader: asyncio.StreamReader,
+                                  writer: asyncio.StreamWriter) -> None:
+        if self._source in ends and host in self.connection_counts:
+            self.connection_counts[host] += 1
+            if self.connection_counts[host] > 1:
+                writer.close()
+                return
+        await super()._forward_connection(host, port, ends, reader, writer)
+
+
+@pytest.mark.parametrize("override_counts", [(0, 0), (1, 0), (0, 1)], ids=str)
+def test_recover(cluster: Cluster, override_counts: tuple[int, int]) -> None:
+    """The requests are concurrent, so a kill can leave the override on any subset."""
+    *survivors, lost = cluster.replicas
     cluster.write_contacts(survivors[0])
     kill_replicas(cluster.replicas)
+    blocked_replicas = [replica for replica, count in zip(survivors, override_counts) if not count]
+    proxy = cluster.enter_context(OverrideProxy(cluster, lost, blocked_replicas))
     for replica in survivors:
         replica.start_process()
         replica.wait_for_state("waiting for replica")
-    command: list[Argument] = ["recover", "--config", survivors[0].config_file, "--without", 2,
-                               "--accept-data-loss"]
-    kill_before_request(command, cluster, request_number)
-    assert sum(replica.count_events("override_set") for replica in survivors) == request_number - 1
+    # The first run uses the proxy ports of the lost replica, to which nothing else connects.
+    first_config_file = survivors[0].directory / "first-run.toml"
+    first_config_file.write_text(replace_toml_value(
+        survivors[0].config_file.read_text(), "peer_addresses",
+        tomllib.loads(lost.config_file.read_text())["peer_addresses"]))
+    command: list[Argument] = ["recover", "--without", 2, "--accept-data-loss", "--config"]
+
+    def count_overrides() -> tuple[int, ...]:
+        return tuple(replica.count_events("override_set") for replica in survivors)
+
+    with subprocess.Popen([CEDARLINE, *map(str, command), first_config_file]) as process:
+        try:
+            wait_until(lambda: min(proxy.connection_counts.values()) > 1
+                       and count_overrides() == override_counts)
+        finally:
+            process.kill()
+    assert process.returncode == -signal.SIGKILL
+    assert count_overrides() == override_counts
+    command.append(survivors[0].config_file)
     run_successfully(*command)
     # After its last request, the command only waits.
     repeat_command(command, "needs no recovery")

@@ -11,8 +11,6 @@ from collections.abc import Iterator
 from datetime import datetime
 from pathlib import Path
 
-import pytest
-
 from cluster import (PEER_PORT, RECOVERY_TIMEOUT, UNUSED_PORT, Cluster, Replica, kill_replicas,
                      start_replicas, wait_until_serving)
 from driver import Peer, run_cedarline, run_successfully, wait_until
@@ -146,7 +144,6 @@ def test_recover_counts_a_distant_replica_as_running(tmp_path: Path) -> None:
         assert "--accept-data-loss" in result.stderr, result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="recover calls the replicas in turn")
 def test_recover_sends_the_overrides_concurrently(tmp_path: Path) -> None:
     """An override expires after 10 s, less than the handshakes with four distant replicas."""
     with Cluster(tmp_path) as cluster, DelayProxy(cluster, [], 0) as proxy:

@@ -1,5 +1,6 @@
 #include "directory/replica/operator_tasks.hpp"
 
+#include <future>
 #include <thread>
 
 #include <fmt/format.h>
@@ -250,11 +251,16 @@ void force_recovery(const fs::path& config_file, RecoveryOptions options, std::o
   }
   request.set_history_number(
       choose_epoch_floor(options.epoch_floor, find_highest_history_number(view), 0));
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    if (view.statuses[index]) {
+  // Concurrently, because an override expires while another included replica lacks it.
+  std::vector<std::future<void>> calls;
+  for (const std::uint32_t index : recovery::list_indexes(view.get_reachable_replicas())) {
+    calls.push_back(std::async(std::launch::async, [&config, &request, index] {
       connect_to_replica(config, index)
           .call_method(&ControlClient::Stub::SetOverride, request, first_call_timeout);
-    }
+    }));
+  }
+  for (std::future<void>& call : calls) {
+    call.get();
   }
   wait_for_view(config, is_serving, "no replica serves yet: see their states and logs");
   output << "The directory has a leader again.\n";

@@ -28,7 +28,7 @@ constexpr Duration log_summary_timeout_min = 10s;
 constexpr const char* disk_full_activity = "the disk is full";
 /// A formation that ran out of space is repeated without this disk's vote for so long.
 constexpr Duration space_retry_interval = 30s;
-/// `recover` reaches one replica after another, and may be interrupted in between.
+/// `recover` may be interrupted when it has reached only some of the replicas.
 constexpr Duration override_timeout = 10s;
 /// Several status requests of a running replica.
 constexpr Duration contact_delay = 1s;
