@@ -21,4 +21,28 @@ majority throughout was rejected by reasoning, for three reasons:
 `DigestComparisonTest` cover the table. The tester's script now holds (one run).
 
 **Cost.** The test takes 18 s. By reasoning: a replica that has not yet stored the new count confirms by the old one, and stores that are first
-compared after the count became five, or during an addition to a single replica, still need the larger majority.
+compared after the count became five still need the larger majority.
+
+## An addition to a single replica
+
+A model suspected this by reading, and it was reproduced on real processes, once for each row. The restart followed `add-replicas`,
+and preceded the start of the added replicas.
+
+| Addition | Absent replicas | Restart | `backup` before the fix |
+|---|---|---|---|
+| 1 to 5 | 4 | Yes | **Refused** |
+| 1 to 5 | 4 | No | Succeeds |
+| 1 to 3 | 2 | Yes | Succeeds |
+| 3 to 5 | 4; 2 and 4 | Yes | Succeeds |
+| 3 to 5 | 2 | No | Succeeds |
+
+**Cause.** The reopened store was unconfirmed, and its three copies reported no digest while replica 4 was absent. They voted, so
+the backup needed three reports.
+
+**Fix.** At a committed count of 1, after the 4 s of waiting, one report of the source's digest suffices if no reachable store differs
+from another. A single replica's backup never had more than that. The store stays unconfirmed, so the rules for copies are unchanged.
+
+**Test.** `test_single_replica_is_backed_up_while_an_added_one_is_absent` failed before the fix.
+`SingleReplicaIsDisputedByAnAddedOneThatDiffers` is new.
+
+**Cost.** Such a backup takes 4 s longer.

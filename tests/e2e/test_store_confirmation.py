@@ -127,6 +127,18 @@ def test_stores_are_confirmed_during_an_addition(cluster: Cluster) -> None:
                            for replica in remaining + added))
 
 
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_single_replica_is_backed_up_while_an_added_one_is_absent(cluster: Cluster) -> None:
+    first, = cluster.replicas
+    *added, _ = request_addition(cluster, 5)
+    first.stop_process()
+    start_replicas([first])
+    start_replicas(added)
+    wait_until(lambda: all(replica.get_metric("participants") == 4 for replica in added))
+    assert not first.get_metric("digest_confirmations_total")
+    run_successfully("backup", "--config", first.config_file, "--out", cluster.directory / "backup")
+
+
 def replace_outdated_store_by_differing_one(cluster: Cluster) -> None:
     """The log is trimmed past the store of replica 2 before that of replica 0 differs."""
     faulty, copy, sound = cluster.replicas

@@ -76,4 +76,11 @@ bool is_copy_confirmed(const ClusterView& view) {
          });
 }
 
+bool is_undisputed_single_replica(const ClusterView& view) {
+  return view.get_own_status().member().generation().configuration().replica_count() == 1 &&
+         std::ranges::none_of(view.statuses, [](const auto& status) {
+           return status && status->store().differing_replicas() != 0;
+         });
+}
+
 }  // namespace cedarline::directory::recovery

@@ -19,6 +19,10 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view);
 /// unconfirmed, or differs from another confirmed one, because either may have changed since.
 bool is_copy_confirmed(const ClusterView& view);
 
+/// Whether the committed replica count is 1, and no reachable store differs from another. Stores
+/// that are added to a single replica are its copies, so they may be unable to confirm it.
+bool is_undisputed_single_replica(const ClusterView& view);
+
 inline bool needs_checkpoint(const ClusterView& view) {
   return !find_checkpoint_sources(view).indexes.empty();
 }

@@ -21,8 +21,8 @@ std::shared_ptr<RocksStore> lock_store(const std::weak_ptr<RocksStore>& weak_sto
 
 /// Returns once the store holds every entry that the quorum had committed before the call, and,
 /// unless `allows_unconfirmed`, a later comparison has confirmed its digest. After the timeout, an
-/// earlier confirmation suffices, as for any copy. The store is not kept open meanwhile, because
-/// the comparison may replace it.
+/// earlier confirmation suffices, as for any copy, or at a committed count of 1 one undisputed
+/// report. The store is not kept open meanwhile, because the comparison may replace it.
 void wait_for_committed_entries(ReplicaState& state, const std::weak_ptr<RocksStore>& store,
                                 bool allows_unconfirmed) {
   const auto member = state.voting_member.load();
@@ -41,16 +41,21 @@ void wait_for_committed_entries(ReplicaState& state, const std::weak_ptr<RocksSt
       request_time = state.read_clock() + digest_request_interval;
     }
     const recovery::StoreStatus status = state.store_status.load();
-    const bool is_confirmed = status.agreed_revisions_size() >= quorum_size &&
-                              status.agreed_revisions(quorum_size - 1) > committed_revision;
+    const auto has_agreeing_reports = [&](int report_count) {
+      return status.agreed_revisions_size() >= report_count &&
+             status.agreed_revisions(report_count - 1) > committed_revision;
+    };
     const recovery::StorePosition position = lock_store(store)->get_position();
     const bool is_caught_up = position.generation_id() == member->generation.id() &&
                               position.revision() >= committed_revision;
-    if (is_caught_up && (allows_unconfirmed || is_confirmed)) {
+    if (is_caught_up && (allows_unconfirmed || has_agreeing_reports(quorum_size))) {
       return;
     }
     if (state.read_clock() >= deadline) {
-      if (is_caught_up && recovery::is_copy_confirmed(state.get_view())) {
+      const recovery::ClusterView view = state.get_view();
+      if (is_caught_up &&
+          (recovery::is_copy_confirmed(view) ||
+           (has_agreeing_reports(1) && recovery::is_undisputed_single_replica(view)))) {
         return;
       }
       throw rpc::RpcError({grpc::FAILED_PRECONDITION,
