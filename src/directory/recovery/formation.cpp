@@ -221,6 +221,18 @@ std::optional<std::string> find_plan_defect(const FormationPlan& plan, const Clu
   return std::nullopt;
 }
 
+/// A wrong key file can be replaced without a loss, which `recover` and `restore` would risk.
+std::string describe_remedy(const ClusterView& view) {
+  for (const std::uint32_t index : list_indexes(view.get_reachable_replicas())) {
+    if (is_foreign(get_key_network_id(*view.statuses[index]), view.network_id)) {
+      return fmt::format(
+          "first replace the wrong key file, as this replica and replica {} have different ones",
+          index);
+    }
+  }
+  return "waiting for `cedarline recover` or `cedarline restore`";
+}
+
 bool is_named_by_store(const FormationPlan& plan, std::uint64_t generation_id) {
   return std::ranges::count(plan.stores, generation_id, &StorePosition::generation_id) > 0;
 }
@@ -325,8 +337,8 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
   for (const std::uint32_t index : plan.participants) {
     offers.push_back(&view.statuses[index]->member().offer());
   }
-  const auto wait_for_operator = [](const std::string& cause) {
-    return tl::unexpected(cause + ": waiting for `cedarline recover` or `cedarline restore`");
+  const auto wait_for_operator = [&](const std::string& cause) {
+    return tl::unexpected(cause + ": " + describe_remedy(view));
   };
   if (const auto loss = find_visible_loss(offers, majority_size); loss && !is_forced) {
     return wait_for_operator(*loss);

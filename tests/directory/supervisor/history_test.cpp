@@ -897,6 +897,19 @@ TEST_P(NetworkIdTest, RunningForeignSingleReplicaReplacesNoStore) {
   expect_service_with({0, 1, 2}, written);
 }
 
+TEST_P(NetworkIdTest, ForeignDiskWithItsKeysSuggestsNoRecovery) {
+  const Disk own_disk = std::exchange(get_disk(0), OperatorCommands::create_foreign_disk(3));
+  get_disk(0).generation->set_history_number(5);
+  start_with_foreign_keys(0);
+  expect_wait({1, 2}, "this replica and replica 0 have different ones");
+  for (const std::uint32_t index : {0, 1, 2}) {
+    EXPECT_THAT(tier.get_member_status(index).activity(), testing::Not(HasSubstr("cedarline")));
+  }
+  tier.kill_replica(0);
+  get_disk(0) = own_disk;
+  expect_service_with({0, 1, 2}, written);
+}
+
 TEST_P(NetworkIdTest, ExpectedFailureMajorityServesBesideAForeignSingleReplica) {
   start_foreign_single_replica();
   expect_service_with({1, 2}, written);
