@@ -13,5 +13,18 @@ simulated tests then failed, one for an additional hint update; two others chang
 callable 10.8 s after its promotion before, and within 0.1 s after.
 
 **Cost.** Such a peer takes one of its own slots, and sends a hint update. When four supernodes died beside 60 candidates, the means of
-80 seeds after 4 s were 13.8 promotions and 3 requests for supernodes before, and 12.9 and 15 after. An operator-run peer that is the
-only supernode still waits for its back-off.
+80 seeds after 4 s were 13.8 promotions and 3 requests for supernodes before, and 12.9 and 15 after.
+
+## An operator-run peer that is the only supernode (open)
+
+It still waits for its first back-off of 3 to 6 s. On real processes it attached 4.8 to 5.4 s after it began to serve, and 1.6 to 2.8 s after a restart
+(three runs each). Other clients are not affected.
+
+| Attempt: it attaches to itself if | Result |
+|---|---|
+| The directory names no other supernode when it begins to serve | Within 1 s. But so does each of several that start together, and `CandidatesReplaceALostPoolWithin4Seconds` (21 promotions, limit 20) and `LateRingIsAFailure` failed. |
+| A later sample names only this peer | No other test changed, but that sample comes too late: 3.8 to 4.6 s. |
+
+The first would also attach more supernodes to themselves, which [hides a block of UDP](bug-self-attachment-hides-udp-block.md).
+
+**Test.** `SoleOperatorRunPeerTest.ExpectedFailureAttachesToItselfWithin1Second`.

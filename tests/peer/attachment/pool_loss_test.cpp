@@ -71,6 +71,23 @@ TEST_F(PoolLossTest, ElectedPeerAttachesToItselfWithin1SecondAlthoughItsCacheNam
   EXPECT_TRUE(machine.is_attached_to(machine));
 }
 
+struct SoleOperatorRunPeerTest : PoolLossTest {
+  bool wait_until_attached(Duration timeout) {
+    return network.run_until([&] { return machine.is_attached_to(machine); }, timeout);
+  }
+
+  const Machine& machine = *add_machines(1, overlay::SupernodeMode::always).front();
+};
+
+TEST_F(SoleOperatorRunPeerTest, AttachesToItselfWithin7Seconds) {
+  EXPECT_TRUE(wait_until_attached(7s));
+}
+
+TEST_F(SoleOperatorRunPeerTest, ExpectedFailureAttachesToItselfWithin1Second) {
+  ASSERT_TRUE(network.run_until([&] { return machine.get_role() == Role::supernode; }, 1min));
+  EXPECT_TRUE(wait_until_attached(1s));
+}
+
 TEST_F(PoolLossTest, ClientsBackOffFromTheDirectoryInALongOutage) {
   const Machines clients = start_and_kill_pool();
   network.run_for(3min);
