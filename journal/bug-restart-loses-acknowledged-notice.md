@@ -27,8 +27,21 @@ Validating always by a hint update sent a second request after each long partiti
 
 **Open.** A notice is still lost if each supernode that takes it fails before passing it on, while the device keeps another attachment and
 is away for under 3 s. The device cannot ring, and its periodic validation ends the session within an hour.
-`UnforwardedNoticeTest.ExpectedFailureDeviceLearnsOfItAlthoughThoseSupernodesRestart` shows it. Not tried: a supernode could acknowledge a notice only
-once it has passed it on, but for a device that is dead, as most are, the replicas would then repeat it.
+`UnforwardedNoticeTest.ExpectedFailureDeviceLearnsOfItAlthoughThoseSupernodesRestart` shows it.
+
+**Attempt, rejected.** The supernode with the lookup acknowledged a password sign-in's notice only once the device or one of its supernodes had it, or the index
+named none. That test then passed, as did the other simulated tests of takeovers, attachments and supernodes. With six simulated supernodes and three replicas, one run each:
+
+| | Before | After |
+|---|---|---|
+| Sign-in that replaces a session in a call, at round trips of 300 ms | 0.9 s | 1.5 s |
+| Notices from replicas for one takeover | 12 | 12 |
+| The same, if the device has died with its supernodes | 88 | 144 |
+| Notices for 50 takeovers at 100 a second | 1,453 | 1,453 |
+| Notices for 500 | 6,754 | 11,703 |
+
+The grant waits for that acknowledgement, so each takeover of a call pays for the lookup. And a supernode at its limit of lookups makes the replicas
+send the notice to others, which adds load in a storm. The batched notices of resumes would still be lost. That outweighs a fault in which no old session rings.
 
 **Cost.** `cedarline simulate` at 6,000 clients, seeds 1 to 3. Validations count as datagrams, but not as attempts. No difference clearly exceeds that between seeds.
 
