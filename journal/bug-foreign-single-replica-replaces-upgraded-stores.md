@@ -18,4 +18,15 @@ The third was found by reading, and shown only in the simulated tier.
 fix. `WithholdingEndsOnceTheMajorityHasTheRightKeys` was added after it. The tester's script holds. No model has key files.
 
 **Open.** Sound replicas wait until the operator stops a foreign replica that serves alone, although they are a majority
-(`ExpectedFailureMajorityServesBesideAForeignSingleReplica`). Forming without it was not tried.
+(`ExpectedFailureMajorityServesBesideAForeignSingleReplica`).
+
+**Attempt.** A formation needs each participant's offer and acceptance, and a replica that serves publishes neither. So `get_view` replaced the
+status of a foreign voter at a count of 1 by a withheld offer that accepts the own plan (15 lines). In the simulated tier, both expected
+failures then passed, as did a case with one sound replica behind the other. Both cases of `RunningForeignSingleReplicaReplacesNoStore`
+failed, because they expect the wait and its message. No lost write was seen. It is not kept, as riskier than the bug:
+
+- The sound replicas no longer name the foreign one, which keeps serving another network at this one's address.
+- It invents an acceptance. The formation's safety rests on each participant having published the plan's hash, and no model has key files
+  to check an exception.
+
+The wait loses no write, names the replica, and follows an operator's error.

@@ -23,6 +23,18 @@ revisions, with no entries between them, and each difference could be the effect
 store cannot serve either, because it lacks acknowledged writes. The remaining choice is to stop until an operator decides,
 whenever one store is lost and another is outdated, although the third is almost always sound. The case needs two faulty disks of three.
 
+**Attempt at waiting.** The outdated replica was made to download nothing from a source that lacks confirmation. Each cell is one run on
+real processes, read 40 s after the start. One store was lost and one outdated in all four.
+
+| The third store | Downloading, as now | Waiting |
+|---|---|---|
+| Differs | Three serve, and a sign-in gets `unknown_user`. The sound store is in `replaced-1`. `backup` succeeds | One serves, and a sign-in gets `unknown_user`. `backup` is refused |
+| Is sound | Three serve, and `backup` succeeds | One serves, and `backup` is refused |
+
+So waiting prevents no wrong answer, and keeps no store that `replaced-N` does not keep. It does prevent a backup of the differing store. But no
+later comparison can end the wait, so it leaves a sound directory with one usable store. (The replica that had lost its store had none
+either, which was not traced.) It is not kept.
+
 **Test.** `test_store_that_an_unconfirmed_one_replaces_is_kept` and the last assertion of
 `test_unconfirmed_store_is_not_backed_up_and_keeps_its_log` failed before the fix. `CopyDecidesNoDisputeOfTwoConfirmedStores` and
 `RetainsMoreForAnAbsentReplicaWhileAStoreLacksConfirmation` are new.
