@@ -25,7 +25,8 @@ struct PoolSample {
   /// Serving supernodes that reported lately, favouring those with free slots, in distinct failure
   /// domains where possible.
   std::vector<Address> supernodes;
-  /// Other reporting peers of any role, as dial-back partners. Only in reply to report_role.
+  /// Other reporting peers of any role, as dial-back partners. Only in reply to report_role, and
+  /// to fetch_supernodes with `needs_partners`.
   std::vector<Address> partners;
   /// An estimate of the serving supernodes in the whole network.
   std::uint32_t supernode_count = 0;
@@ -136,7 +137,7 @@ class DirectoryService {
 
   /// The last resort of re-attachment, traced as AttemptKind::reattach. The location hint becomes
   /// `attachments`, filled up with the first supernodes of the sample.
-  virtual void fetch_supernodes(TimePoint now, const AddressList& attachments,
+  virtual void fetch_supernodes(TimePoint now, const AddressList& attachments, bool needs_partners,
                                 Callback<PoolSample> callback) = 0;
 
   /// Offers this peer's validated UDP source address for other peers' samples.

@@ -38,6 +38,14 @@ struct FirewallTest : testing::Test, test::AttachmentNetwork {
     }
   }
 
+  Machines add_firewalled_clients(int count) {
+    Machines added = add_clients(count);
+    for (const Machine* machine : added) {
+      firewalled_addresses.insert(machine->host.address);
+    }
+    return added;
+  }
+
   std::set<Address> firewalled_addresses;
   std::map<std::pair<Address, Address>, TimePoint> flow_times;
 };
@@ -185,6 +193,38 @@ TEST_F(FirewallTest, OnlyReachablePeerServesAgainAlthoughItAttachesToAFirewalled
   network.run_for(30s);
   EXPECT_EQ(get_clients_of(reachable).size(), clients.size() + 1);
 }
+
+TEST_F(FirewallTest, ClientsThatAFullPoolRefusesAskNoPartner) {
+  config.supernode.capacity = 2;
+  add_supernodes(1);
+  add_firewalled_clients(12);
+  network.run_for(5min);
+  ASSERT_FALSE(
+      select_machines([](Machine& machine) { return machine.get_attachments().empty(); }).empty());
+  EXPECT_EQ(partner_fetch_count, 0);
+}
+
+struct FirewalledPoolTest : FirewallTest, testing::WithParamInterface<int> {};
+
+TEST_P(FirewalledPoolTest, OnlyReachablePeerServesNewClientsThatReachNoListedSupernode) {
+  measures_uplinks = true;  // The supernode's probes open its firewall to the listed partners.
+  const Machine& firewalled = *add_firewalled_peers(1).front();
+  ASSERT_TRUE(network.run_until([&] { return firewalled.get_role() == Role::supernode; }, 60s));
+  const Machine& reachable = *add_machines(1, SupernodeMode::automatic).front();
+  network.run_for(GetParam() * 1s);
+  ASSERT_TRUE(reachable.is_attached_to(firewalled));
+  ASSERT_EQ(reachable.get_role(), Role::client);
+  const Machines clients = add_firewalled_clients(2);
+  network.run_for(60s);
+  for (const Machine* client : clients) {
+    EXPECT_TRUE(client->is_attached_to(reachable));
+  }
+  network.run_for(10min);
+  EXPECT_EQ(count_peers_without_primary(), 0U);
+  EXPECT_EQ(std::ranges::count(reachable.peer->roles, Role::supernode), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(ClientStartSeconds, FirewalledPoolTest, testing::Values(15, 100, 1000));
 
 }  // namespace
 }  // namespace cedarline::supernode

@@ -55,6 +55,7 @@ struct PoolRegistry {
   bool measures_uplinks = false;
   int sign_in_count = 0;
   int fetch_count = 0;
+  int partner_fetch_count = 0;
   overlay::AddressList last_fetch_attachments;
 };
 
@@ -158,26 +159,32 @@ struct AttachmentPeer final : Node,
       handle_change(now, overlay::Change::signed_in);
     });
   }
-  void fetch_supernodes(TimePoint now, const overlay::AddressList& held,
+  void fetch_supernodes(TimePoint now, const overlay::AddressList& held, bool needs_partners,
                         overlay::Callback<overlay::PoolSample> callback) override {
     ++registry.fetch_count;
     registry.last_fetch_attachments = held;
-    reply_with_sample(now, std::move(callback));
+    registry.partner_fetch_count += needs_partners ? 1 : 0;
+    reply_with_sample(now, needs_partners, std::move(callback));
   }
   void report_role(TimePoint now, const overlay::RoleReport& report,
                    overlay::Callback<overlay::PoolSample> callback) override {
     if (!registry.is_cut_off(host.address)) {
       registry.reports[host.address] = {report.role, now};
     }
-    reply_with_sample(now, std::move(callback));
+    reply_with_sample(now, true, std::move(callback));
   }
-  void reply_with_sample(TimePoint now, overlay::Callback<overlay::PoolSample> callback) {
-    replies.emplace(now + directory_rtt, [this, callback = std::move(callback)](TimePoint now) {
-      Result<overlay::PoolSample> sample = registry.sample_pool();
-      sample->observed_address = host.address;
-      callback(now,
-               registry.is_cut_off(host.address) ? make_error(ErrorCode::unavailable, "") : sample);
-    });
+  void reply_with_sample(TimePoint now, bool has_partners,
+                         overlay::Callback<overlay::PoolSample> callback) {
+    replies.emplace(
+        now + directory_rtt, [this, has_partners, callback = std::move(callback)](TimePoint now) {
+          Result<overlay::PoolSample> sample = registry.sample_pool();
+          if (!has_partners) {
+            sample->partners.clear();
+          }
+          sample->observed_address = host.address;
+          callback(now, registry.is_cut_off(host.address) ? make_error(ErrorCode::unavailable, "")
+                                                          : sample);
+        });
   }
 
   // Attachment and election use none of these.

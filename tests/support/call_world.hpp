@@ -285,7 +285,7 @@ struct CallClient final : CallNode,
     world.complete_later(callback, result, service_rtt);
   }
 
-  void fetch_supernodes(TimePoint, const overlay::AddressList&,
+  void fetch_supernodes(TimePoint, const overlay::AddressList&, bool,
                         overlay::Callback<overlay::PoolSample> callback) override {
     overlay::PoolSample sample;
     if (!world.sampled_addresses.empty()) {

@@ -94,7 +94,7 @@ class PresenceDirectory final : public overlay::DirectoryService {
   void request_permit(TimePoint, const link::SessionId&,
                       overlay::Callback<overlay::RingPermit>) override {}
   void fetch_location_hint(TimePoint, UserId, overlay::Callback<overlay::Location>) override {}
-  void fetch_supernodes(TimePoint, const overlay::AddressList&,
+  void fetch_supernodes(TimePoint, const overlay::AddressList&, bool,
                         overlay::Callback<overlay::PoolSample>) override {}
   void report_role(TimePoint, const overlay::RoleReport&,
                    overlay::Callback<overlay::PoolSample>) override {}

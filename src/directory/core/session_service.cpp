@@ -302,6 +302,10 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
     return dated;
   };
   proto::Response response;
+  const auto add_partners = [&] {
+    add_addresses(*response.mutable_pool()->mutable_partners(),
+                  context_.state.get_pool().sample_partners(context_.sampling_random, row.user));
+  };
   switch (request.operation_case()) {
     case Request::kGetPermit:
       return add_log_time(evaluate_permit(row, request.get_permit()));
@@ -338,14 +342,17 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
         added.erase(std::remove(added.begin(), added.end(), wire::to_address(attachment)),
                     added.end());
       }
-      return sample_pool(added);
+      response = sample_pool(added);
+      if (request.get_supernodes().needs_partners()) {
+        add_partners();
+      }
+      return response;
     }
     case Request::kReportRole:
       response = sample_pool({});
       response.set_epoch_floor(context_.state.get_version_offsets().latest);
       response.mutable_pool()->set_observed_address(pending.requester.source.address.to_integer());
-      add_addresses(*response.mutable_pool()->mutable_partners(),
-                    context_.state.get_pool().sample_partners(context_.sampling_random, row.user));
+      add_partners();
       return response;
     default:
       return response;

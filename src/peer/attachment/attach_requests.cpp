@@ -127,7 +127,7 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     context_.broadcast.handle_epoch_floor_claimed(now, response->epoch_floor());
   }
   add_referrals(now, *response);
-  directory_fallback_.handle_overlay_response(now);
+  directory_fallback_.handle_overlay_response(now, address);
   if (response->attachment_id() == 0) {
     handle_loss(now, *entry,
                 std::clamp<Duration>(response->retry_after_ms() * 1ms, retry_after_min,

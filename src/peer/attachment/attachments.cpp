@@ -91,7 +91,7 @@ void Attachments::start_session(TimePoint now) {
   }
   cache_.add_supernodes(now, previous);
   cache_.add_supernodes(now, session->supernodes);
-  directory_fallback_.start_session(session->supernodes);
+  directory_fallback_.start_session(now, session->supernodes);
   update_attachments(now);
 }
 

@@ -22,6 +22,10 @@ constexpr Duration hint_update_delay = 150ms;
 constexpr Duration hint_update_interval = 3s;
 constexpr Duration failed_request_delay = 2s;
 constexpr Duration expedited_fetch_interval = 2s;
+/// The directory drops a dead supernode after 15 s, so one that it lists for longer is alive.
+constexpr Duration pool_unreachable_timeout = 20s;
+/// In a larger pool, which one sample cannot list, peers have partners for the reachability test.
+constexpr std::uint32_t untested_pool_size_max = 8;
 
 }  // namespace
 
@@ -33,12 +37,13 @@ DirectoryFallback::DirectoryFallback(overlay::Context& context,
       attachments_(attachments),
       handle_result_(std::move(handle_result)) {}
 
-void DirectoryFallback::start_session(std::span<const Address> supernodes) {
+void DirectoryFallback::start_session(TimePoint now, std::span<const Address> supernodes) {
   ++session_count_;
   fetch_time_ = hint_update_time_ = no_deadline;
   earliest_request_time_ = TimePoint::min();
   fetch_count_ = 0;
   is_request_open_ = has_had_notice_holder_ = needs_validation_ = false;
+  pool_silence_start_time_ = supernodes.empty() ? no_deadline : now;
   set_location_hint({}, supernodes);
 }
 
@@ -53,6 +58,22 @@ void DirectoryFallback::set_location_hint(overlay::AddressList held,
   failure_count_ = 0;
 }
 
+// Call before `sample` replaces the location hint.
+void DirectoryFallback::update_pool_silence(TimePoint now, const overlay::PoolSample& sample) {
+  const bool is_hint_listed = absl::c_any_of(sample.supernodes, [this](const Address& address) {
+    return absl::c_linear_search(attachments_.location_hint, address);
+  });
+  if (sample.supernodes.empty() || sample.supernode_count > untested_pool_size_max) {
+    pool_silence_start_time_ = no_deadline;
+  } else if (!is_hint_listed || pool_silence_start_time_ == no_deadline) {
+    pool_silence_start_time_ = now;
+  }
+}
+
+bool DirectoryFallback::is_pool_unreachable(TimePoint now) const {
+  return pool_silence_start_time_ <= now - pool_unreachable_timeout;
+}
+
 Duration DirectoryFallback::draw_fetch_delay(TimePoint now) const {
   if (!context_.config.policy.jittered_backoff) {
     return first_fetch_delay;
@@ -65,7 +86,10 @@ Duration DirectoryFallback::draw_fetch_delay(TimePoint now) const {
   return backoff.draw_delay(context_.random, fetch_count_, 0.5);
 }
 
-void DirectoryFallback::handle_overlay_response(TimePoint now) {
+void DirectoryFallback::handle_overlay_response(TimePoint now, const Address& source) {
+  if (absl::c_linear_search(attachments_.location_hint, source)) {
+    pool_silence_start_time_ = no_deadline;
+  }
   if (fetch_time_ != no_deadline) {
     fetch_time_ = std::clamp(now + 2 * first_fetch_delay, fetch_time_, fetch_time_limit_);
   }
@@ -97,7 +121,7 @@ void DirectoryFallback::update_notice_holders(TimePoint now, bool is_hint_stale)
 void DirectoryFallback::update_requests(TimePoint now) {
   const bool is_attached = attachments_.count_entries(&Attachment::is_healthy) > 0;
   if (is_attached) {
-    fetch_time_ = no_deadline;
+    fetch_time_ = pool_silence_start_time_ = no_deadline;
     fetch_count_ = 0;
     supernode_count_ = 0;
     replacement_deadline_ = now + pool_replacement_timeout;
@@ -141,7 +165,7 @@ void DirectoryFallback::send_request(TimePoint now) {
   fetch_time_ = hint_update_time_ = no_deadline;
   fetch_count_ += fetch_count_ < UINT8_MAX ? 1 : 0;
   directory_.fetch_supernodes(
-      now, held,
+      now, held, is_pool_unreachable(now),
       [this, held, session_count = session_count_,
        is_validation = std::exchange(needs_validation_, false)](
           TimePoint now, const Result<overlay::PoolSample>& sample) {
@@ -154,13 +178,21 @@ void DirectoryFallback::send_request(TimePoint now) {
           earliest_request_time_ =
               now + std::max<Duration>(sample.error().retry_after, failed_request_delay);
           replacement_deadline_ = TimePoint::min();  // The directory may be overloaded.
+          pool_silence_start_time_ = no_deadline;    // The client's own network may be down.
           handle_result_(now, {});
           return;
         }
         earliest_request_time_ = held.empty() ? now : now + hint_update_interval;
         supernode_count_ = std::max(supernode_count_, sample->supernode_count);
+        update_pool_silence(now, *sample);
         set_location_hint(held, sample->supernodes);
-        handle_result_(now, sample->supernodes);
+        std::vector<Address> addresses = sample->supernodes;
+        // The supernodes may serve untested behind firewalls. A partner that this client reaches
+        // serves once the client has kept asking it (FallbackPolicy::evaluate_starvation).
+        if (is_pool_unreachable(now)) {
+          addresses.insert(addresses.end(), sample->partners.begin(), sample->partners.end());
+        }
+        handle_result_(now, addresses);
       });
 }
 

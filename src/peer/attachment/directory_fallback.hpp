@@ -13,16 +13,16 @@ namespace cedarline::peer {
 /// client's takeover notices, because one of these requests may then spare a validation.
 class DirectoryFallback {
  public:
-  /// `handle_result` runs after each request, with the supernodes that it returned.
+  /// `handle_result` runs after each request, with the addresses to try, in that order.
   using ResultHandler = std::function<void(TimePoint now, std::span<const Address> supernodes)>;
 
   DirectoryFallback(overlay::Context& context, overlay::DirectoryService& directory,
                     AttachmentSet& attachments, ResultHandler handle_result);
 
-  void start_session(std::span<const Address> supernodes);
+  void start_session(TimePoint now, std::span<const Address> supernodes);
 
   /// A peer of the overlay has answered. It knows of any supernode that the directory knows of.
-  void handle_overlay_response(TimePoint now);
+  void handle_overlay_response(TimePoint now, const Address& source);
 
   /// An attachment was given up for its silence, or has begun to drain.
   void count_failed_attachment() { failure_count_ += failure_count_ < attachments_max ? 1 : 0; }
@@ -41,6 +41,8 @@ class DirectoryFallback {
   void update_notice_holders(TimePoint now, bool is_hint_stale);
   void send_request(TimePoint now);
   void set_location_hint(overlay::AddressList held, std::span<const Address> sample);
+  void update_pool_silence(TimePoint now, const overlay::PoolSample& sample);
+  bool is_pool_unreachable(TimePoint now) const;
   Duration draw_fetch_delay(TimePoint now) const;
 
   overlay::Context& context_;
@@ -56,6 +58,9 @@ class DirectoryFallback {
   /// Until then, the pool's size bounds the back-off. Only an attachment, of any session, sets it:
   /// the pool's size does not bound the number of clients that it has never served.
   TimePoint replacement_deadline_ = TimePoint::min();
+  /// Since then the client has been detached, and the directory has kept listing supernodes of the
+  /// location hint, none of which has answered.
+  TimePoint pool_silence_start_time_ = no_deadline;
   /// The largest that the directory has reported since the client last had a healthy attachment.
   std::uint32_t supernode_count_ = 0;
   std::uint32_t session_count_ = 0;

@@ -19,7 +19,7 @@ void HttpsRelayFinder::request_sample(TimePoint now) {
   }
   is_request_open_ = true;
   context_.directory.fetch_supernodes(
-      now, attachments,
+      now, attachments, false,
       callbacks_.wrap_callback(std::bind_front(&HttpsRelayFinder::handle_sample, this)));
 }
 

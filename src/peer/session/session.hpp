@@ -68,7 +68,7 @@ class Session final : public overlay::Component,
                       overlay::Callback<overlay::RingPermit> callback) override;
   void fetch_location_hint(TimePoint now, UserId user,
                            overlay::Callback<overlay::Location> callback) override;
-  void fetch_supernodes(TimePoint now, const overlay::AddressList& attachments,
+  void fetch_supernodes(TimePoint now, const overlay::AddressList& attachments, bool needs_partners,
                         overlay::Callback<overlay::PoolSample> callback) override;
   void report_role(TimePoint now, const overlay::RoleReport& report,
                    overlay::Callback<overlay::PoolSample> callback) override;

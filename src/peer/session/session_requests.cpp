@@ -255,12 +255,14 @@ void Session::fetch_location_hint(TimePoint now, UserId user,
 }
 
 void Session::fetch_supernodes(TimePoint now, const overlay::AddressList& attachments,
+                               bool needs_partners,
                                overlay::Callback<overlay::PoolSample> callback) {
   proto::SessionRequest request;
   proto::SupernodeRequest& operation = *request.mutable_get_supernodes();
   for (const Address& attachment : attachments) {
     operation.add_attachments(attachment.to_integer());
   }
+  operation.set_needs_partners(needs_partners);
   send_request(now, std::move(request), now + command_timeout,
                adapt_callback(std::move(callback), convert_pool));
 }

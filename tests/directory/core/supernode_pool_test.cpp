@@ -84,11 +84,11 @@ TEST_F(SupernodePoolTest, FetchingSupernodesReplacesTheHint) {
   std::vector<Packet> earlier_fetch;
   record_packets(ann, earlier_fetch, true);
   ASSERT_TRUE(ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes,
-                                                   overlay::AddressList{}));
+                                                   overlay::AddressList{}, false));
   network.filter = nullptr;
   const Address attachment = devices[5].host.address;
   const auto sample = ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes,
-                                                           overlay::AddressList{attachment})
+                                                           overlay::AddressList{attachment}, false)
                           .value();
   replay_packets(earlier_fetch);
   EXPECT_THAT(fetch_location(devices[0], "ann").value().supernodes,
@@ -102,12 +102,12 @@ TEST_F(SupernodePoolTest, FetchAfterManyFailedOnesReplacesTheHint) {
     network.filter = [&](const Packet& packet) { return packet.source != ann.host.address; };
     const overlay::AddressList attachments{Address{0x0e000001, failure_count}};
     for (int count = 0; count < failure_count; ++count) {
-      ASSERT_FALSE(
-          ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes, attachments));
+      ASSERT_FALSE(ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes,
+                                                        attachments, false));
     }
     network.filter = nullptr;
     ASSERT_TRUE(
-        ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes, attachments));
+        ann.run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes, attachments, false));
     EXPECT_THAT(fetch_location(devices[0], "ann").value().supernodes,
                 ElementsAreArray(attachments));
   }
@@ -136,6 +136,24 @@ TEST_F(SupernodePoolTest, ReportReturnsObservedAddressAndCandidatesBeforeClients
   EXPECT_EQ(sample.candidate_count, 1);
   EXPECT_THAT(sample.partners, ElementsAre(devices[1].host.address, devices[0].host.address));
   EXPECT_THAT(sample.supernodes, ElementsAre(devices[3].host.address, devices[2].host.address));
+}
+
+TEST_F(SupernodePoolTest, FetchReturnsPartnersOnlyOnRequestAndKeepsThemOutOfTheHint) {
+  add_users(2);
+  ASSERT_TRUE(report_role(devices[0], Role::client));
+  ASSERT_TRUE(report_role(devices[1], Role::supernode));
+  SessionDevice& ann = add_signed_in_device("ann");
+  const auto fetch_partners = [&](bool needs_partners) {
+    return ann
+        .run_request<overlay::PoolSample>(&peer::Session::fetch_supernodes, overlay::AddressList{},
+                                          needs_partners)
+        .value()
+        .partners;
+  };
+  EXPECT_TRUE(fetch_partners(false).empty());
+  EXPECT_THAT(fetch_partners(true), ElementsAre(devices[0].host.address));
+  EXPECT_THAT(fetch_location(devices[0], "ann").value().supernodes,
+              ElementsAre(devices[1].host.address));
 }
 
 TEST_F(SupernodePoolTest, OneAccountAddsAtMostTheDefaultCapacityToTheFreeSlots) {

@@ -607,7 +607,7 @@ TEST_F(TakeoverNoticeTest, NoticeWithAnotherKeyEndsNothing) {
 TEST_F(TakeoverNoticeTest, HintCannotDirectNoticesAtAHostThatIsNoSupernode) {
   const Address third_party{0x0d000001, 53};
   ASSERT_TRUE(add_signed_in_device("eve").run_request<overlay::PoolSample>(
-      &peer::Session::fetch_supernodes, overlay::AddressList{third_party}));
+      &peer::Session::fetch_supernodes, overlay::AddressList{third_party}, false));
   std::size_t packet_count = 0;
   network.filter = [&](const Packet& packet) {
     packet_count += packet.destination.address == third_party ? 1 : 0;
