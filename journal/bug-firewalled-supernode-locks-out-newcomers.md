@@ -20,10 +20,18 @@ peers serve beside a working supernode.
 |---|---|---|
 | The tester's script, time to the first call | None in 154 s | 53 s |
 | Its variants with a firewall, `--supernode never` or a restart, one run each | None, by the tester's report | 36 to 59 s |
+| The script with `--relay-only` or UDP-blocked clients, one run each | Unattached for 6 minutes, by the report | 40 and 46 s |
 | Simulation of 1 to 7 firewalled eligible peers and 1 to 10 clients, 160 runs, time until all attach | Not run | At most 59 s |
 
 **Cost.** A client that is cut off from all of a small tested pool, but not from the directory, also asks the partners, and can so promote
 a few. Up to 8 partners stay in its cache, as former supernodes do.
 
-**Not covered**, by reasoning. The first newcomers still wait for up to about a minute. The public peer must be among the 8 partners of a sample, and so
-have reported within 90 s. It does while it lacks partners, but if its dial-backs go undelivered, its reports back off to about 17 minutes.
+## A public peer that is not listed (open)
+
+The public peer must be among the 8 partners of a sample, and so have reported within 90 s. It does while it lacks partners. If a partner that nobody
+reaches stays listed, its dial-backs go undelivered, and its reports back off to about 17 minutes. With such a partner in the simulated directory,
+the first clients attached after 41, 50, 363 and 839 s. An upgraded partner that is itself detached asks the public peer, as any client does.
+
+More frequent reports were not tried: they would change the dial-back partners of tested pools too.
+
+**Test.** `FirewallTest.ExpectedFailureReachablePeerWithUndeliveredDialBacksServesNewClients`.

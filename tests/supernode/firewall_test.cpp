@@ -204,6 +204,29 @@ TEST_F(FirewallTest, ClientsThatAFullPoolRefusesAskNoPartner) {
   EXPECT_EQ(partner_fetch_count, 0);
 }
 
+TEST_F(FirewallTest, ExpectedFailureReachablePeerWithUndeliveredDialBacksServesNewClients) {
+  measures_uplinks = true;
+  const Machine& firewalled = *add_firewalled_peers(1).front();
+  ASSERT_TRUE(network.run_until([&] { return firewalled.get_role() == Role::supernode; }, 60s));
+  const Machine& reachable = *add_machines(1, SupernodeMode::automatic).front();
+  const auto run_with_unreachable_partner = [&](Duration duration) {
+    for (const TimePoint end_time = network.now + duration; network.now < end_time;) {
+      reports[Address{1, 1}] = {Role::client, network.now};
+      network.run_for(10s);
+    }
+  };
+  run_with_unreachable_partner(1h);
+  // The next report is then at least 6 minutes away, and the directory lists the peer for 90 s.
+  for (int count = 0; count < 200 && network.now - reports[reachable.host.address].time > 10s;
+       ++count) {
+    run_with_unreachable_partner(10s);
+  }
+  run_with_unreachable_partner(90s);
+  const Machine& client = *add_firewalled_clients(1).front();
+  run_with_unreachable_partner(2min);
+  EXPECT_TRUE(client.is_attached_to(reachable));
+}
+
 struct FirewalledPoolTest : FirewallTest, testing::WithParamInterface<int> {};
 
 TEST_P(FirewalledPoolTest, OnlyReachablePeerServesNewClientsThatReachNoListedSupernode) {
