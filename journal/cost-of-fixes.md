@@ -42,6 +42,9 @@ The reference systems, in the same runs:
   after all figures above were printed. Its only result is 4,412 µs, at `ff51f76`, so it has no comparison.
 - `bench/` is the same in both commits, but each built the load generators from its own sources. `overload` was not run.
 
+A repetition of `resume` and `call_setup` at `fbf8d14` gave no figure: a timeout of 105 s ended all six runs before they printed. The CPU cost per
+operation of the fixes after `0894ab2` is therefore unknown.
+
 ## The loss of the pool, at `945a53e`
 
 The commits ran `cedarline storm scenarios/pool-loss.toml --seed N` alternately, `ff51f76` first, on the same kind of machine. Each

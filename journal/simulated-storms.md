@@ -85,4 +85,13 @@ The full populations, with the command above. None violated a promise or dropped
 | `pool-loss` | 106 | 0 of 1,707 | 1.68 | **4.52** | 1.28 | 40 |
 
 Seed 90419 also missed `overload_exits`. The longest presence lag and the failed calls of `pool-loss`, and the audio gaps of `sharp-storm`, are higher than in
-the first table. The cause was not traced.
+the first table.
+
+Ten fresh seeds of `pool-loss`, 111 to 120, ran at two commits to see whether that is a regression. None violated a promise or dropped a call. The presence
+lag did not rise. The failed calls did again, by too few to exclude chance; all 20 had an end that had just lost its supernodes. The audio gaps of
+`sharp-storm` were not compared again.
+
+| Commit | Failed calls | Presence, max | Runs that miss an `[expect]` bound |
+|---|---|---|---|
+| 945a53e | 13 of 16,818 | 29-40 | 1: orphans, 4.02 s |
+| fbf8d14 | 20 of 16,820 | 28-38 | 2: orphans, 5.05 s; audio gap, 2.02 s |
