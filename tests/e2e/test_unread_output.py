@@ -19,7 +19,7 @@ from measure_alerts import fetch_page
 
 @contextlib.contextmanager
 def run_on_terminal(*arguments: Argument, ready_text: bytes) -> Iterator[subprocess.Popen[bytes]]:
-    """Stop the terminal's output, as Ctrl-S does, once the program has printed `ready_text`."""
+    """Stop the terminal's output, as Ctrl-S does, after the line that contains `ready_text`."""
     master, terminal = os.openpty()
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(os.close, master)
@@ -33,7 +33,8 @@ def run_on_terminal(*arguments: Argument, ready_text: bytes) -> Iterator[subproc
         def is_ready() -> bool:
             with contextlib.suppress(BlockingIOError):
                 output.extend(os.read(master, 65536))
-            return ready_text in output
+            # A terminal takes a line in parts, and `up` reaps no node until it has written all.
+            return b"\n" in output.partition(ready_text)[2]
 
         wait_until(is_ready, START_TIMEOUT)
         termios.tcflow(terminal, termios.TCOOFF)
