@@ -83,6 +83,12 @@ def test_copy_of_an_unconfirmed_store_outvotes_no_other(cluster: Cluster) -> Non
     for replica in (faulty, copy):
         replica.wait_for_state("state digest")
 
+    # The sound store will have to apply reports of the differing one after that has been removed.
+    sound.stop_process()
+    revision = faulty.get_metric("durable_revision")
+    # The metric lags by up to 1 s, in which the dispute adds about 20 entries.
+    wait_until(lambda: faulty.get_metric("durable_revision") > revision + 30)
+
     # The manual's remedy for ReplicasDisagree. The copies then confirm each other.
     kill_replicas(cluster.replicas)
     for replica in (faulty, copy):

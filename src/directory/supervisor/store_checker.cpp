@@ -16,6 +16,14 @@ constexpr int first_comparison_request_count = 4;
 /// An empty file among those of the store, which no checkpoint includes.
 constexpr const char* copy_mark_name = "unconfirmed-copy";
 
+/// Whether that replica is known to have no store that reports a digest.
+bool has_no_vote(const recovery::ClusterView& view, std::uint32_t index) {
+  const auto& status = view.statuses[index];
+  return status && status->store().is_inspected() &&
+         (status->store().is_unconfirmed_copy() ||
+          !(status->store().has_position() || status->store().has_closed_position()));
+}
+
 }  // namespace
 
 void mark_unconfirmed_copy(const std::filesystem::path& store_path) {
@@ -49,10 +57,15 @@ void StoreChecker::request_digests_periodically(const std::stop_token& stop_toke
 }
 
 void StoreChecker::poll_first_comparison(TimePoint now, const recovery::ClusterView& view) {
+  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
+    if (has_no_vote(view, index)) {
+      clear_replayed_mismatch(index);
+    }
+  }
   const recovery::ReplicaStatus& own = view.get_own_status();
   if (!own.store().is_caught_up() || !own.member().has_leader()) {
     comparison_deadline_ = no_deadline;
-  } else if (now >= comparison_deadline_ && !has_mismatch_) {
+  } else if (now >= comparison_deadline_ && !has_mismatch()) {
     has_timed_out_ = true;
   } else if (is_comparison_pending() && now >= next_request_time_) {
     const Duration timeout = first_comparison_timeout + 4 * view.rtt_max;
@@ -75,21 +88,30 @@ void StoreChecker::describe_comparison(recovery::StoreStatus& status) const {
 }
 
 bool StoreChecker::is_comparison_pending() const {
-  return !is_confirmed_ && (!has_timed_out_ || has_mismatch_);
+  return !is_confirmed_ && (!has_timed_out_ || has_mismatch());
+}
+
+void StoreChecker::record_mismatch(const DigestEntry& report) {
+  if (state_.store_status.load().is_caught_up() || report.replica_index >= peer_address_count_max) {
+    has_live_mismatch_ = true;
+  } else {
+    replayed_mismatches_ |= 1U << report.replica_index;
+  }
+}
+
+void StoreChecker::clear_replayed_mismatch(std::uint64_t replica_index) {
+  if (replica_index < peer_address_count_max) {
+    replayed_mismatches_ &= ~(1U << replica_index);
+  }
 }
 
 bool StoreChecker::is_undisputed(const recovery::ClusterView& view) const {
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    const auto& status = view.statuses[index];
-    const bool has_no_vote =
-        status && status->store().is_inspected() &&
-        (status->store().is_unconfirmed_copy() ||
-         !(status->store().has_position() || status->store().has_closed_position()));
-    if (index != view.own_index && !comparison_.has_agreed(index) && !has_no_vote) {
+    if (index != view.own_index && !comparison_.has_agreed(index) && !has_no_vote(view, index)) {
       return false;
     }
   }
-  return !has_mismatch_;
+  return !has_mismatch();
 }
 
 void StoreChecker::remove_copy_mark() {
@@ -134,9 +156,15 @@ bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
   }
   const recovery::ClusterView view = state_.get_view();
   const std::uint32_t majority_size = view.get_majority_size();
+  const std::uint32_t previous_agreeing_count =
+      comparison_.count_agreeing_reports(digest_entry->request_revision);
   const DigestVerdict verdict = comparison_.add_report(
       *digest_entry, majority_size,
       view.get_own_status().member().generation().configuration().replica_count());
+  if (comparison_.count_agreeing_reports(digest_entry->request_revision) >
+      previous_agreeing_count) {
+    clear_replayed_mismatch(digest_entry->replica_index);
+  }
   track_agreement(*digest_entry, verdict, majority_size);
   switch (verdict) {
     case DigestVerdict::undecided:
@@ -148,7 +176,7 @@ bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
       break;
     case DigestVerdict::different:
       ++state_.integrity_counters.digest_mismatch_count;
-      has_mismatch_ = true;
+      record_mismatch(*digest_entry);
       log_event("digest_mismatch", {{"revision", digest_entry->request_revision},
                                     {"other_replica", digest_entry->replica_index}});
       break;

@@ -37,6 +37,9 @@ class StoreChecker {
   void track_agreement(const DigestEntry& report, DigestVerdict verdict,
                        std::uint32_t majority_size);
   bool is_comparison_pending() const;
+  bool has_mismatch() const { return has_live_mismatch_ || replayed_mismatches_ != 0; }
+  void record_mismatch(const DigestEntry& report);
+  void clear_replayed_mismatch(std::uint64_t replica_index);
 
   ReplicaState& state_;
   RocksStore& store_;
@@ -44,7 +47,11 @@ class StoreChecker {
   std::atomic<bool> is_unconfirmed_copy_;
   std::atomic<bool> is_confirmed_ = false;
   bool has_timed_out_ = false;
-  std::atomic<bool> has_mismatch_ = false;
+  /// A differing report was applied while the store was caught up.
+  std::atomic<bool> has_live_mismatch_ = false;
+  /// One bit for each replica whose differing report was applied during a catch-up. An operator may
+  /// have removed that store since, so the bit lasts only while its replica may still have it.
+  std::atomic<std::uint32_t> replayed_mismatches_ = 0;
   // As in StoreStatus.
   std::array<std::atomic<std::uint64_t>, peer_address_count_max> agreed_revisions_{};
   std::atomic<std::uint32_t> differing_replicas_ = 0;
