@@ -51,7 +51,14 @@ Connections::Connections(const Dependencies& dependencies, Owner& owner)
 
 void Connections::set_ticket(const crypto::Ticket* ticket) {
   ticket_ = ticket;
-  links_.reset_initiated_links();
+  is_ticket_retired_ = false;
+  links_.reset_initiated_links([](const Link& /*link*/) { return true; });
+}
+
+void Connections::set_ticket_retired(bool is_retired) {
+  if (std::exchange(is_ticket_retired_, is_retired) && !is_retired) {
+    links_.reset_initiated_links([](const Link& link) { return link.is_anonymous; });
+  }
 }
 
 Link& Connections::connect(TimePoint now, const Address& address) {
@@ -195,8 +202,10 @@ void Connections::send_frame(TimePoint now, Link& link, ByteView frame,
   if (link.state == Link::State::opening) {
     wire::Writer open;
     write_prefix(open, DatagramType::open, link.connection_id);
-    open.write(link.initiator.cookie, static_cast<std::uint8_t>(ticket_ != nullptr));
-    if (ticket_ != nullptr) {
+    const bool has_ticket = ticket_ != nullptr && !is_ticket_retired_;
+    link.is_anonymous |= !has_ticket;
+    open.write(link.initiator.cookie, static_cast<std::uint8_t>(has_ticket));
+    if (has_ticket) {
       crypto::write_ticket(open, *ticket_);
     } else {
       open.write(dependencies_.exchange_keys.public_key);

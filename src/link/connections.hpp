@@ -49,6 +49,8 @@ class Connections {
 
   /// `ticket` may be null. Initiated links repeat their handshake to present it.
   void set_ticket(const crypto::Ticket* ticket);
+  /// As in LinkTable.
+  void set_ticket_retired(bool is_retired);
 
   void set_ticket_keys(std::span<const crypto::PublicKey> keys) {
     dependencies_.ticket_keys = keys;
@@ -155,6 +157,7 @@ class Connections {
   Dependencies dependencies_;
   Owner& owner_;
   const crypto::Ticket* ticket_ = nullptr;
+  bool is_ticket_retired_ = false;
   crypto::ShortKey cookie_key_;
   LinkSet links_;
   Lazy<ResponderState> responder_;

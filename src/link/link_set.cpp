@@ -122,6 +122,7 @@ void LinkSet::start_handshake(Link& link, ConnectionId connection_id) {
   link.state = Link::State::awaiting_cookie;
   link.connection_id = connection_id;
   link.hello_count = 0;
+  link.is_anonymous = false;
   if (indexes_) {
     indexes_->initiated.insert(&link);
   }
@@ -134,9 +135,9 @@ void LinkSet::reset_link(Link& link) {
   }
 }
 
-void LinkSet::reset_initiated_links() {
-  const auto reset_if_initiated = [this](const std::unique_ptr<Link>& link) {
-    if (link->is_initiator && link->has_presented_credentials()) {
+void LinkSet::reset_initiated_links(absl::FunctionRef<bool(const Link&)> predicate) {
+  const auto reset_if_initiated = [&](const std::unique_ptr<Link>& link) {
+    if (link->is_initiator && link->has_presented_credentials() && predicate(*link)) {
       reset_link(*link);
     }
   };

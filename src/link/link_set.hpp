@@ -49,6 +49,8 @@ struct Link {
   /// Whether the initiator has sent to Channel::presence_index, and to any other channel.
   bool has_index_traffic : 1 = false;
   bool has_other_traffic : 1 = false;
+  /// This initiated link has sent an `open` without a ticket since its handshake began.
+  bool is_anonymous : 1 = false;
   ConnectionId connection_id{};
   /// While awaiting_cookie, when the handshake began.
   TimePoint receive_time;
@@ -84,7 +86,8 @@ class LinkSet {
   void start_handshake(Link& link, ConnectionId connection_id);
   /// Makes an initiated link idle, so that its connection id no longer finds it.
   void reset_link(Link& link);
-  void reset_initiated_links();
+  /// Resets those that have presented their credentials and satisfy `predicate`.
+  void reset_initiated_links(absl::FunctionRef<bool(const Link&)> predicate);
 
   Link* find_link(LinkId id) const;
   Link* find_initiated_link(const Address& address) const;

@@ -22,6 +22,10 @@ class LinkTable final : public Node, private Connections::Owner {
   /// Sets the ticket that initiated links present, or null. It stays valid until the next call.
   void set_ticket(const crypto::Ticket* ticket) { connections_.set_ticket(ticket); }
 
+  /// While `is_retired`, new links are anonymous, and established ones keep their session. When it
+  /// becomes false, the anonymous links repeat their handshake. set_ticket makes it false.
+  void set_ticket_retired(bool is_retired) { connections_.set_ticket_retired(is_retired); }
+
   /// Replaces Dependencies::ticket_keys.
   void set_ticket_keys(std::span<const crypto::PublicKey> keys) {
     connections_.set_ticket_keys(keys);

@@ -57,7 +57,7 @@ TEST_F(LinkSetTest, ResetsInitiatedLinksWithAndWithoutIndexes) {
     add_link(number);
     Link& link = *expected_links[number];
     link.state = Link::State::established;
-    links.reset_initiated_links();
+    links.reset_initiated_links([](const Link& /*link*/) { return true; });
     EXPECT_EQ(link.state == Link::State::idle, link.is_initiator) << "link " << number;
   }
 }

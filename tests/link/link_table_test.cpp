@@ -119,6 +119,26 @@ TEST_F(LinkTest, HandshakeBeforeTheTicketSavesTheFirstRequestARoundTrip) {
   EXPECT_EQ(server->last_session, client_session);
 }
 
+TEST_F(LinkTest, EstablishedLinkOutlivesTheRetirementAndTheRenewalOfItsTicket) {
+  ASSERT_TRUE(exchange_request("first"));
+  for (const bool is_retired : {true, false}) {
+    client.table.set_ticket_retired(is_retired);
+    const TimePoint start_time = network.now;
+    ASSERT_TRUE(exchange_request("next"));
+    EXPECT_EQ(network.now - start_time, 50ms);
+    EXPECT_EQ(server->last_session, client_session);
+  }
+}
+
+TEST_F(LinkTest, NewLinkHasNoSessionUntilItsRetiredTicketIsRenewed) {
+  client.table.set_ticket_retired(true);
+  EXPECT_FALSE(exchange_request("retired"));
+  EXPECT_TRUE(server->payloads.empty());
+  client.table.set_ticket_retired(false);
+  ASSERT_TRUE(exchange_request("renewed"));
+  EXPECT_EQ(server->last_session, client_session);
+}
+
 TEST_F(LinkTest, LargestPayloadOpensALinkAndIsEncrypted) {
   capture_packets();
   ASSERT_TRUE(exchange_request(std::string(payload_size_max, 'x')));

@@ -228,8 +228,8 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
                      .supernodes = {grant.supernodes.begin(), grant.supernodes.end()},
                      .list_version = grant.list_version},
                     grant.supernode_count});
-  plan_renewal(now);
   context_.links.set_ticket(&active_->info.ticket);
+  plan_renewal(now);
   context_.emit_event(
       now,
       {.kind = EventKind::signed_in, .user = get_user_name(), .epoch = grant.ticket.claims.epoch});
@@ -306,6 +306,11 @@ void Session::plan_renewal(TimePoint now) {
   const overlay::NetworkConfig& network = context_.config.network;
   const std::uint32_t key_id = directory::get_key_prefix(network.directory_key);
   renewal_.reset();
+  // Supernodes reject a retired ticket, and the renewal may need a tunnel through one of them.
+  const bool is_ticket_retired =
+      active_ && active_->key_id != key_id &&
+      !crypto::verify_ticket(context_.suite, network.ticket_keys, active_->info.ticket);
+  context_.links.set_ticket_retired(is_ticket_retired);
   if (get_user_name().empty() ||
       (device_store_.get_record().key_id == key_id && (!active_ || active_->key_id == key_id))) {
     return;
@@ -314,8 +319,7 @@ void Session::plan_renewal(TimePoint now) {
       context_, client_, device_store_,
       active_ ? std::optional<SessionCredentials>(*active_) : std::nullopt,
       std::bind_front(&Session::handle_renewal, this));
-  const bool can_wait =
-      active_ && crypto::verify_ticket(context_.suite, network.ticket_keys, active_->info.ticket);
+  const bool can_wait = active_ && !is_ticket_retired;
   renewal_->schedule_attempt(
       can_wait ? now + KeyRenewal::draw_delay(context_.random, active_->supernode_count) : now);
 }
@@ -337,6 +341,7 @@ void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) 
   } else if (outcome.session) {
     static_cast<SessionCredentials&>(*active_) = *outcome.session;
     active_->info.ticket = *outcome.ticket;
+    context_.links.set_ticket_retired(false);
     client_.refresh_keys(now);
     context_.broadcast.handle_change(now, Change::ticket_renewed);
   } else if (outcome.failure && outcome.failure->code == ErrorCode::superseded && active_) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "directory/protocol/envelope.hpp"
+#include "link/messages.hpp"
 #include "protocol/network/signed_network.hpp"
 #include "support/whole_peer.hpp"
 
@@ -86,6 +87,20 @@ class NetworkUpdateTest : public testing::Test {
     }
     publish_config();
     network_.run_for(step_interval);
+  }
+
+  void block_replicas(const WholePeer& peer) {
+    network_.filter = [this, address = peer.host.address](const Packet& packet) {
+      return packet.source != address || !cluster_.is_replica(packet.destination.address);
+    };
+  }
+
+  /// Lasts until the supernodes have closed the links of `peer`.
+  void suspend_for_rotation(WholePeer& peer) {
+    peer.host.node = nullptr;
+    rotate_keys();
+    network_.run_for(link_idle_timeout);
+    peer.host.node = &peer;
   }
 
   CallId connect_call(WholePeer& caller, WholePeer& callee) {
@@ -181,6 +196,84 @@ TEST_F(NetworkUpdateTest, ClientThatWasSuspendedForARotationKeepsItsSession) {
   network_.run_for(30s);
   check_call(add_user("bob"), ann);
   EXPECT_EQ(ann.get_status().epoch, Epoch{1});
+}
+
+TEST_F(NetworkUpdateTest, TunnelledClientThatWasSuspendedForARotationKeepsItsSession) {
+  WholePeer& ann = add_user("ann");
+  block_replicas(ann);
+  suspend_for_rotation(ann);
+  network_.run_for(15s);
+  ASSERT_FALSE(ann.run_command({.kind = update_profile, .display_name = "Ann"}).error);
+  EXPECT_EQ(ann.get_status().supernodes.size(), 3);
+  check_call(add_user("bob"), ann);
+  EXPECT_EQ(ann.get_status().epoch, Epoch{1});
+}
+
+TEST_F(NetworkUpdateTest, TunnelledClientSignsInWithThePasswordAfterMissingARotation) {
+  WholePeer& ann = add_user("ann");
+  block_replicas(ann);
+  suspend_for_rotation(ann);
+  ASSERT_EQ(ann.run_command({sign_in, "ann", password}).epoch, Epoch{2});
+  ASSERT_TRUE(ann.wait_until_attached(reply_deadline));
+  check_call(add_user("bob"), ann);
+}
+
+TEST_F(NetworkUpdateTest, TunnelledClientLearnsItsReplacementAfterARotationWithoutAttaching) {
+  WholePeer& replaced = add_user("ann");
+  block_replicas(replaced);
+  replaced.host.node = nullptr;
+  WholePeer& successor = add_peer();
+  ASSERT_FALSE(successor.run_command({sign_in, "ann", password}).error);
+  suspend_for_rotation(replaced);
+  const std::uint64_t renewal_count = count_renewals();
+  network_.run_for(15s);
+  EXPECT_EQ(replaced.count_events(EventKind::superseded), 1);
+  EXPECT_EQ(count_renewals(), renewal_count);
+  EXPECT_THAT(replaced.get_status().supernodes, testing::IsEmpty());
+  check_call(add_user("bob"), successor);
+}
+
+TEST_F(NetworkUpdateTest, FalseTicketRejectionMakesNoLinkAnonymous) {
+  publish_config();
+  const Bytes outdated_form = published_.signed_form;
+  rotate_keys();
+  overlay::NetworkConfig forged = published_;
+  const crypto::SigningKeyPair forger_keys = cluster_.suite.derive_signing_keys({9});
+  forged.signing_key = forger_keys.public_key;
+  forged.directory_key[0] ^= 1;
+  forged.ticket_keys = {forger_keys.public_key};
+  ++forged.serial;
+  network::sign_config(cluster_.suite, forger_keys, forger_keys, forged);
+  WholePeer& ann = add_user("ann");
+  network_.run_for(step_interval);
+  ann.host.node = nullptr;
+  network_.run_for(2 * link_idle_timeout);
+  ann.host.node = &ann;
+  int open_count = 0;
+  network_.filter = [&](const Packet& packet) {
+    const auto header = wire::parse_header(packet.datagram).value();
+    if (packet.source != ann.host.address || header.family != wire::Family::link ||
+        header.type != to_underlying(link::DatagramType::open)) {
+      return true;
+    }
+    ++open_count;
+    wire::Reader reader(ByteView(packet.datagram).subspan(wire::header_size));
+    const auto connection_id = reader.read<link::ConnectionId>();
+    reader.read<std::uint64_t>();  // The cookie.
+    EXPECT_EQ(reader.read<std::uint8_t>(), 1) << "the ticket flag";
+    for (const Bytes& form : {Bytes(), outdated_form, published_.signed_form, forged.signed_form}) {
+      wire::Writer rejection;
+      link::write_prefix(rejection, link::DatagramType::ticket_rejected, connection_id);
+      network_.send_packet({packet.destination.address,
+                            {packet.source},
+                            to_bytes(rejection.write_bytes(form).get_view())});
+    }
+    return true;
+  };
+  network_.run_for(15s);
+  EXPECT_GE(open_count, 3);
+  EXPECT_EQ(ann.get_status().supernodes.size(), 3);
+  check_call(add_user("bob"), ann);
 }
 
 TEST_F(NetworkUpdateTest, PasswordSignInWithAnOutdatedFileSucceedsInItsFirstAttempt) {
