@@ -183,6 +183,48 @@ def test_addition_is_repeated_after_each_of_its_steps(cluster: Cluster) -> None:
     add_replicas(cluster, 3)
 
 
+def restore_during_addition(cluster: Cluster) -> None:
+    """The single replica then waits for two added ones, which never start."""
+    first, = cluster.replicas
+    cluster.write_contacts(first)
+    request_addition(cluster, 3)
+    del cluster.replicas[1:]
+    backup = cluster.directory / "backup"
+    run_successfully("backup", "--config", first.config_file, "--out", backup)
+    first.stop_process()
+    run_successfully("restore", "--replace", "--config", first.config_file, "--from", backup)
+    first.start_process()
+    wait_until(lambda: query_status(cluster)["recovery"] is not None, RECOVERY_TIMEOUT)
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_status_says_how_to_cancel_an_addition_that_blocks_a_restore(cluster: Cluster) -> None:
+    first, = cluster.replicas
+    restore_during_addition(cluster)
+    wait_until(lambda: "keep the first 1 of peer_addresses" in run_cedarline(
+        "status", "--network", cluster.directory / "network.toml").stdout)
+    first.stop_process()
+    first.set_config_value("peer_addresses", [f"{first.host}:{PEER_PORT}"])
+    start_replicas([first])
+    cluster.check_durability()
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_recover_during_an_addition_says_how_to_return_to_the_count(cluster: Cluster) -> None:
+    first, = cluster.replicas
+    restore_during_addition(cluster)
+    expected_command = "`cedarline remove-replicas --config replica.toml --keep 1`"
+    assert expected_command in first.fetch_page("/metrics")
+    result = run_cedarline("recover", "--config", first.config_file, "--without", 1, 2,
+                           "--accept-data-loss")
+    assert result.returncode == 0 and expected_command in result.stdout, result
+    remove_replicas(cluster, 1)
+    first.stop_process()
+    start_replicas([first])
+    assert first.get_metric("replicas") == 1
+    cluster.check_durability()
+
+
 def test_removed_replica_redirects_a_tunnelled_request(cluster: Cluster) -> None:
     removed = remove_replicas(cluster, 1)[0]
     nonce, route = b"12345678", b"tunnel-route"

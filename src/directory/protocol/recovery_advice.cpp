@@ -17,6 +17,14 @@ std::vector<std::uint32_t> list_set_bits(std::uint8_t set) {
 
 }  // namespace
 
+std::string describe_count_change(std::uint32_t replica_count) {
+  return fmt::format(
+      "The recovery raises the replica count from {0} to the number of peer_addresses. To undo "
+      "that, run `cedarline remove-replicas --config replica.toml --keep {0}` once each replica "
+      "below index {0} serves.",
+      replica_count);
+}
+
 std::vector<std::uint32_t> RecoveryAdvice::list_missing_replicas() const {
   return list_set_bits(missing_replicas);
 }
@@ -26,8 +34,16 @@ std::string RecoveryAdvice::describe_cause() const {
     return "The replicas conflict, or too many disks are empty or damaged: `state` in each one's "
            "/health says which, and how to repair it.";
   }
-  return fmt::format("The directory waits for replica {}.",
-                     fmt::join(list_missing_replicas(), " and replica "));
+  std::string text = fmt::format("The directory waits for replica {}.",
+                                 fmt::join(list_missing_replicas(), " and replica "));
+  // Only the operator knows: disks that were rolled back past a completed addition look the same.
+  if (std::bit_width(missing_replicas) > replica_count) {
+    text += fmt::format(
+        " Only if no replica from index {0} on has ever started, cancel their addition: keep the "
+        "first {0} of peer_addresses in each replica.toml, and restart the replicas.",
+        replica_count);
+  }
+  return text;
 }
 
 std::string RecoveryAdvice::format_command() const {
@@ -37,14 +53,18 @@ std::string RecoveryAdvice::format_command() const {
 }
 
 std::string RecoveryAdvice::describe_loss_condition() const {
+  const std::string count_change = std::bit_width(unreachable_replicas) > replica_count
+                                       ? " " + describe_count_change(replica_count)
+                                       : "";
   if (missing_replicas == 0 || copy_count == 0) {
-    return fmt::format("It loses the acknowledged writes that only the {} hold.",
-                       missing_replicas == 0 ? "faulty or conflicting disks" : "missing replicas");
+    return fmt::format("It loses the acknowledged writes that only the {} hold.{}",
+                       missing_replicas == 0 ? "faulty or conflicting disks" : "missing replicas",
+                       count_change);
   }
   return fmt::format(
       "It loses no acknowledged write unless at least {} of the running replicas also had a disk "
-      "wiped, damaged or rolled back.",
-      copy_count);
+      "wiped, damaged or rolled back.{}",
+      copy_count, count_change);
 }
 
 }  // namespace cedarline::directory

@@ -7,9 +7,12 @@
 
 namespace cedarline::directory {
 
+/// What `recover` does to a `replica_count` below the number of peer addresses, and how to undo it.
+std::string describe_count_change(std::uint32_t replica_count);
+
 /// A set has bit I for replica I.
 struct RecoveryAdvice {
-  /// The committed count.
+  /// The result of recovery::find_previous_replica_count.
   std::uint8_t replica_count = 0;
   /// The set whose return would end the wait. Empty if the offers allow no plan.
   std::uint8_t missing_replicas = 0;

@@ -24,6 +24,13 @@ std::uint32_t ClusterView::get_majority_size() const {
   return std::max(get_replica_count(), stored_count) / 2 + 1;
 }
 
+std::uint32_t ClusterView::get_used_address_count() const {
+  const ReplicaStatus* const own = find_status(own_index);
+  return own != nullptr && own->used_address_count() != 0
+             ? std::min(own->used_address_count(), get_replica_count())
+             : get_replica_count();
+}
+
 const ReplicaStatus* ClusterView::find_status(std::uint32_t index) const {
   return index < statuses.size() && statuses[index] ? &*statuses[index] : nullptr;
 }

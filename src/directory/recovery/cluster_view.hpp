@@ -48,6 +48,8 @@ struct ClusterView {
   const ReplicaStatus& get_own_status() const { return *statuses[own_index]; }
   std::uint32_t get_replica_count() const { return static_cast<std::uint32_t>(statuses.size()); }
   std::uint32_t get_majority_size() const;
+  /// The number of peer addresses, without those of an addition that has admitted no replica.
+  std::uint32_t get_used_address_count() const;
   /// Returns null for a replica that does not answer or has no address.
   const ReplicaStatus* find_status(std::uint32_t index) const;
   ReplicaSet get_reachable_replicas() const;

@@ -63,6 +63,12 @@ Configuration find_newest_configuration(const ClusterView& view) {
                                  view.get_replica_count());
 }
 
+std::uint32_t find_previous_replica_count(const ClusterView& view) {
+  const Generation* const newest = find_newest_generation(view);
+  return newest != nullptr && newest->has_configuration() ? newest->configuration().replica_count()
+                                                          : view.get_used_address_count();
+}
+
 bool is_older(const Configuration& configuration, const Configuration& other) {
   return std::pair(configuration.generation_number(), configuration.revision()) <
          std::pair(other.generation_number(), other.revision());

@@ -18,6 +18,10 @@ const Generation* find_newest_generation(const ClusterView& view);
 /// Returns the newest configuration on the disks in `view`.
 Configuration find_newest_configuration(const ClusterView& view);
 
+/// Returns the count before any pending addition. Only for advice: after a `restore` it comes from
+/// the own used_address_count, on which the replicas need not agree.
+std::uint32_t find_previous_replica_count(const ClusterView& view);
+
 bool is_older(const Configuration& configuration, const Configuration& other);
 
 /// The number of disks that a commit needs.

@@ -275,11 +275,7 @@ ReplicaSet find_missing_replicas(const ClusterView& view, ReplicaSet available) 
 ReplicaSet find_missing_replicas(const ClusterView& view, const Configuration& configuration,
                                  ReplicaSet available) {
   const ReplicaSet missing = ReplicaSet(configuration.participants()) & ~available;
-  const ReplicaStatus* const own = view.find_status(view.own_index);
-  const std::uint32_t used_count =
-      own != nullptr && own->used_address_count() != 0
-          ? std::min(own->used_address_count(), view.get_replica_count())
-          : view.get_replica_count();
+  const std::uint32_t used_count = view.get_used_address_count();
   // The count may have risen since. A minority of disks could all be rolled back to before that,
   // and one more replica may have missed it.
   if (const ReplicaSet unavailable = make_replica_range(used_count) & ~available;

@@ -7,6 +7,7 @@
 
 #include "base/result.hpp"
 #include "directory/core/epoch_floor.hpp"
+#include "directory/protocol/recovery_advice.hpp"
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/history.hpp"
 #include "directory/recovery/lag_detector.hpp"
@@ -136,6 +137,10 @@ void describe_risk(const recovery::ClusterView& view, std::ostream& output) {
   output
       << "Excluded replicas must be stopped, not merely unreachable. Delete their data_dir before "
          "they start again.\n";
+  if (const std::uint32_t replica_count = recovery::find_previous_replica_count(view);
+      replica_count < view.get_replica_count()) {
+    output << describe_count_change(replica_count) << '\n';
+  }
 }
 
 /// Returns 0 unless `data_directory` has a readable log of this network.

@@ -13,7 +13,7 @@ inline std::optional<RecoveryAdvice> find_recovery_advice(const recovery::Cluste
   if (!blocked) {
     return std::nullopt;
   }
-  const std::uint32_t replica_count = recovery::find_newest_configuration(view).replica_count();
+  const std::uint32_t replica_count = recovery::find_previous_replica_count(view);
   if (view.own_index >= std::max(replica_count, view.get_own_status().target_replica_count())) {
     return std::nullopt;
   }

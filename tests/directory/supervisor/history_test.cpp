@@ -433,6 +433,40 @@ TEST_F(GrowthFromOneTest, ExpectedFailureIsolatedRolledBackMachineDoesNotServe) 
   expect_wait({0}, "");
 }
 
+// A restored disk has no configuration, so each peer address counts.
+TEST_F(GrowthFromThreeTest, ExpectedFailureRestoreDoesNotWaitForAPendingAddition) {
+  const StoreState backup = run_service({0, 1, 2});
+  commands.resize_tier(5, 1s);
+  for (const std::uint32_t index : {0, 1, 2}) {
+    commands.restore_backup(index, backup);
+  }
+  run_service({0, 1, 2});
+}
+
+TEST_F(GrowthFromThreeTest, ExpectedFailureRecoveryDuringAPendingAdditionKeepsTheCount) {
+  run_service({0, 1, 2});
+  commands.resize_tier(5, 1s);
+  kill_replicas({0, 1, 2});
+  expect_wait({0, 1}, "waiting for replica 2");
+  commands.force_recovery();
+  run_service({0, 1});
+  EXPECT_EQ(get_disk(0).generation->configuration().replica_count(), 3);
+}
+
+TEST_F(GrowthFromThreeTest, RemovalUndoesTheCountOfARecoveryDuringAPendingAddition) {
+  const StoreState written = run_service({0, 1, 2});
+  commands.resize_tier(5, 1s);
+  kill_replicas({0, 1, 2});
+  get_disk(2) = {};
+  expect_wait({0, 1}, "waiting for replica 2");
+  commands.force_recovery();
+  run_service({0, 1});
+  run_service({0, 1, 2});
+  EXPECT_TRUE(commands.resize_tier(3, service_timeout)) << tier.describe_replicas();
+  tier.kill_replica(1);
+  expect_service_with({0, 2}, written);
+}
+
 TEST_F(GrowthFromThreeTest, TwoRolledBackMachinesDoNotReplaceThreeDisks) {
   run_service({0, 1, 2});
   remove_absent_replica(2);
