@@ -194,7 +194,9 @@ def restore_during_addition(cluster: Cluster) -> None:
     first.stop_process()
     run_successfully("restore", "--replace", "--config", first.config_file, "--from", backup)
     first.start_process()
-    wait_until(lambda: query_status(cluster)["recovery"] is not None, RECOVERY_TIMEOUT)
+    first.wait_for_state("waiting for replica 1 and replica 2")
+    # `recover` needs an open store.
+    wait_until(lambda: query_status(cluster)["replicas"][0].get("revision"))
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)

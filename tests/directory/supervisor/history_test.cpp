@@ -433,6 +433,18 @@ TEST_F(GrowthFromOneTest, ExpectedFailureIsolatedRolledBackMachineDoesNotServe) 
   expect_wait({0}, "");
 }
 
+TEST_F(GrowthFromThreeTest, RecoveryProceedsIfTheUsedAddressCountsDiffer) {
+  const StoreState written = run_service({0, 1, 2});
+  commands.resize_tier(5, 1s);
+  kill_replicas({0, 1, 2});
+  // As on a replaced machine.
+  tier.machines[1].used_address_count = 0;
+  get_disk(1) = {};
+  expect_wait({0, 1}, "waiting for replica 2");
+  commands.force_recovery();
+  expect_service_with({0, 1}, written);
+}
+
 // A restored disk has no configuration, so each peer address counts.
 TEST_F(GrowthFromThreeTest, ExpectedFailureRestoreDoesNotWaitForAPendingAddition) {
   const StoreState backup = run_service({0, 1, 2});
