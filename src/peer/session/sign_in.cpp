@@ -28,6 +28,9 @@ constexpr Duration probe_rtt_lifetime = 500ms;
 /// A challenge dates the command to within its round trip. After a longer one, which may have
 /// included a pause of either end, the sign-in fetches a second.
 constexpr Duration date_error_target = 900ms;
+/// An older grant, as after a suspend, is validated: a newer login may have followed it, and the
+/// supernodes may have lost that notice before this session's first attachment.
+constexpr Duration unvalidated_grant_age_max = 3s;
 
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
@@ -387,7 +390,7 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
   std::optional<ErrorCode> error;
   if (!answer.failure) {
     const bool expects_grant = progress_->is_resume() || progress_->challenge;
-    error = expects_grant ? accept_grant(now, answer.body) : accept_challenge(now, answer);
+    error = expects_grant ? accept_grant(now, answer) : accept_challenge(now, answer);
   } else if (is_ownership_error(answer.failure->code) && progress_->is_resume() &&
              device_store_.get_record().next_token_nonce != 0) {
     resume_with_next_token(now);
@@ -428,13 +431,14 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
   return std::nullopt;
 }
 
-std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, ByteView body) {
-  const auto grant = directory::parse_grant(body);
+std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, const DirectoryAnswer& answer) {
+  const TimePoint request_time = now - answer.round_trip;
+  const auto grant = directory::parse_grant(answer.body);
   if (!grant) {
     return ErrorCode::unavailable;
   }
   if (!grant->device) {
-    finish_sign_in(now, *grant);
+    finish_sign_in(now, *grant, request_time);
     return std::nullopt;
   }
   DeviceRecord record = create_device_record();
@@ -442,13 +446,15 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, ByteView body) {
   record.key_id = grant->key_id;
   record.epoch = grant->ticket.claims.epoch;
   progress_->enrolled_grant = std::make_shared<directory::SignInGrant>(*grant);
-  device_store_.commit_enrollment(
-      now, record, progress_->timer + overlay::storage_grace,
-      await_commit([this, grant = *grant](TimePoint now) { finish_sign_in(now, grant); }));
+  device_store_.commit_enrollment(now, record, progress_->timer + overlay::storage_grace,
+                                  await_commit([this, grant = *grant, request_time](TimePoint now) {
+                                    finish_sign_in(now, grant, request_time);
+                                  }));
   return std::nullopt;
 }
 
-void SignIn::finish_sign_in(TimePoint now, const directory::SignInGrant& grant) {
+void SignIn::finish_sign_in(TimePoint now, const directory::SignInGrant& grant,
+                            TimePoint request_time) {
   // After a suspend, a newer login may have replaced the session. The retry finds out.
   if (now - overlay::storage_grace > progress_->timer) {
     fail_attempt(now, {ErrorCode::unavailable, default_retry_after});
@@ -466,6 +472,9 @@ void SignIn::finish_sign_in(TimePoint now, const directory::SignInGrant& grant) 
   const std::optional<CommandId> command = progress_->command;
   progress_.reset();
   owner_.handle_grant(now, grant);
+  if (now - request_time > unvalidated_grant_age_max) {
+    context_.broadcast.handle_notice_holders_lost(now, /*is_hint_update_pending=*/false);
+  }
   if (command) {
     context_.observer.handle_reply(*command, {.epoch = grant.ticket.claims.epoch});
   }

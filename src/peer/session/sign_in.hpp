@@ -136,8 +136,9 @@ class SignIn {
   void handle_answer(TimePoint now, const DirectoryAnswer& answer);
   /// Each returns the cause of its failure, if any.
   std::optional<ErrorCode> accept_challenge(TimePoint now, const DirectoryAnswer& answer);
-  std::optional<ErrorCode> accept_grant(TimePoint now, ByteView body);
-  void finish_sign_in(TimePoint now, const directory::SignInGrant& grant);
+  std::optional<ErrorCode> accept_grant(TimePoint now, const DirectoryAnswer& answer);
+  /// `request_time` is that of the transmission that `grant` answers.
+  void finish_sign_in(TimePoint now, const directory::SignInGrant& grant, TimePoint request_time);
   void resume_with_next_token(TimePoint now);
 
   void fail_attempt(TimePoint now, const directory::Failure& failure);

@@ -8,6 +8,7 @@
 #include "harness/engine/model_suite.hpp"
 #include "support/directory_world.hpp"
 #include "support/peer_device.hpp"
+#include "support/whole_peer.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -227,6 +228,46 @@ TEST_P(NoticeContinuityTest, ReplacedDeviceLearnsOfItAfterItsLinkReturns) {
     schedule_takeover_during_cut(index);
   }
   run_and_check_deadlines(schedule_restarts_and_cuts(hinted_count));
+}
+
+TEST_P(NoticeContinuityTest, DeviceThatIsSuspendedDuringItsGrantLearnsOfItsReplacement) {
+  add_supernodes(3);
+  cluster.import_account({.name = "ann"}, password);
+  WholePeer device(
+      cluster, {0x0d000001, 5000},
+      {.network = cluster.config.network, .supernode = {.mode = SupernodeMode::never}});
+  const bool is_resume = GetParam() % 2 == 0;
+  if (is_resume) {
+    ASSERT_FALSE(device.run_command(make_sign_in("ann")).error);
+    network.run_for(10s);
+    device.kill_process();
+    device.events.clear();
+    device.start_process();
+  } else {
+    device.submit_command(make_sign_in("ann"));
+  }
+  // The grant waits in the socket of the suspended device. A challenge precedes that of a password.
+  const Duration suspend_duration = random.draw_duration(3100ms, 4s);
+  int remaining_reply_count = is_resume ? 1 : 2;
+  network.filter = [&](Packet& packet) {
+    if (packet.destination.address == device.host.address && cluster.is_replica(packet.source) &&
+        directory::parse_answer(packet.datagram).value().type == directory::DatagramType::reply &&
+        --remaining_reply_count == 0) {
+      device.host.node = nullptr;
+      packet.extra_delay = suspend_duration;
+    }
+    return true;
+  };
+  ASSERT_TRUE(network.run_until([&] { return device.host.node == nullptr; }, 1s));
+  steps.emplace(network.now + 100ms, [this] { add_device().start_command(make_sign_in("ann")); });
+  for (std::size_t index = 0; index < supernodes.size(); ++index) {
+    steps.emplace(network.now + 2s, [this, index] { restart_supernode(index); });
+  }
+  steps.emplace(network.now + suspend_duration, [&] { device.host.node = &device; });
+  run_steps();
+  ASSERT_TRUE(network.run_until([&] { return device.get_status().is_signed_in; }, 100ms));
+  EXPECT_TRUE(network.run_until([&] { return device.count_events(EventKind::superseded) > 0; },
+                                takeover_deadline));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, NoticeContinuityTest, testing::Range(1, 25));
