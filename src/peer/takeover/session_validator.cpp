@@ -109,7 +109,7 @@ void SessionValidator::send_poll(TimePoint now) {
 
 void SessionValidator::require_validation(TimePoint deadline) {
   failure_count_ = 0;
-  is_request_required_ = true;
+  ++requirement_count_;
   validation_time_ = std::min(validation_time_, deadline);
 }
 
@@ -157,7 +157,6 @@ bool SessionValidator::try_accept_claim(TimePoint now) {
 void SessionValidator::handle_timeout(TimePoint now) {
   if (validation_time_ <= now) {
     validation_time_ = now + draw_interval();
-    is_request_required_ = false;
     Session::RequestPaths paths;
     // A silent directory would only use up the supernodes' tunnels, which sign-ins need.
     if (failure_count_ &&
@@ -165,16 +164,18 @@ void SessionValidator::handle_timeout(TimePoint now) {
       const overlay::AddressList& supernodes = attachments_.get_attachments();
       paths = {validation_schedule, {supernodes.begin(), supernodes.end()}};
     }
-    session_.validate_session(now, call_party_, std::move(paths),
-                              std::bind_front(&SessionValidator::handle_result, this));
+    session_.validate_session(
+        now, call_party_, std::move(paths),
+        std::bind_front(&SessionValidator::handle_result, this, requirement_count_));
   }
   if (poll_time_ <= now) {
     send_poll(now);
   }
 }
 
-void SessionValidator::handle_result(TimePoint now, const Result<>& result) {
-  if ((result && !is_request_required_) || validation_time_ == no_deadline) {
+void SessionValidator::handle_result(std::uint32_t requirement_count, TimePoint now,
+                                     const Result<>& result) {
+  if ((result && requirement_count == requirement_count_) || validation_time_ == no_deadline) {
     failure_count_.reset();
   } else if (!result && failure_count_) {
     validation_time_ =

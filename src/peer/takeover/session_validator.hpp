@@ -39,7 +39,7 @@ class SessionValidator {
   void require_validation(TimePoint deadline);
   void restart_backoff(TimePoint now);
   void validate_silence_if_attached(TimePoint now);
-  void handle_result(TimePoint now, const Result<>& result);
+  void handle_result(std::uint32_t requirement_count, TimePoint now, const Result<>& result);
 
   Session& session_;
   const overlay::AttachmentService& attachments_;
@@ -55,8 +55,9 @@ class SessionValidator {
   /// Set from a silence or claim until the directory has answered: the number of requests that
   /// failed.
   std::optional<std::uint16_t> failure_count_;
-  /// The answer to a request that is already open would precede the latest silence or claim.
-  bool is_request_required_ = false;
+  /// Of the calls of require_validation. A request that was sent at a lower count may have been
+  /// answered before the latest silence or claim.
+  std::uint32_t requirement_count_ = 0;
   /// A silence has ended while the route was detached.
   bool has_unvalidated_silence_ = false;
   bool has_liveness_pings_;

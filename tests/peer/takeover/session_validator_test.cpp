@@ -59,6 +59,25 @@ TEST_F(SessionValidatorTest, PendingHintUpdateReplacesTheValidationOnlyOutsideAC
   EXPECT_TRUE(wait_until_superseded(3s));
 }
 
+TEST_F(SessionValidatorTest, LateAnswerToAnEarlierRequestEndsNoRetries) {
+  bool is_reply_delayed = false;
+  network.filter = [&](Packet& packet) {
+    if (packet.destination.address == device.host.address &&
+        directory::parse_answer(packet.datagram).value().type == directory::DatagramType::reply) {
+      packet.extra_delay = 2s;
+      is_reply_delayed = true;
+    }
+    return packet.source != device.host.address || !is_reply_delayed;
+  };
+  ASSERT_TRUE(validator.try_accept_claim(network.now));
+  ASSERT_TRUE(network.run_until([&] { return is_reply_delayed; }, 1s));
+  add_signed_in_device("ann");
+  ASSERT_TRUE(validator.try_accept_claim(network.now));
+  ASSERT_FALSE(wait_until_superseded(reply_deadline));
+  network.filter = nullptr;
+  EXPECT_TRUE(wait_until_superseded(20s));
+}
+
 TEST_F(SessionValidatorTest, FalseClaimsCauseFewRequests) {
   const std::size_t previous_count = device.traced_datagram_count;
   for (int count = 0; count < 300; ++count) {
