@@ -38,6 +38,9 @@ struct PoolSample {
   std::uint32_t epoch_floor = 0;
 };
 
+/// In a larger pool, which one sample cannot list, peers have partners for the reachability test.
+inline constexpr std::uint32_t untested_pool_size_max = 8;
+
 struct SessionInfo {
   std::string user_name;
   crypto::Ticket ticket;

@@ -45,9 +45,19 @@ bool FallbackPolicy::is_asked_by_clients(TimePoint now) const {
 }
 
 // This peer may reach supernodes that serve untested behind NATs, which the client does not.
+bool FallbackPolicy::has_starved_client(TimePoint now) const {
+  return (reachability_.is_reachable() || reachability_.is_untestable()) &&
+         starvation_detector_.is_client_starved(now);
+}
+
+bool FallbackPolicy::is_needed_by_small_pool(TimePoint now) const {
+  const overlay::PoolSample& sample = reporter_.get_sample();
+  return sample.supernode_count <= overlay::untested_pool_size_max &&
+         sample.candidate_count <= starvation_promotion_count && has_starved_client(now);
+}
+
 bool FallbackPolicy::evaluate_starvation(TimePoint now, Random& random) {
-  if (!(reachability_.is_reachable() || reachability_.is_untestable()) ||
-      !starvation_detector_.is_client_starved(now)) {
+  if (!has_starved_client(now)) {
     return false;
   }
   const std::uint32_t candidate_count = reporter_.get_sample().candidate_count;

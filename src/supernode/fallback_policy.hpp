@@ -27,6 +27,9 @@ class FallbackPolicy {
   /// Returns the retry time of a refusal by a peer that knows of no supernode.
   std::uint32_t scale_retry_after_ms(TimePoint now, std::uint32_t retry_after_ms) const;
   bool is_asked_by_clients(TimePoint now) const;
+  /// Returns whether a client finds no supernode in a pool that may consist of untested ones, and
+  /// too few candidates exist to leave the role to them.
+  bool is_needed_by_small_pool(TimePoint now) const;
   /// Returns whether to serve for a client that finds no supernode.
   bool evaluate_starvation(TimePoint now, Random& random);
   bool may_serve_untested(TimePoint now) const;
@@ -34,6 +37,8 @@ class FallbackPolicy {
   bool should_end_unused_term(Duration term_duration) const;
 
  private:
+  bool has_starved_client(TimePoint now) const;
+
   const overlay::AttachmentService& attachments_;
   const Reachability& reachability_;
   const RoleReporter& reporter_;

@@ -283,6 +283,9 @@ void Supernode::update_candidacy(TimePoint now, Duration elapsed) {
     }
     return;
   }
+  if (may_serve() && fallback_.is_needed_by_small_pool(now)) {
+    election_.shorten_backoff();
+  }
   if (may_serve() && election_.is_usable(now) &&
       fallback_.evaluate_starvation(now, context_.random)) {
     start_serving(now);

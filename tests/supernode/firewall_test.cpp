@@ -194,6 +194,44 @@ TEST_F(FirewallTest, OnlyReachablePeerServesAgainAlthoughItAttachesToAFirewalled
   EXPECT_EQ(get_clients_of(reachable).size(), clients.size() + 1);
 }
 
+TEST_F(FirewallTest, OnlyReachablePeerServesAgainWithin30SecondsAfterEachShortTerm) {
+  Machine& reachable = *add_machines(1, SupernodeMode::automatic).front();
+  ASSERT_TRUE(network.run_until([&] { return reachable.get_role() == Role::supernode; }, 60s));
+  const Machine& firewalled = *add_firewalled_peers(1).front();
+  const Machine& client = *add_firewalled_clients(1).front();
+  for (int term_count = 1; term_count <= 5; ++term_count) {
+    network.run_for(10s);
+    reachable.peer->sign_out(network.now);
+    ASSERT_TRUE(network.run_until([&] { return reachable.get_role() == Role::client; }, 10s));
+    ASSERT_TRUE(network.run_until([&] { return firewalled.get_role() == Role::supernode; }, 2min));
+    reachable.peer->restart_session(network.now);
+    ASSERT_TRUE(network.run_until([&] { return client.is_attached_to(reachable); }, 30s))
+        << term_count;
+  }
+}
+
+TEST_F(FirewallTest, StarvedClientDoesNotShortenTheBackoffInALargePool) {
+  Machine& reachable = *add_machines(1, SupernodeMode::automatic).front();
+  ASSERT_TRUE(network.run_until([&] { return reachable.get_role() == Role::supernode; }, 60s));
+  add_firewalled_clients(1);
+  const auto run_with_unreachable_pool = [&](Duration duration) {
+    for (const TimePoint end_time = network.now + duration; network.now < end_time;) {
+      for (std::uint16_t port = 1; port <= overlay::untested_pool_size_max + 1; ++port) {
+        reports[Address{1, port}] = {Role::supernode, network.now};
+      }
+      network.run_for(1s);
+    }
+  };
+  run_with_unreachable_pool(10s);
+  reachable.peer->sign_out(network.now);
+  run_with_unreachable_pool(3s);
+  reachable.peer->restart_session(network.now);
+  run_with_unreachable_pool(26s);  // The back-off after the first short term is 30 s.
+  EXPECT_EQ(reachable.get_role(), Role::client);
+  run_with_unreachable_pool(15s);
+  EXPECT_EQ(reachable.get_role(), Role::supernode);
+}
+
 TEST_F(FirewallTest, ClientsThatAFullPoolRefusesAskNoPartner) {
   config.supernode.capacity = 2;
   add_supernodes(1);

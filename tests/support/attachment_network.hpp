@@ -144,8 +144,16 @@ struct AttachmentPeer final : Node,
   }
 
   const overlay::SessionInfo* get_session() const override { return session ? &*session : nullptr; }
-  bool is_signing_in() const override { return !session; }
+  bool is_signing_in() const override { return !session && !is_signed_out; }
+  void sign_out(TimePoint now) {
+    handle_change(now, overlay::Change::session_ending);
+    links.set_ticket(nullptr);
+    session.reset();
+    is_signed_out = true;
+    handle_change(now, overlay::Change::signed_out);
+  }
   void restart_session(TimePoint now) override {
+    is_signed_out = false;
     links.set_ticket(nullptr);
     session.reset();
     ++registry.sign_in_count;
@@ -214,6 +222,7 @@ struct AttachmentPeer final : Node,
   std::optional<link::UplinkScheduler> uplink;
   std::optional<supernode::Supernode> supernode;
   std::optional<overlay::SessionInfo> session;
+  bool is_signed_out = false;
   std::multimap<TimePoint, std::function<void(TimePoint)>> replies;
   std::vector<Role> roles;
   int attachment_change_count = 0;

@@ -183,6 +183,7 @@ void Attachments::handle_admission(TimePoint now, Attachment& entry,
   entry.is_directory_silent = response.is_directory_silent();
   if (response.supernode_count() != 0) {
     supernode_count_ = response.supernode_count();
+    directory_fallback_.record_supernode_count(supernode_count_);
   }
   entry.load_permille = std::min<std::uint32_t>(response.load_permille(), UINT16_MAX);
   if (!is_new) {

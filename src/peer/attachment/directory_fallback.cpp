@@ -24,8 +24,6 @@ constexpr Duration failed_request_delay = 2s;
 constexpr Duration expedited_fetch_interval = 2s;
 /// The directory drops a dead supernode after 15 s, so one that it lists for longer is alive.
 constexpr Duration pool_unreachable_timeout = 20s;
-/// In a larger pool, which one sample cannot list, peers have partners for the reachability test.
-constexpr std::uint32_t untested_pool_size_max = 8;
 
 }  // namespace
 
@@ -63,7 +61,7 @@ void DirectoryFallback::update_pool_silence(TimePoint now, const overlay::PoolSa
   const bool is_hint_listed = absl::c_any_of(sample.supernodes, [this](const Address& address) {
     return absl::c_linear_search(attachments_.location_hint, address);
   });
-  if (sample.supernodes.empty() || sample.supernode_count > untested_pool_size_max) {
+  if (sample.supernodes.empty() || sample.supernode_count > overlay::untested_pool_size_max) {
     pool_silence_start_time_ = no_deadline;
   } else if (!is_hint_listed || pool_silence_start_time_ == no_deadline) {
     pool_silence_start_time_ = now;
@@ -79,9 +77,12 @@ Duration DirectoryFallback::draw_fetch_delay(TimePoint now) const {
     return first_fetch_delay;
   }
   Backoff backoff = fetch_backoff;
-  if (now < replacement_deadline_ && supernode_count_ > 0) {
-    backoff.maximum = std::clamp<Duration>(supernode_count_ * fetch_delay_per_supernode,
-                                           first_fetch_delay, fetch_backoff.maximum);
+  // The directory stops counting a supernode as soon as it drains.
+  const std::uint32_t pool_size =
+      supernode_count_ == 0 && fetch_count_ > 0 ? peak_supernode_count_ : supernode_count_;
+  if (now < replacement_deadline_ && pool_size > 0) {
+    backoff.maximum = std::clamp<Duration>(pool_size * fetch_delay_per_supernode, first_fetch_delay,
+                                           fetch_backoff.maximum);
   }
   return backoff.draw_delay(context_.random, fetch_count_, 0.5);
 }

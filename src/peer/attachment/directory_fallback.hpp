@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "overlay/services.hpp"
@@ -23,6 +24,11 @@ class DirectoryFallback {
 
   /// A peer of the overlay has answered. It knows of any supernode that the directory knows of.
   void handle_overlay_response(TimePoint now, const Address& source);
+
+  /// Takes the pool's size that an attachment has reported.
+  void record_supernode_count(std::uint32_t count) {
+    peak_supernode_count_ = std::max(peak_supernode_count_, count);
+  }
 
   /// An attachment was given up for its silence, or has begun to drain.
   void count_failed_attachment() { failure_count_ += failure_count_ < attachments_max ? 1 : 0; }
@@ -63,6 +69,9 @@ class DirectoryFallback {
   TimePoint pool_silence_start_time_ = no_deadline;
   /// The largest that the directory has reported since the client last had a healthy attachment.
   std::uint32_t supernode_count_ = 0;
+  /// The largest that an attachment of any session has reported. The last report would not bound
+  /// the number of clients, because it falls while a large pool drains.
+  std::uint32_t peak_supernode_count_ = 0;
   std::uint32_t session_count_ = 0;
   std::uint8_t fetch_count_ = 0;
   /// Since the hint was set.

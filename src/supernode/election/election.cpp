@@ -220,6 +220,11 @@ void Election::finish_term(TimePoint now) {
                              : 0;
   uptime_.set_flap_count(now, flap_count);
   backoff_end_time_ = now + backoff_min * (config_.policy.history_election ? 1 << flap_count : 1);
+  term_end_time_ = now;
+}
+
+void Election::shorten_backoff() {
+  backoff_end_time_ = std::min(backoff_end_time_, term_end_time_ + backoff_min);
 }
 
 }  // namespace cedarline::supernode

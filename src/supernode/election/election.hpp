@@ -64,6 +64,8 @@ class Election {
   TimePoint get_term_start_time() const { return term_start_time_; }
   void finish_term(TimePoint now);
   void cancel_backoff() { backoff_end_time_ = TimePoint::min(); }
+  /// Ends the back-off no later than that after a stable term. The flap count stays.
+  void shorten_backoff();
   /// Returns whether this peer would do if clients have no other, whatever its score.
   bool is_usable(TimePoint now) const { return now >= backoff_end_time_ && has_required_uplink(); }
 
@@ -91,6 +93,7 @@ class Election {
   Duration surplus_duration_{};
   std::optional<TimePoint> evaluation_time_;
   TimePoint term_start_time_;
+  TimePoint term_end_time_;
   TimePoint mass_failure_end_time_ = TimePoint::min();
   TimePoint backoff_end_time_ = TimePoint::min();
 };

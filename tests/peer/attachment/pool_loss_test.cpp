@@ -19,12 +19,33 @@ struct PoolLossTest : testing::Test, test::AttachmentNetwork {
     }
     return clients;
   }
+
+  void drain_supernodes(const Machines& supernodes) {
+    for (Machine* supernode : supernodes) {
+      supernode->peer->handle_change(network.now, overlay::Change::shutdown_requested);
+    }
+    network.run_for(3s);
+    for (Machine* supernode : supernodes) {
+      supernode->peer.reset();
+    }
+  }
 };
 
 struct ReplacedPoolTest : PoolLossTest, testing::WithParamInterface<int> {};
 
 TEST_P(ReplacedPoolTest, ClientsOfASmallPoolFindANewSupernodeWithin5Seconds) {
   const Machines clients = start_and_kill_pool();
+  network.run_for(GetParam() * 1s);
+  const Machine& replacement = *add_machines(1, overlay::SupernodeMode::always).front();
+  network.run_for(5s);
+  EXPECT_EQ(get_clients_of(replacement).size(), clients.size());
+}
+
+TEST_P(ReplacedPoolTest, ClientsOfASmallPoolThatHasDrainedFindANewSupernodeWithin5Seconds) {
+  const Machines supernodes = add_supernodes(4);
+  const Machines clients = add_clients(20);
+  network.run_for(20s);
+  drain_supernodes(supernodes);
   network.run_for(GetParam() * 1s);
   const Machine& replacement = *add_machines(1, overlay::SupernodeMode::always).front();
   network.run_for(5s);
@@ -71,6 +92,17 @@ TEST_F(PoolLossTest, ElectedPeerAttachesToItselfWithin1SecondAlthoughItsCacheNam
   EXPECT_TRUE(machine.is_attached_to(machine));
 }
 
+TEST_F(PoolLossTest, ExpectedFailureElectedPeerAttachesToItselfBehindANatWithoutHairpinning) {
+  network.filter = [](const test::Packet& packet) {
+    return packet.source != packet.destination.address;
+  };
+  const Machine& machine = *add_machines(1, overlay::SupernodeMode::automatic).front();
+  const Machine& client = *add_clients(1).front();
+  network.run_for(2min);
+  ASSERT_TRUE(client.is_attached_to(machine));
+  EXPECT_TRUE(machine.is_attached_to(machine));
+}
+
 struct SoleOperatorRunPeerTest : PoolLossTest {
   bool wait_until_attached(Duration timeout) {
     return network.run_until([&] { return machine.is_attached_to(machine); }, timeout);
@@ -94,6 +126,28 @@ TEST_F(PoolLossTest, ClientsBackOffFromTheDirectoryInALongOutage) {
   fetch_count = 0;
   network.run_for(4min);
   EXPECT_LE(fetch_count, 8 * std::ssize(clients));
+}
+
+TEST_F(PoolLossTest, ClientsOfALargePoolThatHasDrainedBackOffFromTheDirectory) {
+  const Machines supernodes = add_supernodes(4);
+  // Only the directory's count of the pool matters, so the other 300 supernodes are just reports.
+  const auto report_other_supernodes = [&](Role role) {
+    for (std::uint16_t port = 1; port <= 300; ++port) {
+      reports[Address{1, port}] = {role, network.now};
+    }
+  };
+  const Machines clients = add_clients(20);
+  network.run_for(20s);
+  for (int count = 0; count < 9; ++count) {
+    report_other_supernodes(Role::supernode);
+    network.run_for(10s);
+  }
+  report_other_supernodes(Role::draining);
+  network.run_for(90s);  // The last responses report a pool of four.
+  drain_supernodes(supernodes);
+  fetch_count = 0;
+  network.run_for(1min);
+  EXPECT_LE(fetch_count, 4 * std::ssize(clients));
 }
 
 TEST_F(PoolLossTest, ClientWhoseCallFindsNoRelayAsksTheDirectoryAtOnce) {
