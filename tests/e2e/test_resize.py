@@ -227,6 +227,31 @@ def test_recover_during_an_addition_says_how_to_return_to_the_count(cluster: Clu
     cluster.check_durability()
 
 
+def test_recover_refuses_peer_addresses_of_different_lengths(cluster: Cluster) -> None:
+    first, second, _ = cluster.replicas
+    cluster.write_contacts(first)
+    original_text = second.config_file.read_text()
+    request_addition(cluster, 5)
+    kill_replicas(cluster.replicas)
+    # As if `add-replicas` had not reached it.
+    second.config_file.write_text(original_text)
+    for replica in (first, second):
+        replica.start_process()
+    for replica in (first, second):
+        replica.wait_for_state("waiting for replica 2")
+    arguments = ["recover", "--config", str(second.config_file), "--accept-data-loss", "--without"]
+    result = run_cedarline(*arguments, 2)
+    assert result.returncode == 2, result
+    assert "peer_addresses has 5 entries on replica 0, but 3 on replica 1" in result.stderr
+    second.stop_process()
+    second.set_config_value("peer_addresses",
+                            [f"{replica.host}:{PEER_PORT}" for replica in cluster.replicas])
+    second.start_process()
+    second.wait_for_state("waiting for replica 2")
+    run_successfully(*arguments, 2, 3, 4)
+    cluster.check_durability()
+
+
 def test_removed_replica_redirects_a_tunnelled_request(cluster: Cluster) -> None:
     removed = remove_replicas(cluster, 1)[0]
     nonce, route = b"12345678", b"tunnel-route"

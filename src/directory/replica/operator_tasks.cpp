@@ -74,6 +74,26 @@ bool is_serving(const recovery::ClusterView& view) {
   });
 }
 
+/// A forced plan contains the number of peer addresses, so the replicas would accept no common one.
+void check_address_counts(const recovery::ClusterView& view) {
+  const auto indexes = recovery::list_indexes(view.get_reachable_replicas());
+  if (indexes.empty()) {
+    return;
+  }
+  const auto count_addresses = [&](std::uint32_t index) {
+    return view.statuses[index]->peer_addresses_size();
+  };
+  const auto [shortest_index, longest_index] = std::ranges::minmax(indexes, {}, count_addresses);
+  if (count_addresses(shortest_index) != count_addresses(longest_index)) {
+    throw InputError(fmt::format(
+        "peer_addresses has {} entries on replica {}, but {} on replica {}, as after an "
+        "interrupted `add-replicas` or `remove-replicas`: copy the longer list into each "
+        "replica.toml, restart those replicas, and run `cedarline status` again",
+        count_addresses(longest_index), longest_index, count_addresses(shortest_index),
+        shortest_index));
+  }
+}
+
 void check_override(const recovery::ClusterView& view, const recovery::Override& request) {
   for (const std::uint32_t index : request.excluded_replicas()) {
     if (index >= view.get_replica_count()) {
@@ -87,6 +107,7 @@ void check_override(const recovery::ClusterView& view, const recovery::Override&
                          : "the directory has a quorum, but no store can follow its log: repeat "
                            "the command in a minute, when the replicas have given up that quorum");
   }
+  check_address_counts(view);
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     const bool is_excluded = recovery::is_excluded(request, index);
     if (is_excluded && view.statuses[index]) {
