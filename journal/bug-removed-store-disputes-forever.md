@@ -14,5 +14,6 @@ the loss of the contradicting store does not show that the other one is sound.
 
 **Test.** The same test now stops the remaining store first, so that it always has such reports to apply. It failed in 3 of 7 runs before the fix; in the
 passing run that was read, the copies were made after their source had applied the reports.
+`StoreCheckerTest` is deterministic: the two cases in which a mismatch ends failed without the fix, and the two in which it lasts failed when it was ended.
 
 **Cost.** A store that was contradicted only before it had caught up, by one that has since been lost, serves unconfirmed, as any only store does.
