@@ -14,7 +14,7 @@ Two cases remain. A store with right checksums and wrong contents answers while 
 one that comes to differ while its replica runs, as through faulty memory, answers until the next comparison. Closing
 that needs a second replica's confirmation of every answer, which I did not build.
 
-**Test.** The first two tests of `test_store_confirmation.py` failed before the fix. The third is expected to fail.
+**Test.** The first two tests of `test_store_confirmation.py` failed before the fix. `test_last_store_answers_no_client_if_it_differs` is expected to fail.
 
 **Cost.** A replica serves about 0.2 s later after it opens a store, or 1 s later if no majority reports. Two opened
 stores that differ wait for the third.

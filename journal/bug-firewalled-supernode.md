@@ -18,7 +18,8 @@ Such a record now counts as having the same one (`FlowsOfARunThatStoredNoAddress
 **Cost.** A public peer that restarts before its first verdict is tested 5 minutes later. `uptime_history` has version 3.
 
 **Not covered.** A peer that loses its state directory and returns on the same port within its firewall's timeout
-knows nothing of its previous run. It can pass, until its next test 5 to 15 minutes later.
+knows nothing of its previous run. It can pass, until its next test 5 to 15 minutes later
+(`FirewallTest.ExpectedFailureFlowsOfARunWhoseStateIsLostDoNotPassTheTest`).
 
 **Attempt.** Such a peer cannot tell its start from a first one, so every first start was made to wait 5 minutes for its test. The case then
 passed, but at least 14 tests of the election failed: a new network had no tested peer for that time. It was not kept. A dial-back from a

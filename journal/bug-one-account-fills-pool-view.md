@@ -18,6 +18,7 @@ while its own load is below its target.
 
 **Not covered.** An account that claims the role is chosen as a partner like any supernode, and its responses are merged
 in a large pool, and by peers that do not serve. The test bounds the false share of a large pool's view at a third.
+`FalseSupernodeTest.ExpectedFailureLargePoolPassesNoFalseAddressOn` shows the rest.
 
 **Attempt.** With the small pool's rule in every pool, no false address was passed on. But a supernode then refers clients only to the few that it has
 lately heard from. In `pool-loss` at 12,000 clients, `orphan_recovery_p99` was 10.4 and 3.6 s on seeds 1 and 2, against 3.8 and 3.1 s, and the first run
