@@ -25,6 +25,16 @@ void IndexConnection::start_session(TimePoint now) {
   schedule_send(now);
 }
 
+void IndexConnection::handle_attachments_changed(TimePoint now) {
+  // A restarted server is attached again before handle_timeout() runs, but has lost the stream and
+  // the record. The regular poll could come after that record has lapsed.
+  if (state_.poll_time != no_deadline &&
+      std::ranges::count(attachments_.get_attachments(), state_.server) == 0) {
+    state_.poll_time = now;
+  }
+  schedule_send(now);
+}
+
 void IndexConnection::mark_record_changed(TimePoint now, Granularity change) {
   if (state_.version.revision != 0) {
     mark_changed(now, change);

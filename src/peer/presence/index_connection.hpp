@@ -35,7 +35,7 @@ class IndexConnection {
   void start_session(TimePoint now);
   void end_session() { state_ = {}; }
 
-  void handle_attachments_changed(TimePoint now) { schedule_send(now); }
+  void handle_attachments_changed(TimePoint now);
   void handle_check(TimePoint now, const Address& supernode, const pb::Check& check);
   void handle_stream_closed(TimePoint now, const Address& supernode, StreamId stream);
 

@@ -134,6 +134,32 @@ TEST_P(RestartTest, ClientsOfARestartedSupernodeStayOnline) {
   expect_everyone_stayed_online();
 }
 
+// One response shows the client both that its attachment was lost and that it has a new one.
+TEST_P(RestartTest, ClientsThatAreReadmittedWithoutAGapStayOnline) {
+  for (int index = 0; index < user_count_max; ++index) {
+    add_contact_at(index % 2);
+  }
+  network.run_for(10s);
+  for (int restart_count = 0; restart_count < 16; ++restart_count) {
+    network.run_for(restart_count * 1s);  // Varies the time since the last Check.
+    restart_supernode(restart_count == 0 ? 0 : supernodes.size() - 1);
+    network.run_for(5s);
+    for (int index = 0; index < user_count_max; index += 2) {
+      devices[index].attach_to(devices[index].attachments.front());
+    }
+    network.run_for(1s);
+    for (int index = 0; index < user_count_max; index += 2) {
+      PresenceDevice& device = devices[index];
+      const overlay::AddressList attachments = std::exchange(device.attachments, {});
+      device.client.handle_change(network.now, overlay::Change::attachments_changed);
+      device.attachments = attachments;
+      device.client.handle_change(network.now, overlay::Change::attachments_changed);
+    }
+    network.run_for(20s);
+  }
+  expect_everyone_stayed_online();
+}
+
 TEST_P(RestartTest, ClientsStayOnlineWhileTheWholePoolRestarts) {
   for (int index = 0; index < user_count_max; ++index) {
     add_contact_at(index % 2);
