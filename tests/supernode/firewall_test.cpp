@@ -210,6 +210,23 @@ TEST_F(FirewallTest, OnlyReachablePeerServesAgainWithin30SecondsAfterEachShortTe
   }
 }
 
+TEST_F(FirewallTest, ReachablePeerServesOnlyOnceTheDirectoryHasReportedItsAddress) {
+  config.supernode.capacity = 8;
+  add_supernodes(12);
+  Machine& reachable = *add_stable_peers(1).front();
+  network.run_for(20s);
+  add_clients(200);
+  ASSERT_TRUE(network.run_until([&] { return reachable.get_role() == Role::supernode; }, 2min));
+  network.run_for(30s);
+  is_cut_off = [&](const Address& address) { return address == reachable.host.address; };
+  reachable.start_peer();
+  add_firewalled_peers(40);  // Their requests for dial-backs prove that it is reachable.
+  network.run_for(60s);
+  EXPECT_THAT(reachable.peer->roles, testing::Not(testing::Contains(Role::supernode)));
+  is_cut_off = [](const Address&) { return false; };
+  EXPECT_TRUE(network.run_until([&] { return reachable.get_role() == Role::supernode; }, 45s));
+}
+
 TEST_F(FirewallTest, StarvedClientDoesNotShortenTheBackoffInALargePool) {
   Machine& reachable = *add_machines(1, SupernodeMode::automatic).front();
   ASSERT_TRUE(network.run_until([&] { return reachable.get_role() == Role::supernode; }, 60s));

@@ -44,7 +44,8 @@ struct World {
     const ActorIndex receiver = replica_index < workload.scenario.directory.replicas
                                     ? get_replica_actor(replica_index)
                                     : find_host(destination.address);
-    if (receiver != no_device) {
+    // A kernel refuses port 0, and a host would decode the datagram as a HostMessage.
+    if (receiver != no_device && destination.address.port != host_message_port) {
       engine.send_packet(sender, receiver, delay,
                          {{source, reverse_protocol(destination.protocol)}, destination.address},
                          datagram);

@@ -212,6 +212,10 @@ void Reachability::forward_request(TimePoint now, const link::Message& message,
 // contacted. Without one, other peers at the same IP do not matter.
 void Reachability::handle_inbound_request(const link::Message& message,
                                           const Address& listed_address) {
+  // A verdict is about the public address, without which this peer must not serve.
+  if (own_address_ == Address{}) {
+    return;
+  }
   const Address& sender = message.source.address;
   if (!is_reachable_ && !is_unreachable_ && message.source.protocol == Protocol::udp &&
       (sender == listed_address || !contact_log_.contains_ip(sender.ip)) && !is_contacted(sender)) {
