@@ -38,11 +38,12 @@ test: test-programs
 	@$(MAKE) --keep-going unit-test end-to-end-test; status=$$?; \
 	  tools/count_tests.py $(UNIT_RESULTS) $(END_TO_END_RESULTS) && exit $$status
 
+# Writeback of the build's output would delay etcd's fsync, and so cause timeouts and elections.
 unit-test: test-programs
+	sync --file-system build
 	$(CTEST) --test-dir build/release --output-junit "$(CURDIR)/$(UNIT_RESULTS)"
 
 # An end-to-end test runs a whole network, so each gets four cores where the machine has them.
-# Writeback of the build's output would delay etcd's fsync, and so cause leader elections.
 end-to-end-test: test-programs
 	cmake --build build/release --target mutants
 	sync --file-system build
