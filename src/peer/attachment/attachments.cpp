@@ -113,6 +113,27 @@ std::vector<Address> Attachments::sample_supernodes(std::size_t count) {
   return cache_.sample_supernodes(context_.random, count);
 }
 
+std::vector<Address> Attachments::sample_tunnels(std::size_t count) {
+  if (entries_.count_entries(&Attachment::is_directory_silent) == 0) {
+    return sample_supernodes(count);
+  }
+  std::vector<Address> sample = sample_supernodes(SIZE_MAX);
+  if (entries_.count_entries([](const Attachment& entry) {
+        return entry.is_confirmed() && !entry.is_overdue && !entry.is_directory_silent;
+      }) > 0) {
+    std::erase_if(sample, [this](const Address& address) {
+      const Attachment* entry = entries_.find_entry(address);
+      return entry != nullptr && entry->is_directory_silent;
+    });
+  } else {
+    // Every entry gets the same probability: a deferred one may have ignored only a retired ticket,
+    // and is_directory_silent may be outdated.
+    std::shuffle(sample.begin(), sample.end(), context_.random);
+  }
+  sample.resize(std::min(count, sample.size()));
+  return sample;
+}
+
 void Attachments::report_unresponsive(TimePoint now, const Address& supernode) {
   Attachment* entry = entries_.find_entry(supernode);
   if (entry == nullptr) {

@@ -36,6 +36,9 @@ class Attachments final : public overlay::Component,
   void report_missing_relay(TimePoint now) override;
   void report_own_service(TimePoint now, const Address& address) override;
 
+  /// Returns up to `count` supernodes through which the directory may be reachable.
+  std::vector<Address> sample_tunnels(std::size_t count);
+
   bool has_primary() const { return has_primary_; }
   /// get_attachments also lists silent ones, until they are replaced.
   bool has_responsive_attachment() const {

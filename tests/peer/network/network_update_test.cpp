@@ -209,6 +209,42 @@ TEST_F(NetworkUpdateTest, TunnelledClientThatWasSuspendedForARotationKeepsItsSes
   EXPECT_EQ(ann.get_status().epoch, Epoch{1});
 }
 
+TEST_F(NetworkUpdateTest, ClientOfASupernodeWithoutDirectoryRenewsThroughAnotherOne) {
+  WholePeer& ann = add_user("ann");
+  network_.run_for(30s);
+  const auto is_in_site = [&](const Address& address) {
+    return address == ann.host.address || address == peers_[0].host.address;
+  };
+  bool has_uplink = false;
+  network_.filter = [&](const Packet& packet) {
+    return is_in_site(packet.source) == is_in_site(packet.destination.address) ||
+           (has_uplink && !cluster_.is_replica(packet.destination.address));
+  };
+  rotate_keys();
+  has_uplink = true;
+  network_.run_for(1min);
+  ASSERT_FALSE(ann.run_command({.kind = update_profile, .display_name = "Ann"}).error);
+  check_call(add_user("bob"), ann);
+  EXPECT_EQ(ann.get_status().epoch, Epoch{1});
+}
+
+TEST_F(NetworkUpdateTest, FirstTunnelledWriteAvoidsAttachmentsWithoutDirectory) {
+  constexpr std::size_t client_count = 12;
+  for (std::size_t index = 0; index < client_count; ++index) {
+    add_user("client" + std::to_string(index));
+  }
+  network_.run_for(30s);
+  network_.filter = [&](const Packet& packet) {
+    return packet.source == peers_[0].host.address ||
+           !cluster_.is_replica(packet.destination.address);
+  };
+  network_.run_for(1min);
+  for (std::size_t index = peers_.size() - client_count; index < peers_.size(); ++index) {
+    EXPECT_FALSE(peers_[index].run_command({.kind = update_profile, .display_name = "New"}).error)
+        << "peer " << index;
+  }
+}
+
 TEST_F(NetworkUpdateTest, TunnelledClientSignsInWithThePasswordAfterMissingARotation) {
   WholePeer& ann = add_user("ann");
   block_replicas(ann);
