@@ -36,6 +36,8 @@ constexpr int retry_exponent_max = 10;
 /// The directory lists a partner for 90 s after its report. A peer that lacks partners so stays
 /// listed, and the next newcomer is tested with it.
 constexpr int unpartnered_retry_exponent_max = 5;
+/// After this long, the directory no longer lists a partner that had stopped before a round.
+constexpr Duration partner_expiry_delay = 92s;
 constexpr Rate assistance_rate{.units_per_second = 50, .burst_units = 200};
 
 }  // namespace
@@ -127,6 +129,11 @@ void Reachability::start_round(TimePoint now, const Partners& partners) {
   }
   lacks_partners_ = dialers.empty() || intermediaries.empty();
   has_few_partners_ = partners.others.size() < sufficient_partner_count;
+  if (undelivered_round_count_ == 0) {
+    partner_expiry_time_ = now + partner_expiry_delay;
+  }
+  awaits_partner_expiry_ =
+      partners.supernodes.empty() && !has_few_partners_ && now < partner_expiry_time_;
   round_deadline_ = now + compute_timeout(context_, round_timeout_count, round_timeout_min);
   if (lacks_partners_) {
     finish_round(now);
@@ -291,6 +298,10 @@ void Reachability::finish_round(TimePoint now) {
       lacks_partners_ && has_few_partners_ ? unpartnered_retry_exponent_max : retry_exponent_max;
   retry_count_ = is_settled ? 0 : std::min(retry_count_ + 1, exponent_max);
   next_round_time_ = now + context_.random.draw_duration(delay / 2, delay * 3 / 2);
+  // This advances at most one round in a series of undelivered ones.
+  if (awaits_partner_expiry_ && !is_delivered && !is_reachable_) {
+    next_round_time_ = std::min(next_round_time_, partner_expiry_time_);
+  }
 }
 
 }  // namespace cedarline::supernode

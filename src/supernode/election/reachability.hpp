@@ -86,6 +86,8 @@ class Reachability final : private link::Handler {
   std::optional<Address> witness_;
   TimePoint round_deadline_;
   TimePoint next_round_time_ = TimePoint::min();
+  /// When the partners of the first undelivered round are no longer listed, if they had stopped.
+  TimePoint partner_expiry_time_;
   RateLimiter assistance_limiter_;
   /// Rounds in a row that did not settle the verdict, and in which no dialer took a request.
   std::uint8_t retry_count_ = 0;
@@ -96,6 +98,8 @@ class Reachability final : private link::Handler {
   bool is_unreachable_ = false;
   bool lacks_partners_ = false;
   bool has_few_partners_ = false;
+  /// The last round began before partner_expiry_time_, with many partners and no supernode.
+  bool awaits_partner_expiry_ = false;
 };
 
 }  // namespace cedarline::supernode

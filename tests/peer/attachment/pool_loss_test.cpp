@@ -103,6 +103,34 @@ TEST_F(PoolLossTest, ExpectedFailureElectedPeerAttachesToItselfBehindANatWithout
   EXPECT_TRUE(machine.is_attached_to(machine));
 }
 
+struct DeadPartnersTest : PoolLossTest {
+  /// Returns the time until a new peer serves, after 14 listed partners have stopped.
+  Duration measure_promotion_delay() {
+    for (std::uint16_t port = 1; port <= 14; ++port) {
+      reports[Address{1, port}] = {Role::client, network.now};
+    }
+    const TimePoint start_time = network.now;
+    Machine& machine = *add_machines(1, overlay::SupernodeMode::automatic).front();
+    Machine& client = *add_clients(1).front();
+    network.run_until([&] { return machine.get_role() == Role::supernode; }, 10min);
+    const Duration delay = network.now - start_time;
+    machine.peer.reset();
+    client.peer.reset();
+    reports.clear();
+    return delay;
+  }
+};
+
+TEST_F(DeadPartnersTest, OnlyEligiblePeerServesSoonAfterTheirListingExpires) {
+  for (int run_index = 0; run_index < 10; ++run_index) {
+    EXPECT_LE(to_seconds(measure_promotion_delay()), 120) << "run " << run_index;
+  }
+}
+
+TEST_F(DeadPartnersTest, ExpectedFailureOnlyEligiblePeerServesWithin1Minute) {
+  EXPECT_LE(to_seconds(measure_promotion_delay()), 60);
+}
+
 struct SoleOperatorRunPeerTest : PoolLossTest {
   bool wait_until_attached(Duration timeout) {
     return network.run_until([&] { return machine.is_attached_to(machine); }, timeout);
