@@ -7,6 +7,7 @@ a peer serve untested. The rounds back off exponentially, and the peer saw the e
 
 **Fix, of the back-off.** While no supernode is known, one round is advanced to 92 s after the first undelivered one. The back-off then continues.
 `DeadPartnersTest.OnlyEligiblePeerServesSoonAfterTheirListingExpires` allows 120 s. Its ten runs took 113 to 193 s before, and take at most 112 s.
+The tester's script took 111 s, and 109 s after ten default peers, where it took 147 s before.
 
 **Cost.** One earlier role report from each untested peer of a network that has no supernode. A limit on the retry exponent was rejected, by reasoning:
 a sample does not show the network's size, so every untested peer of a large network would keep that rate.

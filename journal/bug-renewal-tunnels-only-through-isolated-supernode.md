@@ -13,6 +13,7 @@ Rejected, by reasoning: always leaving them out, or drawing only from the other 
 either could exclude the only working tunnel.
 
 **Tests.** `ClientOfASupernodeWithoutDirectoryRenewsThroughAnotherOne` failed before, and so did `FirstTunnelledWriteAvoidsAttachmentsWithoutDirectory`, for 3 of 12 clients.
+The tester's script printed `holds` in 2 of 2 runs.
 
 **Cost.** While all attachments report silence, a step may draw a dead supernode. A supernode that is no attachment reports nothing, so a request
 can still spend its three tunnel steps on those that lack the directory.
