@@ -79,6 +79,10 @@ std::optional<Bytes> FileStateStore::load_record(StateKey key) {
         (key != StateKey::presence || slot.renamed_count == slot.requested_count)) {
       return slot.record == Bytes() ? std::nullopt : slot.record;
     }
+    // The file may still hold the withdrawn record, or be incomplete.
+    if (key == StateKey::session && is_unlinking_) {
+      return replacement_session_.empty() ? std::nullopt : std::optional(replacement_session_);
+    }
   }
   const std::filesystem::path path = get_path(key);
   std::optional<std::string> contents;
@@ -140,11 +144,11 @@ void FileStateStore::withdraw_record(StateKey key, const RecordPredicate& is_wit
     return;
   }
   const Slot& slot = slots_[to_underlying(key)];
-  const Bytes latest = slot.record.value_or(Bytes());
+  replacement_session_ =
+      requested_session_.empty() || is_withdrawn(requested_session_) ? Bytes() : requested_session_;
   try {
-    unlinker_ =
-        std::jthread(std::bind_front(&FileStateStore::unlink_session, this, slot.renamed_count,
-                                     latest.empty() || is_withdrawn(latest) ? Bytes() : latest));
+    unlinker_ = std::jthread(std::bind_front(&FileStateStore::unlink_session, this,
+                                             slot.renamed_count, replacement_session_));
     is_unlinking_ = true;
   } catch (const std::system_error&) {
     return;  // The next write replaces the record.
@@ -216,6 +220,9 @@ void FileStateStore::queue_write(StateKey key, ByteView record, bool is_durable,
                                  TimePoint deadline) {
   Slot& slot = slots_[to_underlying(key)];
   slot.deadline = deadline;
+  if (key == StateKey::session) {
+    requested_session_ = to_bytes(record);
+  }
   if (!slot.record || !std::ranges::equal(*slot.record, record) ||
       (is_durable && !slot.is_durable)) {
     slot.record = to_bytes(record);

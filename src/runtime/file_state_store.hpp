@@ -90,10 +90,14 @@ class FileStateStore final : public overlay::StateStore {
   std::mutex mutex_;
   std::condition_variable_any slot_changed_;
   std::array<Slot, overlay::state_key_count> slots_;
+  /// The session record of the latest request, even if its write has failed.
+  Bytes requested_session_;
   /// The session record whose temporary file is being written; empty once it has been withdrawn.
   Bytes unrenamed_session_;
   /// The session record that this store has last renamed, or is renaming.
   Bytes renamed_session_;
+  /// What the session's file holds after the unlink in progress.
+  Bytes replacement_session_;
   bool is_renaming_ = false;
   /// No rename starts meanwhile, so the unlink cannot remove a later record.
   bool is_unlinking_ = false;

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -22,6 +23,12 @@ std::mutex& get_disk_mutex() {
   return mutex;
 }
 
+/// unlink of a file named `session` blocks while a test holds this.
+std::mutex& get_unlink_mutex() {
+  static std::mutex mutex;
+  return mutex;
+}
+
 }  // namespace
 
 // Replaces the C library's function in this test program.
@@ -29,6 +36,13 @@ extern "C" int fsync(int fd) {
   const std::scoped_lock lock(get_disk_mutex());
   ++get_sync_count();
   return static_cast<int>(syscall(SYS_fsync, fd));
+}
+
+extern "C" int unlink(const char* name) noexcept {
+  if (std::string_view(name).ends_with("/session")) {
+    const std::scoped_lock lock(get_unlink_mutex());
+  }
+  return unlinkat(AT_FDCWD, name, 0);
 }
 
 namespace cedarline::runtime {
@@ -157,6 +171,33 @@ TEST(StateSync, SessionThatIsWithdrawnAfterItsRenameIsReplacedWithoutASync) {
     std::this_thread::sleep_for(1ms);
   }
   EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms{0600});
+}
+
+// DeviceStore erases a withdrawn record that it loads after a failed write.
+TEST(StateSync, WithdrawnSessionIsNotLoadedDuringItsUnlink) {
+  const test::TemporaryDirectory root;
+  FileStateStore store(root.get_path());
+  ASSERT_TRUE(store.store_record(StateKey::session, Bytes{2}));
+  std::filesystem::create_directory(root.get_path() / "session.tmp");
+  const std::scoped_lock stall(get_unlink_mutex());
+  const auto write = store.start_write(StateKey::session, Bytes{1}, no_deadline);
+  store.withdraw_record(StateKey::session, [](ByteView record) { return record[0] == 2; });
+  while (!store.poll_write(write)) {
+    std::this_thread::yield();
+  }
+  EXPECT_EQ(store.load_record(StateKey::session), Bytes{1});
+}
+
+TEST(StateSync, WithdrawnSessionIsReplacedByARecordWhoseWriteHasAlreadyFailed) {
+  const test::TemporaryDirectory root;
+  {
+    FileStateStore store(root.get_path());
+    ASSERT_TRUE(store.store_record(StateKey::session, Bytes{2}));
+    std::filesystem::create_directory(root.get_path() / "session.tmp");
+    ASSERT_FALSE(store.store_record(StateKey::session, Bytes{1}));
+    store.withdraw_record(StateKey::session, [](ByteView record) { return record[0] == 2; });
+  }
+  EXPECT_EQ(FileStateStore(root.get_path()).load_record(StateKey::session), Bytes{1});
 }
 
 TEST(StateSync, WithdrawalNeverRemovesALaterSession) {
