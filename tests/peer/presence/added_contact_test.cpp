@@ -1,5 +1,6 @@
 // A new contact gets the key of records that were published before it had access.
 #include "peer/presence/whole_peer_fixture.hpp"
+#include "protocol/presence/record.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -117,6 +118,80 @@ TEST_F(AddedContactTest, KeyFromItsOwnerDoesNotShowThePresenceFromBeforeInvisibl
     choose_presence(Presence::online);
     ASSERT_EQ(get_shown_presence(*bob), Presence::online) << round;
   }
+}
+
+/// Bob still shows ann as online when a block ends, because he has not been refused her key.
+struct ShortBlockTest : WholePeerTest {
+  enum class Cut : std::uint8_t { none, from_directory, from_supernodes };
+
+  ShortBlockTest() {
+    network.filter = [this](const Packet& packet) {
+      const bool is_direct_reply = cluster.is_replica(packet.source);
+      const bool is_for_bob = packet.destination.address == bob->host.address;
+      if (packet.source == ann->host.address && !is_ann_published) {
+        return cluster.is_replica(packet.destination.address);
+      }
+      if (is_direct_reply && bob_cut == Cut::from_directory) {
+        return !is_for_bob && wire::parse_header(packet.datagram)->family != wire::Family::tunnel;
+      }
+      return !is_for_bob || is_direct_reply || bob_cut != Cut::from_supernodes;
+    };
+  }
+
+  /// Ann's last record is that of the block, until `expect_only_away` publishes the next.
+  void choose_busy_during_block(Cut cut) {
+    bob_cut = cut;
+    EXPECT_FALSE(ann->run_command({block_user, "bob"}).error);
+    EXPECT_FALSE(ann->run_command({.kind = set_presence, .presence = Presence::busy}).error);
+    is_ann_published = true;
+    network.run_for(3s);
+    is_ann_published = false;
+    EXPECT_FALSE(ann->run_command({.kind = set_presence, .presence = Presence::away}).error);
+    EXPECT_FALSE(ann->run_command({unblock_user, "bob"}).error);
+    bob_cut = cut == Cut::from_directory ? Cut::none : cut;
+    EXPECT_FALSE(bob->run_command({list_contacts}).error);
+    bob_cut = Cut::none;
+  }
+
+  void expect_only_away() {
+    network.run_for(5s);
+    is_ann_published = true;
+    network.run_for(presence_lag_max - 5s);
+    for (const Event& event : bob->events) {
+      EXPECT_FALSE(event.kind == EventKind::presence_changed && event.presence == Presence::busy);
+    }
+    EXPECT_EQ(get_shown_presence(*bob), Presence::away);
+  }
+
+  Cut bob_cut = Cut::none;
+  bool is_ann_published = true;
+};
+
+TEST_F(ShortBlockTest, HeldRecordOfTheBlockIsNotShown) {
+  choose_busy_during_block(Cut::from_directory);
+  expect_only_away();
+}
+
+TEST_F(ShortBlockTest, RecordOfTheBlockThatArrivesAfterTheKeyIsNotShown) {
+  choose_busy_during_block(Cut::from_supernodes);
+  expect_only_away();
+}
+
+TEST_F(ShortBlockTest, RecordOfASecondBlockDoesNotEndTheWait) {
+  choose_busy_during_block(Cut::from_directory);
+  choose_busy_during_block(Cut::from_directory);
+  expect_only_away();
+}
+
+// The further changes displace the second block's tag from ann's record.
+TEST_F(ShortBlockTest, ExpectedFailureRecordOfAnUntaggedSecondBlockDoesNotEndTheWait) {
+  choose_busy_during_block(Cut::from_directory);
+  EXPECT_FALSE(ann->run_command({block_user, "bob"}).error);
+  for (std::size_t index = 0; index < sizeof(presence::ChangeTags); ++index) {
+    EXPECT_FALSE(ann->run_command({index % 2 == 0 ? remove_contact : add_contact, "eve"}).error);
+  }
+  choose_busy_during_block(Cut::from_directory);
+  expect_only_away();
 }
 
 TEST_F(AddedContactTest, LaterListChangesAndReadsDoNotProlongTheWait) {

@@ -84,6 +84,19 @@ TEST_F(PresenceKeyTest, ChangeShowsInTimeWhileContactsAreRemovedOneAfterAnother)
   EXPECT_EQ(bob->event_counts["ann"], 5);
 }
 
+// The directory has a later list version than any of ann's records.
+TEST_F(PresenceKeyTest, ContactFollowsAnOwnerThatMissesAChangeAfterItsNewKey) {
+  remove_users(1);
+  ++accounts["ann"].list_version;
+  ann->directory.error_code = ErrorCode::unavailable;
+  network.run_for(5s);
+  choose_presence(*ann, busy);
+  EXPECT_TRUE(bob->wait_until_shown("ann", busy, presence_lag_max / 2));
+  choose_presence(*ann, away);
+  EXPECT_TRUE(bob->wait_until_shown("ann", away, presence::bound::delivery));
+  EXPECT_EQ(bob->event_counts["ann"], 3);
+}
+
 TEST_F(PresenceKeyTest, AccessReplyThatAChangeHasOvertakenIsDiscarded) {
   bob->directory.access_delay = 500ms;
   remove_users(1);
