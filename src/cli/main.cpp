@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <cstdlib>
 #include <exception>
 
 #include "cli/commands.hpp"
@@ -67,10 +68,13 @@ int main(int argument_count, char** arguments) {
   std::signal(SIGCHLD, SIG_DFL);
   // A write past RLIMIT_FSIZE then fails with EFBIG, and is handled like one to a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
+  int exit_status = cedarline::cli::bad_input_status;
   try {
-    return cedarline::cli::run_command_line(argument_count, arguments);
+    exit_status = cedarline::cli::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "cedarline: %s\n", error.what());
-    return cedarline::cli::bad_input_status;
   }
+  // gRPC's threads are still running, and would crash on what OpenSSL's exit handler frees.
+  std::fflush(nullptr);
+  std::quick_exit(exit_status);
 }

@@ -140,3 +140,11 @@ def test_password_hash_without_memory_is_refused_and_retried(network: Network) -
         assert "65536 KiB" in reply["message"]
     process.rlimit(resource.RLIMIT_DATA, original_limit)
     peer.wait_for_event("signed_in")
+
+
+def test_exit_runs_no_finalizer_of_a_library() -> None:
+    """OpenSSL's finalizer frees locks that a thread of gRPC may still take."""
+    result = subprocess.run([CEDARLINE, "--version"], env={**os.environ, "LD_DEBUG": "files"},
+                            text=True, capture_output=True, timeout=DEFAULT_TIMEOUT, check=True)
+    assert result.stdout.strip()
+    assert "calling init" in result.stderr and "calling fini" not in result.stderr
