@@ -13,3 +13,12 @@ Models suspected these, from the code or from one observation.
 | Without the directory, a blocked caller's error says that the callee "replied" | Reproduced by `ErrorWithoutTheDirectoryDoesNotShowThatTheCalleeIsOnline`. There is now one message. A modified client still sees the reply |
 
 [leads-sign-in.md](leads-sign-in.md) has the six leads in `src/peer/session`.
+
+## Seen once, and not traced
+
+None has a test.
+
+- A client whose only reachable supernode had 100 or 200 kbit/s of uplink failed every incoming call. At 400 kbit/s, calls worked.
+- Seven contacts were shown `offline` after their only supernode had been paused for 16 s.
+- With supernodes of ff51f76, upgraded clients that need the tunnel [stayed stranded](bug-tunnelled-client-stranded-after-rotation.md) after a key rotation.
+- One `get_status` had no reply in 8 s, at a load average of 70.

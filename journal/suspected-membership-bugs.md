@@ -54,3 +54,11 @@ Neither point was run under systemd. Both follow from the units' text.
 - `ProtectSystem=strict` makes a `data_dir` outside `/var/lib/cedarline` read-only. That is its purpose, so the manual
   now names `ReadWritePaths=`.
 - A supernode ran as the replica's user. It now has [its own](bug-supernode-runs-as-replica-user.md).
+
+## Seen, and not traced
+
+Neither has a test.
+
+- On saturated cores, two removals of distant replicas stopped writes for about 50 s, while transfers of the leadership failed repeatedly. Six with spare CPU
+  time stopped them for at most 13 s.
+- etcd can panic with `failed to find local ID` in a replica that is leaving. No effect on the others was seen.
