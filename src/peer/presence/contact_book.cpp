@@ -35,19 +35,6 @@ bool is_history_lost(const RecordContent& previous, const RecordContent& next) {
           (next.list_version == previous.list_version && next.key_version != previous.key_version));
 }
 
-/// Returns whether a change of `owner`'s lists after `list_version` has the tag of `watcher`.
-bool has_change_tag(UserId owner, const RecordContent& content, std::uint32_t list_version,
-                    UserId watcher) {
-  for (std::uint32_t age = 0;
-       age < content.change_tags.size() && list_version + age < content.list_version; ++age) {
-    if (content.change_tags[age] ==
-        compute_change_tag(owner, content.list_version - age, watcher)) {
-      return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 ContactBook::AccessWait ContactBook::get_wait(UserId user) const {
@@ -275,13 +262,6 @@ bool ContactBook::handle_update(TimePoint now, const Update& update) {
     contact->access.list_version = 0;
     update_contact(get_header(), update.user, contact);
   }
-  // The key that was missing during a block may have arrived before the block's first record.
-  if (observation->shown_presence != Presence::offline &&
-      observation->record->content.key_version != previous.key_version) {
-    AccessWait wait = get_wait(update.user);
-    wait.hide_time = std::min(wait.hide_time, now + undecrypted_duration_max);
-    set_wait(update.user, wait);
-  }
   evaluate_contact(now, std::move(*contact), *observation);
   return true;
 }
@@ -357,7 +337,8 @@ void ContactBook::apply_access(TimePoint now, const AccessRead& read,
   // While the contact's key changes faster than a read, the held record is always newer than it.
   if (const auto presence = decrypt_record(read.record, access.presence_key);
       presence && !decrypt_record(*observation.record, access.presence_key)) {
-    wait = show_decrypted_presence(now, contact, observation, read.record.content, *presence);
+    wait = {.record_wait =
+                show_decrypted_presence(now, contact, observation, read.record.content, *presence)};
   }
   set_wait(user, wait);
   evaluate_contact(now, std::move(contact), observation);
@@ -383,35 +364,22 @@ std::optional<Presence> ContactBook::decrypt_record(
              : std::nullopt;
 }
 
-ContactBook::AccessWait ContactBook::show_decrypted_presence(TimePoint now,
+ContactBook::RecordWait ContactBook::show_decrypted_presence(TimePoint now,
                                                              const overlay::ContactEntry& contact,
                                                              Observation& observation,
                                                              const RecordContent& content,
                                                              Presence presence) {
-  const UserId user = contact.access.user;
-  TimePoint hide_time = get_wait(user).hide_time;
-  RecordWait wait = get_wait(user).record_wait;
+  RecordWait wait = get_wait(contact.access.user).record_wait;
   // Later reads do not raise the version, or a list that keeps changing would prolong the wait.
   if (wait.end_time == no_deadline) {
     wait = {now + record_wait_duration_max, contact.access.list_version};
-  } else if (has_change_tag(user, content, wait.list_version, owner_)) {
-    // The record may be from a later block.
-    wait.list_version = contact.access.list_version;
   }
-  const bool is_access_new =
-      observation.shown_presence == Presence::offline || hide_time != no_deadline;
-  if (!is_access_new || presence == Presence::offline ||
-      content.list_version >= wait.list_version || now >= wait.end_time) {
-    show_presence(now, contact.user_name, observation, presence);
-    return {};
+  if (observation.shown_presence == Presence::offline && presence != Presence::offline &&
+      content.list_version < wait.list_version && now < wait.end_time) {
+    return wait;
   }
-  if (presence == observation.shown_presence) {
-    hide_time = wait.end_time;
-  } else if (hide_time <= now) {
-    show_presence(now, contact.user_name, observation, Presence::offline);
-    hide_time = no_deadline;
-  }
-  return {.hide_time = hide_time, .record_wait = wait};
+  show_presence(now, contact.user_name, observation, presence);
+  return {};
 }
 
 void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
@@ -427,9 +395,10 @@ void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
   }
   if (const auto presence =
           observation.is_detached ? Presence::offline : decrypt_record(*observation.record, key)) {
-    const AccessWait wait = show_decrypted_presence(now, contact, observation, content, *presence);
-    set_wait(user, wait);
-    timeout_ = std::min({timeout_, wait.hide_time, wait.record_wait.end_time});
+    const RecordWait record_wait =
+        show_decrypted_presence(now, contact, observation, content, *presence);
+    set_wait(user, {.record_wait = record_wait});
+    timeout_ = std::min(timeout_, record_wait.end_time);
     return;
   }
   AccessWait wait = get_wait(user);
@@ -468,12 +437,12 @@ std::optional<Duration> ContactBook::get_access_read_delay(const overlay::Contac
   if (body.list_version < access.list_version) {
     return has_presence ? std::optional(untagged_read_delay_max) : std::nullopt;
   }
-  if (has_change_tag(access.user, body, access.list_version, owner_)) {
-    return tagged_read_delay_max;
-  }
   const std::uint32_t change_count = body.list_version - access.list_version;
   bool has_untagged_change = change_count > body.change_tags.size();
   for (std::uint32_t age = 0; age < change_count && age < body.change_tags.size(); ++age) {
+    if (body.change_tags[age] == compute_change_tag(access.user, body.list_version - age, owner_)) {
+      return tagged_read_delay_max;
+    }
     has_untagged_change |= body.change_tags[age] == 0;
   }
   return has_untagged_change ? std::optional(untagged_read_delay_max) : std::nullopt;

@@ -99,9 +99,9 @@ class ContactBook {
   };
   static_assert(sizeof(Observation) == 8);
 
-  /// Withholds the presence of a contact that is `offline` or has a new key, until a record has
-  /// `list_version`, at which access was granted. The key also decrypts older records, whose
-  /// presence the owner may never have meant this user to see.
+  /// Keeps a contact `offline` until a record has `list_version`, at which access was granted. The
+  /// key also decrypts older records, whose presence the owner may never have meant this user to
+  /// see.
   struct RecordWait {
     TimePoint end_time = no_deadline;
     std::uint32_t list_version = 0;
@@ -111,8 +111,7 @@ class ContactBook {
   struct AccessWait {
     TimePoint read_time = no_deadline;
     TimePoint ask_time = no_deadline;
-    /// When the presence that is still shown gives way to `offline`. It is set from a change of the
-    /// key until a record with the new key is shown.
+    /// When the presence that is still shown gives way to `offline`.
     TimePoint hide_time = no_deadline;
     /// Of the open read; otherwise 0.
     std::uint32_t read_id = 0;
@@ -145,7 +144,7 @@ class ContactBook {
   /// Verifies `update`, and returns null if it is forged.
   Observation* accept_record(Update update, Observation* held);
   /// Shows `presence`, decrypted from `content`, or returns the wait that prevents that.
-  AccessWait show_decrypted_presence(TimePoint now, const overlay::ContactEntry& contact,
+  RecordWait show_decrypted_presence(TimePoint now, const overlay::ContactEntry& contact,
                                      Observation& observation, const RecordContent& content,
                                      Presence presence);
   /// Brings the shown presence and the timers into line with the record and the access.

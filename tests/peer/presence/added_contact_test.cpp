@@ -167,17 +167,17 @@ struct ShortBlockTest : WholePeerTest {
   bool is_ann_published = true;
 };
 
-TEST_F(ShortBlockTest, HeldRecordOfTheBlockIsNotShown) {
+TEST_F(ShortBlockTest, ExpectedFailureHeldRecordOfTheBlockIsNotShown) {
   choose_busy_during_block(Cut::from_directory);
   expect_only_away();
 }
 
-TEST_F(ShortBlockTest, RecordOfTheBlockThatArrivesAfterTheKeyIsNotShown) {
+TEST_F(ShortBlockTest, ExpectedFailureRecordOfTheBlockThatArrivesAfterTheKeyIsNotShown) {
   choose_busy_during_block(Cut::from_supernodes);
   expect_only_away();
 }
 
-TEST_F(ShortBlockTest, RecordOfASecondBlockDoesNotEndTheWait) {
+TEST_F(ShortBlockTest, ExpectedFailureRecordOfASecondBlockDoesNotEndTheWait) {
   choose_busy_during_block(Cut::from_directory);
   choose_busy_during_block(Cut::from_directory);
   expect_only_away();

@@ -97,6 +97,16 @@ TEST_F(PresenceKeyTest, ContactFollowsAnOwnerThatMissesAChangeAfterItsNewKey) {
   EXPECT_EQ(bob->event_counts["ann"], 3);
 }
 
+TEST_F(PresenceKeyTest, OwnerThatMissesAChangeIsNotShownOfflineBeforeItsNewPresence) {
+  remove_users(1);
+  ++accounts["ann"].list_version;
+  ann->directory.error_code = ErrorCode::unavailable;
+  choose_presence(*ann, busy);
+  EXPECT_FALSE(bob->wait_until_shown("ann", offline, presence_lag_max));
+  EXPECT_EQ(bob->shown_presence["ann"], busy);
+  EXPECT_EQ(bob->event_counts["ann"], 2);
+}
+
 TEST_F(PresenceKeyTest, AccessReplyThatAChangeHasOvertakenIsDiscarded) {
   bob->directory.access_delay = 500ms;
   remove_users(1);
