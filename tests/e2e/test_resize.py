@@ -240,9 +240,10 @@ def test_recover_refuses_peer_addresses_of_different_lengths(cluster: Cluster) -
     for replica in (first, second):
         replica.wait_for_state("waiting for replica 2")
     arguments = ["recover", "--config", str(second.config_file), "--accept-data-loss", "--without"]
-    result = run_cedarline(*arguments, 2)
-    assert result.returncode == 2, result
-    assert "peer_addresses has 5 entries on replica 0, but 3 on replica 1" in result.stderr
+    for excluded_indexes in ([2], [2, 3, 4]):
+        result = run_cedarline(*arguments, *excluded_indexes)
+        assert result.returncode == 2, result
+        assert "peer_addresses has 5 entries on replica 0, but 3 on replica 1" in result.stderr
     second.stop_process()
     second.set_config_value("peer_addresses",
                             [f"{replica.host}:{PEER_PORT}" for replica in cluster.replicas])

@@ -65,8 +65,11 @@ Configuration find_newest_configuration(const ClusterView& view) {
 
 std::uint32_t find_previous_replica_count(const ClusterView& view) {
   const Generation* const newest = find_newest_generation(view);
-  return newest != nullptr && newest->has_configuration() ? newest->configuration().replica_count()
-                                                          : view.get_used_address_count();
+  if (newest != nullptr && newest->has_configuration()) {
+    return newest->configuration().replica_count();
+  }
+  // A count is odd, but an addition may have admitted only one of two replicas.
+  return (view.get_used_address_count() - 1) | 1U;
 }
 
 bool is_older(const Configuration& configuration, const Configuration& other) {

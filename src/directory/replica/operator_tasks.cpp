@@ -95,12 +95,6 @@ void check_address_counts(const recovery::ClusterView& view) {
 }
 
 void check_override(const recovery::ClusterView& view, const recovery::Override& request) {
-  for (const std::uint32_t index : request.excluded_replicas()) {
-    if (index >= view.get_replica_count()) {
-      throw InputError(fmt::format("--without {}: there are only {} replicas, numbered from 0",
-                                   index, view.get_replica_count()));
-    }
-  }
   if (const auto voters = recovery::list_active_voters(view); !voters.empty()) {
     throw InputError(recovery::has_store_for_log(view, view.statuses[voters.front()]->member())
                          ? "the directory has a quorum, so it needs no recovery"
@@ -108,6 +102,12 @@ void check_override(const recovery::ClusterView& view, const recovery::Override&
                            "the command in a minute, when the replicas have given up that quorum");
   }
   check_address_counts(view);
+  for (const std::uint32_t index : request.excluded_replicas()) {
+    if (index >= view.get_replica_count()) {
+      throw InputError(fmt::format("--without {}: there are only {} replicas, numbered from 0",
+                                   index, view.get_replica_count()));
+    }
+  }
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     const bool is_excluded = recovery::is_excluded(request, index);
     if (is_excluded && view.statuses[index]) {

@@ -245,6 +245,27 @@ TEST_F(NetworkUpdateTest, FirstTunnelledWriteAvoidsAttachmentsWithoutDirectory) 
   }
 }
 
+TEST_F(NetworkUpdateTest, ExpectedFailureFirstTunnelledWriteFindsTheSupernodeWithADirectory) {
+  for (int index = 3; index < 14; ++index) {
+    add_user("supernode" + std::to_string(index), SupernodeMode::always);
+  }
+  network_.run_for(30s);
+  constexpr std::size_t client_count = 12;
+  for (std::size_t index = 0; index < client_count; ++index) {
+    add_user("client" + std::to_string(index));
+  }
+  network_.run_for(30s);
+  network_.filter = [&](const Packet& packet) {
+    return packet.source == peers_[0].host.address ||
+           !cluster_.is_replica(packet.destination.address);
+  };
+  network_.run_for(1min);
+  for (std::size_t index = peers_.size() - client_count; index < peers_.size(); ++index) {
+    EXPECT_FALSE(peers_[index].run_command({.kind = update_profile, .display_name = "New"}).error)
+        << "peer " << index;
+  }
+}
+
 TEST_F(NetworkUpdateTest, TunnelledClientSignsInWithThePasswordAfterMissingARotation) {
   WholePeer& ann = add_user("ann");
   block_replicas(ann);
