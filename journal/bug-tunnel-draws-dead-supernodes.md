@@ -3,7 +3,7 @@
 **Found by.** A model, as a tester, on the unchanged programs.
 
 **Symptom.** Clients reached no replica, and all their attachments lacked the directory. With 8 dead and 3 working supernodes
-in the cache, the first write failed for 35 of 72, against 21 of 72 before [the draw
+in the cache, the first write failed for 44 of 96, against 27 of 96 before [the draw
 changed](bug-renewal-tunnels-only-through-isolated-supernode.md). Without dead ones, it failed for 3 of 24 either way.
 
 **Cause.** A request has three tunnel steps, and only attachments report whether they reach the directory. Among the others

@@ -15,9 +15,9 @@ to a list change, the 30 s of its last presence ended before the wait did, and t
 `OwnerThatMissesAChangeIsNotShownOfflineBeforeItsNewPresence` fails with the attempt and passes without it.
 
 The attempt may also have raised the lag. For an owner that changes its lists about ten times a second, on an overloaded machine, the longest lag
-was 66 and 34 s with it, and 32 and 48 s without. With watchers and supernodes cut off from the directory, it was 126 s with it and 119 s without.
+was 66 and 34 s with it, and 32, 48 and 81 s without. With watchers and supernodes cut off from the directory, it was 126 s with it and 119 s without.
 So such an owner's presence can lag by over 60 s, and show as `offline`, without the attempt too. That is open, and no fix was tried:
-`ExpectedFailureChangeShowsDuringRemovalsToAContactWithoutTheDirectory`.
+`ExpectedFailureContactWithoutTheDirectoryFollowsFasterKeyChanges`.
 
 **Failed attempt 2.** Also raising the awaited version after more than four changes passes the fourth test. But it delays the contacts of a user whose
 lists keep changing: `ChangeShowsInTimeWhileContactsAreRemovedOneAfterAnother` and `LaterListChangesAndReadsDoNotProlongTheWait` failed.

@@ -18,6 +18,7 @@ Everything is simulated, with one run per figure. Unrelated changes moved seed 5
 | Seeds 5000-5099, before the changes below | 0 | 258 of 27,572 (0.94%) | 66; 17 | 0 | 8 in 4 runs | 47 s |
 | Seeds 6000-6099, at d45cca9, `--set population.online=1000` | 0 | 43 of 12,906 (0.33%) | 82; 11 | 0 | 1 | 34 s |
 | Seeds 9000-9099, at ca75650, after the bug fixes | 0 | 220 of 26,981 (0.82%) | 76; 12 | 0 | 9 in 6 runs | 39 s |
+| Seeds 9100-9199, at 9f19668 | 0 | 259 of 30,296 (0.85%) | 63; 15 | 0 | 6 in 4 runs | 35 s |
 
 The batches differ in size and in their draws, so their difference is not the gain of the changes.
 

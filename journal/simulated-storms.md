@@ -95,3 +95,8 @@ lag did not rise. The failed calls did again, by too few to exclude chance; all 
 |---|---|---|---|
 | 945a53e | 13 of 16,818 | 29-40 | 1: orphans, 4.02 s |
 | fbf8d14 | 20 of 16,820 | 28-38 | 2: orphans, 5.05 s; audio gap, 2.02 s |
+
+## At commit 9f19668
+
+The first nine rows of 2e67272's table ran again. None violated a promise or dropped a call. `sharp-storm` and `pool-loss` gave the same figures.
+`real-morning` failed none of 8,469 calls. Its seed 101 missed the audio gap with 2.90 s, and seed 90419 the time to callable with 3.04 s and `overload_exits` with 1.

@@ -14,11 +14,12 @@ Models suspected these, from the code or from one observation.
 
 [leads-sign-in.md](leads-sign-in.md) has the six leads in `src/peer/session`.
 
-## Seen once, and not traced
+## Seen, and not traced
 
 None has a test.
 
 - A client whose only reachable supernode had 100 or 200 kbit/s of uplink failed every incoming call. At 400 kbit/s, calls worked.
 - Seven contacts were shown `offline` after their only supernode had been paused for 16 s.
 - With supernodes of ff51f76, upgraded clients that need the tunnel [stayed stranded](bug-tunnelled-client-stranded-after-rotation.md) after a key rotation.
+- A user who signs in again, and whose peer is killed before the new session is stored, starts signed out. The new grant probably replaces the stored one.
 - One `get_status` had no reply in 8 s, at a load average of 70.

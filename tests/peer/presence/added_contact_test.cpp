@@ -14,6 +14,29 @@ struct AddedContactTest : WholePeerTest {
     };
   }
 
+  void cut_bob_from_directory() {
+    network.filter = [this](const Packet& packet) {
+      return !cluster.is_replica(packet.source) ||
+             (packet.destination.address != bob->host.address &&
+              wire::parse_header(packet.datagram)->family != wire::Family::tunnel);
+    };
+  }
+
+  /// Ann removes a contact after each `interval`, and each removal changes her key.
+  void check_bob_follows_ann_during_removals(Duration interval) {
+    cut_bob_from_directory();
+    const TimePoint end_time = network.now + presence_lag_max;
+    for (bool is_first = true; network.now < end_time; is_first = false) {
+      ASSERT_FALSE(ann->run_command({add_contact, "dan"}).error);
+      ASSERT_FALSE(ann->run_command({remove_contact, "dan"}).error);
+      if (is_first) {
+        ASSERT_FALSE(ann->run_command({.kind = set_presence, .presence = Presence::busy}).error);
+      }
+      network.run_for(interval);
+    }
+    EXPECT_EQ(get_shown_presence(*bob), Presence::busy);
+  }
+
   void add_dan_after_choosing(Presence presence) {
     EXPECT_FALSE(ann->run_command({.kind = set_presence, .presence = presence}).error);
     EXPECT_FALSE(ann->run_command({add_contact, "dan"}).error);
@@ -101,11 +124,7 @@ INSTANTIATE_TEST_SUITE_P(Command, AdmittedWatcherTest, testing::Values(add_conta
 
 // Bob keeps asking ann for her key. In some rounds her reply overtakes her next record.
 TEST_F(AddedContactTest, KeyFromItsOwnerDoesNotShowThePresenceFromBeforeInvisible) {
-  network.filter = [this](const Packet& packet) {
-    return !cluster.is_replica(packet.source) ||
-           (packet.destination.address != bob->host.address &&
-            wire::parse_header(packet.datagram)->family != wire::Family::tunnel);
-  };
+  cut_bob_from_directory();
   for (int round = 0; round < 10; ++round) {
     EXPECT_FALSE(ann->run_command({block_user, "bob"}).error);
     network.run_for(presence_lag_max);
@@ -121,6 +140,14 @@ TEST_F(AddedContactTest, KeyFromItsOwnerDoesNotShowThePresenceFromBeforeInvisibl
 }
 
 /// Bob still shows ann as online when a block ends, because he has not been refused her key.
+TEST_F(AddedContactTest, ContactWithoutTheDirectoryFollowsOneKeyChangeASecond) {
+  check_bob_follows_ann_during_removals(1s);
+}
+
+TEST_F(AddedContactTest, ExpectedFailureContactWithoutTheDirectoryFollowsFasterKeyChanges) {
+  check_bob_follows_ann_during_removals(100ms);
+}
+
 struct ShortBlockTest : WholePeerTest {
   enum class Cut : std::uint8_t { none, from_directory, from_supernodes };
 

@@ -84,16 +84,6 @@ TEST_F(PresenceKeyTest, ChangeShowsInTimeWhileContactsAreRemovedOneAfterAnother)
   EXPECT_EQ(bob->event_counts["ann"], 5);
 }
 
-TEST_F(PresenceKeyTest, ExpectedFailureChangeShowsDuringRemovalsToAContactWithoutTheDirectory) {
-  bob->directory.error_code = ErrorCode::unavailable;
-  remove_users(20);
-  choose_presence(*ann, busy);
-  for (const TimePoint end_time = network.now + presence_lag_max; network.now < end_time;) {
-    remove_users(1);
-  }
-  EXPECT_EQ(bob->shown_presence["ann"], busy);
-}
-
 // The directory has a later list version than any of ann's records.
 TEST_F(PresenceKeyTest, ContactFollowsAnOwnerThatMissesAChangeAfterItsNewKey) {
   remove_users(1);
