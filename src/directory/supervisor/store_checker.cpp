@@ -19,7 +19,7 @@ constexpr const char* copy_mark_name = "unconfirmed-copy";
 /// Whether that replica is known to have no store that reports a digest.
 bool has_no_vote(const recovery::ClusterView& view, std::uint32_t index) {
   const auto& status = view.statuses[index];
-  return status && status->store().is_inspected() &&
+  return status && status->store().is_inspected() && !status->store().has_open_failed() &&
          (status->store().is_unconfirmed_copy() ||
           !(status->store().has_position() || status->store().has_closed_position()));
 }

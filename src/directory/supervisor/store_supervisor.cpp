@@ -24,6 +24,7 @@ class ForeignStoreError : public std::runtime_error {
 void StoreSupervisor::run_store(const std::stop_token& stop_token) {
   const absl::Cleanup withdraw_store = [&] { report_no_store(); };
   if (state_.read_clock() >= earliest_open_time_) {
+    has_open_failed_ = true;  // Until the attempt has another result; any call may throw.
     try {
       if (io_.has_store()) {
         io_.serve_from_store(std::bind_front(&StoreSupervisor::report_open_store, this),
@@ -34,6 +35,7 @@ void StoreSupervisor::run_store(const std::stop_token& stop_token) {
         }
       } else {
         closed_position_.reset();
+        has_open_failed_ = false;
       }
     } catch (const StoreMediaError& error) {
       report_damage(error, state_.read_clock() + reopen_delay);
@@ -42,6 +44,7 @@ void StoreSupervisor::run_store(const std::stop_token& stop_token) {
       is_outvoted_ = true;
     } catch (const CorruptStoreError& error) {
       report_damage(error, no_deadline);
+      has_open_failed_ = false;
     } catch (const ForeignStoreError&) {
       earliest_open_time_ = no_deadline;
     }
@@ -61,6 +64,7 @@ void StoreSupervisor::report_damage(const std::exception& error, TimePoint earli
 }
 
 void StoreSupervisor::report_open_store(const recovery::StorePosition& position) {
+  has_open_failed_ = false;
   if (recovery::is_foreign(position.network_id(), state_.network_id)) {
     closed_position_ = position;
     throw ForeignStoreError();
@@ -90,6 +94,7 @@ void StoreSupervisor::replace_store(const std::stop_token& stop_token) {
   io_.download_store(source_index, is_store_abandoned || is_outvoted_ || may_be_last_sound_store,
                      stop_token);
   is_outvoted_ = false;
+  has_open_failed_ = false;
   closed_position_.reset();
   state_.store_status.modify([](auto& status) { status.clear_closed_position(); });
   is_new_checkpoint_ = true;
@@ -103,6 +108,7 @@ void StoreSupervisor::report_no_store() {
   }
   recovery::StoreStatus status;
   status.set_is_inspected(true);
+  status.set_has_open_failed(has_open_failed_);
   if (closed_position_) {
     *status.mutable_closed_position() = *closed_position_;
   }

@@ -48,6 +48,8 @@ class StoreSupervisor {
   TimePoint earliest_open_time_ = TimePoint::min();
   /// Of the store on the disk, when it was last open.
   std::optional<recovery::StorePosition> closed_position_;
+  /// As in StoreStatus.
+  bool has_open_failed_ = false;
   std::uint32_t download_count_ = 0;
 };
 

@@ -72,6 +72,15 @@ TEST_F(StoreCheckerTest, ReplayedMismatchOfAnAbsentReplicaLasts) {
   EXPECT_TRUE(is_pending_after_timeout());
 }
 
+TEST_F(StoreCheckerTest, ReplayedMismatchOfAStoreThatFailedToOpenLasts) {
+  apply_report(store.get_digest() + 1);
+  remove_other_store();
+  get_store(view, other_index).set_has_open_failed(true);
+  EXPECT_TRUE(is_pending_after_timeout());
+  get_store(view, other_index).set_has_open_failed(false);
+  EXPECT_FALSE(is_pending_after_timeout());
+}
+
 TEST_F(StoreCheckerTest, MismatchAfterTheCatchUpOutlastsItsStore) {
   set_caught_up(true);
   apply_report(store.get_digest() + 1);
