@@ -50,6 +50,8 @@ struct StoreFiles {
   StoreState written;
   StoreState synced;
   bool is_corrupt = false;
+  /// Opening it throws StoreMediaError.
+  bool has_media_error = false;
 };
 
 struct Disk {

@@ -2,6 +2,7 @@
 
 #include "directory/recovery/history.hpp"
 #include "directory/store/rocks_store.hpp"
+#include "directory/store/store_media_error.hpp"
 #include "directory/supervisor/fake_io.hpp"
 #include "directory/supervisor/log_follower.hpp"
 
@@ -22,6 +23,9 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
 
   void serve_from_store(const OpenCallback& report_open, const std::stop_token&) override {
     environment_.wait_for_disk(index_);
+    if (get_store().has_media_error) {
+      throw StoreMediaError("Input/output error");
+    }
     report_open(sync_position());
     stop_source_ = {};
     const absl::Cleanup stop_tasks = [&] { stop_source_.request_stop(); };
