@@ -22,3 +22,12 @@ was transient, the source differs and the third store is lost, the only sound st
 `StoreOpenFailureTest.ExpectedFailureStoreThatAnUnconfirmedOneReplacesIsArchived` shows the missing archive; the wrong answer is only reasoned.
 
 No fix was tried. Archiving would keep the data but not prevent the wrong answer, and a disk without room for two stores would then wait for an operator.
+
+## Open: a copy of a disputed store serves
+
+A replica without a store may download before any leader is visible, but after its source has applied the differing reports. The copy then knows of no
+mismatch, and serves after the timeout of the first comparison. With the fix above, the tester's case still answered `unknown_user` in this way, until the
+sound store opened; the copy did not outvote it. The build before the previous fix answered wrongly too. This also needs faults on all three disks.
+`StoreCheckerTest.ExpectedFailureCopyOfADisputedStoreDoesNotServe` shows it.
+
+No fix was tried. A copy could inherit its source's mismatches, but they would have to end with the remedy for `ReplicasDisagree`.

@@ -88,5 +88,23 @@ TEST_F(StoreCheckerTest, MismatchAfterTheCatchUpOutlastsItsStore) {
   EXPECT_TRUE(is_pending_after_timeout());
 }
 
+TEST_F(StoreCheckerTest, ExpectedFailureCopyOfADisputedStoreDoesNotServe) {
+  std::filesystem::create_directories(state.data_directory.get_store_path());
+  mark_unconfirmed_copy(state.data_directory.get_store_path());
+  StoreChecker copy_checker(state, store);
+  // The source has applied a differing report of replica 2, whose store then failed to open.
+  get_store(view, other_index).set_is_comparison_pending(true);
+  get_store(view, other_index).set_differing_replicas(1U << 2U);
+  get_store(view, 2).clear_position();
+  get_store(view, 2).set_has_open_failed(true);
+  set_caught_up(true);
+  copy_checker.poll_first_comparison(now, view);
+  copy_checker.poll_first_comparison(now + 1min, view);
+  recovery::StoreStatus status;
+  copy_checker.describe_comparison(status);
+  ASSERT_TRUE(status.is_unconfirmed_copy());
+  EXPECT_TRUE(status.is_comparison_pending());
+}
+
 }  // namespace
 }  // namespace cedarline::directory
