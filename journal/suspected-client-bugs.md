@@ -23,3 +23,4 @@ None has a test.
 - With supernodes of ff51f76, upgraded clients that need the tunnel [stayed stranded](bug-tunnelled-client-stranded-after-rotation.md) after a key rotation.
 - A user who signs in again, and whose peer is killed before the new session is stored, starts signed out. The new grant probably replaces the stored one.
 - One `get_status` had no reply in 8 s, at a load average of 70.
+- After UDP became blocked during calls, two users were uncallable for 6 and 9 s, and one call had a gap of 3 s. A repetition of the seed did not show it.
