@@ -12,7 +12,7 @@ Commit fdd447a has leases, and the next commit removes them. A client renews its
 log at a third of the lifetime, and rings and dials while it holds one. A sign-in waits for the
 previous session's lease. If that would take over 3.5 s, it is refused with the remainder as its
 retry-after, which keeps the 5 s deadline. A callee with no lease, or with a block list, still asks
-for a permit. `src/directory/protocol/lease.hpp` has the two constants that were varied.
+for a permit. `src/protocol/directory/lease.hpp` has the two constants that were varied.
 
 All figures are from `simulate` with 3,000 clients, 10 calls of 10 s per user and hour,
 `--media-sample 0`, and seeds 1 to 3. A range is over the seeds. No run violated a promise.

@@ -2,7 +2,7 @@
 
 #include "console/output.hpp"
 #include "console/text_output.hpp"
-#include "directory/protocol/plaintext.hpp"
+#include "protocol/directory/plaintext.hpp"
 
 namespace cedarline::console {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/time.hpp"
-#include "directory/protocol/status.hpp"
 #include "overlay/config.hpp"
+#include "protocol/directory/status.hpp"
 
 namespace cedarline::status {
 

@@ -7,7 +7,7 @@
 #include "crypto/user_name.hpp"
 #include "directory/disk/checksum.hpp"
 #include "directory/etcd/peer_url.hpp"
-#include "directory/protocol/status.hpp"
+#include "protocol/directory/status.hpp"
 
 namespace cedarline {
 namespace {

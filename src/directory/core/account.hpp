@@ -10,7 +10,7 @@
 
 #include "base/ids.hpp"
 #include "directory/core/storage.hpp"
-#include "directory/protocol/password.hpp"
+#include "protocol/directory/password.hpp"
 
 namespace cedarline::directory {
 

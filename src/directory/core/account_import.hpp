@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
-#include "directory/protocol/password.hpp"
+#include "protocol/directory/password.hpp"
 
 namespace cedarline::directory {
 

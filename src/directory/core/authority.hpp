@@ -6,8 +6,8 @@
 
 #include "directory/core/keys.hpp"
 #include "directory/core/log_entry.hpp"
-#include "directory/protocol/password.hpp"
-#include "directory/protocol/plaintext.hpp"
+#include "protocol/directory/password.hpp"
+#include "protocol/directory/plaintext.hpp"
 
 namespace cedarline::directory {
 

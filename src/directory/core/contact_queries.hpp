@@ -3,7 +3,7 @@
 #include "directory/core/account.hpp"
 #include "directory/core/authority.hpp"
 #include "directory/core/epoch_floor.hpp"
-#include "directory/protocol/messages.pb.h"
+#include "protocol/directory/messages.pb.h"
 
 namespace cedarline::directory {
 

@@ -7,7 +7,7 @@
 #include "directory/core/config.hpp"
 #include "directory/core/statistics.hpp"
 #include "directory/core/storage.hpp"
-#include "directory/protocol/status.hpp"
+#include "protocol/directory/status.hpp"
 
 namespace cedarline::directory {
 

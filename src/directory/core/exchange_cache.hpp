@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "directory/protocol/envelope.hpp"
+#include "protocol/directory/envelope.hpp"
 
 namespace cedarline::directory {
 

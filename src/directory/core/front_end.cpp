@@ -1,6 +1,6 @@
 #include "directory/core/front_end.hpp"
 
-#include "directory/protocol/network_request.hpp"
+#include "protocol/directory/network_request.hpp"
 
 namespace cedarline::directory {
 namespace {

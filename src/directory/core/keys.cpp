@@ -1,6 +1,6 @@
 #include "directory/core/keys.hpp"
 
-#include "directory/protocol/envelope.hpp"
+#include "protocol/directory/envelope.hpp"
 
 namespace cedarline::directory {
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "directory/core/log.pb.h"
-#include "directory/protocol/location_hint.hpp"
+#include "protocol/directory/location_hint.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::directory {

@@ -7,7 +7,7 @@
 
 #include "base/ids.hpp"
 #include "base/rate_limiter.hpp"
-#include "directory/protocol/telemetry.hpp"
+#include "protocol/directory/telemetry.hpp"
 
 namespace cedarline::directory {
 

@@ -5,9 +5,9 @@
 #include "base/node.hpp"
 #include "directory/core/keys.hpp"
 #include "directory/core/statistics.hpp"
-#include "directory/protocol/messages.pb.h"
-#include "directory/protocol/plaintext.hpp"
-#include "directory/protocol/tunnel.hpp"
+#include "protocol/directory/messages.pb.h"
+#include "protocol/directory/plaintext.hpp"
+#include "protocol/directory/tunnel.hpp"
 
 namespace cedarline::directory {
 

@@ -5,7 +5,7 @@
 #include "directory/core/rate_limits.hpp"
 #include "directory/core/service_context.hpp"
 #include "directory/core/telemetry_collector.hpp"
-#include "directory/protocol/session_request.hpp"
+#include "protocol/directory/session_request.hpp"
 
 namespace cedarline::directory {
 

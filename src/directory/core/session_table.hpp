@@ -7,7 +7,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "directory/core/storage.hpp"
-#include "directory/protocol/location_hint.hpp"
+#include "protocol/directory/location_hint.hpp"
 
 namespace cedarline::directory {
 

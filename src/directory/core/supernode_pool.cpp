@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "base/failure_domain.hpp"
-#include "directory/protocol/location_hint.hpp"
+#include "protocol/directory/location_hint.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::directory {

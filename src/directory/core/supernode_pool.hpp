@@ -6,8 +6,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "directory/core/log.pb.h"
-#include "directory/protocol/plaintext.hpp"
-#include "directory/protocol/status.hpp"
+#include "protocol/directory/plaintext.hpp"
+#include "protocol/directory/status.hpp"
 
 namespace cedarline::directory {
 

@@ -6,7 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "directory/core/session_table.hpp"
-#include "directory/protocol/takeover_notice.hpp"
+#include "protocol/directory/takeover_notice.hpp"
 
 namespace cedarline::directory {
 

@@ -1,6 +1,6 @@
 #include "directory/core/telemetry_collector.hpp"
 
-#include "directory/protocol/telemetry.hpp"
+#include "protocol/directory/telemetry.hpp"
 
 namespace cedarline::directory {
 namespace {

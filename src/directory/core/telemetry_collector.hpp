@@ -6,8 +6,8 @@
 
 #include "base/bucket_histogram.hpp"
 #include "base/call_outcome.hpp"
-#include "directory/protocol/messages.pb.h"
-#include "directory/protocol/status.hpp"
+#include "protocol/directory/messages.pb.h"
+#include "protocol/directory/status.hpp"
 
 namespace cedarline::directory {
 

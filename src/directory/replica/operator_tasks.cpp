@@ -7,7 +7,6 @@
 
 #include "base/result.hpp"
 #include "directory/core/epoch_floor.hpp"
-#include "directory/protocol/recovery_advice.hpp"
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/history.hpp"
 #include "directory/recovery/lag_detector.hpp"
@@ -16,6 +15,7 @@
 #include "directory/replica/replica_queries.hpp"
 #include "directory/store/rocks_store.hpp"
 #include "directory/supervisor/loss_time.hpp"
+#include "protocol/directory/recovery_advice.hpp"
 #include "runtime/files.hpp"
 #include "runtime/process.hpp"
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "directory/protocol/tunnel.hpp"
+#include "protocol/directory/tunnel.hpp"
 
 namespace cedarline::directory {
 namespace {

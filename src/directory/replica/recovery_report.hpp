@@ -1,9 +1,9 @@
 #pragma once
 
-#include "directory/protocol/recovery_advice.hpp"
 #include "directory/recovery/blocked_formation.hpp"
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/loss_bound.hpp"
+#include "protocol/directory/recovery_advice.hpp"
 
 namespace cedarline::directory {
 

@@ -1,9 +1,9 @@
 #include "directory/replica/redirector.hpp"
 
-#include "directory/protocol/network_request.hpp"
-#include "directory/protocol/tunnel.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/recovery_report.hpp"
+#include "protocol/directory/network_request.hpp"
+#include "protocol/directory/tunnel.hpp"
 
 namespace cedarline::directory {
 namespace {

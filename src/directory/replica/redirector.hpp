@@ -3,9 +3,9 @@
 #include <vector>
 
 #include "base/node.hpp"
-#include "directory/protocol/status.hpp"
 #include "directory/replica/service_state.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
+#include "protocol/directory/status.hpp"
 
 namespace cedarline::directory {
 

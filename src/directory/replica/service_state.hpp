@@ -5,10 +5,10 @@
 #include "directory/core/keys.hpp"
 #include "directory/core/statistics.hpp"
 #include "directory/core/telemetry_collector.hpp"
-#include "directory/protocol/status.hpp"
 #include "directory/replica/replica_config.hpp"
 #include "directory/replica/retired_key_filter.hpp"
 #include "directory/supervisor/guarded.hpp"
+#include "protocol/directory/status.hpp"
 
 namespace cedarline::directory {
 

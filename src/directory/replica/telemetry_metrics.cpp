@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "directory/protocol/telemetry.hpp"
+#include "protocol/directory/telemetry.hpp"
 
 namespace cedarline::directory {
 namespace {

@@ -6,9 +6,9 @@
 #include <absl/container/node_hash_map.h>
 
 #include "base/random.hpp"
-#include "directory/protocol/plaintext.hpp"
 #include "harness/load/load_sockets.hpp"
 #include "harness/load/load_statistics.hpp"
+#include "protocol/directory/plaintext.hpp"
 
 namespace cedarline::harness {
 

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/enum_names.hpp"
-#include "directory/protocol/password.hpp"
+#include "protocol/directory/password.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::harness {

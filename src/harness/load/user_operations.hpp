@@ -2,11 +2,11 @@
 
 #include <memory>
 
-#include "directory/protocol/session_request.hpp"
 #include "harness/load/client_pool.hpp"
 #include "harness/load/load_options.hpp"
 #include "harness/load/request_table.hpp"
 #include "harness/workload/population.hpp"
+#include "protocol/directory/session_request.hpp"
 
 namespace cedarline::harness {
 

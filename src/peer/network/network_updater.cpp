@@ -1,7 +1,7 @@
 #include "peer/network/network_updater.hpp"
 
-#include "directory/protocol/network_request.hpp"
 #include "link/link_table.hpp"
+#include "protocol/directory/network_request.hpp"
 #include "protocol/network/signed_network.hpp"
 
 namespace cedarline::peer {

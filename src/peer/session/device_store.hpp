@@ -3,9 +3,9 @@
 #include <memory>
 #include <string>
 
-#include "directory/protocol/plaintext.hpp"
 #include "overlay/component.hpp"
 #include "peer/session/replica_choice.hpp"
+#include "protocol/directory/plaintext.hpp"
 
 namespace cedarline::peer {
 

@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "base/rtt_estimator.hpp"
-#include "directory/protocol/plaintext.hpp"
 #include "overlay/services.hpp"
 #include "peer/session/replica_choice.hpp"
 #include "peer/session/schedule.hpp"
+#include "protocol/directory/plaintext.hpp"
 
 namespace cedarline::peer {
 

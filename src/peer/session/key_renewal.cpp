@@ -1,9 +1,9 @@
 #include "peer/session/key_renewal.hpp"
 
 #include "base/backoff.hpp"
-#include "directory/protocol/messages.pb.h"
 #include "peer/session/errors.hpp"
 #include "peer/session/request_key.hpp"
+#include "protocol/directory/messages.pb.h"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::peer {

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/ids.hpp"
-#include "directory/protocol/messages.pb.h"
+#include "protocol/directory/messages.pb.h"
 
 namespace cedarline::peer {
 

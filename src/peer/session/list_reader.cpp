@@ -2,10 +2,10 @@
 
 #include <deque>
 
-#include "directory/protocol/plaintext.hpp"
-#include "directory/protocol/tunnel_rate.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/list_prefixes.hpp"
+#include "protocol/directory/plaintext.hpp"
+#include "protocol/directory/tunnel_rate.hpp"
 
 namespace cedarline::peer {
 namespace {

@@ -4,9 +4,9 @@
 #include <map>
 #include <memory>
 
-#include "directory/protocol/messages.pb.h"
-#include "directory/protocol/password.hpp"
 #include "peer/session/timer_queue.hpp"
+#include "protocol/directory/messages.pb.h"
+#include "protocol/directory/password.hpp"
 
 namespace cedarline::peer {
 

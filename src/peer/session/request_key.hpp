@@ -1,7 +1,7 @@
 #pragma once
 
-#include "directory/protocol/envelope.hpp"
 #include "overlay/component.hpp"
+#include "protocol/directory/envelope.hpp"
 
 namespace cedarline::peer {
 

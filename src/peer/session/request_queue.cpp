@@ -1,8 +1,8 @@
 #include "peer/session/request_queue.hpp"
 
 #include "base/backoff.hpp"
-#include "directory/protocol/plaintext.hpp"
 #include "peer/session/errors.hpp"
+#include "protocol/directory/plaintext.hpp"
 
 namespace cedarline::peer {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "directory/protocol/messages.pb.h"
 #include "overlay/services.hpp"
+#include "protocol/directory/messages.pb.h"
 
 namespace cedarline::peer {
 

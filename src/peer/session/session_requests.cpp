@@ -2,9 +2,9 @@
 #include <fmt/core.h>
 
 #include "crypto/user_name.hpp"
-#include "directory/protocol/session_request.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/session.hpp"
+#include "protocol/directory/session_request.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::peer {

@@ -1,12 +1,12 @@
 #include "peer/session/sign_in.hpp"
 
 #include "crypto/user_name.hpp"
-#include "directory/protocol/location_hint.hpp"
-#include "directory/protocol/session_request.hpp"
 #include "link/link_table.hpp"
 #include "peer/attachment/supernode_cache.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/request_key.hpp"
+#include "protocol/directory/location_hint.hpp"
+#include "protocol/directory/session_request.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::peer {

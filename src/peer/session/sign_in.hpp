@@ -5,11 +5,11 @@
 #include <string>
 
 #include "base/lazy.hpp"
-#include "directory/protocol/messages.pb.h"
 #include "peer/session/connectivity_probe.hpp"
 #include "peer/session/device_store.hpp"
 #include "peer/session/directory_client.hpp"
 #include "peer/session/password_proofs.hpp"
+#include "protocol/directory/messages.pb.h"
 
 namespace cedarline::peer {
 

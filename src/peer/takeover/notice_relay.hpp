@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "base/rate_limiter.hpp"
-#include "directory/protocol/takeover_notice.hpp"
 #include "overlay/services.hpp"
 #include "overlay/supernode_services.hpp"
+#include "protocol/directory/takeover_notice.hpp"
 
 namespace cedarline::peer {
 

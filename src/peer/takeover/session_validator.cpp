@@ -1,8 +1,8 @@
 #include "peer/takeover/session_validator.hpp"
 
 #include "base/backoff.hpp"
-#include "directory/protocol/takeover_notice.hpp"
 #include "protocol/attachment/protocol.hpp"
+#include "protocol/directory/takeover_notice.hpp"
 
 namespace cedarline::peer {
 namespace {

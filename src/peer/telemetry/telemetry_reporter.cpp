@@ -1,9 +1,9 @@
 #include "peer/telemetry/telemetry_reporter.hpp"
 
 #include "base/backoff.hpp"
-#include "directory/protocol/session_request.hpp"
-#include "directory/protocol/telemetry.hpp"
 #include "link/link_table.hpp"
+#include "protocol/directory/session_request.hpp"
+#include "protocol/directory/telemetry.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::peer {

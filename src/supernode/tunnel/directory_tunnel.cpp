@@ -1,6 +1,6 @@
 #include "supernode/tunnel/directory_tunnel.hpp"
 
-#include "directory/protocol/tunnel_rate.hpp"
+#include "protocol/directory/tunnel_rate.hpp"
 
 namespace cedarline::supernode {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "base/lazy.hpp"
 #include "base/shared_rate_limiter.hpp"
-#include "directory/protocol/tunnel.hpp"
 #include "overlay/component.hpp"
+#include "protocol/directory/tunnel.hpp"
 
 namespace cedarline::supernode {
 

@@ -7,7 +7,7 @@
 #include "directory/core/authority.hpp"
 #include "directory/core/directory.hpp"
 #include "directory/core/store_format.hpp"
-#include "directory/protocol/messages.pb.h"
+#include "protocol/directory/messages.pb.h"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::directory {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "directory/protocol/session_request.hpp"
+#include "protocol/directory/session_request.hpp"
 #include "support/directory_world.hpp"
 
 namespace cedarline::test {

@@ -1,7 +1,7 @@
 // The limits on writes hold for a client that does not wait for its replies.
 #include <gtest/gtest.h>
 
-#include "directory/protocol/password.hpp"
+#include "protocol/directory/password.hpp"
 #include "support/wire_session.hpp"
 
 namespace cedarline::test {

@@ -5,7 +5,7 @@
 
 #include <gtest/gtest.h>
 
-#include "directory/protocol/tunnel.hpp"
+#include "protocol/directory/tunnel.hpp"
 #include "runtime/socket_transport.hpp"
 
 namespace cedarline::directory {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "directory/protocol/envelope.hpp"
 #include "link/messages.hpp"
+#include "protocol/directory/envelope.hpp"
 #include "protocol/network/signed_network.hpp"
 #include "support/whole_peer.hpp"
 

@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include "directory/protocol/takeover_notice.hpp"
+#include "protocol/directory/takeover_notice.hpp"
 #include "support/directory_world.hpp"
 #include "support/peer_device.hpp"
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "directory/core/telemetry_collector.hpp"
-#include "directory/protocol/telemetry.hpp"
+#include "protocol/directory/telemetry.hpp"
 #include "support/directory_world.hpp"
 #include "support/peer_device.hpp"
 

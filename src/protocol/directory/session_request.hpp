@@ -3,7 +3,7 @@
 #include <cstddef>
 
 #include "base/ids.hpp"
-#include "directory/protocol/messages.pb.h"
+#include "protocol/directory/messages.pb.h"
 
 namespace cedarline::directory {
 

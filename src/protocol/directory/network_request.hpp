@@ -1,7 +1,7 @@
 // The exchange that fetches the signed network configuration from a replica. It needs no key.
 #pragma once
 
-#include "directory/protocol/envelope.hpp"
+#include "protocol/directory/envelope.hpp"
 
 namespace cedarline::directory {
 

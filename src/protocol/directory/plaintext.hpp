@@ -7,7 +7,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "crypto/ticket.hpp"
-#include "directory/protocol/envelope.hpp"
+#include "protocol/directory/envelope.hpp"
 
 namespace cedarline::directory {
 

@@ -1,4 +1,4 @@
-#include "directory/protocol/envelope.hpp"
+#include "protocol/directory/envelope.hpp"
 
 namespace cedarline::directory {
 namespace {

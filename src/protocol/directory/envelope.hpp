@@ -6,7 +6,7 @@
 
 #include "base/ids.hpp"
 #include "crypto/suite.hpp"
-#include "directory/protocol/datagram_type.hpp"
+#include "protocol/directory/datagram_type.hpp"
 #include "wire/datagram.hpp"
 
 namespace cedarline::directory {

@@ -1,4 +1,4 @@
-#include "directory/protocol/password.hpp"
+#include "protocol/directory/password.hpp"
 
 #include "crypto/opaque_string.hpp"
 #include "wire/codec.hpp"

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "directory/protocol/envelope.hpp"
+#include "protocol/directory/envelope.hpp"
 
 namespace cedarline::directory {
 

@@ -6,7 +6,7 @@
 
 #include "base/bytes.hpp"
 #include "base/time.hpp"
-#include "directory/protocol/recovery_advice.hpp"
+#include "protocol/directory/recovery_advice.hpp"
 
 namespace cedarline::directory {
 

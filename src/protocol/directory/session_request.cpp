@@ -1,9 +1,9 @@
-#include "directory/protocol/session_request.hpp"
+#include "protocol/directory/session_request.hpp"
 
 #include "crypto/user_name.hpp"
-#include "directory/protocol/password.hpp"
-#include "directory/protocol/plaintext.hpp"
-#include "directory/protocol/telemetry.hpp"
+#include "protocol/directory/password.hpp"
+#include "protocol/directory/plaintext.hpp"
+#include "protocol/directory/telemetry.hpp"
 
 namespace cedarline::directory {
 namespace {

@@ -1,4 +1,4 @@
-#include "directory/protocol/plaintext.hpp"
+#include "protocol/directory/plaintext.hpp"
 
 #include "base/enum_names.hpp"
 

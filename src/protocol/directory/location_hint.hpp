@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "directory/protocol/plaintext.hpp"
+#include "protocol/directory/plaintext.hpp"
 
 namespace cedarline::directory {
 

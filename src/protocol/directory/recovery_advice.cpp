@@ -1,4 +1,4 @@
-#include "directory/protocol/recovery_advice.hpp"
+#include "protocol/directory/recovery_advice.hpp"
 
 #include <bit>
 

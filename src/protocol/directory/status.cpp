@@ -1,6 +1,6 @@
-#include "directory/protocol/status.hpp"
+#include "protocol/directory/status.hpp"
 
-#include "directory/protocol/datagram_type.hpp"
+#include "protocol/directory/datagram_type.hpp"
 #include "wire/datagram.hpp"
 
 namespace cedarline::directory {

@@ -1,8 +1,8 @@
-#include "directory/protocol/takeover_notice.hpp"
+#include "protocol/directory/takeover_notice.hpp"
 
 #include <algorithm>
 
-#include "directory/protocol/datagram_type.hpp"
+#include "protocol/directory/datagram_type.hpp"
 
 namespace cedarline::directory {
 namespace {
