@@ -11,7 +11,7 @@ namespace cedarline {
 
 // Transport
 
-inline constexpr std::uint8_t wire_version = 2;
+inline constexpr std::uint8_t wire_version = 3;
 /// Fits the path MTU of practically every network without fragmentation.
 inline constexpr std::size_t datagram_size_max = 1200;
 /// The shortest idle timeout of a NAT mapping that keepalives must outpace.

@@ -19,7 +19,7 @@ from test_absent_replicas import query_status
 
 # Keeps each user below the directory's rate limits.
 OPERATION_INTERVAL = 0.5
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 
 
 def request_addition(cluster: Cluster, replica_count: int) -> list[Replica]:
