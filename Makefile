@@ -14,23 +14,23 @@ END_TO_END_RESULTS := build/end-to-end-test.xml
 MAKEFLAGS += --no-print-directory
 
 all: configure
-	cmake --build build/release --target cedarline
+	cmake --build build/release --target programs
 
 demo: all
 	$(CEDARLINE) storm scenarios/demo.toml --out build/demo
 
 install: configure
-	cmake --build build/release --target cedarline cedarline_shared
+	cmake --build build/release --target programs cedarline_shared
 	cmake --install build/release --prefix "$(PREFIX)"
 
 package: configure
-	cmake --build build/release --target cedarline cedarline_shared
+	cmake --build build/release --target programs cedarline_shared
 	rm -rf build/package
 	cpack --config build/release/CPackConfig.cmake -B build/package
 
 bench: configure
 	@tools/install_packages.sh bench/packages.txt
-	cmake --build build/release --target cedarline bench_load
+	cmake --build build/release --target programs bench_load
 	$(PYTHON) -m bench $(BENCH_OPTIONS)
 
 test: test-programs

@@ -38,6 +38,19 @@ function(cedarline_add_library name)
   set_property(GLOBAL APPEND PROPERTY cedarline_libraries ${name})
 endfunction()
 
+# Builds the three programs, which run each other.
+add_custom_target(programs)
+
+# Defines the program `name` from the current directory's .cpp files. The remaining arguments are
+# its dependencies.
+function(cedarline_add_program name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name} ${sources})
+  target_precompile_headers(${name} REUSE_FROM library_headers)
+  target_link_libraries(${name} PRIVATE ${ARGN} cedarline_cli)
+  add_dependencies(programs ${name})
+endfunction()
+
 # Defines the GoogleTest program `name` from the current directory's .cpp files. The remaining
 # arguments are its dependencies. A test named ExpectedFailure* shows a known issue, and must fail.
 function(cedarline_add_test name)

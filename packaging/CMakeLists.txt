@@ -1,16 +1,21 @@
-# The program's install rules, and the Debian packages that `make package` builds.
+# The programs' install rules, and the Debian packages that `make package` builds.
 include(GNUInstallDirs)
 
-install(TARGETS cedarline COMPONENT program)
+install(TARGETS cedarline COMPONENT client)
+install(DIRECTORY ../docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT client)
+install(TARGETS cedarline-directory COMPONENT directory)
 install(FILES prometheus-alerts.yml grafana-dashboard.json
-        DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT program)
-install(DIRECTORY ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT program)
-install(DIRECTORY ../docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT program)
-# Only in the package: the services need its paths and its user.
-install(FILES cedarline-directory.service cedarline-supernode.service
-        DESTINATION lib/systemd/system COMPONENT program EXCLUDE_FROM_ALL)
-install(FILES 30-cedarline.conf DESTINATION lib/sysctl.d COMPONENT program EXCLUDE_FROM_ALL)
-install(FILES supernode.conf DESTINATION /etc/cedarline COMPONENT program EXCLUDE_FROM_ALL)
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT directory)
+install(TARGETS cedarline-harness COMPONENT harness)
+install(DIRECTORY ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cedarline COMPONENT harness)
+install(FILES ../CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT suite)
+# Only in the packages: the services need their paths and their users.
+install(FILES cedarline-directory.service
+        DESTINATION lib/systemd/system COMPONENT directory EXCLUDE_FROM_ALL)
+install(FILES cedarline-supernode.service
+        DESTINATION lib/systemd/system COMPONENT client EXCLUDE_FROM_ALL)
+install(FILES 30-cedarline.conf DESTINATION lib/sysctl.d COMPONENT client EXCLUDE_FROM_ALL)
+install(FILES supernode.conf DESTINATION /etc/cedarline COMPONENT client EXCLUDE_FROM_ALL)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Cedarline developers")
@@ -22,14 +27,32 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_ENABLE_COMPONENT_DEPENDS ON)
 
-set(CPACK_DEBIAN_PROGRAM_PACKAGE_NAME cedarline)
-set(CPACK_DEBIAN_PROGRAM_PACKAGE_SECTION net)
-set(CPACK_COMPONENT_PROGRAM_DESCRIPTION "The directory replica, the peer and the storm harness.")
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+
+foreach(component IN ITEMS client directory harness)
+  string(TOUPPER ${component} prefix)
+  set(CPACK_DEBIAN_${prefix}_PACKAGE_NAME cedarline-${component})
+  # Until 0.3, the package cedarline held their files.
+  set(CPACK_DEBIAN_${prefix}_PACKAGE_BREAKS "cedarline (<< 0.3)")
+  set(CPACK_DEBIAN_${prefix}_PACKAGE_REPLACES "cedarline (<< 0.3)")
+  file(GLOB CPACK_DEBIAN_${prefix}_PACKAGE_CONTROL_EXTRA debian/${component}/*)
+endforeach()
+
+set(CPACK_COMPONENT_CLIENT_DESCRIPTION "The peer, `status` and `probe`.")
+set(CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS adduser)
+
+set(CPACK_COMPONENT_DIRECTORY_DESCRIPTION "The directory replica and the operator's commands.")
+set(CPACK_COMPONENT_DIRECTORY_DEPENDS client)
 # A replica reads the write-ahead log of etcd 3.4, and passes that version's flags.
-set(CPACK_DEBIAN_PROGRAM_PACKAGE_DEPENDS
+set(CPACK_DEBIAN_DIRECTORY_PACKAGE_DEPENDS
     "adduser, etcd-client, etcd-server (>= 3.4.23), etcd-server (<< 3.5)")
-set(CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA conffiles postinst prerm)
-list(TRANSFORM CPACK_DEBIAN_PROGRAM_PACKAGE_CONTROL_EXTRA PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/debian/)
+
+set(CPACK_COMPONENT_HARNESS_DESCRIPTION "The storm harness, the simulator and the checker.")
+set(CPACK_COMPONENT_HARNESS_DEPENDS directory)
+
+set(CPACK_DEBIAN_SUITE_PACKAGE_NAME cedarline)
+set(CPACK_COMPONENT_SUITE_DESCRIPTION "The client, the directory and the harness.")
+set(CPACK_COMPONENT_SUITE_DEPENDS client directory harness)
 
 get_target_property(library_abi_version cedarline_shared SOVERSION)
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libcedarline${library_abi_version})

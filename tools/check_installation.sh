@@ -112,9 +112,10 @@ wait_until_serving 192.0.2.3
 run_peer 192.0.2.11 bob answer &
 run_peer 192.0.2.12 ann 'call bob'
 wait $!
+ssh -n root@192.0.2.11 'systemctl mask etcd && apt-get install -y cedarline'
 ssh -n root@192.0.2.11 \
   runuser -u nobody -- cedarline storm /usr/share/cedarline/scenarios/demo.toml --out /tmp/storm
 ssh -n root@192.0.2.12 apt-get install -y libcedarline-dev
-ssh -n root@192.0.2.5 'apt-get purge -y cedarline; test -d /var/lib/cedarline/replica/data
+ssh -n root@192.0.2.5 'apt-get purge -y cedarline-directory; test -d /var/lib/cedarline/replica/data
   ! systemctl is-active cedarline-directory'
 echo "The installation works."

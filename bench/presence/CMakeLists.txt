@@ -1,5 +1,5 @@
-set(cli_directory ${PROJECT_SOURCE_DIR}/src/cli)
+set(cli_directory ${PROJECT_SOURCE_DIR}/src/cli/harness)
 add_executable(bench_presence main.cpp ${cli_directory}/scenario_arguments.cpp
                               ${cli_directory}/simulate_command.cpp)
-target_link_libraries(bench_presence PRIVATE CLI11::CLI11 mimalloc cedarline_report
+target_link_libraries(bench_presence PRIVATE mimalloc cedarline_cli cedarline_report
                                              cedarline_simulator)

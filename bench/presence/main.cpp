@@ -3,9 +3,7 @@
 // supernode then has the fellow members, records, changes, sessions and pollers of one among
 // 40,000. It lacks the other 511 rosters, and its sessions share links.
 // docs/presence.md has the command.
-#include <cstdio>
-
-#include "cli/commands.hpp"
+#include "cli/harness/commands.hpp"
 #include "supernode/index/group.hpp"
 
 // These take the place of supernode/index/group.cpp, which the linker then omits.
@@ -22,13 +20,5 @@ std::uint32_t compute_depth_min(std::size_t /*supernode_count*/) { return design
 }  // namespace cedarline::presence
 
 int main(int argument_count, char** arguments) {
-  try {
-    CLI::App app("One group of the presence index at 8 million clients", "bench_presence");
-    app.require_subcommand(1);
-    cedarline::cli::add_simulate_command(app);
-    CLI11_PARSE(app, argument_count, arguments);
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "bench_presence: %s\n", error.what());
-    return 2;
-  }
+  cedarline::cli::run_program(argument_count, arguments, cedarline::cli::add_simulate_command);
 }

@@ -10,6 +10,7 @@
 #include "directory/replica/cluster_files.hpp"
 #include "runtime/files.hpp"
 #include "runtime/process.hpp"
+#include "runtime/program_names.hpp"
 #include "runtime/socket_transport.hpp"
 
 namespace cedarline::local_network {
@@ -123,7 +124,8 @@ NodeLayout describe_replica(const std::filesystem::path& root,
           .address = config.client_listen_address,
           .data_directory = config.data_directory,
           .log_file = root / (name + ".log"),
-          .command = {runtime::get_executable_path(), "directory", "--config", config_file},
+          .command = {runtime::find_program(runtime::client_program), "directory", "--config",
+                      config_file},
           .health_address = config.health_listen_address};
 }
 
@@ -138,9 +140,10 @@ NodeLayout prepare_supernode(const Layout& layout, std::size_t index) {
           .address = address,
           .data_directory = home / "state",
           .log_file = layout.directory / (name + ".log"),
-          .command = {runtime::get_executable_path(), "peer", "--network", layout.network_file,
-                      "--state-dir", home / "state", "--listen", to_string(address), "--supernode",
-                      "always", "--account-file", home / "account.toml", "--json"}};
+          .command = {runtime::find_program(runtime::client_program), "peer", "--network",
+                      layout.network_file, "--state-dir", home / "state", "--listen",
+                      to_string(address), "--supernode", "always", "--account-file",
+                      home / "account.toml", "--json"}};
 }
 
 }  // namespace

@@ -11,8 +11,12 @@
 #include <array>
 #include <csignal>
 
+#include <fmt/format.h>
+
 #include "base/check.hpp"
+#include "base/result.hpp"
 #include "runtime/clock.hpp"
+#include "runtime/program_names.hpp"
 
 namespace cedarline::runtime {
 namespace {
@@ -189,6 +193,15 @@ int to_exit_status(int wait_status) {
 
 std::filesystem::path get_executable_path() {
   return std::filesystem::read_symlink("/proc/self/exe");
+}
+
+std::filesystem::path find_program(std::string_view program) {
+  std::filesystem::path path = get_executable_path().replace_filename(program);
+  if (!std::filesystem::exists(path)) {
+    throw InputError(fmt::format("this command needs {}; install the package {}", path.string(),
+                                 program == client_program ? "cedarline-client" : program));
+  }
+  return path;
 }
 
 std::size_t raise_open_file_limit() {

@@ -68,6 +68,10 @@ int to_exit_status(int wait_status);
 /// The absolute path of the running program.
 std::filesystem::path get_executable_path();
 
+/// Returns the path of `program`, one of program_names.hpp, beside the running program. Throws
+/// InputError, which names its package, if it is not there.
+std::filesystem::path find_program(std::string_view program);
+
 /// Raises the soft limit on open files to the hard limit, and returns it.
 std::size_t raise_open_file_limit();
 

@@ -121,8 +121,42 @@ def test_dependencies_can_be_installed(package_directory: Path) -> None:
     output = subprocess.check_output(
         ["apt-get", "install", "--simulate", "--reinstall", *package_directory.glob("*.deb")],
         text=True)
-    assert {"cedarline", "libcedarline0.2", "libcedarline-dev"} <= set(
+    assert {"cedarline", "cedarline-client", "cedarline-directory", "cedarline-harness",
+            "libcedarline0.3", "libcedarline-dev"} <= set(
         re.findall(r"^Inst (\S+)", output, re.MULTILINE))
+
+
+def test_client_has_no_code_of_the_directory_or_the_harness(package_directory: Path) -> None:
+    package, = package_directory.glob("cedarline-client_*.deb")
+    dependencies = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True)
+    assert "libsodium" in dependencies and not re.search("etcd|grpc|rocksdb", dependencies)
+    for program in ("cedarline", "cedarline-directory"):
+        symbols = subprocess.check_output(
+            ["nm", "--demangle", REPOSITORY / "build/release/bin" / program], text=True)
+        assert "cedarline::cli::" in symbols and "cedarline::harness::" not in symbols
+
+
+@pytest.mark.parametrize(("command", "package"),
+                         [("init", "cedarline-directory"), ("simulate", "cedarline-harness")])
+def test_client_alone_names_the_missing_package(package_directory: Path, tmp_path: Path,
+                                                command: str, package: str) -> None:
+    subprocess.check_call(
+        ["dpkg-deb", "--extract", *package_directory.glob("cedarline-client_*.deb"), tmp_path])
+    result = subprocess.run([tmp_path / "usr/bin/cedarline", command, "--help"], text=True,
+                            capture_output=True, check=False)
+    assert result.returncode == 2 and f"install the package {package}" in result.stderr
+
+
+@pytest.mark.parametrize("program", ["cedarline-directory", "cedarline-harness"])
+def test_client_forwards_every_command_of_the_other_programs(program: str) -> None:
+    def run_help(*command: str | Path) -> str:
+        return subprocess.check_output([*command, "--help"], text=True)
+
+    path = driver.CEDARLINE.with_name(program)
+    commands = re.findall(r"^  (\S+)", run_help(path).partition("Subcommands:")[2], re.MULTILINE)
+    assert commands
+    for command in commands:
+        assert run_help(driver.CEDARLINE, command) == run_help(path, command)
 
 
 def test_systemd_accepts_the_units(unpacked_root: Path, tmp_path: Path) -> None:
@@ -145,11 +179,14 @@ def test_supernode_has_its_own_user_who_takes_over_its_files(
     assert read_setting("supernode", "StateDirectory") == "cedarline/supernode"
     assert f"-o {user} " in (REPOSITORY / "docs/operations.md").read_text()
 
-    script = subprocess.check_output(
-        ["dpkg-deb", "--info", *package_directory.glob("cedarline_*.deb"), "postinst"], text=True)
+    script = "".join(
+        subprocess.check_output(
+            ["dpkg-deb", "--info", *package_directory.glob(f"cedarline-{name}_*.deb"), "postinst"],
+            text=True) for name in ("directory", "client"))
     account_file = tmp_path / "account.toml"
     account_file.touch()
     mocks = 'adduser() { echo adduser "${@: -1}"; }; chown() { echo chown "$@"; }\n'
+    mocks += "getent() { :; }; systemctl() { :; }\n"
     commands = subprocess.check_output(
         ["bash", "-c", mocks + re.sub("/etc/cedarline|/run/systemd", str(tmp_path), script),
          "postinst", "configure"], text=True).splitlines()

@@ -1,4 +1,4 @@
-"""Files of release 0.1 and of commit ff51f76 open whole. create_upgrade_fixture.py made them."""
+"""Files of 0.1, of commit ff51f76 and of 0.2 open whole. create_upgrade_fixture.py made them."""
 
 import contextlib
 import hashlib
@@ -27,7 +27,8 @@ from test_key_files import is_reload_accepted
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 DIGEST_SIZE = 32
 CHANGELOG = REPOSITORY / "CHANGELOG.md"
-for_each_version = pytest.mark.parametrize("old_cluster", ["0.1", "ff51f76"], indirect=True)
+VERSIONS = ["0.1", "ff51f76", "0.2"]
+for_each_version = pytest.mark.parametrize("old_cluster", VERSIONS, indirect=True)
 
 
 def move_cached_supernodes(path: Path, subnet: str) -> None:
@@ -99,7 +100,7 @@ def test_backup_is_restored(old_cluster: Cluster) -> None:
     check_accounts(old_cluster, BACKED_UP_CONTACTS)
 
 
-@pytest.mark.parametrize("old_cluster", ["ff51f76"], indirect=True)
+@pytest.mark.parametrize("old_cluster", VERSIONS[1:], indirect=True)
 def test_restore_of_the_old_program_raises_the_epochs(old_cluster: Cluster) -> None:
     for replica in old_cluster.replicas:
         replica.wipe_disk()
@@ -109,7 +110,7 @@ def test_restore_of_the_old_program_raises_the_epochs(old_cluster: Cluster) -> N
     check_accounts(old_cluster, BACKED_UP_CONTACTS)
 
 
-@pytest.mark.parametrize("old_cluster", ["ff51f76"], indirect=True)
+@pytest.mark.parametrize("old_cluster", VERSIONS[1:], indirect=True)
 def test_recovery_of_the_old_program_outranks_the_excluded_disks(old_cluster: Cluster) -> None:
     survivor = old_cluster.replicas[2]
     survivor.wipe_disk()
@@ -174,13 +175,14 @@ def check_in_namespace(directory: Path, archive_name: str) -> None:
                       directory, archive_name)
 
 
-@pytest.mark.parametrize("version", ["0.1", "ff51f76"])
+@pytest.mark.parametrize("version", VERSIONS)
 def test_device_keeps_its_port_caches_and_uptime_history(tmp_path: Path, version: str) -> None:
     check_in_namespace(tmp_path, version)
 
 
-def test_added_replicas_and_an_unfinished_rotation_open(tmp_path: Path) -> None:
-    check_in_namespace(tmp_path, "ff51f76-changed")
+@pytest.mark.parametrize("version", VERSIONS[1:])
+def test_added_replicas_and_an_unfinished_rotation_open(tmp_path: Path, version: str) -> None:
+    check_in_namespace(tmp_path, f"{version}-changed")
 
 
 def test_upgrade_steps_of_the_changelog_retire_the_old_keys(old_cluster: Cluster) -> None:

@@ -2,5 +2,5 @@
 file(GLOB patches CONFIGURE_DEPENDS */*.patch)
 add_custom_target(mutants)
 foreach(patch IN LISTS patches)
-  cedarline_add_mutant(cedarline ${patch})
+  cedarline_add_mutant(cedarline-harness ${patch})
 endforeach()

@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 
 #include "directory/replica/health.hpp"
-#include "harness/swarm/program_path.hpp"
+#include "runtime/program_names.hpp"
 
 namespace cedarline::harness {
 namespace {
@@ -43,7 +43,8 @@ ReplicaProcess::ReplicaProcess(fs::path config_file, fs::path log_file)
 
 void ReplicaProcess::start_process() {
   child_.emplace(runtime::ProcessOptions{
-      .command = {get_program_path(), "directory", "--config", config_file_.string()},
+      .command = {runtime::find_program(runtime::directory_program).string(), "directory",
+                  "--config", config_file_.string()},
       .log_file = log_file_,
       .has_own_process_group = true});
   needs_reload_ = false;

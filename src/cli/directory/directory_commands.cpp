@@ -4,7 +4,7 @@
 
 #include <fmt/format.h>
 
-#include "cli/commands.hpp"
+#include "cli/directory/commands.hpp"
 #include "config/network_file.hpp"
 #include "directory/replica/account_file.hpp"
 #include "directory/replica/backup.hpp"
@@ -35,12 +35,12 @@ void print_signing_key_notice(const fs::path& path) {
 }
 
 void add_directory_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("directory", "Run one directory replica");
+  CLI::App& command = add_command(app, "directory");
   command.callback([config = add_config_option(command)] { directory::run_replica(*config); });
 }
 
 void add_init_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("init", "Create the keys and files of a new directory");
+  CLI::App& command = add_command(app, "init");
   const auto root = add_path_option(command, "--dir", "Where to create them");
   const auto addresses = std::make_shared<std::vector<std::string>>();
   command
@@ -72,7 +72,7 @@ void add_init_command(CLI::App& app) {
 }
 
 void add_import_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("import", "Load accounts before the first start");
+  CLI::App& command = add_command(app, "import");
   const auto input = add_path_option(command, "accounts", "One JSON object per line");
   const auto configs = std::make_shared<std::vector<std::string>>();
   command.add_option("--config", *configs, "The replica.toml of a replica to load; repeatable")
@@ -94,7 +94,7 @@ void add_import_command(CLI::App& app) {
 }
 
 void add_backup_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("backup", "Save the data of a running directory");
+  CLI::App& command = add_command(app, "backup");
   const auto config = add_config_option(command);
   const auto output = add_path_option(command, "--out", "A new directory for the backup");
   const auto allows_unconfirmed = std::make_shared<bool>();
@@ -114,8 +114,7 @@ void add_epoch_floor_option(CLI::App& command, std::optional<std::uint32_t>& epo
 }
 
 void add_restore_command(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("restore", "Fill a stopped replica's data_dir from a backup");
+  CLI::App& command = add_command(app, "restore");
   const auto config = add_config_option(command);
   const auto input = add_path_option(command, "--from", "The backup's directory");
   const auto options = std::make_shared<directory::RestoreOptions>();
@@ -132,8 +131,7 @@ void add_restore_command(CLI::App& app) {
 }
 
 void add_recover_command(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("recover", "Make a directory without a quorum proceed with what it has");
+  CLI::App& command = add_command(app, "recover");
   const auto config = add_config_option(command);
   const auto options = std::make_shared<directory::RecoveryOptions>();
   command.add_option("--without", options->excluded_replicas,
@@ -174,7 +172,7 @@ void add_rotate_keys_command(CLI::App& app) {
   using enum directory::RotationStep;
   const std::map<std::string, directory::RotationStep> steps{
       {"begin", begin}, {"activate", activate}, {"finish", finish}};
-  CLI::App& command = *app.add_subcommand("rotate-keys", "Replace the directory's keys");
+  CLI::App& command = add_command(app, "rotate-keys");
   const auto options = configure_signing_command(command);
   command.add_option("step", "begin, then activate, then finish")
       ->check(CLI::IsMember(steps))
@@ -183,8 +181,7 @@ void add_rotate_keys_command(CLI::App& app) {
 }
 
 void add_sign_network_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand(
-      "sign-network", "Sign a replica's network.toml, so that clients adopt it");
+  CLI::App& command = add_command(app, "sign-network");
   const auto options = configure_signing_command(command);
   command.add_option("--replica", options->replicas, "The client address of every replica")
       ->type_name("HOST:PORT");

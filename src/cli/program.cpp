@@ -1,12 +1,16 @@
+#include "cli/program.hpp"
+
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <exception>
 
-#include "cli/commands.hpp"
+#include "base/check.hpp"
+#include "cli/command_table.hpp"
 
 namespace cedarline::cli {
 namespace {
@@ -26,30 +30,11 @@ void reserve_standard_descriptors() {
 [[gnu::section(".preinit_array"), gnu::used]] constexpr auto descriptor_initializer =
     &reserve_standard_descriptors;
 
-int run_command_line(int argument_count, char** arguments) {
+int run_command_line(int argument_count, char** arguments, const CommandAdder& add_commands) {
   CLI::App app("Cedarline's sign-in and call-setup network", "cedarline");
   app.set_version_flag("--version", CEDARLINE_VERSION);
   app.require_subcommand(1);
-
-  // Users
-  add_peer_command(app);
-  add_up_command(app);
-  add_status_command(app);
-
-  // Operators
-  add_directory_commands(app);
-  add_resize_commands(app);
-  add_probe_command(app);
-
-  // Harness
-  add_simulate_command(app);
-  add_storm_command(app);
-  add_prepare_swarm_command(app);
-  add_swarm_command(app);
-  add_swarm_worker_command(app);
-  add_check_command(app);
-  add_load_commands(app);
-
+  add_commands(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
@@ -61,20 +46,27 @@ int run_command_line(int argument_count, char** arguments) {
 }
 
 }  // namespace
-}  // namespace cedarline::cli
 
-int main(int argument_count, char** arguments) {
+void run_program(int argument_count, char** arguments, const CommandAdder& add_commands) {
   // If a parent has left it ignored, the kernel discards the exit status of each child.
   std::signal(SIGCHLD, SIG_DFL);
   // A write past RLIMIT_FSIZE then fails with EFBIG, and is handled like one to a full disk.
   std::signal(SIGXFSZ, SIG_IGN);
-  int exit_status = cedarline::cli::bad_input_status;
+  int exit_status = bad_input_status;
   try {
-    exit_status = cedarline::cli::run_command_line(argument_count, arguments);
+    exit_status = run_command_line(argument_count, arguments, add_commands);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "cedarline: %s\n", error.what());
   }
-  // gRPC's threads are still running, and would crash on what OpenSSL's exit handler frees.
+  // gRPC's threads may still be running, and would crash on what OpenSSL's exit handler frees.
   std::fflush(nullptr);
   std::quick_exit(exit_status);
 }
+
+CLI::App& add_command(CLI::App& app, std::string_view name) {
+  const auto* const entry = std::ranges::find(command_table, name, &CommandEntry::name);
+  CEDARLINE_CHECK(entry != command_table.end());
+  return *app.add_subcommand(std::string(name), std::string(entry->description));
+}
+
+}  // namespace cedarline::cli

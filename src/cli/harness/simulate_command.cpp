@@ -8,8 +8,8 @@
 #include <mimalloc.h>
 #include <nlohmann/json.hpp>
 
-#include "cli/commands.hpp"
-#include "cli/scenario_arguments.hpp"
+#include "cli/harness/commands.hpp"
+#include "cli/harness/scenario_arguments.hpp"
 #include "harness/heap/slab_heap.hpp"
 #include "harness/report/evaluation.hpp"
 #include "harness/simulator/fault_search.hpp"
@@ -144,7 +144,7 @@ int run_simulate_command(const SimulateArguments& arguments) {
 
 void add_simulate_command(CLI::App& app) {
   auto arguments = std::make_shared<SimulateArguments>();
-  CLI::App& command = *app.add_subcommand("simulate", "Run a scenario in virtual time");
+  CLI::App& command = add_command(app, "simulate");
   arguments->scenario.add_options(command);
   command
       .add_option("--threads", arguments->thread_count,

@@ -1,14 +1,13 @@
 #include <csignal>
 
-#include "cli/commands.hpp"
+#include "cli/client/commands.hpp"
 #include "probe/probe.hpp"
 
 namespace cedarline::cli {
 
 void add_probe_command(CLI::App& app) {
   const auto options = std::make_shared<probe::ProbeOptions>();
-  CLI::App& command =
-      *app.add_subcommand("probe", "Place real calls continuously, and export their metrics");
+  CLI::App& command = add_command(app, "probe");
   command.add_option("--network", options->network_file, "The network's network.toml")->required();
   command
       .add_option("--state-dir", options->state_directory,

@@ -1,7 +1,7 @@
 #include <iostream>
 
-#include "cli/commands.hpp"
-#include "cli/scenario_arguments.hpp"
+#include "cli/harness/commands.hpp"
+#include "cli/harness/scenario_arguments.hpp"
 #include "harness/report/evaluation.hpp"
 #include "runtime/process.hpp"
 
@@ -35,8 +35,7 @@ void run_check(const CheckArguments& arguments) {
 
 void add_check_command(CLI::App& app) {
   auto arguments = std::make_shared<CheckArguments>();
-  CLI::App* command =
-      app.add_subcommand("check", "Merge histories, check every promise and write the reports");
+  CLI::App* command = &add_command(app, "check");
   command
       ->add_option("histories", arguments->inputs,
                    "The output directories or history files of one run")

@@ -1,4 +1,4 @@
-#include "cli/scenario_arguments.hpp"
+#include "cli/harness/scenario_arguments.hpp"
 
 #include <fmt/format.h>
 

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cli/commands.hpp"
+#include "cli/client/commands.hpp"
 #include "console/consoles.hpp"
 #include "console/json_protocol.hpp"
 #include "console/output.hpp"
@@ -75,7 +75,7 @@ void run_peer(const PeerArguments& arguments) {
 void add_peer_command(CLI::App& app) {
   const auto arguments = std::make_shared<PeerArguments>();
   ClientOptions& options = arguments->options;
-  CLI::App& command = *app.add_subcommand("peer", "Run one client, which may become a supernode");
+  CLI::App& command = add_command(app, "peer");
   command.add_option("--network", options.network_file, "The network's network.toml")->required();
   command.add_option("--state-dir", options.state_directory, "This device's state directory")
       ->required();

@@ -5,7 +5,7 @@
 
 #include <fmt/core.h>
 
-#include "cli/commands.hpp"
+#include "cli/harness/commands.hpp"
 #include "config/network_file.hpp"
 #include "directory/replica/bulk_import.hpp"
 #include "harness/load/load_run.hpp"
@@ -32,8 +32,7 @@ void add_seconds_option(CLI::App& command, const char* name, Duration& duration,
 }
 
 void add_load_import_command(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("load-import", "Import the synthetic accounts that `load` uses");
+  CLI::App& command = add_command(app, "load-import");
   const auto scenario = std::make_shared<harness::Scenario>();
   harness::PopulationSettings& settings = scenario->population;
   settings = {.online = 1, .contacts_mean = 50, .contacts_max = 2000, .popularity_zipf = 0.7};
@@ -71,8 +70,7 @@ void add_load_import_command(CLI::App& app) {
 }
 
 void add_load_command(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("load", "Offer an open-loop load to a directory and check its answers");
+  CLI::App& command = add_command(app, "load");
   command.option_defaults()->always_capture_default();
   const auto options = std::make_shared<harness::LoadOptions>();
   const auto network_file = std::make_shared<std::string>();

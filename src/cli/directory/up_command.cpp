@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/result.hpp"
-#include "cli/commands.hpp"
+#include "cli/directory/commands.hpp"
 #include "console/output.hpp"
 #include "local_network/local_network.hpp"
 #include "runtime/files.hpp"
@@ -91,8 +91,7 @@ void run_up(const UpArguments& arguments) {
 void add_up_command(CLI::App& app) {
   const auto arguments = std::make_shared<UpArguments>();
   local_network::LayoutOptions& layout = arguments->layout;
-  CLI::App& command =
-      *app.add_subcommand("up", "Run a network on this machine until it is interrupted");
+  CLI::App& command = add_command(app, "up");
   command
       .add_option("--dir", layout.directory, "Holds the network's files, which later runs reuse")
       ->required();

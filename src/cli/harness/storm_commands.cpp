@@ -1,6 +1,6 @@
 // The subcommands that run a scenario on real processes.
-#include "cli/commands.hpp"
-#include "cli/scenario_arguments.hpp"
+#include "cli/harness/commands.hpp"
+#include "cli/harness/scenario_arguments.hpp"
 #include "harness/swarm/launcher.hpp"
 #include "harness/swarm/layout.hpp"
 #include "harness/swarm/runs.hpp"
@@ -43,7 +43,7 @@ struct RunArguments {
 }  // namespace
 
 void add_storm_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("storm", "Run a scenario on real processes and sockets");
+  CLI::App& command = add_command(app, "storm");
   const auto arguments = std::make_shared<RunArguments>();
   const auto comparison = std::make_shared<std::optional<std::filesystem::path>>();
   arguments->add_options(command);
@@ -56,8 +56,7 @@ void add_storm_command(CLI::App& app) {
 }
 
 void add_prepare_swarm_command(CLI::App& app) {
-  CLI::App& command =
-      *app.add_subcommand("prepare-swarm", "Write the addresses and keys of a multi-machine run");
+  CLI::App& command = add_command(app, "prepare-swarm");
   const auto preparation = std::make_shared<harness::SwarmPreparation>();
   command.add_option("--dir", preparation->directory, "The directory to create")->required();
   command.add_option("--hosts", preparation->machines, "Names or IP addresses, by host index")
@@ -79,7 +78,7 @@ void add_prepare_swarm_command(CLI::App& app) {
 }
 
 void add_swarm_command(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("swarm", "Run one host's share of a multi-machine run");
+  CLI::App& command = add_command(app, "swarm");
   const auto arguments = std::make_shared<RunArguments>();
   const auto share = std::make_shared<harness::SwarmShare>();
   arguments->add_options(command);

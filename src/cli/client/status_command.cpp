@@ -1,6 +1,6 @@
 #include <thread>
 
-#include "cli/commands.hpp"
+#include "cli/client/commands.hpp"
 #include "config/network_file.hpp"
 #include "console/output.hpp"
 #include "status/status_output.hpp"
@@ -50,8 +50,7 @@ void run_status(const StatusArguments& arguments) {
 
 void add_status_command(CLI::App& app) {
   const auto arguments = std::make_shared<StatusArguments>();
-  CLI::App& command =
-      *app.add_subcommand("status", "Show the replicas, the supernode pool and admission");
+  CLI::App& command = add_command(app, "status");
   command.add_option("--network", arguments->network_file, "The network's network.toml")
       ->required();
   command.add_flag("--json", arguments->is_json, "Print one JSON line per query");

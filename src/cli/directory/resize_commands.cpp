@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "cli/commands.hpp"
+#include "cli/directory/commands.hpp"
 #include "directory/replica/resizing.hpp"
 
 namespace cedarline::cli {
@@ -43,9 +43,8 @@ void run_removal(const ResizeArguments& arguments) {
 
 void add_resize_commands(CLI::App& app) {
   const auto arguments = std::make_shared<ResizeArguments>();
-  CLI::App& addition = *app.add_subcommand("add-replicas", "Add replicas to a serving directory");
-  CLI::App& removal =
-      *app.add_subcommand("remove-replicas", "Remove the last replicas of a serving directory");
+  CLI::App& addition = add_command(app, "add-replicas");
+  CLI::App& removal = add_command(app, "remove-replicas");
   for (CLI::App* command : {&addition, &removal}) {
     command->add_option("--config", arguments->config_file, "A running replica's replica.toml")
         ->type_name("PATH")

@@ -1,0 +1,1 @@
+cedarline_add_program(cedarline cedarline_console cedarline_probe cedarline_status)

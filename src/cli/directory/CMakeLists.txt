@@ -1,0 +1,2 @@
+cedarline_add_program(cedarline-directory mimalloc cedarline_console cedarline_local_network
+                      cedarline_replica)

@@ -1,0 +1,13 @@
+// The programs are built and installed in one directory.
+#pragma once
+
+#include <string_view>
+
+namespace cedarline::runtime {
+
+inline constexpr std::string_view client_program = "cedarline";
+/// The next two are also the names of their packages.
+inline constexpr std::string_view directory_program = "cedarline-directory";
+inline constexpr std::string_view harness_program = "cedarline-harness";
+
+}  // namespace cedarline::runtime
