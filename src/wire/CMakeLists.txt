@@ -1,1 +1,1 @@
-cedarline_add_library(cedarline_wire cedarline_base protobuf::libprotobuf)
+cedarline_add_library(cedarline_wire cedarline_base protobuf::libprotobuf-lite)
