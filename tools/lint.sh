@@ -18,13 +18,8 @@ case ${1:-} in
     exit $status
     ;;
   tidy)
-    # Clang cannot read GCC's precompiled headers. Without them, a missing include is an error too.
-    mkdir -p build/tidy
-    sed -E 's/ -Winvalid-pch -include [^ ]+//; s/ -fpch-preprocess//' \
-      build/release/compile_commands.json > build/tidy/compile_commands.json
     # The tests take longest, so they start first.
-    list_files '*.cpp' | tac | xargs --max-args=1 --max-procs="$(nproc)" \
-      clang-tidy-19 -p build/tidy --quiet --extra-arg=-fno-caret-diagnostics
+    list_files '*.cpp' | tac | xargs tools/run_tidy.py
     ;;
   format) list_files '*.[ch]pp' | xargs clang-format-19 -i ;;
   *)
