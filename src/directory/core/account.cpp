@@ -1,11 +1,26 @@
 #include "directory/core/account.hpp"
 
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
 #include "crypto/user_name.hpp"
 #include "directory/core/contact_table.hpp"
 #include "directory/core/store_format.hpp"
+#include "wire/protobuf.hpp"
 
 namespace cedarline::directory {
 namespace {
+
+// Replicas compare digests of the bytes, and by default a map's order differs between processes.
+std::string encode_attributes(const proto::AccountAttributes& attributes) {
+  std::string tail;
+  if (attributes.ByteSizeLong() > 0) {
+    google::protobuf::io::StringOutputStream stream(&tail);
+    google::protobuf::io::CodedOutputStream output(&stream);
+    output.SetSerializationDeterministic(true);
+    attributes.SerializeWithCachedSizes(&output);
+  }
+  return tail;
+}
 
 Account decode_account(ByteView value) {
   wire::Reader reader = open_versioned_value(value, "an account");
@@ -30,6 +45,11 @@ Account decode_account(ByteView value) {
   if (reader.get_remaining_size() > 0) {
     account.version_offset = reader.read<std::uint32_t>();
   }
+  if (reader.get_remaining_size() > 0) {
+    auto attributes = wire::parse_message<proto::AccountAttributes>(reader.read_remaining());
+    check_stored_value(attributes.has_value(), "an account");
+    account.attributes = std::move(*attributes);
+  }
   check_stored_value(reader.is_complete(), "an account");
   return account;
 }
@@ -48,15 +68,18 @@ Bytes encode_account(const Account& account) {
   header.write(account.password_verifier, account.creation_id, account.list_version,
                account.presence_key_version, static_cast<std::uint16_t>(account.contacts.size()),
                static_cast<std::uint16_t>(account.blocked.size()));
+  const std::string tail = encode_attributes(account.attributes);
   Bytes value;
   value.reserve(header.size() + sizeof(account.password_salt) + sizeof(account.presence_salt) +
-                sizeof(account.version_offset) +
+                sizeof(account.version_offset) + tail.size() +
                 (account.contacts.size() + account.blocked.size()) * sizeof(UserId));
   append_elements(value, header.get_view());
   append_elements(value, account.contacts);
   append_elements(value, account.blocked);
-  if (account.version_offset != 0) {
+  // Trailing fields with default values are omitted, so that each account has one encoding.
+  if (account.version_offset != 0 || !tail.empty()) {
     append_values(value, account.password_salt, account.presence_salt, account.version_offset);
+    append_elements(value, tail);
   } else if (account.presence_salt != 0) {
     append_values(value, account.password_salt, account.presence_salt);
   } else if (account.password_salt != 0) {

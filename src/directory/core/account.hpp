@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "directory/core/account_attributes.pb.h"
 #include "directory/core/storage.hpp"
 #include "protocol/directory/password.hpp"
 
@@ -85,6 +86,8 @@ struct Account {
   std::uint32_t version_offset = 0;
   std::vector<UserId> contacts;  ///< Sorted.
   std::vector<UserId> blocked;   ///< Sorted.
+  /// Every further field belongs here.
+  proto::AccountAttributes attributes;
 
   bool has_contact(UserId user) const { return std::ranges::binary_search(contacts, user); }
   bool has_blocked(UserId user) const { return std::ranges::binary_search(blocked, user); }
