@@ -62,6 +62,10 @@ enum class ErrorCode : std::uint8_t {
   upgrade_required,  ///< The directory no longer supports this wire version.
   /// The directory cannot prove the login newer than the stored one. A new `sign_in` is.
   login_order_unknown,
+  /// The state directory is a snapshot or a copy, and a later version of it has resumed.
+  stale_state,
+  /// The directory asks the library to fetch another challenge. No reply or event has it.
+  challenge_expired,
 };
 
 struct Error {
@@ -159,10 +163,11 @@ enum class CallEndReason : std::uint8_t {
   remote_hung_up,  ///< By the other end, before or after the answer.
   rejected,
   no_answer,
-  superseded,      ///< The session of either end was replaced.
+  superseded,      ///< A newer login has replaced the session of either end.
   permit_expired,  ///< The callee could not renew its ring permit.
   connection_lost,
   signed_out,
+  remote_restarted,  ///< The other end's process has restarted, and resumed its session.
 };
 
 enum class EventKind : std::uint8_t {

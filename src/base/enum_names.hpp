@@ -38,11 +38,28 @@ inline constexpr auto enum_names<Role> =
     std::to_array<std::string_view>({"client", "candidate", "supernode", "draining"});
 
 template <>
-inline constexpr auto enum_names<ErrorCode> = std::to_array<std::string_view>(
-    {"invalid_argument", "limit_exceeded", "not_signed_in", "account_exists", "unknown_user",
-     "wrong_password", "superseded", "overloaded", "rate_limited", "unavailable", "outcome_unknown",
-     "unreachable", "busy", "blocked", "unknown_call", "cancelled", "storage_failure",
-     "upgrade_required", "login_order_unknown"});
+inline constexpr auto enum_names<ErrorCode> =
+    std::to_array<std::string_view>({"invalid_argument",
+                                     "limit_exceeded",
+                                     "not_signed_in",
+                                     "account_exists",
+                                     "unknown_user",
+                                     "wrong_password",
+                                     "superseded",
+                                     "overloaded",
+                                     "rate_limited",
+                                     "unavailable",
+                                     "outcome_unknown",
+                                     "unreachable",
+                                     "busy",
+                                     "blocked",
+                                     "unknown_call",
+                                     "cancelled",
+                                     "storage_failure",
+                                     "upgrade_required",
+                                     "login_order_unknown",
+                                     "stale_state",
+                                     "challenge_expired"});
 
 template <>
 inline constexpr auto enum_names<CommandKind> = std::to_array<std::string_view>(
@@ -53,7 +70,7 @@ inline constexpr auto enum_names<CommandKind> = std::to_array<std::string_view>(
 template <>
 inline constexpr auto enum_names<CallEndReason> = std::to_array<std::string_view>(
     {"hung_up", "remote_hung_up", "rejected", "no_answer", "superseded", "permit_expired",
-     "connection_lost", "signed_out"});
+     "connection_lost", "signed_out", "remote_restarted"});
 
 template <>
 inline constexpr auto enum_names<EventKind> = std::to_array<std::string_view>(

@@ -18,6 +18,12 @@ MerkleNode hash_node(const Suite& suite, const Salt& salt, std::size_t level, st
   return wire::Reader(digest).read<MerkleNode>();
 }
 
+MerkleNode hash_leaf(const Suite& suite, const Salt& salt, std::size_t index,
+                     const TicketClaims& claims) {
+  return hash_node(suite, salt, 0, index, claims.user, claims.epoch, claims.exchange_key,
+                   claims.signing_key, claims.login_tag);
+}
+
 wire::Writer encode_signed_root(const Salt& salt, const MerkleNode& root) {
   wire::Writer message;
   message.write_bytes(as_byte_view("cedarline ticket")).write(salt, root);
@@ -29,7 +35,7 @@ void sign_batch(const Suite& suite, const SigningKeyPair& directory_keys, const 
   const std::size_t depth = std::bit_width(batch.size() - 1);
   std::array<MerkleNode, batch_size_max> nodes{};
   for (std::size_t index = 0; index < batch.size(); ++index) {
-    nodes[index] = hash_node(suite, salt, 0, index, batch[index].claims);
+    nodes[index] = hash_leaf(suite, salt, index, batch[index].claims);
   }
   for (std::size_t level = 0; level < depth; ++level) {
     for (std::size_t index = 0; index < batch.size(); ++index) {
@@ -76,7 +82,7 @@ std::vector<Ticket> issue_tickets(const Suite& suite, const SigningKeyPair& dire
 
 MerkleNode compute_ticket_root(const Suite& suite, const Ticket& ticket) {
   std::size_t index = ticket.leaf_index;
-  MerkleNode node = hash_node(suite, ticket.salt, 0, index, ticket.claims);
+  MerkleNode node = hash_leaf(suite, ticket.salt, index, ticket.claims);
   for (std::size_t level = 0; level < ticket.depth; ++level) {
     const bool is_left = index % 2 == 0;
     const MerkleNode& sibling = ticket.path.at(level);
@@ -96,7 +102,10 @@ bool verify_ticket(const Suite& suite, std::span<const PublicKey> trusted_keys,
 }
 
 void write_ticket(wire::Writer& writer, const Ticket& ticket) {
-  writer.write(ticket.claims, ticket.salt, ticket.signature, ticket.leaf_index, ticket.depth);
+  const TicketClaims& claims = ticket.claims;
+  writer.write(claims.user, claims.epoch, claims.exchange_key, claims.signing_key,
+               claims.login_tag);
+  writer.write(ticket.salt, ticket.signature, ticket.leaf_index, ticket.depth);
   for (std::size_t level = 0; level < ticket.depth; ++level) {
     writer.write(ticket.path.at(level));
   }
@@ -104,7 +113,8 @@ void write_ticket(wire::Writer& writer, const Ticket& ticket) {
 
 std::optional<Ticket> read_ticket(wire::Reader& reader) {
   Ticket ticket;
-  ticket.claims = reader.read<TicketClaims>();
+  ticket.claims = {reader.read<UserId>(), reader.read<Epoch>(), reader.read<PublicKey>(),
+                   reader.read<PublicKey>(), reader.read<LoginTag>()};
   ticket.salt = reader.read<Salt>();
   ticket.signature = reader.read<Signature>();
   ticket.leaf_index = reader.read<std::uint8_t>();

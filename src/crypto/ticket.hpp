@@ -21,11 +21,16 @@ struct SessionKeys {
 
 SessionKeys generate_session_keys(const Suite& suite, Random& random);
 
+/// Says what began a session. A password sign-in has its own value, which its device learns from
+/// the challenge.
+enum class LoginTag : std::uint32_t { unknown, resume };
+
 struct TicketClaims {
   UserId user{};
   Epoch epoch{};
   PublicKey exchange_key{};
   PublicKey signing_key{};
+  LoginTag login_tag{};
   bool operator==(const TicketClaims&) const = default;
 };
 
@@ -44,7 +49,9 @@ struct Ticket {
   bool operator==(const Ticket&) const = default;
 };
 
-inline constexpr std::size_t ticket_size_max = sizeof(TicketClaims) + sizeof(Salt) + 2 +
+inline constexpr std::size_t ticket_claims_size =
+    sizeof(UserId) + sizeof(Epoch) + 2 * sizeof(PublicKey) + sizeof(LoginTag);
+inline constexpr std::size_t ticket_size_max = ticket_claims_size + sizeof(Salt) + 2 +
                                                ticket_depth_max * sizeof(MerkleNode) +
                                                sizeof(Signature);
 

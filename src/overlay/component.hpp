@@ -32,6 +32,16 @@ enum class Change : std::uint8_t {
   session_replacing,    ///< This device replaces its own session. signed_out follows.
 };
 
+/// A session whose existence the directory has stated.
+struct SeenSession : link::SessionId {
+  SeenSession(UserId user, Epoch epoch, crypto::LoginTag login_tag = {})
+      : link::SessionId{user, epoch}, login_tag(login_tag) {}
+  explicit SeenSession(const crypto::TicketClaims& claims)
+      : SeenSession(claims.user, claims.epoch, claims.login_tag) {}
+
+  crypto::LoginTag login_tag;
+};
+
 /// Whether the directory's takeover notices can reach this peer through its supernodes.
 struct NoticeRoute {
   enum class State : std::uint8_t { detached, directory_silent, intact };
@@ -54,7 +64,7 @@ class Listener {
 
   /// A verified ticket or the directory has shown that `session` exists, so every session of that
   /// user with a lower epoch has been replaced.
-  virtual void handle_session_seen(TimePoint /*now*/, const link::SessionId& /*session*/) {}
+  virtual void handle_session_seen(TimePoint /*now*/, const SeenSession& /*session*/) {}
 
   /// Another peer claims, without proof, that this peer's session has been replaced.
   virtual void handle_takeover_claimed(TimePoint /*now*/) {}

@@ -75,12 +75,6 @@ class StateStore {
     callback(now, to_commit_result(store_shared_record(key, record)));
   }
 
-  /// Keeps a restart from finding an earlier record of `key` that matches `is_withdrawn`, without
-  /// waiting for a sync in progress: its write fails, or else the latest record replaces it. This
-  /// is best effort, so the caller must first commit another record.
-  using RecordPredicate = std::function<bool(ByteView record)>;
-  virtual void withdraw_record(StateKey /*key*/, const RecordPredicate& /*is_withdrawn*/) {}
-
  protected:
   static Result<> to_commit_result(bool is_stored) {
     return is_stored ? Result<>()

@@ -141,7 +141,7 @@ struct Peer::Components final : overlay::Listener,
     takeovers.handle_notice_route_changed(now, route);
   }
 
-  void handle_session_seen(TimePoint now, const link::SessionId& seen_session) override {
+  void handle_session_seen(TimePoint now, const overlay::SeenSession& seen_session) override {
     visit_components(
         [&](overlay::Component& component) { component.handle_session_seen(now, seen_session); });
   }

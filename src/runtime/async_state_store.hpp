@@ -36,9 +36,6 @@ class AsyncStateStore final : public overlay::StateStore {
                             TimePoint deadline, const CommitCallback& callback) override {
     commit_record(now, key, record->encode_record(), deadline, callback);
   }
-  void withdraw_record(overlay::StateKey key, const RecordPredicate& is_withdrawn) override {
-    files_->withdraw_record(key, is_withdrawn);
-  }
 
  private:
   struct Commit {

@@ -4,7 +4,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "base/check.hpp"
 #include "base/constants.hpp"
 #include "runtime/clock.hpp"
 
@@ -79,10 +78,6 @@ std::optional<Bytes> FileStateStore::load_record(StateKey key) {
         (key != StateKey::presence || slot.renamed_count == slot.requested_count)) {
       return slot.record == Bytes() ? std::nullopt : slot.record;
     }
-    // The file may still hold the withdrawn record, or be incomplete.
-    if (key == StateKey::session && is_unlinking_) {
-      return replacement_session_.empty() ? std::nullopt : std::optional(replacement_session_);
-    }
   }
   const std::filesystem::path path = get_path(key);
   std::optional<std::string> contents;
@@ -133,45 +128,6 @@ void FileStateStore::queue_record(StateKey key, ByteView record) {
   queue_write(key, record, is_essential(key), no_deadline);
 }
 
-// The writer may be in a sync, and the caller must not wait for the disk, so a thread unlinks.
-void FileStateStore::withdraw_record(StateKey key, const RecordPredicate& is_withdrawn) {
-  CEDARLINE_CHECK(key == StateKey::session);
-  const std::scoped_lock lock(mutex_);
-  if (!unrenamed_session_.empty() && is_withdrawn(unrenamed_session_)) {
-    unrenamed_session_.clear();
-  }
-  if (is_unlinking_ || renamed_session_.empty() || !is_withdrawn(renamed_session_)) {
-    return;
-  }
-  const Slot& slot = slots_[to_underlying(key)];
-  replacement_session_ =
-      requested_session_.empty() || is_withdrawn(requested_session_) ? Bytes() : requested_session_;
-  try {
-    unlinker_ = std::jthread(std::bind_front(&FileStateStore::unlink_session, this,
-                                             slot.renamed_count, replacement_session_));
-    is_unlinking_ = true;
-  } catch (const std::system_error&) {
-    return;  // The next write replaces the record.
-  }
-}
-
-void FileStateStore::unlink_session(std::uint64_t renamed_count, const Bytes& replacement) {
-  std::unique_lock lock(mutex_);
-  slot_changed_.wait(lock, [this] { return !is_renaming_; });
-  if (slots_[to_underlying(StateKey::session)].renamed_count == renamed_count) {
-    try_unlocked(lock, [&] {
-      const std::filesystem::path path = get_path(StateKey::session);
-      if (replacement.empty()) {
-        std::filesystem::remove(path);
-      } else {
-        overwrite_file(path, encode_file(replacement), {.is_durable = false});
-      }
-    });
-  }
-  is_unlinking_ = false;
-  slot_changed_.notify_all();
-}
-
 FileStateStore::Write FileStateStore::start_write(StateKey key, ByteView record,
                                                   TimePoint deadline) {
   const std::scoped_lock lock(mutex_);
@@ -220,9 +176,6 @@ void FileStateStore::queue_write(StateKey key, ByteView record, bool is_durable,
                                  TimePoint deadline) {
   Slot& slot = slots_[to_underlying(key)];
   slot.deadline = deadline;
-  if (key == StateKey::session) {
-    requested_session_ = to_bytes(record);
-  }
   if (!slot.record || !std::ranges::equal(*slot.record, record) ||
       (is_durable && !slot.is_durable)) {
     slot.record = to_bytes(record);
@@ -264,8 +217,6 @@ bool FileStateStore::write_record(StateKey key, std::unique_lock<std::mutex>& lo
   const bool is_staged = is_presence && std::exchange(staged_presence_, std::nullopt) == record;
   const std::filesystem::path path = get_path(key);
   const TimePoint start_time = read_boot_clock();
-  const bool is_session = key == StateKey::session;
-  unrenamed_session_ = is_session ? record : Bytes();
   if (!record.empty() && !is_staged && !try_unlocked(lock, [&] {
         write_temporary_file(path, encode_file(record), {.is_durable = is_durable});
       })) {
@@ -277,19 +228,7 @@ bool FileStateStore::write_record(StateKey key, std::unique_lock<std::mutex>& lo
     staged_presence_ = record;
     return false;
   }
-  if (is_session) {
-    slot_changed_.wait(lock, [this] { return !is_unlinking_; });
-    if (unrenamed_session_ != record) {
-      try_unlocked(lock, [&] { std::filesystem::remove(get_temporary_path(path)); });
-      return false;
-    }
-  }
-  const Bytes previous_session = renamed_session_;
-  if (is_session) {
-    renamed_session_ = std::exchange(unrenamed_session_, {});
-  }
   const std::uint64_t previous_count = std::exchange(slot.renamed_count, count);
-  is_renaming_ = true;
   const bool is_renamed = try_unlocked(lock, [&] {
     if (record.empty()) {
       std::filesystem::remove(path);
@@ -297,11 +236,8 @@ bool FileStateStore::write_record(StateKey key, std::unique_lock<std::mutex>& lo
       rename_temporary_file(path);
     }
   });
-  is_renaming_ = false;
-  slot_changed_.notify_all();
   if (!is_renamed) {
     slot.renamed_count = previous_count;
-    renamed_session_ = previous_session;
     return false;
   }
   return !is_durable || try_unlocked(lock, [&] { sync_directory(directory_); });

@@ -37,8 +37,6 @@ class FileStateStore final : public overlay::StateStore {
   /// once, with the result of its previous write.
   bool store_record(overlay::StateKey key, ByteView record) override;
   void queue_record(overlay::StateKey key, ByteView record) override;
-  /// Only for StateKey::session.
-  void withdraw_record(overlay::StateKey key, const RecordPredicate& is_withdrawn) override;
 
   /// The steps of StateStore::commit_record. Repeating the latest record repeats only what its
   /// write has left undone, so that a retry succeeds however slow the disk is.
@@ -77,10 +75,6 @@ class FileStateStore final : public overlay::StateStore {
   /// Releases `lock` for each file operation. Returns whether the record was written.
   bool write_record(overlay::StateKey key, std::unique_lock<std::mutex>& lock);
 
-  /// Removes the session's file if it is that of the write with `renamed_count`, and writes
-  /// `replacement` there without a sync, unless that is empty.
-  void unlink_session(std::uint64_t renamed_count, const Bytes& replacement);
-
   std::filesystem::path directory_;
   DirectoryLock lock_;
   WarningCallback on_warning_;
@@ -90,19 +84,7 @@ class FileStateStore final : public overlay::StateStore {
   std::mutex mutex_;
   std::condition_variable_any slot_changed_;
   std::array<Slot, overlay::state_key_count> slots_;
-  /// The session record of the latest request, even if its write has failed.
-  Bytes requested_session_;
-  /// The session record whose temporary file is being written; empty once it has been withdrawn.
-  Bytes unrenamed_session_;
-  /// The session record that this store has last renamed, or is renaming.
-  Bytes renamed_session_;
-  /// What the session's file holds after the unlink in progress.
-  Bytes replacement_session_;
-  bool is_renaming_ = false;
-  /// No rename starts meanwhile, so the unlink cannot remove a later record.
-  bool is_unlinking_ = false;
   bool is_abandoned_ = false;
-  std::jthread unlinker_;
   std::jthread writer_;
 };
 

@@ -22,20 +22,6 @@ std::filesystem::path get_parent_directory(const std::filesystem::path& path) {
   return path.has_parent_path() ? path.parent_path() : ".";
 }
 
-/// An error names `reported_path`.
-void recreate_file(const std::string& path, std::string_view contents, const WriteOptions& options,
-                   const std::filesystem::path& reported_path) {
-  // A file left by a crash may have another mode.
-  unlink(path.c_str());
-  absl::Cleanup remove_file = [&] { unlink(path.c_str()); };
-  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, options.mode));
-  if (!file.is_open() || !write_fully(file.get(), contents) ||
-      (options.is_durable && fsync(file.get()) != 0)) {
-    throw_system_error("cannot write " + reported_path.string());
-  }
-  std::move(remove_file).Cancel();
-}
-
 }  // namespace
 
 bool write_fully(int descriptor, std::string_view contents) {
@@ -77,12 +63,17 @@ std::string get_temporary_path(const std::filesystem::path& path) { return path.
 
 void write_temporary_file(const std::filesystem::path& path, std::string_view contents,
                           const WriteOptions& options) {
-  recreate_file(get_temporary_path(path), contents, options, path);
-}
-
-void overwrite_file(const std::filesystem::path& path, std::string_view contents,
-                    const WriteOptions& options) {
-  recreate_file(path, contents, options, path);
+  const std::string temporary_path = get_temporary_path(path);
+  // A file left by a crash may have another mode.
+  unlink(temporary_path.c_str());
+  absl::Cleanup remove_file = [&] { unlink(temporary_path.c_str()); };
+  const Descriptor file(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, options.mode));
+  if (!file.is_open() || !write_fully(file.get(), contents) ||
+      (options.is_durable && fsync(file.get()) != 0)) {
+    throw_system_error("cannot write " + path.string());
+  }
+  std::move(remove_file).Cancel();
 }
 
 void rename_temporary_file(const std::filesystem::path& path) {

@@ -38,11 +38,6 @@ void write_temporary_file(const std::filesystem::path& path, std::string_view co
 void rename_temporary_file(const std::filesystem::path& path);
 std::string get_temporary_path(const std::filesystem::path& path);
 
-/// Removes `path` and creates it again, without a temporary file. A failure leaves it absent, and a
-/// kill absent or truncated. It does not sync the directory.
-void overwrite_file(const std::filesystem::path& path, std::string_view contents,
-                    const WriteOptions& options);
-
 /// Makes the creation, renaming and removal of the directory's entries durable.
 void sync_directory(const std::filesystem::path& directory);
 

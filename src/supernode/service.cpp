@@ -51,7 +51,7 @@ void Service::handle_change(TimePoint now, overlay::Change change) {
   }
 }
 
-void Service::handle_session_seen(TimePoint now, const link::SessionId& session) {
+void Service::handle_session_seen(TimePoint now, const overlay::SeenSession& session) {
   for (auto* component : components_->by_priority) {
     component->handle_session_seen(now, session);
   }

@@ -25,7 +25,7 @@ class Service final : public overlay::Component, private AttachmentHost::Listene
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
   void handle_change(TimePoint now, overlay::Change change) override;
-  void handle_session_seen(TimePoint now, const link::SessionId& session) override;
+  void handle_session_seen(TimePoint now, const overlay::SeenSession& session) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
   /// Returns whether every client and call has moved elsewhere.

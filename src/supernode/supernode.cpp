@@ -180,7 +180,7 @@ void Supernode::handle_change(TimePoint now, overlay::Change change) {
   }
 }
 
-void Supernode::handle_session_seen(TimePoint now, const link::SessionId& session) {
+void Supernode::handle_session_seen(TimePoint now, const overlay::SeenSession& session) {
   if (service_) {
     service_->handle_session_seen(now, session);
   }

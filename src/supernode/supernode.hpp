@@ -42,7 +42,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   void handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
 
   void handle_change(TimePoint now, overlay::Change change) override;
-  void handle_session_seen(TimePoint now, const link::SessionId& session) override;
+  void handle_session_seen(TimePoint now, const overlay::SeenSession& session) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
   bool is_ready_to_exit() const override { return service_ == nullptr; }

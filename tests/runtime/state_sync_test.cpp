@@ -23,12 +23,6 @@ std::mutex& get_disk_mutex() {
   return mutex;
 }
 
-/// unlink of a file named `session` blocks while a test holds this.
-std::mutex& get_unlink_mutex() {
-  static std::mutex mutex;
-  return mutex;
-}
-
 }  // namespace
 
 // Replaces the C library's function in this test program.
@@ -36,13 +30,6 @@ extern "C" int fsync(int fd) {
   const std::scoped_lock lock(get_disk_mutex());
   ++get_sync_count();
   return static_cast<int>(syscall(SYS_fsync, fd));
-}
-
-extern "C" int unlink(const char* name) noexcept {
-  if (std::string_view(name).ends_with("/session")) {
-    const std::scoped_lock lock(get_unlink_mutex());
-  }
-  return unlinkat(AT_FDCWD, name, 0);
 }
 
 namespace cedarline::runtime {
@@ -138,80 +125,6 @@ TEST(StateSync, EmptyRecordNeedsNoNewFile) {
   EXPECT_EQ(files.commit_record(StateKey::session, {2}, 1min), ErrorCode::storage_failure);
   EXPECT_EQ(files.commit_record(StateKey::session, {}, 1min), std::nullopt);
   EXPECT_FALSE(std::filesystem::exists(files.root.get_path() / "session"));
-}
-
-TEST(StateSync, SessionThatIsWithdrawnBeforeItsRenameLeavesThePreviousOne) {
-  const test::TemporaryDirectory root;
-  {
-    FileStateStore store(root.get_path());
-    ASSERT_TRUE(store.store_record(StateKey::session, Bytes{1}));
-    const std::scoped_lock stall(get_disk_mutex());
-    store.queue_record(StateKey::session, Bytes{2});
-    while (!std::filesystem::exists(root.get_path() / "session.tmp")) {
-      std::this_thread::yield();
-    }
-    store.withdraw_record(StateKey::session, [](ByteView record) { return record[0] == 2; });
-  }
-  EXPECT_FALSE(std::filesystem::exists(root.get_path() / "session.tmp"));
-  EXPECT_EQ(FileStateStore(root.get_path()).load_record(StateKey::session), Bytes{1});
-}
-
-TEST(StateSync, SessionThatIsWithdrawnAfterItsRenameIsReplacedWithoutASync) {
-  const test::TemporaryDirectory root;
-  const auto path = root.get_path() / "session";
-  FileStateStore store(root.get_path());
-  ASSERT_TRUE(store.store_record(StateKey::session, Bytes{1}));
-  const std::optional<std::string> previous_contents = read_file(path);
-  ASSERT_TRUE(store.store_record(StateKey::session, Bytes{2}));
-  const std::scoped_lock stall(get_disk_mutex());
-  store.queue_record(StateKey::session, Bytes{1});
-  store.withdraw_record(StateKey::session, [](ByteView record) { return record[0] == 2; });
-  for (const TimePoint deadline = read_boot_clock() + 20s; read_file(path) != previous_contents;) {
-    ASSERT_LT(read_boot_clock(), deadline) << "the previous session has not been restored";
-    std::this_thread::sleep_for(1ms);
-  }
-  EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms{0600});
-}
-
-// DeviceStore erases a withdrawn record that it loads after a failed write.
-TEST(StateSync, WithdrawnSessionIsNotLoadedDuringItsUnlink) {
-  const test::TemporaryDirectory root;
-  FileStateStore store(root.get_path());
-  ASSERT_TRUE(store.store_record(StateKey::session, Bytes{2}));
-  std::filesystem::create_directory(root.get_path() / "session.tmp");
-  const std::scoped_lock stall(get_unlink_mutex());
-  const auto write = store.start_write(StateKey::session, Bytes{1}, no_deadline);
-  store.withdraw_record(StateKey::session, [](ByteView record) { return record[0] == 2; });
-  while (!store.poll_write(write)) {
-    std::this_thread::yield();
-  }
-  EXPECT_EQ(store.load_record(StateKey::session), Bytes{1});
-}
-
-TEST(StateSync, WithdrawnSessionIsReplacedByARecordWhoseWriteHasAlreadyFailed) {
-  const test::TemporaryDirectory root;
-  {
-    FileStateStore store(root.get_path());
-    ASSERT_TRUE(store.store_record(StateKey::session, Bytes{2}));
-    std::filesystem::create_directory(root.get_path() / "session.tmp");
-    ASSERT_FALSE(store.store_record(StateKey::session, Bytes{1}));
-    store.withdraw_record(StateKey::session, [](ByteView record) { return record[0] == 2; });
-  }
-  EXPECT_EQ(FileStateStore(root.get_path()).load_record(StateKey::session), Bytes{1});
-}
-
-TEST(StateSync, WithdrawalNeverRemovesALaterSession) {
-  const test::TemporaryDirectory root;
-  for (int round = 0; round < 50; ++round) {
-    {
-      FileStateStore store(root.get_path());
-      store.queue_record(StateKey::session, Bytes{2});
-      std::this_thread::sleep_for(round * 40us);
-      store.queue_record(StateKey::session, Bytes{1});
-      store.withdraw_record(StateKey::session, [](ByteView record) { return record[0] == 2; });
-    }
-    ASSERT_EQ(FileStateStore(root.get_path()).load_record(StateKey::session), Bytes{1}) << round;
-  }
 }
 
 TEST(StateSync, UnreadableCacheIsAbsent) {

@@ -248,7 +248,7 @@ struct CallClient final : CallNode,
   TimePoint poll_timeout() const override {
     return std::min(links.poll_timeout(), manager.poll_timeout());
   }
-  void handle_session_seen(TimePoint now, const link::SessionId& seen) override {
+  void handle_session_seen(TimePoint now, const overlay::SeenSession& seen) override {
     manager.handle_session_seen(now, seen);
   }
 

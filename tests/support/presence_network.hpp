@@ -84,7 +84,7 @@ struct PresenceNode : Node,
   }
   void handle_audio(CallId, std::uint32_t, ByteView) override {}
   void handle_trace(const overlay::Trace&) override {}
-  void handle_session_seen(TimePoint, const link::SessionId& session) override {
+  void handle_session_seen(TimePoint, const overlay::SeenSession& session) override {
     seen_sessions.insert(session);
   }
 

@@ -71,7 +71,7 @@ void answer_renewal(const ServiceContext& context, const Requester& requester,
                     const PendingRenewal& renewal) {
   const SessionRow row = read_row(context.state, renewal.device.user);
   if (std::ranges::count(renewal.owner_ids, row.owner_id) == 0) {
-    context.sender.send_failure(requester, context.state.get_ownership_error(row.epoch));
+    context.sender.send_failure(requester, context.state.get_ownership_error(row));
     return;
   }
   const KeyGeneration& generation = *requester.generation;
@@ -82,9 +82,13 @@ void answer_renewal(const ServiceContext& context, const Requester& requester,
   if (is_current_session(context.authority, renewal, row)) {
     *keys.mutable_session_secret() = as_string_view(
         context.authority.derive_session_secret(generation, {row.user, row.session_id}));
-    const crypto::TicketClaims claims{row.user, Epoch{row.epoch},
-                                      renewal.session_keys->exchange_key,
-                                      renewal.session_keys->signing_key};
+    // A password change replaces the row's owner_id, but the claims stay the same.
+    SessionRow granted_row = row;
+    granted_row.owner_id =
+        context.authority.derive_owner_id(renewal.device.id, renewal.session_token);
+    const crypto::TicketClaims claims{
+        row.user, Epoch{row.epoch}, renewal.session_keys->exchange_key,
+        renewal.session_keys->signing_key, granted_row.get_login_tag()};
     wire::Writer ticket;
     crypto::write_ticket(ticket, crypto::issue_tickets(context.suite, generation.ticket_keys,
                                                        context.secure_random, {&claims, 1})[0]);

@@ -1,5 +1,7 @@
 #include "directory/core/login_order.hpp"
 
+#include "base/constants.hpp"
+
 namespace cedarline::directory {
 namespace {
 
@@ -7,6 +9,16 @@ namespace {
 constexpr std::uint64_t command_age_ms_max = std::uint64_t{1} << 40;
 /// No replica's log clock leads another's by this much, so a date that is further ahead is forged.
 constexpr Duration clock_lead_max = 10s;
+/// Drift below this is tolerated, like a round trip, which no attempt outlasts.
+constexpr Duration tolerated_drift_error = reply_deadline;
+
+/// Returns whether clock drift can have reversed the order of two dates. The command's `age` bounds
+/// the time that either of the two was measured over.
+bool is_within_drift(Duration age, Duration time, Duration stored_time) {
+  const Duration error = age / 1'000'000 * 2 * clock_drift_ppm_max;
+  return error > tolerated_drift_error && time >= stored_time - error &&
+         time <= stored_time + error;
+}
 
 }  // namespace
 
@@ -32,9 +44,14 @@ tl::expected<LogDate, ErrorCode> date_command(const LogDate& now, Duration log_d
   const auto [stored_era, stored_time] = stored->date;
   const bool is_renewal = request.clock_era() != 0;
   if (is_renewal && request.clock_era() <= stored_era && earlier_time < stored_time) {
-    return tl::unexpected(ErrorCode::superseded);
+    return tl::unexpected(is_within_drift(age, earlier_time, stored_time)
+                              ? ErrorCode::login_order_unknown
+                              : ErrorCode::superseded);
   }
   const Duration missed_time = stored->missed_time.value_or(0s);
+  if (is_within_drift(age, date.time + missed_time, stored_time)) {
+    return tl::unexpected(ErrorCode::login_order_unknown);
+  }
   // For a first challenge, the log's delay covers the lag of this replica's clock, so a command
   // that follows a grant is never refused. A renewal loses a tie, or two logins could displace each
   // other for ever.

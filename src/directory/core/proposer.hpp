@@ -16,6 +16,7 @@ namespace cedarline::directory {
 struct PendingSignIn {
   Requester requester;
   CredentialId session;
+  std::uint64_t owner_id = 0;
   SessionPublicKeys keys;
   /// These two are set for a password sign-in.
   std::optional<std::uint64_t> new_device_id;

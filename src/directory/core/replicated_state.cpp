@@ -66,7 +66,7 @@ ReplicatedState::ReplicatedState(TimePoint now, KeyValueStore& store, std::uint3
       sessions_(store),
       permits_(now),
       login_times_(store),
-      takeovers_(store),
+      takeovers_(store, sessions_),
       epoch_floor_(load_epoch_floor(store)),
       version_offsets_(load_version_offsets(store)),
       replica_index_(replica_index),

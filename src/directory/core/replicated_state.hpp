@@ -60,9 +60,10 @@ class ReplicatedState {
   /// Returns the error for a device that does not own the user's row, which has `epoch`. If nobody
   /// has signed in since `restore` or `recover`, the device's login may be among what was lost,
   /// so the device compares `epoch` with that of its last grant.
-  Failure get_ownership_error(std::uint32_t epoch) const {
-    return epoch > epoch_floor_ ? Failure{ErrorCode::superseded}
-                                : Failure{.code = ErrorCode::not_signed_in, .stored_epoch = epoch};
+  Failure get_ownership_error(const SessionRow& row) const {
+    return {.code = row.epoch > epoch_floor_ ? ErrorCode::superseded : ErrorCode::not_signed_in,
+            .stored_epoch = row.epoch,
+            .login_tag = row.get_login_tag()};
   }
 
   /// Counts the replicas that have lately committed an entry; at least 1.

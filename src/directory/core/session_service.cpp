@@ -273,7 +273,8 @@ void SessionService::answer_request(TimePoint now, const PendingSessionRequest& 
     context_.sender.send_failure(
         pending.requester,
         {.code = ErrorCode::superseded,
-         .is_outcome_unknown = is_write(request) && !is_write_unapplied(*row, request)});
+         .is_outcome_unknown = is_write(request) && !is_write_unapplied(*row, request),
+         .login_tag = row->get_login_tag()});
   } else if (pending.is_write_withheld) {
     // This replica had not yet applied the sign-in. The client retransmits.
   } else if (is_write(request) && row->write_sequence != request.sequence()) {
@@ -318,6 +319,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       if (const SessionRow* party =
               context_.state.get_sessions().find_row(UserId{request.validate_session()})) {
         response.set_epoch(party->epoch);
+        response.set_is_resumed(party->resume_counter != 0);
       }
       return response;
     case Request::kChangeLists:
@@ -395,6 +397,7 @@ proto::Response SessionService::evaluate_permit(const SessionRow& callee,
   response.set_epoch(caller != nullptr ? caller->epoch : 0);
   if (caller == nullptr || caller->session_id == 0 || caller->epoch != request.caller_epoch()) {
     response.set_verdict(proto::CALLER_SUPERSEDED);
+    response.set_is_resumed(caller != nullptr && caller->resume_counter != 0);
   } else if (has_blocked(callee, caller->user)) {
     response.set_verdict(proto::CALLER_BLOCKED);
   } else {

@@ -6,10 +6,16 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "crypto/ticket.hpp"
 #include "directory/core/storage.hpp"
 #include "protocol/directory/location_hint.hpp"
 
 namespace cedarline::directory {
+
+/// Returns the tag of the password sign-in that creates `owner_id`, which is a keyed hash.
+constexpr crypto::LoginTag derive_login_tag(std::uint64_t owner_id) {
+  return crypto::LoginTag{static_cast<std::uint32_t>(owner_id) | (1U << 31)};
+}
 
 /// Everything that a resume reads and writes, in one cache line.
 struct alignas(64) SessionRow {
@@ -33,6 +39,10 @@ struct alignas(64) SessionRow {
   std::uint8_t hint_sequence = 0;
   /// The low byte of the previous session's write_sequence.
   std::uint8_t previous_write_sequence = 0;
+
+  crypto::LoginTag get_login_tag() const {
+    return resume_counter != 0 ? crypto::LoginTag::resume : derive_login_tag(owner_id);
+  }
 
   bool operator==(const SessionRow&) const = default;
 };

@@ -63,6 +63,7 @@ void SignInService::propose_sign_in(TimePoint now, const Requester& requester,
   context_.proposer.add_request(now, commands.get_view(), context_.front_end_index,
                                 PendingSignIn{.requester = requester,
                                               .session = {command.user, command.session_id},
+                                              .owner_id = command.owner_id,
                                               .keys = keys,
                                               .new_device_id = new_device_id,
                                               .clock_era = command.command_date.era,
@@ -135,8 +136,8 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
   }
   const std::uint32_t epoch_floor = context_.state.get_epoch_floor();
   if (request.challenge().epoch_floor() != epoch_floor) {
-    // The account may be among what was lost. The client asks for another challenge.
-    context_.sender.send_failure(requester, {ErrorCode::superseded});
+    // The account may be among what was lost.
+    context_.sender.send_failure(requester, {ErrorCode::challenge_expired});
     return true;
   }
   const std::uint32_t ip = requester.source.address.ip;
@@ -163,9 +164,9 @@ bool SignInService::handle_password_sign_in(TimePoint now, const Requester& requ
   }
   const auto migration = build_migration(context_.suite, device.user, verifier, request);
   // A leaked key file can forge the tag, and its device would outlast a rotation. Otherwise the
-  // password has changed or this replica is behind, and the client asks for another challenge.
+  // password has changed or this replica is behind.
   if (!has_verifier(device.user, verifier, migration)) {
-    context_.sender.send_failure(requester, {ErrorCode::superseded});
+    context_.sender.send_failure(requester, {ErrorCode::challenge_expired});
     return true;
   }
   const std::uint64_t owner_id =
@@ -213,10 +214,10 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
   }
   const CredentialId device{crypto::derive_user_id(pending.user_name), pending.device_id};
   const SessionRow* row = context_.state.get_sessions().find_row(device.user);
+  const std::uint64_t owner_id =
+      context_.authority.derive_owner_id(device.id, pending.challenge_request.resume_token());
   // This sign-in has committed, its grant was lost, and a key rotation has voided its challenge.
-  const bool is_owner =
-      row != nullptr && row->owner_id == context_.authority.derive_owner_id(
-                                             device.id, pending.challenge_request.resume_token());
+  const bool is_owner = row != nullptr && row->owner_id == owner_id;
   std::optional<StoredLogin> stored;
   if (const auto stored_date =
           is_owner ? std::nullopt : context_.state.get_login_times().find_date(device.user)) {
@@ -240,6 +241,7 @@ void SignInService::answer_challenge_request(TimePoint now, const PendingAccount
   response.mutable_challenge()->set_password_salt(account.password_salt);
   response.mutable_challenge()->set_tag(tag.data(), tag.size());
   response.mutable_challenge()->set_admission_token(&token, sizeof(token));
+  response.set_login_tag(to_underlying(derive_login_tag(owner_id)));
   response.mutable_challenge()->set_clock_era(date->era);
   response.mutable_challenge()->set_command_time_ns(date->time.count());
   const LocationHint hint =
@@ -261,13 +263,16 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
     const SessionRow* row = context_.state.get_sessions().find_row(sign_in.session.user);
     const bool is_current = row != nullptr && row->session_id == sign_in.session.id;
     if (sign_in.new_device_id && (!is_current || sign_in.clock_era != date->era)) {
-      // The client asks for another challenge.
-      context_.sender.send_failure(sign_in.requester, {ErrorCode::superseded});
+      context_.sender.send_failure(sign_in.requester, {ErrorCode::challenge_expired});
       continue;
     }
     if (!is_current) {
+      // The owner's resume is refused only if its counter, or a higher one, has been used.
       context_.sender.send_failure(
-          sign_in.requester, context_.state.get_ownership_error(row != nullptr ? row->epoch : 0));
+          sign_in.requester,
+          row != nullptr && row->owner_id == sign_in.owner_id
+              ? Failure{ErrorCode::stale_state}
+              : context_.state.get_ownership_error(row != nullptr ? *row : SessionRow{}));
       continue;
     }
     sign_in.commit_time = sign_in.commit_time.value_or(now);
@@ -280,7 +285,8 @@ std::vector<SignInService::GrantedSignIn> SignInService::select_granted(
     // If this replica alone knew of the takeover, its failure would leave a call of the replaced
     // session running. So a supernode has the news before the grant, or else a majority.
     if (sign_in.is_commit_confirmed || context_.state.get_pool().get_supernode_count() == 0 ||
-        !context_.notifier.has_unacknowledged_lookup({row->user, row->epoch})) {
+        !context_.notifier.has_unacknowledged_lookup(
+            {row->user, row->epoch, row->get_login_tag()})) {
       granted.emplace_back(&sign_in, *row);
     } else if (now < *sign_in.commit_time + notice_wait_max) {
       deferred_sign_ins_.emplace(now + notice_poll_interval, std::move(sign_in));
@@ -309,8 +315,8 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
   std::vector<crypto::TicketClaims> claims;
   claims.reserve(granted.size());
   for (const auto& [sign_in, row] : granted) {
-    claims.push_back(
-        {row.user, Epoch{row.epoch}, sign_in->keys.exchange_key, sign_in->keys.signing_key});
+    claims.push_back({row.user, Epoch{row.epoch}, sign_in->keys.exchange_key,
+                      sign_in->keys.signing_key, row.get_login_tag()});
   }
   const std::uint32_t version_offset = context_.state.get_version_offsets().latest;
   const std::uint32_t supernode_count = context_.count_supernodes();

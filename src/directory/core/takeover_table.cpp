@@ -13,13 +13,20 @@ enum class ItemType : std::uint8_t { call, takeover };
 
 }  // namespace
 
-TakeoverTable::TakeoverTable(KeyValueStore& store) : store_(store) {
+TakeoverTable::TakeoverTable(KeyValueStore& store, const SessionTable& sessions) : store_(store) {
   const std::array prefix{to_underlying(KeyPrefix::takeover_record)};
   store.scan_prefix(prefix, [this](ByteView key, ByteView value) {
     current_.record_numbers.push_back(get_key_number(key));
     next_record_number_ = current_.record_numbers.back() + 1;
     load_record(value);
   });
+  // The tag is not stored. If a later session exists, its own notice has one.
+  for (Takeover& takeover : takeovers_) {
+    if (const SessionRow* row = sessions.find_row(takeover.session.user);
+        row != nullptr && row->epoch == takeover.session.epoch) {
+      takeover.session.login_tag = row->get_login_tag();
+    }
+  }
 }
 
 void TakeoverTable::load_record(ByteView value) {
@@ -96,7 +103,7 @@ std::vector<UserId> TakeoverTable::list_parties(UserId user) const {
 void TakeoverTable::record_takeover(const SessionTable& sessions, const SessionRow& replaced,
                                     const SessionRow& row,
                                     std::optional<std::uint8_t> resume_proposer_index) {
-  const NewSession session{row.user, row.epoch};
+  const NewSession session{row.user, row.epoch, row.get_login_tag()};
   const std::vector<UserId> parties = list_parties(replaced.user);
   if (resume_proposer_index && parties.empty()) {
     // The new hint is a fresh sample of the pool.

@@ -37,7 +37,7 @@ class TakeoverTable {
   static constexpr Duration period = call_validation_interval_max + 30s;
 
   /// Reports the stored takeovers again.
-  explicit TakeoverTable(KeyValueStore& store);
+  TakeoverTable(KeyValueStore& store, const SessionTable& sessions);
 
   void record_call(UserId user, UserId party);
   void record_takeover(const SessionTable& sessions, const SessionRow& replaced,

@@ -137,9 +137,10 @@ void UserOperations::handle_plaintext(const Operation& operation, ByteView plain
   wire::Reader reader(plaintext);
   if (const auto failure = directory::read_reply_status(reader)) {
     // An unacknowledged password sign-in of this user may have committed after the challenge.
-    const bool is_own_takeover = failure->code == ErrorCode::superseded &&
-                                 operation.kind == OperationKind::password_sign_in &&
-                                 operation.user->epoch_uncertainty > 1;
+    const bool is_own_takeover =
+        (failure->code == ErrorCode::superseded || failure->code == ErrorCode::challenge_expired ||
+         failure->code == ErrorCode::stale_state) &&
+        operation.kind == OperationKind::password_sign_in && operation.user->epoch_uncertainty > 1;
     if (failure->code != ErrorCode::rate_limited && !is_own_takeover) {
       throw WrongAnswer(
           fmt::format("unexpected error {}", enum_names<ErrorCode>[to_underlying(failure->code)]));
@@ -237,9 +238,9 @@ void UserOperations::check_grant(LoadUser& user, const directory::SignInGrant& g
   check_answer(grant.device.has_value() == (user.device.id == 0),
                "only the grant of a password sign-in has a device");
   const crypto::TicketClaims& claims = grant.ticket.claims;
-  check_answer(
-      claims == crypto::TicketClaims{user.id, claims.epoch, keys.exchange_key, keys.signing_key},
-      "the ticket names another user or other keys");
+  check_answer(claims == crypto::TicketClaims{user.id, claims.epoch, keys.exchange_key,
+                                              keys.signing_key, claims.login_tag},
+               "the ticket names another user or other keys");
   check_answer(verify_ticket(grant.ticket), "the ticket's signature is invalid");
   accept_grant(user, grant);
 }

@@ -57,9 +57,14 @@ bool Call::handle_routed_packet(TimePoint now, ByteView payload, const ReturnRou
   return connection != nullptr && connection->handle_routed_packet(now, payload, &route);
 }
 
-void Call::handle_session_seen(TimePoint now, const link::SessionId& session) {
-  if (stage_ != Stage::ended && connection != nullptr && session.user == remote_session.user &&
-      session.epoch > remote_session.epoch) {
+void Call::handle_session_seen(TimePoint now, const overlay::SeenSession& session) {
+  if (stage_ == Stage::ended || connection == nullptr || session.user != remote_session.user ||
+      session.epoch <= remote_session.epoch) {
+    return;
+  }
+  if (stage_ != Stage::setup && session.login_tag == crypto::LoginTag::resume) {
+    finish_call(now, call::EndState::SUPERSEDED, CallEndReason::remote_restarted);
+  } else {
     handle_remote_end(now, call::EndState::SUPERSEDED);
   }
 }

@@ -28,7 +28,7 @@ class Call {
                                const call::MediaDatagram& datagram);
   bool handle_routed_packet(TimePoint now, ByteView payload, const ReturnRoute& route);
 
-  void handle_session_seen(TimePoint now, const link::SessionId& session);
+  void handle_session_seen(TimePoint now, const overlay::SeenSession& session);
   void handle_route_change(TimePoint now) {
     if (connection) {
       connection->handle_route_change(now);

@@ -219,8 +219,7 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
     return nullptr;
   }
   // This ends a call with an older session of the caller, who would otherwise find the line busy.
-  peer.broadcast.handle_session_seen(now,
-                                     {invite->ticket.claims.user, invite->ticket.claims.epoch});
+  peer.broadcast.handle_session_seen(now, overlay::SeenSession(invite->ticket.claims));
   OutgoingCall* dial = find_dial(context_, invite->ticket.claims.user);
   if (dial != nullptr) {
     dial->set_callee_supernodes(invite->attachments);
@@ -301,7 +300,7 @@ void CallManager::handle_change(TimePoint now, overlay::Change change) {
   }
 }
 
-void CallManager::handle_session_seen(TimePoint now, const link::SessionId& session) {
+void CallManager::handle_session_seen(TimePoint now, const overlay::SeenSession& session) {
   for (const auto& call : calls_) {
     call->handle_session_seen(now, session);
   }

@@ -39,7 +39,7 @@ class CallManager final : public overlay::Component, private link::Handler {
   std::optional<CallQuality> get_call_quality() const;
 
   void handle_change(TimePoint now, overlay::Change change) override;
-  void handle_session_seen(TimePoint now, const link::SessionId& session) override;
+  void handle_session_seen(TimePoint now, const overlay::SeenSession& session) override;
   void handle_presence_key_missing(TimePoint now, UserId contact) override {
     key_exchange_.request_key(now, contact);
   }

@@ -180,7 +180,7 @@ void PresenceClient::handle_message(TimePoint now, const link::Message& message)
   }
   const Address& sender = message.source.address;
   pb::Response response;
-  std::vector<link::SessionId> seen_sessions;
+  std::vector<overlay::SeenSession> seen_sessions;
   if (request->has_check()) {
     connection_.handle_check(now, sender, request->check());
   } else if (request->has_closed_stream_id()) {
@@ -200,19 +200,19 @@ void PresenceClient::handle_message(TimePoint now, const link::Message& message)
     port_.send_response(now, *message.request, wire::serialize_message(response));
   }
   // Last, because the broadcast may end this session.
-  for (const link::SessionId& session : seen_sessions) {
+  for (const overlay::SeenSession& session : seen_sessions) {
     context_.broadcast.handle_session_seen(now, session);
   }
 }
 
-std::vector<link::SessionId> PresenceClient::handle_updates(
+std::vector<overlay::SeenSession> PresenceClient::handle_updates(
     TimePoint now, const std::vector<presence::Update>& updates) {
-  std::vector<link::SessionId> seen_sessions;
+  std::vector<overlay::SeenSession> seen_sessions;
   for (const presence::Update& update : updates) {
     if (update.kind == presence::UpdateKind::complete && update.user == call_party_ &&
         crypto::verify_ticket(context_.suite, context_.config.network.ticket_keys,
                               update.record.ticket)) {
-      seen_sessions.push_back({update.user, update.record.version.epoch});
+      seen_sessions.emplace_back(update.record.ticket.claims);
     }
     if (update.user == call_party_ && is_call_party_watched()) {
       call_party_version_ = update.record.version;

@@ -55,8 +55,8 @@ class PresenceClient final : public overlay::Component,
   /// Returns whether the subscription includes a call party that is not a contact.
   bool is_call_party_watched() const;
   /// Returns the verified sessions of the call party that `updates` shows.
-  std::vector<link::SessionId> handle_updates(TimePoint now,
-                                              const std::vector<presence::Update>& updates);
+  std::vector<overlay::SeenSession> handle_updates(TimePoint now,
+                                                   const std::vector<presence::Update>& updates);
   void set_presence(TimePoint now, CommandId id, Presence presence);
   void handle_presence_changed(TimePoint now);
 

@@ -1,7 +1,5 @@
 #include "peer/session/device_store.hpp"
 
-#include <system_error>
-
 #include <fmt/core.h>
 
 #include "crypto/user_name.hpp"
@@ -13,12 +11,6 @@ namespace {
 
 constexpr std::uint8_t record_version = 3;
 constexpr Duration repeat_interval = 5s;
-
-std::string_view parse_user_name(ByteView record) {
-  wire::Reader reader(record);
-  reader.read_bytes(sizeof(record_version) + sizeof(Protocol));
-  return as_string_view(reader.read_bytes(reader.read<std::uint8_t>()));
-}
 
 }  // namespace
 
@@ -60,6 +52,13 @@ DeviceStore::DeviceStore(overlay::Context& context)
                     bytes->size(), version, record_version));
   }
   context.links.get_protocol_selector().set_preferred_protocol(stored_protocol_);
+  if (record_.is_provisional()) {
+    enrollment_ = std::make_unique<DeviceRecord>(std::exchange(record_, {}));
+  }
+}
+
+std::string DeviceStore::take_provisional_user() {
+  return enrollment_ ? std::exchange(enrollment_, nullptr)->user_name : std::string();
 }
 
 wire::Writer DeviceStore::encode_record() {
@@ -98,81 +97,58 @@ void DeviceStore::commit_record(TimePoint now, const DeviceRecord& record, TimeP
                                      deadline, callback);
 }
 
-void DeviceStore::commit_until_durable(TimePoint now, TimePoint deadline,
-                                       const CommitCallback& callback) {
+void DeviceStore::write_until_durable(TimePoint now, TimePoint deadline,
+                                      const CommitCallback& callback) {
   repeat_time_ = no_deadline;
-  commit_record(now, record_, deadline,
-                [this, callback, deadline, abandoned_count = abandoned_count_](
-                    TimePoint now, const Result<>& result) {
-                  overwritten_count_ = result ? abandoned_count : overwritten_count_;
-                  if (!result) {
-                    repeat_time_ = now + repeat_interval;
-                    // A write that is only late still replaces that record.
-                    if (now < deadline) {
-                      erase_abandoned_record();
-                    }
-                  } else if (erasure_ == Erasure::pending) {
-                    erasure_ = Erasure::durable;
-                  }
-                  callback(now, result);
-                });
+  context_.state_store.commit_record(
+      now, overlay::StateKey::session, encode_record().get_view(), deadline,
+      [this, callback, is_erasure = is_erasure_pending()](TimePoint now, const Result<>& result) {
+        if (!result) {
+          repeat_time_ = now + repeat_interval;
+        } else if (is_erasure && is_erasure_pending()) {
+          erasure_ = Erasure::durable;
+        }
+        callback(now, result);
+      });
 }
 
-// A full disk can still erase a record. If the enrollment's own write has failed too, the disk
-// holds the present record, which must stay.
-void DeviceStore::erase_abandoned_record() {
-  if (!has_abandoned_record() || enrollment_) {
-    return;
-  }
-  std::optional<Bytes> stored;
-  try {
-    stored = context_.state_store.load_record(overlay::StateKey::session);
-  } catch (const std::system_error&) {
-    return;  // The next failed write tries again.
-  }
-  if (stored && !stored->empty() && parse_user_name(*stored) != record_.user_name) {
-    context_.state_store.queue_record(overlay::StateKey::session, {});
-  }
+void DeviceStore::commit_until_durable(TimePoint now, const DeviceRecord& record,
+                                       TimePoint deadline, const CommitCallback& callback) {
+  record_ = record;
+  write_until_durable(now, deadline, callback);
 }
 
 void DeviceStore::repeat_write(TimePoint now) {
-  commit_until_durable(now, now + command_timeout,
-                       [](TimePoint /*now*/, const Result<>& /*result*/) {});
-}
-
-void DeviceStore::schedule_erasure(TimePoint write_time) {
-  record_ = {};
-  erasure_ = Erasure::pending;
-  repeat_time_ = write_time;
+  write_until_durable(now, now + command_timeout,
+                      [](TimePoint /*now*/, const Result<>& /*result*/) {});
 }
 
 void DeviceStore::erase_record(TimePoint now, TimePoint deadline, const CommitCallback& callback) {
-  schedule_erasure(now);
-  commit_until_durable(now, deadline, callback);
+  erasure_ = Erasure::pending;
+  commit_until_durable(now, {}, deadline, callback);
+}
+
+void DeviceStore::commit_provisional_record(TimePoint now, const std::string& user_name,
+                                            TimePoint deadline, const CommitCallback& callback) {
+  enrollment_ = std::make_unique<DeviceRecord>(DeviceRecord{.user_name = user_name});
+  context_.state_store.commit_record(now, overlay::StateKey::session, encode_record().get_view(),
+                                     deadline, callback);
 }
 
 void DeviceStore::commit_enrollment(TimePoint now, const DeviceRecord& record, TimePoint deadline,
                                     const CommitCallback& callback) {
-  enrollment_ = std::make_unique<DeviceRecord>(record);
-  context_.state_store.commit_record(now, overlay::StateKey::session, encode_record().get_view(),
-                                     deadline, callback);
+  *enrollment_ = record;
+  write_until_durable(now, deadline, callback);
 }
 
 void DeviceStore::confirm_enrollment() {
   record_ = *std::exchange(enrollment_, nullptr);
   erasure_ = Erasure::none;
-  overwritten_count_ = abandoned_count_;
-  repeat_time_ = no_deadline;
 }
 
 void DeviceStore::abandon_enrollment(TimePoint now) {
   if (std::exchange(enrollment_, nullptr)) {
-    ++abandoned_count_;
     repeat_write(now);
-    // That write follows the enrollment's own syncs, and a kill may come first.
-    context_.state_store.withdraw_record(overlay::StateKey::session, [this](ByteView record) {
-      return parse_user_name(record) != record_.user_name;
-    });
   }
 }
 

@@ -28,6 +28,7 @@ struct DeviceRecord {
   /// Of the latest grant; 0 in a record of an older format.
   Epoch epoch{};
 
+  bool is_provisional() const { return !user_name.empty() && device.secret == crypto::Key{}; }
   std::uint64_t derive_resume_token(const crypto::Suite& suite, std::uint64_t nonce) const;
 };
 
@@ -46,26 +47,29 @@ class DeviceStore {
   /// Also reports when the record is durable, as StateStore::commit_record does.
   void commit_record(TimePoint now, const DeviceRecord& record, TimePoint deadline,
                      const CommitCallback& callback);
+  /// Like commit_record, but a write that fails is repeated.
+  void commit_until_durable(TimePoint now, const DeviceRecord& record, TimePoint deadline,
+                            const CommitCallback& callback);
   void erase_record(TimePoint now, TimePoint deadline, const CommitCallback& callback);
-  /// Erases it in memory now, and on disk at `write_time`, unless an enrollment has replaced it.
-  void schedule_erasure(TimePoint write_time);
   /// Returns whether the disk may still hold a record that has been erased.
   bool is_erasure_pending() const { return erasure_ == Erasure::pending; }
 
-  /// An enrollment writes the record of a password sign-in. get_record returns the previous one
-  /// until the confirmation, and abandoning the enrollment writes that one again.
+  /// An enrollment stores a password sign-in in two writes. The first is a provisional record,
+  /// which has no secret: it shows that the disk works, and keeps a start from resuming the
+  /// previous user. get_record returns the previous record until the confirmation.
+  void commit_provisional_record(TimePoint now, const std::string& user_name, TimePoint deadline,
+                                 const CommitCallback& callback);
+  /// The second write. confirm_enrollment must follow, whatever its result.
   void commit_enrollment(TimePoint now, const DeviceRecord& record, TimePoint deadline,
                          const CommitCallback& callback);
   void confirm_enrollment();
+  /// Replaces the provisional record, if there is one, with the previous record.
   void abandon_enrollment(TimePoint now);
-  /// Returns whether the disk may still hold the record of an abandoned enrollment.
-  bool has_abandoned_record() const { return overwritten_count_ != abandoned_count_; }
-  bool is_enrolling_another_user() const {
-    return enrollment_ && enrollment_->user_name != record_.user_name;
-  }
+  bool is_enrolling() const { return enrollment_ != nullptr; }
+  /// Returns, once, the user of the provisional record that the start has found, or "".
+  std::string take_provisional_user();
 
-  /// Repeats a failed write that ends an erased record or an abandoned enrollment. Until one
-  /// succeeds, the next start would resume that session.
+  /// Repeats the failed write of an erasure, an enrollment or commit_until_durable.
   void repeat_write(TimePoint now);
   TimePoint get_repeat_time() const { return repeat_time_; }
 
@@ -80,16 +84,13 @@ class DeviceStore {
   /// Returns what the disk should hold.
   wire::Writer encode_record();
   void queue_record();
-  void erase_abandoned_record();
-  void commit_until_durable(TimePoint now, TimePoint deadline, const CommitCallback& callback);
+  void write_until_durable(TimePoint now, TimePoint deadline, const CommitCallback& callback);
 
   overlay::Context& context_;
   DeviceRecord record_;
+  /// What the disk holds in place of `record_`.
   std::unique_ptr<DeviceRecord> enrollment_;
   TimePoint repeat_time_ = no_deadline;
-  /// Enrollments that were abandoned, and those of them that a durable write has replaced.
-  std::uint16_t abandoned_count_ = 0;
-  std::uint16_t overwritten_count_ = 0;
   Erasure erasure_ = Erasure::none;
   Protocol stored_protocol_;
   ReplicaChoice replica_choice_;

@@ -33,6 +33,9 @@ std::string_view describe_error(ErrorCode code) {
       return "the session record could not be written to the state directory";
     case ErrorCode::upgrade_required:
       return "the directory uses a newer wire version; upgrade this program";
+    case ErrorCode::stale_state:
+      return "the state directory is a snapshot or a copy, and a later version of it has resumed; "
+             "sign in with the password";
     case ErrorCode::login_order_unknown:
       return "the directory cannot tell whether another device has signed in since this command; "
              "repeat sign_in to replace its session";

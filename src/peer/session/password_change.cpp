@@ -1,17 +1,11 @@
 #include "peer/session/password_change.hpp"
 
-#include "base/backoff.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/password_proofs.hpp"
 
 namespace cedarline::peer {
-namespace {
 
 namespace proto = directory::proto;
-
-constexpr Backoff rotation_backoff{.initial = 2s, .maximum = 16s};
-
-}  // namespace
 
 void PasswordChange::queue_attempt(TimePoint now, TimePoint deadline) {
   deadline_ = deadline;
@@ -22,12 +16,10 @@ void PasswordChange::queue_attempt(TimePoint now, TimePoint deadline) {
 
 void PasswordChange::start_attempt(TimePoint now) {
   const DeviceRecord& record = services_.device_store.get_record();
-  if (is_rotation_ ? !is_nonce_pending() : record.user_name.empty()) {
+  if (record.user_name.empty()) {
     services_.timers.schedule_callback(now, [this](TimePoint now) {
       services_.queue.complete_request(now, make_directory_error(ErrorCode::not_signed_in));
     });
-  } else if (is_rotation_) {
-    services_.timers.schedule_callback(now, std::bind_front(&PasswordChange::commit_nonce, this));
   } else {
     user_name_ = record.user_name;
     device_id_ = record.device.id;
@@ -61,7 +53,8 @@ void PasswordChange::try_old_password(std::uint64_t old_salt) {
   });
 }
 
-// After a failure the nonce stays in the record, so that a retry finds its write finished.
+// After a failure the nonce stays in the record, so that a retry finds its write finished. That
+// write shows that the disk works, and stores the epoch by which a refused resume is explained.
 void PasswordChange::commit_nonce(TimePoint now) {
   DeviceRecord record = services_.device_store.get_record();
   if (record.user_name != user_name_ || record.device.id != device_id_) {
@@ -69,9 +62,13 @@ void PasswordChange::commit_nonce(TimePoint now) {
     return;
   }
   if (nonce_ == 0) {
-    is_nonce_reused_ = record.next_token_nonce != 0;
-    is_settlement_ = is_nonce_reused_ && record.next_token_nonce == record.sent_token_nonce;
-    nonce_ = is_nonce_reused_ ? record.next_token_nonce : services_.context.random() | 1;
+    const bool is_reused = record.next_token_nonce != 0;
+    is_settlement_ = is_reused && record.next_token_nonce == record.sent_token_nonce;
+    is_disk_slow_ = is_reused && !is_settlement_;
+    nonce_ = is_reused ? record.next_token_nonce : services_.context.random() | 1;
+  } else if (is_disk_slow_) {
+    replace_unsent_nonce(now);  // The directory has refused the previous salt.
+    return;
   }
   record.next_token_nonce = nonce_;
   services_.device_store.commit_record(
@@ -81,10 +78,21 @@ void PasswordChange::commit_nonce(TimePoint now) {
           services_.queue.complete_request(now, tl::unexpected(result.error()));
         } else if (now >= deadline_) {
           services_.queue.complete_request(now, make_wait_timeout_error("the disk"));
+        } else if (is_disk_slow_ && is_nonce_pending()) {
+          replace_unsent_nonce(now);
         } else {
           send_change(now);
         }
       });
+}
+
+// A disk that has recovered gets a third of the remaining time, and the directory the rest.
+void PasswordChange::replace_unsent_nonce(TimePoint now) {
+  DeviceRecord record = services_.device_store.get_record();
+  record.next_token_nonce = nonce_ = services_.context.random() | 1;
+  services_.device_store.commit_until_durable(
+      now, record, now + (deadline_ - now) / 3,
+      [this](TimePoint now, const Result<>& /*result*/) { send_change(now); });
 }
 
 void PasswordChange::send_change(TimePoint now) {
@@ -110,8 +118,7 @@ void PasswordChange::send_change(TimePoint now) {
 
 void PasswordChange::handle_result(TimePoint now, const Result<proto::Response>& result) {
   if (!result) {
-    if (result.error().code == ErrorCode::wrong_password && old_salt_ == new_salt_ &&
-        !is_rotation_) {
+    if (result.error().code == ErrorCode::wrong_password && old_salt_ == new_salt_) {
       retry_with_account_salt(now);
     } else {
       fail_attempt(now, result.error());
@@ -123,9 +130,8 @@ void PasswordChange::handle_result(TimePoint now, const Result<proto::Response>&
     record.token_nonce = std::exchange(record.next_token_nonce, 0);
     // If the write is lost, the next resume finds the new token by trying both.
     services_.device_store.queue_record(record);
-    if (is_nonce_reused_) {
-      is_rotation_ = !is_settlement_;
-      old_proof_ = is_settlement_ ? settlement_proof_ : new_proof_;
+    if (is_settlement_) {
+      old_proof_ = settlement_proof_;
       nonce_ = 0;
       commit_nonce(now);
       return;
@@ -151,29 +157,19 @@ void PasswordChange::retry_with_account_salt(TimePoint now) {
 }
 
 void PasswordChange::fail_attempt(TimePoint now, const Error& error) {
-  if (error.code != ErrorCode::outcome_unknown && !is_nonce_reused_ && !is_rotation_ &&
-      is_nonce_pending()) {
+  if (error.code != ErrorCode::outcome_unknown && !is_settlement_ && is_nonce_pending()) {
     DeviceRecord record = services_.device_store.get_record();
-    record.next_token_nonce = 0;
+    // On a slow disk it stays, as an unsent one, or the next attempt would fail too.
+    (is_disk_slow_ ? record.sent_token_nonce : record.next_token_nonce) = 0;
     services_.device_store.queue_record(record);
   }
   services_.queue.complete_request(now, tl::unexpected(error));
 }
 
-void PasswordChange::handle_attempt_end(TimePoint now, const Result<proto::Response>& result) {
-  if (const auto id = std::exchange(command_id_, std::nullopt)) {
-    services_.context.observer.handle_reply(
-        *id, result || is_rotation_ ? Reply{} : Reply{.error = result.error()});
-  }
-  if (!result && is_rotation_ && is_nonce_pending() &&
-      result.error().code != ErrorCode::wrong_password) {
-    services_.timers.schedule_callback(
-        now + result.error().retry_after +
-            rotation_backoff.draw_delay(services_.context.random, rotation_failure_count_++),
-        [self = shared_from_this()](TimePoint now) {
-          self->queue_attempt(now, now + command_timeout);
-        });
-  }
+void PasswordChange::handle_attempt_end(TimePoint /*now*/,
+                                        const Result<proto::Response>& result) const {
+  services_.context.observer.handle_reply(command_id_,
+                                          result ? Reply{} : Reply{.error = result.error()});
 }
 
 bool PasswordChange::is_nonce_pending() const {

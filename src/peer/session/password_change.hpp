@@ -8,16 +8,16 @@
 namespace cedarline::peer {
 
 /// One change_password command. It replaces the device's resume token, which revokes the copies of
-/// its state that lack the new token's nonce. That nonce is durable before it is used, so this
-/// device resumes whatever the outcome.
+/// its state that lack the new token's nonce. That nonce is normally durable before it is used, so
+/// this device resumes whatever the outcome.
 ///
 /// The nonce of an earlier change with an unknown outcome may be the valid one, so it cannot be
 /// overwritten, but a copy may hold it. A *settlement* first makes it the valid one: a change from
 /// the old password to itself.
 ///
-/// A nonce that was stored too late to be sent is the only one that a slow disk has in time. It is
-/// used, and then a *rotation* replaces it: a change from the new password to itself, which is
-/// repeated until the directory acknowledges it.
+/// A nonce that was stored too late to be sent marks a slow disk, and a copy may hold it too. The
+/// retry replaces it, and is sent even if that write is late again. A device that stops before the
+/// write has ended then needs the password, like its copies.
 class PasswordChange : public std::enable_shared_from_this<PasswordChange> {
  public:
   struct Services {
@@ -45,17 +45,17 @@ class PasswordChange : public std::enable_shared_from_this<PasswordChange> {
   /// Assumes that the account's verifier has `old_salt`.
   void try_old_password(std::uint64_t old_salt);
   void commit_nonce(TimePoint now);
+  void replace_unsent_nonce(TimePoint now);
   void send_change(TimePoint now);
   void handle_result(TimePoint now, const Result<directory::proto::Response>& result);
   /// After `wrong_password`: tries again if the account has not migrated to the network's salt.
   void retry_with_account_salt(TimePoint now);
   void fail_attempt(TimePoint now, const Error& error);
-  void handle_attempt_end(TimePoint now, const Result<directory::proto::Response>& result);
+  void handle_attempt_end(TimePoint now, const Result<directory::proto::Response>& result) const;
   bool is_nonce_pending() const;
 
   Services services_;
-  /// Empty after the reply.
-  std::optional<CommandId> command_id_;
+  CommandId command_id_;
   std::string old_password_;
   std::string new_password_;
   TimePoint deadline_;
@@ -69,10 +69,9 @@ class PasswordChange : public std::enable_shared_from_this<PasswordChange> {
   /// Of the old password under `new_salt_`.
   crypto::Key settlement_proof_{};
   std::uint64_t nonce_ = 0;
-  bool is_nonce_reused_ = false;
   bool is_settlement_ = false;
-  bool is_rotation_ = false;
-  std::uint32_t rotation_failure_count_ = 0;
+  /// The command has found an unsent nonce.
+  bool is_disk_slow_ = false;
 };
 
 }  // namespace cedarline::peer

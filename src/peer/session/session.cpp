@@ -14,8 +14,6 @@ constexpr double survey_repeat_probability = 1.0 / 32;
 /// The survey waits until the start's urgent requests are done.
 constexpr Duration survey_delay_min = 2s;
 constexpr Duration survey_delay_max = 20s;
-/// The notice of a takeover precedes its grant by up to permit_wait.
-constexpr Duration own_grant_wait = permit_wait + 1s;
 
 /// A sign-out has succeeded if the record is erased, or if the directory has revoked it.
 struct SignOut {
@@ -99,16 +97,11 @@ void Session::sign_out(TimePoint now, CommandId id) {
   // Only a pause of the process makes it wait that long, and the erasure still needs its grace.
   const TimePoint deadline =
       context_.command_queue_delay >= reply_deadline ? now : context_.get_command_deadline(now);
-  if (is_replaced_by_own_grant()) {
-    deferred_event_.reset();
-  }
   sign_in_.cancel_sign_in(now);
-  // Revoking the active session does not revoke another session's record.
-  const auto handle_revocation =
-      [state, is_sufficient = !device_store_.has_abandoned_record()](bool is_revoked) {
-        state->is_revoked = state->is_revoked.value_or(false) || (is_revoked && is_sufficient);
-        state->try_reply();
-      };
+  const auto handle_revocation = [state](bool is_revoked) {
+    state->is_revoked = state->is_revoked.value_or(false) || is_revoked;
+    state->try_reply();
+  };
   device_store_.erase_record(now, deadline + overlay::storage_grace,
                              [state](TimePoint /*now*/, const Result<>& result) {
                                state->erasure = result;
@@ -173,49 +166,31 @@ void Session::discard_record(TimePoint now) {
                              [](TimePoint /*now*/, const Result<>& /*result*/) {});
 }
 
-void Session::handle_superseded(TimePoint now, std::optional<Epoch> replacing_epoch) {
+void Session::handle_superseded(TimePoint now, crypto::LoginTag login_tag) {
+  // The grant follows. If the sign-in or the process ends first, the resume of the stored record
+  // is refused, which reports the end of this session.
+  if (sign_in_.has_login(get_user_name(), login_tag)) {
+    end_session(now, Change::superseded);
+    return;
+  }
   const Event event{.kind = EventKind::superseded,
                     .user = get_user_name(),
                     .epoch = device_store_.get_record().epoch};
-  // Until the event is emitted, the stored record lets the next start emit it.
-  device_store_.schedule_erasure(now + own_grant_wait);
+  discard_record(now);
   end_session(now, Change::superseded);
-  const std::string* next_user = get_password_sign_in_user();
-  if (next_user == nullptr || *next_user != event.user) {
-    discard_record(now);
-    context_.emit_event(now, event);
-    return;
-  }
-  // The newer login may be this device's own, which its grant will show.
-  timers_.schedule_callback(now + own_grant_wait, [this, event](TimePoint now) {
-    if (deferred_event_ && deferred_event_->user == event.user &&
-        deferred_event_->epoch == event.epoch && !is_replaced_by_own_grant()) {
-      emit_deferred_event(now);
-    }
-  });
-  deferred_event_ = std::make_unique<Event>(event);
-  replacing_epoch_ = replacing_epoch.value_or(sign_in_.predict_epoch(event.epoch));
+  context_.emit_event(now, event);
 }
 
-bool Session::is_replaced_by_own_grant() const {
-  const directory::SignInGrant* grant = sign_in_.get_enrolled_grant();
-  return deferred_event_ && grant != nullptr &&
-         *get_password_sign_in_user() == deferred_event_->user &&
-         replacing_epoch_ == grant->ticket.claims.epoch;
-}
-
-void Session::emit_deferred_event(TimePoint now) {
-  if (const auto event = std::move(deferred_event_)) {
-    context_.emit_event(now, *event);
-  }
+void Session::report_unconfirmed_sign_in(TimePoint now, const std::string& user_name) {
+  discard_record(now);
+  const Error error{ErrorCode::not_signed_in,
+                    "the previous process stopped before it had stored its sign-in; "
+                    "sign in with the password",
+                    to_milliseconds(default_retry_after)};
+  context_.emit_event(now, {.kind = EventKind::sign_in_refused, .user = user_name, .error = error});
 }
 
 void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
-  if (deferred_event_ && deferred_event_->user == get_user_name() &&
-      replacing_epoch_ == grant.ticket.claims.epoch) {
-    deferred_event_.reset();
-  }
-  emit_deferred_event(now);
   if (active_ && active_->info.user_name == get_user_name()) {
     replace_session(now);
   } else if (active_) {
@@ -254,15 +229,15 @@ void Session::choose_replica(TimePoint now) {
 }
 
 void Session::handle_final_refusal(TimePoint now, ErrorCode code, bool was_resume) {
-  emit_deferred_event(now);
-  if (was_resume && code == ErrorCode::not_signed_in) {
+  if (was_resume && (code == ErrorCode::not_signed_in || code == ErrorCode::stale_state)) {
     discard_record(now);
     end_session(now, Change::signed_out);
   } else if (was_resume) {
     handle_superseded(now);
   } else if (!active_) {
     queue_.discard_requests(now);
-    // The refused password sign-in has cancelled a resume.
+    // The refused password sign-in has cancelled a resume, or an earlier one has replaced the
+    // session.
     if (!get_user_name().empty()) {
       sign_in_.start_resume(now);
     }
@@ -273,11 +248,16 @@ void Session::handle_change(TimePoint now, Change change) {
   if (change == Change::started && !get_user_name().empty()) {
     sign_in_.start_resume(now);
   }
+  if (change == Change::started) {
+    if (const std::string user_name = device_store_.take_provisional_user(); !user_name.empty()) {
+      report_unconfirmed_sign_in(now, user_name);
+    }
+  }
   if (change == Change::started || change == Change::network_changed) {
     plan_renewal(now);
   }
-  // The next start must resume the user whom get_user_name names now.
-  if (change == Change::shutdown_requested && device_store_.is_enrolling_another_user()) {
+  // The next start must not find a provisional record.
+  if (change == Change::shutdown_requested && device_store_.is_enrolling()) {
     sign_in_.cancel_sign_in(now);
   }
   if (change == Change::shutdown_requested && device_store_.get_repeat_time() != no_deadline) {
@@ -345,7 +325,7 @@ void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) 
     client_.refresh_keys(now);
     context_.broadcast.handle_change(now, Change::ticket_renewed);
   } else if (outcome.failure && outcome.failure->code == ErrorCode::superseded && active_) {
-    handle_superseded(now);
+    handle_superseded(now, outcome.failure->login_tag);
   } else if (outcome.failure && !active_) {
     discard_record(now);
   } else {
@@ -353,10 +333,10 @@ void Session::handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome) 
   }
 }
 
-void Session::handle_session_seen(TimePoint now, const link::SessionId& session) {
+void Session::handle_session_seen(TimePoint now, const overlay::SeenSession& session) {
   if (active_ && session.user == active_->info.ticket.claims.user &&
       session.epoch > active_->info.ticket.claims.epoch) {
-    handle_superseded(now, session.epoch);
+    handle_superseded(now, session.login_tag);
   }
 }
 

@@ -52,7 +52,7 @@ class Session final : public overlay::Component,
   bool is_resume_attempt_open() const { return sign_in_.is_resume_attempt_open(); }
 
   void handle_change(TimePoint now, overlay::Change change) override;
-  void handle_session_seen(TimePoint now, const link::SessionId& session) override;
+  void handle_session_seen(TimePoint now, const overlay::SeenSession& session) override;
   void handle_network_serial(TimePoint now, std::uint32_t serial,
                              std::optional<Address> supernode) override;
   void handle_timeout(TimePoint now) override;
@@ -106,10 +106,10 @@ class Session final : public overlay::Component,
   void replace_session(TimePoint now);
   void end_session(TimePoint now, overlay::Change change);
   void choose_replica(TimePoint now);
-  void handle_superseded(TimePoint now, std::optional<Epoch> replacing_epoch = {});
-  /// Returns whether a grant that waits for the disk has caused `deferred_event_`.
-  bool is_replaced_by_own_grant() const;
-  void emit_deferred_event(TimePoint now);
+  /// `login_tag` is that of the newer session.
+  void handle_superseded(TimePoint now, crypto::LoginTag login_tag = {});
+  /// For a start that has found a provisional record.
+  void report_unconfirmed_sign_in(TimePoint now, const std::string& user_name);
   /// Replaces `renewal_`, after a change of the session or of the network configuration.
   void plan_renewal(TimePoint now);
   void handle_renewal(TimePoint now, const KeyRenewal::Outcome& outcome);
@@ -141,10 +141,6 @@ class Session final : public overlay::Component,
   std::unique_ptr<ActiveSession> active_;
   /// Null while the secrets are of the current key generation.
   std::unique_ptr<KeyRenewal> renewal_;
-  /// A `superseded` event that waits for the end of a password sign-in of the same user.
-  std::unique_ptr<Event> deferred_event_;
-  /// Of the login that caused it. After a restore, that is not the next epoch.
-  Epoch replacing_epoch_{};
 };
 
 }  // namespace cedarline::peer

@@ -44,6 +44,11 @@ overlay::PoolSample convert_pool(TimePoint /*now*/, const proto::Response& respo
   return sample;
 }
 
+overlay::SeenSession convert_session(UserId user, const proto::Response& response) {
+  return {user, Epoch{response.epoch()},
+          response.is_resumed() ? crypto::LoginTag::resume : crypto::LoginTag::unknown};
+}
+
 overlay::PresenceKey convert_presence_key(const proto::Access& access) {
   return {access.presence_key_version(),
           wire::Reader(as_byte_view(access.presence_key())).read<crypto::ShortKey>()};
@@ -171,7 +176,7 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t s
   const bool is_session_active = active_ && active_->credential.id == session_id;
   if (answer.failure) {
     if (is_session_active && answer.failure->code == ErrorCode::superseded) {
-      handle_superseded(now);
+      handle_superseded(now, answer.failure->login_tag);
     } else if (is_session_active && answer.failure->code == ErrorCode::not_signed_in) {
       resume_lost_session(now);
     } else if (answer.failure->code == ErrorCode::superseded &&
@@ -216,7 +221,7 @@ void Session::request_permit(TimePoint now, const link::SessionId& caller,
     if (Epoch{response.epoch()} == caller.epoch) {
       return make_error(ErrorCode::cancelled, "the caller has signed out");
     }
-    context_.broadcast.handle_session_seen(now, {caller.user, Epoch{response.epoch()}});
+    context_.broadcast.handle_session_seen(now, convert_session(caller.user, response));
     return make_error(ErrorCode::superseded, "the caller's session is not current");
   };
   send_request(now, std::move(request), now + command_timeout,
@@ -229,7 +234,7 @@ void Session::validate_session(TimePoint now, std::optional<UserId> call_party, 
   request.set_validate_session(to_underlying(call_party.value_or(UserId{})));
   const auto convert = [this, call_party](TimePoint now, const proto::Response& response) {
     if (call_party) {
-      context_.broadcast.handle_session_seen(now, {*call_party, Epoch{response.epoch()}});
+      context_.broadcast.handle_session_seen(now, convert_session(*call_party, response));
     }
     return Result<>();
   };

@@ -6,7 +6,6 @@
 #include "peer/session/errors.hpp"
 #include "peer/session/request_key.hpp"
 #include "protocol/directory/location_hint.hpp"
-#include "protocol/directory/session_request.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::peer {
@@ -34,14 +33,19 @@ constexpr Duration unvalidated_grant_age_max = 3s;
 
 bool is_final(ErrorCode code) {
   return code == ErrorCode::wrong_password || code == ErrorCode::unknown_user ||
-         code == ErrorCode::login_order_unknown || is_ownership_error(code);
+         code == ErrorCode::login_order_unknown || code == ErrorCode::stale_state ||
+         is_ownership_error(code);
 }
 
-/// A login that `restore` or `recover` has lost has a higher epoch than the stored session, so a
-/// lower `granted_epoch` proves a replacement. A `granted_epoch` of 0 is unknown.
+/// Only a higher stored epoch proves a newer login. Without one, the device was revoked by a
+/// sign-out or a password change, or `restore` or `recover` has lost its login. An epoch of 0 is
+/// unknown.
 ErrorCode resolve_error_code(const directory::Failure& failure, Epoch granted_epoch) {
-  const bool is_replaced = granted_epoch != Epoch{} && granted_epoch < Epoch{failure.stored_epoch};
-  return is_replaced ? ErrorCode::superseded : failure.code;
+  if (granted_epoch == Epoch{} || failure.stored_epoch == 0) {
+    return failure.code;
+  }
+  return granted_epoch < Epoch{failure.stored_epoch} ? ErrorCode::superseded
+                                                     : ErrorCode::not_signed_in;
 }
 
 }  // namespace
@@ -70,6 +74,7 @@ void SignIn::start_handshakes(TimePoint now) {
 }
 
 void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& command) {
+  finish_final_grant(now);
   // The key is the login id. Keeping it makes a late commit of the cancelled sign-in a duplicate of
   // this one, where it would otherwise supersede it.
   const bool is_repetition =
@@ -78,8 +83,8 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
       is_repetition ? progress_->key_seed : context_.random.draw_bytes<sizeof(crypto::Key)>();
   const directory::AdmissionToken token =
       is_repetition ? progress_->token : directory::AdmissionToken{};
-  const auto enrolled_grant = is_repetition ? progress_->enrolled_grant : nullptr;
-  // A repetition is granted the same record, whose write may be about to end.
+  const auto login_tag = is_repetition ? progress_->login_tag : std::nullopt;
+  // A repetition has the same provisional record, whose write may be about to end.
   if (is_repetition) {
     end_progress(now);
   } else {
@@ -92,7 +97,7 @@ void SignIn::start_password_sign_in(TimePoint now, CommandId id, const Command& 
                                           .command = id,
                                           .token = token,
                                           .command_time = now - context_.command_queue_delay,
-                                          .enrolled_grant = enrolled_grant});
+                                          .login_tag = login_tag});
   // A date precedes the proof that carries it.
   sent_dates_.erase_if(
       [&](const SentDate& date) { return date.send_time < progress_->command_time; });
@@ -164,32 +169,9 @@ void SignIn::fail_resume(TimePoint now, const directory::Failure& failure) {
 }
 
 void SignIn::cancel_sign_in(TimePoint now) {
-  if (progress_ && progress_->enrolled_grant) {
-    revoke_grant(now, *progress_->enrolled_grant);
-  }
+  finish_final_grant(now);
   end_progress(now);
   device_store_.abandon_enrollment(now);
-}
-
-// A kill may precede the write that removes the grant's record, and the next start would resume it.
-void SignIn::revoke_grant(TimePoint now, const directory::SignInGrant& grant) {
-  proto::SessionRequest request;
-  request.mutable_sign_out();
-  const TimePoint deadline = now + command_timeout;
-  request.set_epoch(to_underlying(grant.ticket.claims.epoch));
-  client_.send_request(
-      now,
-      {.key = {directory::DatagramType::session_request,
-               directory::CredentialId{grant.ticket.claims.user, grant.session.id},
-               grant.session.secret},
-       .plaintext = wire::serialize_message(request),
-       .reply_size_max = directory::get_reply_size_max(request),
-       .deadline = deadline},
-      [this, grant, deadline](TimePoint now, const DirectoryAnswer& answer) {
-        if (answer.failure && now >= deadline && device_store_.has_abandoned_record()) {
-          revoke_grant(now, grant);
-        }
-      });
 }
 
 void SignIn::end_progress(TimePoint now) {
@@ -394,7 +376,7 @@ void SignIn::handle_answer(TimePoint now, const DirectoryAnswer& answer) {
   } else if (is_ownership_error(answer.failure->code) && progress_->is_resume() &&
              device_store_.get_record().next_token_nonce != 0) {
     resume_with_next_token(now);
-  } else if (answer.failure->code == ErrorCode::superseded && progress_->challenge) {
+  } else if (answer.failure->code == ErrorCode::challenge_expired && progress_->challenge) {
     renew_challenge(now);
   } else {
     fail_attempt(now, *answer.failure);
@@ -411,7 +393,7 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
     return ErrorCode::unavailable;
   }
   progress_->challenge = response->challenge();
-  epoch_floor_ = response->challenge().epoch_floor();
+  progress_->login_tag = crypto::LoginTag{response->login_tag()};
   progress_->token = wire::Reader(as_byte_view(response->challenge().admission_token()))
                          .read<directory::AdmissionToken>();
   progress_->unanswered_attempt_count = 0;
@@ -432,47 +414,68 @@ std::optional<ErrorCode> SignIn::accept_challenge(TimePoint now, const Directory
 }
 
 std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, const DirectoryAnswer& answer) {
-  const TimePoint request_time = now - answer.round_trip;
-  const auto grant = directory::parse_grant(answer.body);
-  if (!grant) {
+  const auto parsed = directory::parse_grant(answer.body);
+  if (!parsed) {
     return ErrorCode::unavailable;
   }
-  if (!grant->device) {
-    finish_sign_in(now, *grant, request_time);
-    return std::nullopt;
-  }
-  DeviceRecord record = create_device_record();
-  record.device = *grant->device;
-  record.key_id = grant->key_id;
-  record.epoch = grant->ticket.claims.epoch;
-  progress_->enrolled_grant = std::make_shared<directory::SignInGrant>(*grant);
-  device_store_.commit_enrollment(now, record, progress_->timer + overlay::storage_grace,
-                                  await_commit([this, grant = *grant, request_time](TimePoint now) {
-                                    finish_sign_in(now, grant, request_time);
-                                  }));
-  return std::nullopt;
-}
-
-void SignIn::finish_sign_in(TimePoint now, const directory::SignInGrant& grant,
-                            TimePoint request_time) {
-  // After a suspend, a newer login may have replaced the session. The retry finds out.
-  if (now - overlay::storage_grace > progress_->timer) {
-    fail_attempt(now, {ErrorCode::unavailable, default_retry_after});
-    return;
-  }
+  const Grant grant{*parsed, now - answer.round_trip};
   if (grant.device) {
-    device_store_.confirm_enrollment();
-  } else {
+    device_store_.commit_provisional_record(
+        now, progress_->user_name, progress_->timer + overlay::storage_grace,
+        await_commit([this, grant](TimePoint now) { store_final_grant(now, grant); }));
+  } else if (!fail_expired_attempt(now)) {
     DeviceRecord record = device_store_.get_record();
     record.epoch = grant.ticket.claims.epoch;
     // A password change of the previous session can no longer commit.
     record.next_token_nonce = 0;
     device_store_.queue_record(record);
+    finish_sign_in(now, grant);
   }
+  return std::nullopt;
+}
+
+// After a suspend, a newer login may have replaced the session. The retry finds out.
+bool SignIn::fail_expired_attempt(TimePoint now) {
+  const bool is_expired = now - overlay::storage_grace > progress_->timer;
+  if (is_expired) {
+    fail_attempt(now, {ErrorCode::unavailable, default_retry_after});
+  }
+  return is_expired;
+}
+
+// A record that can resume is written only once the sign-in can neither be refused nor cancelled
+// (models/enrollment.pml). The reply waits for that write, but succeeds whatever its result.
+void SignIn::store_final_grant(TimePoint now, const Grant& grant) {
+  if (fail_expired_attempt(now)) {
+    return;
+  }
+  DeviceRecord record = create_device_record();
+  record.device = *grant.device;
+  record.key_id = grant.key_id;
+  record.epoch = grant.ticket.claims.epoch;
+  progress_->final_grant = std::make_shared<Grant>(grant);
+  progress_->is_committing = true;
+  device_store_.commit_enrollment(
+      now, record, progress_->timer + overlay::storage_grace,
+      [this, progress = std::weak_ptr(progress_)](TimePoint now, const Result<>& /*result*/) {
+        if (!progress.expired()) {
+          finish_final_grant(now);
+        }
+      });
+}
+
+void SignIn::finish_final_grant(TimePoint now) {
+  if (const auto grant = progress_ ? progress_->final_grant : nullptr) {
+    device_store_.confirm_enrollment();
+    finish_sign_in(now, *grant);
+  }
+}
+
+void SignIn::finish_sign_in(TimePoint now, const Grant& grant) {
   const std::optional<CommandId> command = progress_->command;
   progress_.reset();
   owner_.handle_grant(now, grant);
-  if (now - request_time > unvalidated_grant_age_max) {
+  if (now - grant.request_time > unvalidated_grant_age_max) {
     context_.broadcast.handle_notice_holders_lost(now, /*is_hint_update_pending=*/false);
   }
   if (command) {
@@ -495,7 +498,8 @@ void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
     Error error = make_directory_error(code, default_retry_after).value();
     if (code == ErrorCode::not_signed_in) {
       error.message =
-          "the directory was restored from data that lacks this device; sign in with the password";
+          "a sign-out or a password change has revoked this state directory, or the directory was "
+          "restored from data that lacks it; sign in with the password";
     }
     report_refusal(now, error);
     const bool was_resume = progress_->is_resume();

@@ -30,7 +30,8 @@ class SignIn {
          Owner& owner)
       : context_(context), client_(client), device_store_(device_store), owner_(owner) {}
 
-  /// Each cancels the sign-in in progress. A resume requires a stored device.
+  /// Each cancels the sign-in in progress, or completes it if that is too late. A resume requires
+  /// a stored device.
   void start_resume(TimePoint now);
   void start_password_sign_in(TimePoint now, CommandId id, const Command& command);
   void cancel_sign_in(TimePoint now);
@@ -43,14 +44,9 @@ class SignIn {
     return progress_ && !progress_->is_resume() ? &progress_->user_name : nullptr;
   }
 
-  /// Returns null unless a password sign-in has a grant, and waits for the disk.
-  const directory::SignInGrant* get_enrolled_grant() const {
-    return progress_ ? progress_->enrolled_grant.get() : nullptr;
-  }
-
-  /// Returns the epoch of a password sign-in that directly follows the session with `epoch`.
-  Epoch predict_epoch(Epoch epoch) const {
-    return Epoch{std::max<std::uint64_t>(to_underlying(epoch), epoch_floor_) + 1};
+  /// Returns whether the sign-in in progress is the login of `user_name` that has `login_tag`.
+  bool has_login(const std::string& user_name, crypto::LoginTag login_tag) const {
+    return progress_ && progress_->user_name == user_name && progress_->login_tag == login_tag;
   }
 
   /// Both require is_resuming. The first is for a renewed device secret.
@@ -64,6 +60,11 @@ class SignIn {
   TimePoint poll_timeout() const;
 
  private:
+  struct Grant : directory::SignInGrant {
+    /// Of the transmission that it answers.
+    TimePoint request_time;
+  };
+
   struct Progress {
     std::string user_name;
     directory::RequestKey key;
@@ -95,8 +96,10 @@ class SignIn {
     bool is_counter_stored = false;
     std::shared_ptr<PasswordProofs> proofs;
     std::optional<directory::proto::Challenge> challenge;
-    /// The grant whose record may reach the disk, although the sign-in has not succeeded.
-    std::shared_ptr<const directory::SignInGrant> enrolled_grant;
+    /// From the first challenge on.
+    std::optional<crypto::LoginTag> login_tag;
+    /// Set while the record is being written, when the sign-in can no longer fail.
+    std::shared_ptr<const Grant> final_grant;
 
     bool is_resume() const { return key.type == directory::DatagramType::resume_request; }
     overlay::AttemptKind get_kind() const {
@@ -113,7 +116,6 @@ class SignIn {
 
   void record_sent_date(TimePoint now);
   void end_progress(TimePoint now);
-  void revoke_grant(TimePoint now, const directory::SignInGrant& grant);
   /// Returns the callback of a commit of the open attempt. It calls `next_step` after a success.
   DeviceStore::CommitCallback await_commit(std::function<void(TimePoint now)> next_step);
   void start_attempt(TimePoint now);
@@ -137,8 +139,12 @@ class SignIn {
   /// Each returns the cause of its failure, if any.
   std::optional<ErrorCode> accept_challenge(TimePoint now, const DirectoryAnswer& answer);
   std::optional<ErrorCode> accept_grant(TimePoint now, const DirectoryAnswer& answer);
-  /// `request_time` is that of the transmission that `grant` answers.
-  void finish_sign_in(TimePoint now, const directory::SignInGrant& grant, TimePoint request_time);
+  /// Fails the attempt, and returns true, if its deadline passed during a suspend.
+  bool fail_expired_attempt(TimePoint now);
+  void store_final_grant(TimePoint now, const Grant& grant);
+  /// Does nothing without Progress::final_grant.
+  void finish_final_grant(TimePoint now);
+  void finish_sign_in(TimePoint now, const Grant& grant);
   void resume_with_next_token(TimePoint now);
 
   void fail_attempt(TimePoint now, const directory::Failure& failure);
@@ -152,8 +158,6 @@ class SignIn {
   /// Shared only so that a callback can detect a cancellation.
   std::shared_ptr<Progress> progress_;
   Lazy<std::vector<SentDate>> sent_dates_;
-  /// Of the latest challenge.
-  std::uint32_t epoch_floor_ = 0;
 };
 
 }  // namespace cedarline::peer

@@ -92,13 +92,15 @@ bool NoticeRelay::accept_notice(TimePoint now, RateLimiter& limiter, ByteView si
       look_up_recipient(now, key, entry);
     }
     deliver_notice(now, key, entry);
-    context_.broadcast.handle_session_seen(now, {session.user, Epoch{session.epoch}});
+    context_.broadcast.handle_session_seen(now,
+                                           {session.user, Epoch{session.epoch}, session.login_tag});
   }
   return true;
 }
 
 void NoticeRelay::deliver_notice(TimePoint now, const Key& key, Entry& entry) {
-  const link::SessionId session{key.second.user, Epoch{key.second.epoch}};
+  const overlay::SeenSession session{key.second.user, Epoch{key.second.epoch},
+                                     key.second.login_tag};
   if (const overlay::AttachedClient* client = find_client_(key.first);
       client != nullptr && (key.first != session.user || client->session.epoch < session.epoch)) {
     entry.link = client->link;

@@ -26,9 +26,7 @@ void write_reply_status(wire::Writer& writer, const std::optional<Failure>& fail
                                            : ReplyStatus::failure,
                failure->code,
                static_cast<std::uint32_t>(to_milliseconds(failure->retry_after).count()));
-  if (failure->stored_epoch != 0) {
-    writer.write(failure->stored_epoch);
-  }
+  writer.write(failure->stored_epoch, failure->login_tag);
 }
 
 std::optional<Failure> read_reply_status(wire::Reader& reader) {
@@ -38,11 +36,11 @@ std::optional<Failure> read_reply_status(wire::Reader& reader) {
   }
   const auto code = reader.read<ErrorCode>();
   const bool is_known = to_underlying(code) < enum_names<ErrorCode>.size();
-  return Failure{
-      .code = is_known ? code : ErrorCode::unavailable,
-      .retry_after = std::chrono::milliseconds(reader.read<std::uint32_t>()),
-      .is_outcome_unknown = status != ReplyStatus::failure,
-      .stored_epoch = reader.get_remaining_size() > 0 ? reader.read<std::uint32_t>() : 0};
+  return Failure{.code = is_known ? code : ErrorCode::unavailable,
+                 .retry_after = std::chrono::milliseconds(reader.read<std::uint32_t>()),
+                 .is_outcome_unknown = status != ReplyStatus::failure,
+                 .stored_epoch = reader.read<std::uint32_t>(),
+                 .login_tag = reader.read<crypto::LoginTag>()};
 }
 
 void write_grant(wire::Writer& writer, const SignInGrant& grant) {

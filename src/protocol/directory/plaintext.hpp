@@ -26,7 +26,7 @@ constexpr std::size_t get_page_size(bool is_block_list) {
 /// Bounds the plaintext of a failure, permit or location.
 inline constexpr std::size_t short_reply_size_max = 64;
 inline constexpr std::size_t challenge_reply_size_max =
-    short_reply_size_max + 16 + attachments_max * wire::address_size;
+    short_reply_size_max + 22 + attachments_max * wire::address_size;
 
 struct SessionPublicKeys {
   crypto::PublicKey exchange_key{};
@@ -76,9 +76,10 @@ struct Failure {
   Duration retry_after{};
   /// For the write of a replaced session: an earlier transmission may have been applied.
   bool is_outcome_unknown = false;
-  /// With not_signed_in for a resume or renewal: the epoch of the user's stored session. If it is
-  /// 0, the encoding omits it, as earlier releases always do. Their clients ignore it.
+  /// For a resume or renewal of a device that is not the owner: the epoch of the stored session.
   std::uint32_t stored_epoch = 0;
+  /// With `superseded`: that of the stored session.
+  crypto::LoginTag login_tag{};
 };
 
 /// A reply without a failure continues with a SignInGrant or a proto::Response.

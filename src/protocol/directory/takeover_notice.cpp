@@ -8,8 +8,12 @@ namespace cedarline::directory {
 namespace {
 
 constexpr std::string_view signature_label = "cedarline takeover";
-constexpr std::size_t session_size = sizeof(UserId) + sizeof(std::uint32_t);
+constexpr std::size_t session_size =
+    sizeof(UserId) + sizeof(std::uint32_t) + sizeof(crypto::LoginTag);
 constexpr std::size_t body_size_max = sizeof(UserId) + notice_sessions_max * session_size;
+static_assert(wire::header_size + 2 * sizeof(std::uint64_t) + sizeof(crypto::Signature) +
+                  body_size_max <=
+              datagram_size_max);
 
 wire::Writer encode_signed_message(ByteView body) {
   wire::Writer message;
@@ -24,7 +28,7 @@ Bytes sign_notice(const crypto::Suite& suite, const crypto::SigningKeyPair& keys
   wire::Writer body;
   body.write(notice.recipient.value_or(UserId{}));
   for (const NewSession& session : notice.sessions) {
-    body.write(session.user, session.epoch);
+    body.write(session.user, session.epoch, session.login_tag);
   }
   wire::Writer writer;
   writer.write(suite.sign_message(keys, encode_signed_message(body.get_view()).get_view()));
@@ -50,7 +54,8 @@ std::optional<TakeoverNotice> verify_notice(const crypto::Suite& suite,
     notice.recipient = recipient;
   }
   while (reader.get_remaining_size() >= session_size) {
-    notice.sessions.push_back({reader.read<UserId>(), reader.read<std::uint32_t>()});
+    notice.sessions.push_back(
+        {reader.read<UserId>(), reader.read<std::uint32_t>(), reader.read<crypto::LoginTag>()});
   }
   return notice;
 }

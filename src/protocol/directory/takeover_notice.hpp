@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
-#include "crypto/suite.hpp"
+#include "crypto/ticket.hpp"
 #include "wire/codec.hpp"
 
 namespace cedarline::directory {
@@ -21,6 +21,7 @@ inline constexpr Duration call_validation_interval_max = 60s;
 struct NewSession {
   UserId user{};
   std::uint32_t epoch = 0;
+  crypto::LoginTag login_tag{};
   auto operator<=>(const NewSession&) const = default;
 };
 

@@ -138,8 +138,8 @@ bool verify_update(const overlay::Context& context, const Update& update,
                      record.version, record.body, record.signature);
 }
 
-std::optional<link::SessionId> verify_encoded_ticket(const overlay::Context& context,
-                                                     ByteView encoded_ticket) {
+std::optional<overlay::SeenSession> verify_encoded_ticket(const overlay::Context& context,
+                                                          ByteView encoded_ticket) {
   wire::Reader reader(encoded_ticket);
   const auto ticket = crypto::read_ticket(reader);
   if (!ticket || !reader.is_complete() ||
@@ -147,7 +147,7 @@ std::optional<link::SessionId> verify_encoded_ticket(const overlay::Context& con
     ++context.drops.unauthenticated;
     return std::nullopt;
   }
-  return link::SessionId{ticket->claims.user, ticket->claims.epoch};
+  return overlay::SeenSession(ticket->claims);
 }
 
 }  // namespace cedarline::presence

@@ -41,7 +41,7 @@ bool verify_update(const overlay::Context& context, const Update& update,
                    const crypto::PublicKey& held_signing_key);
 
 /// Returns the session of an encoded ticket that the directory has signed.
-std::optional<link::SessionId> verify_encoded_ticket(const overlay::Context& context,
-                                                     ByteView encoded_ticket);
+std::optional<overlay::SeenSession> verify_encoded_ticket(const overlay::Context& context,
+                                                          ByteView encoded_ticket);
 
 }  // namespace cedarline::presence

@@ -158,7 +158,7 @@ TEST_F(FrontEndThreadsTest, RacingSignInsOfOneUserGetDistinctEpochs) {
     if (result) {
       EXPECT_TRUE(epochs.insert(*result).second);
     } else {
-      EXPECT_EQ(result.error(), ErrorCode::superseded);
+      EXPECT_EQ(result.error(), ErrorCode::challenge_expired);
     }
   }
   EXPECT_FALSE(epochs.empty());

@@ -50,6 +50,30 @@ class LoginOrderTest : public testing::TestWithParam<Duration>, public Directory
 
 INSTANTIATE_TEST_SUITE_P(Intervals, LoginOrderTest, testing::Values(200ms, 1s, 2s, 3500ms, 20s));
 
+// Two logins have waited out an outage of three hours, on clocks that drift in opposite directions.
+TEST(LoginDriftTest, OrderThatDriftCanHaveReversedIsUnknown) {
+  const auto order_login = [](Duration stored_age, Duration age) -> std::optional<ErrorCode> {
+    const directory::LogDate now{1, 4h};
+    directory::proto::ChallengeRequest request;
+    request.set_command_age_ms(to_milliseconds(age).count());
+    const auto date = directory::date_command(
+        now, 0s, request, directory::StoredLogin{{1, now.time - stored_age}, 0s});
+    return date ? std::nullopt : std::optional(date.error());
+  };
+  const auto measure_age = [](Duration age, int direction) {
+    return age + direction * age / 1'000'000 * clock_drift_ppm_max;
+  };
+  for (const Duration interval : {6s, 52s, 200s}) {
+    EXPECT_EQ(order_login(measure_age(3h, -1), measure_age(3h - interval, 1)),
+              ErrorCode::login_order_unknown);
+    EXPECT_EQ(order_login(measure_age(3h - interval, 1), measure_age(3h, -1)),
+              ErrorCode::login_order_unknown);
+  }
+  EXPECT_EQ(order_login(3h, 3h - 5min), std::nullopt);
+  EXPECT_EQ(order_login(3h - 5min, 3h), ErrorCode::superseded);
+  EXPECT_EQ(order_login(3h, 0s), std::nullopt);
+}
+
 TEST_P(LoginOrderTest, OlderLoginThatWasCutOffLoses) {
   cut_off_device(older);
   older.start_command(sign_in);

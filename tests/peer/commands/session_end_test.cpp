@@ -2,6 +2,9 @@
 
 #include "command_world.hpp"
 #include "directory/core/epoch_floor.hpp"
+#include "protocol/directory/envelope.hpp"
+#include "protocol/directory/plaintext.hpp"
+#include "protocol/directory/takeover_notice.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -127,6 +130,151 @@ TEST_F(SessionEndTest, DeviceThatIsKilledBeforeItsRepeatedGrantReportsTheLostSes
   EXPECT_EQ(device.count_events(EventKind::superseded), 1);
 }
 
+/// Repeats ann's sign-in, whose notice arrives and whose grant is lost.
+class LostGrantTest : public SessionEndTest {
+ protected:
+  void SetUp() override {
+    add_supernode();
+    device_ = &add_user("ann");
+    network.run_for(1s);
+    network.filter = [this](const Packet& packet) {
+      return packet.destination.address != device_->host.address ||
+             !cluster.is_replica(packet.source) ||
+             packet.datagram.size() <=
+                 directory::reply_overhead + directory::challenge_reply_size_max;
+    };
+    device_->submit_command(make_sign_in("ann"));
+    ASSERT_TRUE(
+        network.run_until([&] { return !device_->get_status().is_signed_in; }, reply_deadline));
+  }
+
+  void expect_start_to_report_the_lost_session() {
+    network.filter = nullptr;
+    restart_peer(*device_);
+    network.run_for(reply_deadline);
+    EXPECT_EQ(device_->count_events(EventKind::superseded), 1);
+  }
+
+  WholePeer* device_ = nullptr;
+};
+
+TEST_F(LostGrantTest, ReportsNoOtherDeviceHoweverLongItTakes) {
+  network.filter = [this](const Packet& packet) {
+    return packet.destination.address != device_->host.address;
+  };
+  network.run_for(1min);
+  network.filter = nullptr;
+  EXPECT_TRUE(wait_until_signed_in(*device_, 1min));
+  EXPECT_EQ(device_->count_events(EventKind::superseded), 0);
+}
+
+// The replica survey writes the record within 20 s of the first sign-in.
+TEST_F(LostGrantTest, KillAfterAnotherWriteOfTheRecordIsNotSilent) {
+  network.filter = [this, is_delivered = network.filter](Packet& packet) {
+    return is_delivered(packet) && (packet.destination.address != device_->host.address ||
+                                    cluster.is_replica(packet.source));
+  };
+  const Bytes record = device_->records.at(overlay::StateKey::session);
+  ASSERT_TRUE(network.run_until(
+      [&] { return device_->records.at(overlay::StateKey::session) != record; }, 30s));
+  device_->events.clear();
+  expect_start_to_report_the_lost_session();
+}
+
+TEST_F(LostGrantTest, ShutdownIsNotSilent) {
+  device_->request_shutdown();
+  expect_start_to_report_the_lost_session();
+}
+
+TEST_F(LostGrantTest, RefusalOfTheNextSignInReportsTheLostSession) {
+  network.filter = [this](const Packet& packet) {
+    return packet.destination.address != device_->host.address;
+  };
+  network.run_for(reply_deadline);
+  network.filter = nullptr;
+  ASSERT_EQ(get_outcome(device_->run_command(make_sign_in("bob", "wrong"))),
+            ErrorCode::wrong_password);
+  network.run_for(reply_deadline);
+  EXPECT_EQ(device_->count_events(EventKind::superseded), 1);
+}
+
+TEST_F(SessionEndTest, SnapshotOfTheStateIsStaleAndNotSuperseded) {
+  WholePeer& device = add_user("ann");
+  const auto snapshot = device.records;
+  restart_peer(device);
+  ASSERT_TRUE(wait_until_signed_in(device));
+  device.kill_process();
+  device.records = snapshot;
+  device.start_process();
+  ASSERT_FALSE(wait_until_signed_in(device));
+  EXPECT_EQ(find_event(device, EventKind::sign_in_refused).error.code, ErrorCode::stale_state);
+  EXPECT_EQ(device.count_events(EventKind::superseded), 0);
+  EXPECT_EQ(device.get_status().user, "");
+}
+
+/// Only datagrams of one kind can tell ann that bob has restarted.
+enum class RestartProof : std::uint8_t { notice, presence_record, validation };
+
+class RestartedPartyTest : public SessionEndTest,
+                           public testing::WithParamInterface<RestartProof> {};
+
+TEST_P(RestartedPartyTest, IsNotReportedAsATakeover) {
+  add_supernode();
+  WholePeer& ann = add_user("ann");
+  WholePeer& bob = add_user("bob");
+  ASSERT_TRUE(bob.wait_until_attached(2s));
+  const CallId call_id = ann.run_command({call, "bob"}).call_id;
+  ASSERT_FALSE(bob.run_command({.kind = answer, .call_id = call_id}).error);
+  network.run_for(3s);
+  const TimePoint silence_end = network.now + 3500ms;
+  network.filter = [&](const Packet& packet) {
+    if (directory::parse_notice_datagram(packet.datagram)) {
+      return GetParam() == RestartProof::notice;
+    }
+    if (GetParam() == RestartProof::validation && packet.destination.address == ann.host.address) {
+      return network.now > silence_end;
+    }
+    return GetParam() == RestartProof::presence_record || packet.source != bob.host.address ||
+           cluster.is_replica(packet.destination.address);
+  };
+  restart_peer(bob);
+  network.run_for(20s);
+  EXPECT_EQ(find_event(ann, EventKind::call_ended).reason, CallEndReason::remote_restarted);
+}
+
+INSTANTIATE_TEST_SUITE_P(Proofs, RestartedPartyTest,
+                         testing::Values(RestartProof::notice, RestartProof::presence_record,
+                                         RestartProof::validation));
+
+// Whatever the moment of the kill: the previous user, the new one, or a refusal with its cause.
+TEST_F(SessionEndTest, KillDuringASignInIsNeverSilentAndNeverUndoesItsReply) {
+  for (Duration delay{}; delay < 1s; delay += 50ms) {
+    WholePeer& device = add_user("ann");
+    device.write_duration = 300ms;
+    const CommandId id = device.submit_command(make_sign_in("bob"));
+    network.run_for(delay);
+    device.events.clear();
+    restart_peer(device);
+    const bool is_signed_in = wait_until_signed_in(device);
+    EXPECT_TRUE(is_signed_in || device.count_events(EventKind::sign_in_refused) == 1);
+    EXPECT_TRUE(!device.replies.contains(id) ||
+                (is_signed_in && device.get_status().user == "bob"));
+    device.kill_process();
+  }
+}
+
+TEST_F(SessionEndTest, KillAfterASignInThatOutranItsDiskDoesNotResumeThePreviousUser) {
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  device.write_duration = 3s;
+  ASSERT_EQ(get_outcome(device.run_command(make_sign_in("bob"))), ok);
+  restart_peer(device);
+  EXPECT_FALSE(wait_until_signed_in(device));
+  const Event refusal = find_event(device, EventKind::sign_in_refused);
+  EXPECT_EQ(refusal.user, "bob");
+  EXPECT_EQ(refusal.error.code, ErrorCode::not_signed_in);
+}
+
 TEST_F(SessionEndTest, RepeatedSignInAfterARestoreReportsNoOtherDevice) {
   add_supernode();
   WholePeer& device = add_user("ann");
@@ -243,10 +391,11 @@ TEST_F(CancelledSignInTest, IsNotResumedFromAFullDisk) {
   expect_cancellation_to_survive_a_kill();
 }
 
-TEST_F(CancelledSignInTest, SignOutFailsWhileTheDiskMayHoldItsRecord) {
-  EXPECT_EQ(get_outcome(device_.run_command({sign_out})), ErrorCode::storage_failure);
-  network.run_for(10s);
+TEST_F(CancelledSignInTest, SignOutSurvivesAnImmediateKill) {
+  ASSERT_EQ(get_outcome(device_.run_command({sign_out})), ok);
+  device_.write_duration = {};
   restart_peer(device_);
+  EXPECT_FALSE(wait_until_signed_in(device_));
   EXPECT_EQ(device_.get_status().user, "");
 }
 
@@ -282,8 +431,8 @@ TEST_F(SessionEndTest, CancelledSignInKeepsTheRecordThatAFullDiskDidNotReplace) 
   EXPECT_EQ(device.get_status().user, "ann");
 }
 
-// Neither the directory nor the disk, which delays unlinks too, can record the cancellation.
-TEST_F(CancelledSignInTest, ExpectedFailureIsNotResumedAlthoughTheNetworkWasDownToo) {
+// Neither the directory nor the disk can record the cancellation.
+TEST_F(CancelledSignInTest, IsNotResumedAlthoughTheNetworkWasDownToo) {
   cut_off_peer(device_);
   expect_cancellation_to_survive_a_kill();
 }

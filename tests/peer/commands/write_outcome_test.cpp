@@ -78,8 +78,8 @@ TEST_F(WriteOutcomeTest, CopyIsRevokedAsSoonAsThePasswordHasChangedAfterALostCha
   EXPECT_TRUE(wait_until_signed_in(device));
 }
 
-// Until a write ends, the device's disk equals the copy, and the device must be able to resume.
-TEST_F(WriteOutcomeTest, ExpectedFailureRetriedChangeOnASlowDiskRevokesACopyDespiteAKill) {
+// Until a write ends, the device's disk equals the copy, so neither may resume.
+TEST_F(WriteOutcomeTest, RetriedChangeOnASlowDiskRevokesACopyDespiteAKill) {
   WholePeer& device = add_user("ann");
   network.run_for(30s);
   device.write_duration = 6s;
@@ -87,10 +87,27 @@ TEST_F(WriteOutcomeTest, ExpectedFailureRetriedChangeOnASlowDiskRevokesACopyDesp
   network.run_for(2s);
   WholePeer& copy = add_peer();
   copy.records = device.records;
-  const bool has_changed = !device.run_command(make_password_change(password, "last")).error;
+  ASSERT_EQ(get_outcome(device.run_command(make_password_change(password, "last"))), ok);
   device.kill_process();
   restart_peer(copy);
-  EXPECT_FALSE(has_changed && wait_until_signed_in(copy));
+  EXPECT_FALSE(wait_until_signed_in(copy));
+  device.write_duration = {};
+  device.start_process();
+  EXPECT_FALSE(wait_until_signed_in(device));
+  EXPECT_EQ(device.events.back().error.code, ErrorCode::not_signed_in);
+  EXPECT_EQ(device.count_events(EventKind::superseded), 0);
+}
+
+TEST_F(WriteOutcomeTest, RetriedChangeOnARecoveredDiskKeepsTheDeviceDespiteAKill) {
+  WholePeer& device = add_user("ann");
+  network.run_for(30s);
+  device.write_duration = 6s;
+  device.run_command(make_password_change(password, "last"));
+  network.run_for(2s);
+  device.write_duration = 200ms;
+  ASSERT_EQ(get_outcome(device.run_command(make_password_change(password, "last"))), ok);
+  restart_peer(device);
+  EXPECT_TRUE(wait_until_signed_in(device));
 }
 
 TEST_F(WriteOutcomeTest, DelayedCopyCannotCommitOnceTheDirectoryIsReachable) {

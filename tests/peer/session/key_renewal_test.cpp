@@ -155,7 +155,7 @@ TEST_F(KeyRenewalTest, PasswordChangeWithAnUnknownOutcomeRevokesOnlyCopiesOfTheS
   retire_keys();
   copy.restart_process();
   EXPECT_FALSE(copy.wait_until_signed_in(reply_deadline));
-  EXPECT_EQ(copy.count_events(EventKind::superseded), 1);
+  EXPECT_EQ(copy.events.back().error.code, ErrorCode::not_signed_in);
   ann_.restart_process();
   EXPECT_TRUE(ann_.wait_until_signed_in(reply_deadline));
 }

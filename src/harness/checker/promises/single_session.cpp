@@ -106,7 +106,8 @@ void SingleSession::check_session_end(const Device& device, ErrorCode cause) {
 void SingleSession::handle_record(const Device& device, const record::SignInRefused& refusal) {
   const bool rejects_device_secret =
       device.attempt_kind == overlay::AttemptKind::resume && is_credential_error(refusal.error);
-  if (refusal.error == ErrorCode::superseded || rejects_device_secret) {
+  if (refusal.error == ErrorCode::superseded || refusal.error == ErrorCode::stale_state ||
+      rejects_device_secret) {
     check_session_end(device, refusal.error);
   }
 }
