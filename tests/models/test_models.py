@@ -1,11 +1,10 @@
 """Checks each model in models/ exhaustively with spin."""
 
-import subprocess
 from pathlib import Path
 
 import pytest
+from spin_verifier import MODEL_DIRECTORY, assert_exhaustive_pass, assert_violation, run_verifier
 
-MODEL_DIRECTORY = Path(__file__).resolve().parents[2] / "models"
 # The model, a part of the assertion that must fail, and the variants.
 WEAKENED_RULES = [
     ("recovery", "((acknowledged", ["UNGUARDED", "MAJORITY_OFFERS", "UNFENCED", "EARLY_DISCARD"]),
@@ -46,22 +45,9 @@ WEAKENED_RULES = [
 ]
 
 
-def run_verifier(directory: Path, model: str, *definitions: str) -> str:
-    subprocess.run(["spin", *definitions, "-a", MODEL_DIRECTORY / f"{model}.pml"], cwd=directory,
-                   check=True)
-    # A weakened variant fails early, so most of its time is compilation.
-    optimization = "-O0" if definitions else "-O1"
-    subprocess.run(["gcc", optimization, "-w", "-DSAFETY", "-o", "pan", "pan.c"], cwd=directory,
-                   check=True)
-    return subprocess.run(["./pan"], cwd=directory, text=True, capture_output=True,
-                          check=False).stdout
-
-
 @pytest.mark.parametrize("model", sorted(path.stem for path in MODEL_DIRECTORY.glob("*.pml")))
 def test_every_assertion_holds(tmp_path: Path, model: str) -> None:
-    output = run_verifier(tmp_path, model)
-    assert "errors: 0" in output
-    assert "Search not completed" not in output and "depth too small" not in output
+    assert_exhaustive_pass(run_verifier(tmp_path, model))
 
 
 @pytest.mark.parametrize("model, assertion, variant", [
@@ -69,5 +55,4 @@ def test_every_assertion_holds(tmp_path: Path, model: str) -> None:
     for model, assertion, variants in WEAKENED_RULES for variant in variants])
 def test_weakened_rule_violates_its_assertion(tmp_path: Path, model: str, assertion: str,
                                               variant: str) -> None:
-    lines = run_verifier(tmp_path, model, f"-D{variant}").splitlines()
-    assert any("assertion violated" in line and assertion in line for line in lines), lines
+    assert_violation(run_verifier(tmp_path, model, f"-D{variant}"), assertion)
