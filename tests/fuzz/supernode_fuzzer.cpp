@@ -114,11 +114,12 @@ class FuzzedAccount {
           known_links_.emplace_back(port.connect(network_.now, get_peer_address(index)));
       port.send_request(network_.now, link, Channel::attachment_server,
                         wire::serialize_message(attach), 1s, {});
-      port.send_request(
-          network_.now, link, Channel::presence_priority, wire::serialize_message(ping), 1s,
-          [this, index](TimePoint, std::optional<ByteView> payload) {
-            incarnations_.at(index) = presence::parse_response(payload).value().incarnation();
-          });
+      port.send_request(network_.now, link, Channel::presence_priority,
+                        wire::serialize_message(ping), 1s,
+                        [this, index](TimePoint, std::optional<ByteView> payload) {
+                          incarnations_.at(index) = presence::get_incarnation(
+                              presence::Lease{presence::parse_response(payload).value().lease()});
+                        });
     }
     network_.run_for(1s);
   }

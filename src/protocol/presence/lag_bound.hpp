@@ -20,6 +20,9 @@ inline constexpr Duration crash_detection = attachment::primary_client_timeout +
 inline constexpr Duration publication_repair =
     sweep_interval + member_check_interval_max + 2 * round_trip;
 inline constexpr Duration replica_repair = 3 * comparison_interval + 2 * round_trip;
+/// A heartbeat that shows the gap, and the request for it.
+inline constexpr Duration broadcast_repair = ping_interval + 3 * round_trip / 2;
+static_assert(broadcast_repair <= replica_repair);
 inline constexpr Duration poller_repair =
     2 * sweep_interval + 2 * member_check_interval_max + 2 * round_trip;
 inline constexpr Duration client_repair =

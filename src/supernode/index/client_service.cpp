@@ -112,10 +112,8 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
   Client& client = clients_.try_emplace(session.user, Client{session.epoch}).first->second;
   switch (request.body_case()) {
     case pb::Request::kPublication:
-      if (client.publication_limiter.try_consume(now, publication_rate) &&
-          handle_publication(session, as_byte_view(request.publication()))) {
-        client.publication_time = now;
-        return pb::Response{};
+      if (client.publication_limiter.try_consume(now, publication_rate)) {
+        return handle_publication(now, client, session, as_byte_view(request.publication()));
       }
       break;
     case pb::Request::kSubscribe:
@@ -147,24 +145,32 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
 }
 
 // The link has authenticated the session, and the group verifies the signatures.
-bool ClientService::handle_publication(const link::SessionId& session, ByteView batch) {
+std::optional<pb::Response> ClientService::handle_publication(TimePoint now, Client& client,
+                                                              const link::SessionId& session,
+                                                              ByteView batch) {
   const auto updates = parse_updates(batch);
   if (!updates || updates->size() != 1 || updates->front().kind != UpdateKind::complete) {
     ++context_.drops.malformed;
-    return false;
+    return std::nullopt;
   }
   const Record& record = updates->front().record;
   if (link::SessionId{record.get_user(), record.version.epoch} != session ||
       record.version.is_detached()) {
     ++context_.drops.unauthenticated;
-    return false;
+    return std::nullopt;
+  }
+  const Lease server = record.body.leases.front();
+  // The client reaches this supernode at an address that is in no view, so it needs another server.
+  if (get_address(server) != get_address(membership_.get_own_lease())) {
+    return make_refusal();
   }
   // A record that names an earlier incarnation is replaced after the client's next Check.
-  if (record.body.leases.front() == membership_.get_own_lease()) {
+  if (server == membership_.get_own_lease()) {
     publications_.store_record(record);
     sessions_.mark_publication_queued(session.user);
   }
-  return true;
+  client.publication_time = now;
+  return pb::Response{};
 }
 
 void ClientService::handle_user_added(TimePoint now, UserId user) {
@@ -225,8 +231,8 @@ void ClientService::handle_newer_ticket(TimePoint now, const Sender& sender,
   }
 }
 
-void ClientService::run_maintenance(TimePoint now, bool is_sweep_due) {
-  sessions_.run_maintenance(now);
+void ClientService::run_maintenance(TimePoint now, bool is_sweep_due, Duration own_staleness) {
+  sessions_.run_maintenance(now, own_staleness);
   for (const UserId user : publications_.release_reports(now)) {
     sessions_.mark_publication_queued(user);
   }

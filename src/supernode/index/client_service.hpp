@@ -20,7 +20,8 @@ class ClientService final : private Feed::Owner {
 
   /// Forwards the ticket to the attached session that it replaces, and detaches that session.
   void handle_newer_ticket(TimePoint now, const Sender& sender, const std::string& encoded_ticket);
-  void run_maintenance(TimePoint now, bool is_sweep_due);
+  /// `own_staleness` is that of this supernode's table as a member.
+  void run_maintenance(TimePoint now, bool is_sweep_due, Duration own_staleness);
 
   Feed& get_feed() { return feed_; }
   GroupSessions& get_sessions() { return sessions_; }
@@ -45,7 +46,8 @@ class ClientService final : private Feed::Owner {
 
   /// Returns how far this supernode is behind, as an estimate for the whole index.
   Duration get_delay() const;
-  bool handle_publication(const link::SessionId& session, ByteView batch);
+  std::optional<pb::Response> handle_publication(TimePoint now, Client& client,
+                                                 const link::SessionId& session, ByteView batch);
   /// Closes the stream of a client that is expected to publish through another server.
   void release_client(TimePoint now, const link::SessionId& session);
 

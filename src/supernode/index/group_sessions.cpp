@@ -9,6 +9,8 @@ static_assert(poll_interval + check_delay_max < index_link_idle_timeout);
 /// Up to this depth a supernode watches so much of its own group that a subscription elsewhere
 /// would cost as much as its own load.
 constexpr std::uint32_t local_service_depth_max = 2;
+/// A load usually ends sooner. After it, the own table is left for a member with less delay.
+constexpr Duration local_delay_duration_max = 10s;
 
 /// Of searches for a member with less delay. In a cold start there is none, in any group.
 constexpr Rate move_rate{.units_per_second = 8, .burst_units = 32};
@@ -21,7 +23,10 @@ Duration draw_session_lifetime(Random& random) {
 
 }  // namespace
 
-void GroupSessions::run_maintenance(TimePoint now) {
+void GroupSessions::run_maintenance(TimePoint now, Duration own_staleness) {
+  if (own_staleness <= service_delay_max || sessions_.empty()) {
+    local_service_time_ = now;
+  }
   if (sessions_.size() != 1U << membership_.get_depth()) {
     reset_sessions(now);
   }
@@ -104,13 +109,14 @@ Lease GroupSessions::get_lookup_member(UserId user) {
   return membership_.is_live(session.lookup_member) ? session.lookup_member : session.member;
 }
 
-bool GroupSessions::is_served_locally(const Session& session) const {
+bool GroupSessions::is_served_locally(TimePoint now, const Session& session) const {
   return session.group.depth <= local_service_depth_max &&
-         session.group == membership_.get_own_group();
+         session.group == membership_.get_own_group() &&
+         now < local_service_time_ + local_delay_duration_max;
 }
 
 bool GroupSessions::is_member_suitable(TimePoint now, const Session& session, Lease member) const {
-  if (is_served_locally(session)) {
+  if (is_served_locally(now, session)) {
     return member == membership_.get_own_lease();
   }
   const Position position = get_lease_position(member);
@@ -120,7 +126,7 @@ bool GroupSessions::is_member_suitable(TimePoint now, const Session& session, Le
 }
 
 void GroupSessions::start_search(TimePoint now, Session& session) {
-  if (is_served_locally(session)) {
+  if (is_served_locally(now, session)) {
     if (session.member == Lease{}) {
       set_member(now, session, membership_.get_own_lease());
     }
@@ -158,7 +164,7 @@ void GroupSessions::handle_probe(TimePoint now, Session& session,
   // A move must halve the delay, with the time to send the subscription again. Otherwise pollers
   // would circulate among members that are all overloaded.
   const bool is_improvement =
-      lease != Lease{} && 2 * delay + membership_.get_own_delay_ms() * 1ms <=
+      lease != Lease{} && 2 * delay + messenger_.get_budget().get_delay() <=
                               std::max<Duration>(session.member_delay_ms * 1ms, service_delay_max);
   // A loading member is used only if there is no other.
   const bool is_adequate = session.member == Lease{}

@@ -21,7 +21,8 @@ class GroupSessions {
         publications_(publications) {}
 
   /// Call it before any other function, and after each Membership::run_maintenance.
-  void run_maintenance(TimePoint now);
+  /// `own_staleness` is that of this supernode's table as a member.
+  void run_maintenance(TimePoint now, Duration own_staleness);
 
   void mark_publication_queued(UserId user) { queue_session(get_session(user)); }
   void mark_watch_changed(TimePoint now, UserId user);
@@ -82,7 +83,8 @@ class GroupSessions {
   void queue_session(Session& session);
   void schedule_session(Session& session);
   void reset_sessions(TimePoint now);
-  bool is_served_locally(const Session& session) const;
+  /// Returns whether the session must use this supernode as its member.
+  bool is_served_locally(TimePoint now, const Session& session) const;
   bool is_member_suitable(TimePoint now, const Session& session, Lease member) const;
   void start_search(TimePoint now, Session& session);
   void handle_probe(TimePoint now, Session& session, const Membership::Candidate& candidate);
@@ -110,6 +112,8 @@ class GroupSessions {
   std::vector<TimePoint> due_times_;
   std::deque<std::uint32_t> queued_groups_;
   RateLimiter move_limiter_;
+  /// When the own table was last current, or else the start.
+  TimePoint local_service_time_;
 };
 
 }  // namespace cedarline::presence

@@ -14,7 +14,7 @@ IndexNode::IndexNode(TimePoint now, overlay::Context& context, overlay::Supernod
       member(context, messenger, membership),
       clients(context, host, messenger, membership) {
   messenger.get_budget().update_rate(now, context.get_uplink_kbps(), 0);
-  clients.get_sessions().run_maintenance(now);
+  clients.get_sessions().run_maintenance(now, loading_delay);
 }
 
 std::optional<pb::Response> IndexNode::handle_supernode_request(TimePoint now, const Sender& sender,
@@ -99,7 +99,7 @@ void IndexNode::run_maintenance(TimePoint now) {
   membership.run_maintenance(
       now, std::max(budget.get_delay(), member.get_anti_entropy().get_staleness()));
   member.run_maintenance(now, is_sweep_due);
-  clients.run_maintenance(now, is_sweep_due);
+  clients.run_maintenance(now, is_sweep_due, member.get_anti_entropy().get_staleness());
   if (is_sweep_due) {
     sweep_time = round_down_to_maintenance(now + sweep_interval);
     messenger.erase_full_limiters(now);

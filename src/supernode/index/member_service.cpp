@@ -26,7 +26,8 @@ MemberService::MemberService(overlay::Context& context, Messenger& messenger,
              [this](TimePoint now, const crypto::Ticket& ticket) {
                send_newer_ticket(now, get_address(membership_.get_own_lease()), ticket);
              }),
-      anti_entropy_(context.random, messenger, membership, store_) {}
+      anti_entropy_(context.random, messenger, membership, store_),
+      broadcast_repair_(messenger, membership, store_) {}
 
 std::optional<pb::Response> MemberService::handle_request(TimePoint now, const Sender& sender,
                                                           const pb::Request& request) {
@@ -79,6 +80,9 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const S
     return anti_entropy_.handle_repair(now, request.repair(),
                                        request.delay_ms() * 1ms >= loading_delay);
   }
+  if (request.has_missed_broadcast()) {
+    return broadcast_repair_.handle_request(now, request.missed_broadcast());
+  }
   if (request.has_delegation()) {
     store_.apply_batch(now, sender, as_byte_view(request.delegation()), {});
     if (is_backlogged() || request.delegation().size() > batch_size_max) {
@@ -88,6 +92,10 @@ std::optional<pb::Response> MemberService::handle_request(TimePoint now, const S
     return pb::Response{};
   }
   store_.apply_batch(now, sender, as_byte_view(request.broadcast()), {});
+  if (request.has_broadcast()) {
+    broadcast_repair_.record_received(now, sender.address, request.broadcast_count(),
+                                      !request.broadcast().empty());
+  }
   return std::nullopt;
 }
 
@@ -246,6 +254,9 @@ pb::Response MemberService::handle_lookup(UserId user) {
 }
 
 bool MemberService::send_broadcast(TimePoint now) {
+  if (broadcast_repair_.send_request(now)) {
+    return true;
+  }
   if (!recipients_.empty()) {
     broadcast_.set_delay_ms(membership_.get_own_delay_ms());
     messenger_.send_to_supernode(now, get_address(recipients_.back()), broadcast_);
@@ -255,6 +266,8 @@ bool MemberService::send_broadcast(TimePoint now) {
   if (!queued_batches_.empty()) {
     broadcast_.set_broadcast(std::move(queued_batches_.front()));
     queued_batches_.pop_front();
+    broadcast_.set_broadcast_count(
+        broadcast_repair_.record_sent(now, as_byte_view(broadcast_.broadcast())));
     heartbeat_time_ = now + ping_interval - 3 * maintenance_interval;
     recipients_ = membership_.list_selectable(no_deadline, membership_.get_own_group());
     std::erase(recipients_, membership_.get_own_lease());
@@ -331,6 +344,7 @@ void MemberService::run_maintenance(TimePoint now, bool is_sweep_due) {
   if (now >= heartbeat_time_ && queued_batches_.empty() && !is_backlogged()) {
     queued_batches_.emplace_back();
   }
+  broadcast_repair_.run_maintenance(now);
   anti_entropy_.run_maintenance(now);
 }
 

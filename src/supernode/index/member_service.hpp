@@ -1,11 +1,12 @@
 #pragma once
 
 #include "supernode/index/anti_entropy.hpp"
+#include "supernode/index/broadcast_repair.hpp"
 
 namespace cedarline::presence {
 
 /// This supernode as a member of its group. It broadcasts the publications that it accepts to the
-/// other members, once and unacknowledged, and serves the group's records to pollers and lookups.
+/// other members, and serves the group's records to pollers and lookups.
 class MemberService final : private Feed::Owner {
  public:
   MemberService(overlay::Context& context, Messenger& messenger, Membership& membership);
@@ -15,7 +16,8 @@ class MemberService final : private Feed::Owner {
                                              const pb::Request& request);
   void run_maintenance(TimePoint now, bool is_sweep_due);
 
-  /// Sends the current broadcast to the next member. Returns false if there is none.
+  /// Requests a missed broadcast, or sends the current one to the next member. Returns false if
+  /// neither is due.
   bool send_broadcast(TimePoint now);
   /// Returns about how many bytes wait for the uplink.
   std::size_t estimate_backlog() const;
@@ -57,6 +59,7 @@ class MemberService final : private Feed::Owner {
   Feed feed_;
   ReplicaStore store_;
   AntiEntropy anti_entropy_;
+  BroadcastRepair broadcast_repair_;
   UpdateStream broadcasts_{Granularity::leases};
   std::deque<std::string> queued_batches_;
   pb::Request broadcast_;

@@ -139,8 +139,10 @@ void Membership::send_ping(TimePoint now, const Address& address, Group group,
                                                                   const pb::Response* response) {
         const auto open_ping = open_pings_.extract({address, group.get_first()});
         Candidate candidate;
-        if (response != nullptr) {
-          candidate = {make_lease(address, response->incarnation()), response->delay_ms() * 1ms};
+        // A supernode behind a symmetric NAT answers each peer at another port, none of them its
+        // own.
+        if (response != nullptr && get_address(Lease{response->lease()}) == address) {
+          candidate = {Lease{response->lease()}, response->delay_ms() * 1ms};
           if (open_ping) {
             pb::Request confirmation;
             confirmation.set_confirmed_lease(to_underlying(candidate.lease));
@@ -231,7 +233,7 @@ pb::Response Membership::handle_ping(TimePoint now, const Address& sender,
   pb::Response response;
   response.set_depth(get_depth());
   response.set_delay_ms(own_delay_ms_);
-  response.set_incarnation(get_incarnation(own_lease_));
+  response.set_lease(to_underlying(own_lease_));
   if (!is_roster_equal) {
     // For a third group, the sender needs only a member to ask.
     const bool is_third_group = !group.contains(own_position_) && !group.contains(position);
@@ -454,9 +456,10 @@ void Membership::update_depth(TimePoint now) {
   } else if (now - depth_supported_time_ >= merge_delay) {
     depth = highest;
   }
+  // A member loads only from one of equal depth, and nobody follows it until it has loaded.
+  const bool is_follower = is_joining(now) || own_delay_ms_ * 1ms >= loading_delay;
   if (const auto reported = std::exchange(reported_depth_, std::nullopt);
-      reported &&
-      (is_joining(now) || (*reported > depth ? *reported <= highest : depth > highest))) {
+      reported && (is_follower || (*reported > depth ? *reported <= highest : depth > highest))) {
     depth = *reported;
   }
   view_.set_depth(std::clamp(depth, lowest, depth_max));

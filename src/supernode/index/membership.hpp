@@ -68,6 +68,8 @@ class Membership {
   /// Returns whether the clients of a previous run at this address may still publish again.
   bool is_handover_open(TimePoint now) const { return now < start_time_ + handover_duration; }
   bool is_live(Lease lease) const { return view_.contains(lease); }
+  /// Returns 0 if `address` is not in the view.
+  Lease find_lease(const Address& address) const { return view_.find_lease(address); }
   bool is_member(const Address& address) const { return view_.find_lease(address) != Lease{}; }
   /// Returns false for a lease in a part of the view that has not been loaded yet.
   bool has_ended(TimePoint now, Lease lease) const;

@@ -214,8 +214,9 @@ TEST_P(RepeatedRestartTest, ExpectedFailureStoppedUserGoesOfflineWithRestartsEve
 
 /// One group at the bound's round-trip time, with a watcher at each member.
 struct LostBroadcastTest : testing::Test, PresenceNetwork {
-  /// Returns the longest lag of changes whose broadcast reaches no member.
-  Duration measure_lag_max() {
+  /// Returns the longest lag of changes after which the publishing member sends nothing for
+  /// `cut_duration`.
+  Duration measure_lag_max(Duration cut_duration = 1s) {
     constexpr std::size_t member_count = 16;
     network.one_way_delay = presence::bound::round_trip / 2;
     add_supernodes(member_count);
@@ -229,8 +230,8 @@ struct LostBroadcastTest : testing::Test, PresenceNetwork {
     Duration lag_max{};
     for (int index = 0; index < 20; ++index) {
       const TimePoint change_time = network.now;
-      network.filter = [this, change_time](const Packet& packet) {
-        return packet.source != pool[0] || network.now > change_time + 1s;
+      network.filter = [this, change_time, cut_duration](const Packet& packet) {
+        return packet.source != pool[0] || network.now > change_time + cut_duration;
       };
       const Presence presence = index % 2 == 0 ? Presence::away : Presence::online;
       ann.run_command({.kind = CommandKind::set_presence, .presence = presence});
@@ -250,10 +251,16 @@ TEST_F(LostBroadcastTest, RecordSpreadsInTimeForTheReportOfACrash) {
   EXPECT_LT(presence::bound::crash_detection + measure_lag_max(), presence_lag_max);
 }
 
-// journal/bug-K17.md
-TEST_F(LostBroadcastTest, ExpectedFailureRecordSpreadsWithinTheBoundOfOneRepair) {
+TEST_F(LostBroadcastTest, RecordSpreadsWithinTheBoundOfOneRepair) {
   EXPECT_LE(to_seconds(measure_lag_max()),
             to_seconds(presence::bound::delivery + presence::bound::replica_repair));
+}
+
+TEST_F(LostBroadcastTest, RecordSpreadsWithinTheBoundAfterACutThatOutlastsRequests) {
+  constexpr Duration cut_duration = 6s;
+  EXPECT_LE(to_seconds(measure_lag_max(cut_duration)),
+            to_seconds(cut_duration + presence::bound::broadcast_repair +
+                       2 * presence::bound::paced_hop));
 }
 
 INSTANTIATE_TEST_SUITE_P(PoolSizes, CutPathTest, testing::Values(6, 24));
