@@ -6,7 +6,8 @@
  *
  * The first holds without the slow validation of calls, so it takes only the few retransmission
  * timeouts of a notice. Up to FAULTS_MAX times, a datagram is lost, a replica dies for good or
- * restarts, or a validation times out. An end may attach late or never.
+ * restarts, the supernode with the lookup loses its memory, or a validation times out. An end may
+ * attach late or never.
  *
  * Each of these variants must fail:
  *   PROPOSER_ONLY       only the replica that proposed the sign-in sends notices
@@ -15,6 +16,7 @@
  *   UNSTORED_PARTY      a restarted replica has forgotten the permit's party
  *   UNSTORED_TAKEOVER   a restarted replica has forgotten the takeover
  *   NO_RETENTION        a supernode drops a notice whose recipient is not attached
+ *   TAKEN_IS_STORED     a replica stops once the supernode with the lookup has taken the notice
  *   TIMEOUT_ENDS_CALL   an unanswered validation ends the call
  */
 
@@ -32,6 +34,8 @@ typedef Replica {
 Replica replica[REPLICAS];
 
 bool is_replaced, has_dead_replica;
+/* What the supernode with the lookup remembers. */
+bool is_taken[ENDS], is_stored[ENDS];
 bool is_attached[ENDS], supernode_has_notice[ENDS], has_ended_call[ENDS];
 byte fault_count;
 
@@ -58,14 +62,17 @@ inline send_notice(k) {
 #ifdef NO_RETRANSMISSION
      OWN.is_sending[k] = false
 #endif
-  :: OWN.is_sending[k] = false;
-#ifdef NO_RETENTION
-     supernode_has_notice[k] = is_attached[k]
-#else
-     supernode_has_notice[k] = true
+  :: !is_stored[k] && !is_taken[k] ->
+#ifdef TAKEN_IS_STORED
+     OWN.is_sending[k] = false;
 #endif
+     is_taken[k] = true
+  :: is_stored[k] -> OWN.is_sending[k] = false
   fi
 }
+
+/* Asking again changes nothing while the lookup is open. */
+#define IS_DUE(k) (!OWN.is_dead && OWN.is_sending[k] && (is_stored[k] || !is_taken[k]))
 
 active [REPLICAS] proctype run_replica() {
 end:
@@ -75,8 +82,8 @@ end:
        OWN.has_applied = true;
        start_sending(true)
      }
-  :: atomic { !OWN.is_dead && OWN.is_sending[0] -> send_notice(0) }
-  :: atomic { !OWN.is_dead && OWN.is_sending[1] -> send_notice(1) }
+  :: atomic { IS_DUE(0) -> send_notice(0) }
+  :: atomic { IS_DUE(1) -> send_notice(1) }
   :: d_step {
        CAN_FAIL && !has_dead_replica ->
        fault_count++;
@@ -109,6 +116,21 @@ end:
        is_attached[SELF] && supernode_has_notice[SELF] && !has_ended_call[SELF] ->
        has_ended_call[SELF] = true;
        assert(is_replaced)
+     }
+  :: d_step { /* The lookup ends */
+       is_taken[SELF] && !is_stored[SELF] ->
+       is_stored[SELF] = true;
+#ifdef NO_RETENTION
+       supernode_has_notice[SELF] = supernode_has_notice[SELF] || is_attached[SELF]
+#else
+       supernode_has_notice[SELF] = true
+#endif
+     }
+  :: d_step { /* The supernode with the lookup restarts */
+       CAN_FAIL && is_taken[SELF] ->
+       fault_count++;
+       is_taken[SELF] = false;
+       is_stored[SELF] = false
      }
   :: d_step { /* A validation times out */
        CAN_FAIL ->

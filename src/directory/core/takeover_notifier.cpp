@@ -7,6 +7,11 @@ namespace {
 
 /// It doubles after every second transmission, so that six fit in 4 s.
 constexpr Backoff retransmission_backoff{400ms, 8s};
+/// From a transmission that a supernode has taken to the one that asks whether it is stored.
+constexpr Backoff check_backoff{1500ms, 8s};
+/// After this many unanswered transmissions, the lookups of a batch go to other supernodes, and a
+/// lookup is offered to clients.
+constexpr int silent_transmission_count = 2;
 /// Bounds the signatures for resumes by the number of supernodes, whatever their rate.
 constexpr Duration batch_delay = 1s;
 /// A replica that has committed no batch for this long may be dead.
@@ -123,6 +128,8 @@ void TakeoverNotifier::add_to_batches(TimePoint send_time, const Takeover& takeo
   }
   if (takeover.lookup_supernode != Address{}) {
     add_to_batch(send_time, takeover.lookup_supernode, takeover.session, true);
+  } else {
+    add_delivery(send_time, std::nullopt, {std::nullopt, {takeover.session}});
   }
 }
 
@@ -154,24 +161,95 @@ void TakeoverNotifier::replace_silent_senders(TimePoint now) {
   }
 }
 
-void TakeoverNotifier::handle_acknowledgement(std::uint64_t nonce) {
+void TakeoverNotifier::handle_acknowledgement(const NoticeAcknowledgement& acknowledgement) {
   const std::scoped_lock lock(mutex_);
-  erase_delivery(nonce);
+  const auto match = deliveries_.find(acknowledgement.nonce);
+  if (match == deliveries_.end()) {
+    return;
+  }
+  Delivery& delivery = match->second;
+  delivery.lookup_mask &= acknowledgement.unstored_mask;
+  if (delivery.lookup_mask == 0) {
+    erase_delivery(delivery.nonce);
+    return;
+  }
+  release_grant(delivery);
+  offers_.erase(make_offer(delivery));
+  delivery.check_count += std::exchange(delivery.transmission_count, 0) > 0 ? 1 : 0;
 }
 
-void TakeoverNotifier::erase_delivery(std::uint64_t nonce) {
-  const auto node = deliveries_.extract(nonce);
-  if (!node.empty() && node.mapped().is_awaited) {
-    const NewSession& session = node.mapped().notice.sessions.front();
+void TakeoverNotifier::release_grant(Delivery& delivery) {
+  if (std::exchange(delivery.is_awaited, false)) {
+    const NewSession& session = delivery.notice.sessions.front();
     if (--unacknowledged_lookup_counts_.at(session) == 0) {
       unacknowledged_lookup_counts_.erase(session);
     }
   }
 }
 
+void TakeoverNotifier::erase_delivery(std::uint64_t nonce) {
+  auto node = deliveries_.extract(nonce);
+  release_grant(node.mapped());
+  offers_.erase(make_offer(node.mapped()));
+}
+
+std::vector<Bytes> TakeoverNotifier::take_offered_notices() {
+  std::vector<TakeoverNotice> notices;
+  for (const std::scoped_lock lock(mutex_);
+       !offers_.empty() && notices.size() < polled_notices_max;) {
+    const Offer offer = offers_.extract(std::prev(offers_.end())).value();
+    notices.push_back(deliveries_.at(std::get<std::uint64_t>(offer)).notice);
+  }
+  std::vector<Bytes> signed_notices;
+  std::ranges::transform(notices, std::back_inserter(signed_notices),
+                         std::bind_front(&TakeoverNotifier::sign_notice, this));
+  return signed_notices;
+}
+
+Bytes TakeoverNotifier::sign_notice(const TakeoverNotice& notice) const {
+  return directory::sign_notice(suite_, authority_.get_keys().generations.front().ticket_keys,
+                                notice);
+}
+
 bool TakeoverNotifier::has_unacknowledged_lookup(const NewSession& session) const {
   const std::scoped_lock lock(mutex_);
   return unacknowledged_lookup_counts_.contains(session);
+}
+
+void TakeoverNotifier::reassign_lookups(TimePoint now, const Delivery& batch) {
+  for (std::size_t index = 0; index < batch.notice.sessions.size(); ++index) {
+    if (((batch.lookup_mask >> index) & 1) != 0) {
+      add_delivery(now, std::nullopt, {std::nullopt, {batch.notice.sessions[index]}});
+    }
+  }
+}
+
+// `delivery` is a copy, because the table may move the original.
+void TakeoverNotifier::prepare_transmission(TimePoint now, Delivery& delivery) {
+  if (const auto open = open_batches_.find(delivery.supernode.value_or(Address{}).to_integer());
+      open != open_batches_.end() && open->second == delivery.nonce) {
+    open_batches_.erase(open);
+  }
+  if (now >= delivery.expiry) {
+    erase_delivery(delivery.nonce);
+    return;
+  }
+  if (delivery.transmission_count >= silent_transmission_count && delivery.supernode) {
+    reassign_lookups(now, delivery);
+    delivery.lookup_mask = 0;
+  } else if (delivery.transmission_count >= silent_transmission_count) {
+    offers_.insert(make_offer(delivery));
+  }
+  delivery.uses_partner = !delivery.supernode && delivery.notice.recipient &&
+                          delivery.transmission_count > 0 &&
+                          delivery.transmission_count < partner_transmissions_max &&
+                          partner_limiter_.try_consume(now, partner_rate);
+  schedule_.emplace(now + retransmission_backoff.get_limit(delivery.transmission_count / 2),
+                    delivery.nonce);
+  Delivery& stored = deliveries_.at(delivery.nonce);
+  stored.lookup_mask = delivery.lookup_mask;
+  stored.send_time = now;
+  ++stored.transmission_count;
 }
 
 std::vector<TakeoverNotifier::Delivery> TakeoverNotifier::collect_due_deliveries(TimePoint now) {
@@ -189,20 +267,16 @@ std::vector<TakeoverNotifier::Delivery> TakeoverNotifier::collect_due_deliveries
       continue;
     }
     Delivery& delivery = match->second;
-    if (const auto open = open_batches_.find(delivery.supernode.value_or(Address{}).to_integer());
-        open != open_batches_.end() && open->second == delivery.nonce) {
-      open_batches_.erase(open);
+    if (delivery.check_count > 0 && delivery.transmission_count == 0) {
+      const TimePoint check_time =
+          delivery.send_time + check_backoff.get_limit((delivery.check_count - 1) / 2);
+      if (check_time > now) {
+        schedule_.emplace(check_time, delivery.nonce);
+        continue;
+      }
     }
-    delivery.uses_partner = !delivery.supernode && delivery.transmission_count > 0 &&
-                            delivery.transmission_count < partner_transmissions_max &&
-                            partner_limiter_.try_consume(now, partner_rate);
     due.push_back(delivery);
-    if (now < delivery.expiry) {
-      schedule_.emplace(now + retransmission_backoff.get_limit(delivery.transmission_count++ / 2),
-                        delivery.nonce);
-    } else {
-      erase_delivery(delivery.nonce);
-    }
+    prepare_transmission(now, due.back());
   }
   publish_timeout();
   return due;
@@ -215,6 +289,11 @@ std::optional<Address> TakeoverNotifier::select_destination(const Delivery& deli
   const SupernodePool& pool = state_.get_pool();
   if (delivery.supernode) {
     return pool.is_reporting(*delivery.supernode) ? delivery.supernode : std::nullopt;
+  }
+  // Another supernode would repeat the lookup that this one has taken.
+  if (delivery.check_count > 0 && delivery.transmission_count == 0 &&
+      pool.is_reporting(delivery.destination)) {
+    return delivery.destination;
   }
   return select_address(pool.sample_supernodes(random), random);
 }
@@ -237,13 +316,18 @@ std::size_t TakeoverNotifier::send_due_notices(TimePoint now, Transport& transpo
     if (!destination && !partner) {
       continue;
     }
-    const Bytes notice =
-        sign_notice(suite_, authority_.get_keys().generations.front().ticket_keys, delivery.notice);
+    const Bytes notice = sign_notice(delivery.notice);
     const auto send_notice = [&](const Address& address, std::uint64_t nonce) {
       transport.send({address},
                      encode_notice_datagram({nonce, delivery.lookup_mask, notice}).get_view());
       ++sent_count;
     };
+    if (destination && !delivery.supernode) {
+      const std::scoped_lock lock(mutex_);
+      if (const auto match = deliveries_.find(delivery.nonce); match != deliveries_.end()) {
+        match->second.destination = *destination;
+      }
+    }
     if (destination) {
       send_notice(*destination, delivery.nonce);
     }

@@ -12,9 +12,10 @@
 
 namespace cedarline::directory {
 
-/// Sends takeover notices to supernodes until they are acknowledged. Each goes to the supernodes of
+/// Sends takeover notices to supernodes until they are stored. Each goes to the supernodes of
 /// its recipient's hint, which name a young session's attachments, and to a random supernode,
-/// which looks the recipient up in the presence index. Thread-safe.
+/// which looks the recipient up in the presence index. A lookup that no supernode takes is also
+/// offered to clients that poll. Thread-safe.
 class TakeoverNotifier {
  public:
   /// `seed` is secret.
@@ -27,10 +28,14 @@ class TakeoverNotifier {
   /// Takes the results of one log entry. Returns whether poll_timeout has become earlier.
   bool handle_entry(TimePoint now, std::span<const BatchHeader> headers,
                     std::span<const Takeover> takeovers);
-  void handle_acknowledgement(std::uint64_t nonce);
+  void handle_acknowledgement(const NoticeAcknowledgement& acknowledgement);
   /// Returns whether `session` may have replaced one in a call, and some end's lookup has not been
   /// accepted by a supernode.
   bool has_unacknowledged_lookup(const NewSession& session) const;
+
+  /// Returns at most polled_notices_max signed notices, for a client to pass to its supernode. Each
+  /// is offered again after its next transmission, because that client may drop it.
+  std::vector<Bytes> take_offered_notices();
 
   /// Returns the number of datagrams sent.
   std::size_t send_due_notices(TimePoint now, Transport& transport, Random& random);
@@ -44,12 +49,24 @@ class TakeoverNotifier {
     TakeoverNotice notice;
     TimePoint expiry;
     std::uint64_t lookup_mask = 0;
+    /// Since the last acknowledgement.
     int transmission_count = 0;
+    /// The acknowledgements after which a lookup was still open.
+    int check_count = 0;
+    /// Of the latest transmission.
+    Address destination;
+    TimePoint send_time;
     /// It counts in `unacknowledged_lookup_counts_`.
     bool is_awaited = false;
     /// This transmission also goes to an eligible peer that does not serve.
     bool uses_partner = false;
   };
+
+  /// The highest is taken first: whether it is of a login or a call, its expiry, and its nonce.
+  using Offer = std::tuple<bool, TimePoint, std::uint64_t>;
+  static Offer make_offer(const Delivery& delivery) {
+    return {delivery.notice.recipient.has_value(), delivery.expiry, delivery.nonce};
+  }
 
   /// The takeovers that another replica may not have sent yet, with their times, oldest first.
   struct OtherSender {
@@ -61,6 +78,11 @@ class TakeoverNotifier {
   Delivery* add_delivery(TimePoint send_time, std::optional<Address> supernode,
                          TakeoverNotice notice);
   void erase_delivery(std::uint64_t nonce);
+  void release_grant(Delivery& delivery);
+  /// Moves the lookups of a batch whose supernode is silent to deliveries of their own.
+  void reassign_lookups(TimePoint now, const Delivery& batch);
+  void prepare_transmission(TimePoint now, Delivery& delivery);
+  Bytes sign_notice(const TakeoverNotice& notice) const;
   void add_takeover(TimePoint now, const Takeover& takeover);
   void add_old_takeover(TimePoint now, const Takeover& takeover);
   void add_to_batches(TimePoint send_time, const Takeover& takeover);
@@ -87,6 +109,7 @@ class TakeoverNotifier {
   absl::btree_multimap<TimePoint, std::uint64_t> schedule_;
   /// The batches that have not been due yet, by Address::to_integer.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> open_batches_;
+  absl::btree_set<Offer> offers_;
   absl::btree_map<std::uint8_t, OtherSender> other_senders_;
   absl::btree_map<NewSession, std::size_t> unacknowledged_lookup_counts_;
   /// From the store or from a replay of the log, oldest first.

@@ -11,9 +11,13 @@ constexpr Rate notice_rate{.units_per_second = 500, .burst_units = 500};
 constexpr Rate lookup_rate{.units_per_second = 15, .burst_units = 30};
 /// For the resumes of a storm, which nearly all replace dead processes.
 constexpr Rate batched_lookup_rate{.units_per_second = 2, .burst_units = 5};
+/// Any client can replay a notice, so these leave most of lookup_rate to the replicas.
+constexpr Rate polled_notice_rate{.units_per_second = 5, .burst_units = 20};
 /// For each retry_interval. It leaves the rest of lookup_rate to new notices.
 constexpr int deferred_lookups_max = 8;
 constexpr std::uint8_t lookups_max = 3;
+/// Each follows a request of a replica, so they span about 3 s.
+constexpr std::uint8_t absences_min = 3;
 constexpr Duration retry_interval = 1s;
 /// The requests on one link outlast every silence after which a client does not validate its
 /// session itself.
@@ -27,10 +31,13 @@ constexpr std::size_t entries_max = 2048;
 void NoticeRelay::handle_datagram(TimePoint now, const Endpoint& source,
                                   const directory::NoticeDatagram& datagram) {
   const bool is_replica = std::ranges::count(context_.config.network.replicas, source.address) > 0;
-  if (accept_notice(now, is_replica ? replica_limiter_ : other_limiter_, datagram.signed_notice,
-                    datagram.lookup_mask)) {
-    context_.transport.send(source,
-                            directory::encode_notice_acknowledgement(datagram.nonce).get_view());
+  const auto acceptance = accept_notice(now, is_replica ? replica_limiter_ : other_limiter_,
+                                        datagram.signed_notice, datagram.lookup_mask);
+  // Silence makes the replica choose another supernode.
+  if (acceptance && !acceptance->has_failed_lookup) {
+    context_.transport.send(source, directory::encode_notice_acknowledgement(
+                                        {datagram.nonce, acceptance->unstored_mask})
+                                        .get_view());
   }
 }
 
@@ -39,8 +46,18 @@ void NoticeRelay::handle_request(TimePoint now, const link::Message& message) {
     if (other_limiter_.try_consume(now, notice_rate)) {
       send_proof(now, *message.request, *message.session);
     }
-  } else if (accept_notice(now, other_limiter_, message.payload, 0)) {
-    port_.send_response(now, *message.request, {});
+    return;
+  }
+  const bool is_polled =
+      message.payload.size() == lookup_prefix.size() + directory::single_notice_size;
+  if (is_polled && !polled_limiter_.try_consume(now, polled_notice_rate)) {
+    return;
+  }
+  if (const auto acceptance = accept_notice(
+          now, other_limiter_, message.payload.subspan(is_polled ? lookup_prefix.size() : 0),
+          is_polled ? 1 : 0)) {
+    port_.send_response(now, *message.request,
+                        acceptance->is_delivered ? ByteView(delivered_response) : ByteView());
   }
 }
 
@@ -69,33 +86,43 @@ void NoticeRelay::send_proof(TimePoint now, const link::RequestHandle& request,
                      });
 }
 
-bool NoticeRelay::accept_notice(TimePoint now, RateLimiter& limiter, ByteView signed_notice,
-                                std::uint64_t lookup_mask) {
+std::optional<NoticeRelay::Acceptance> NoticeRelay::accept_notice(TimePoint now,
+                                                                  RateLimiter& limiter,
+                                                                  ByteView signed_notice,
+                                                                  std::uint64_t lookup_mask) {
   if (!limiter.try_consume(now, notice_rate)) {
-    return false;
+    return std::nullopt;
   }
   const auto notice =
       directory::verify_notice(context_.suite, context_.config.network.ticket_keys, signed_notice);
   if (!notice) {
     ++context_.drops.unauthenticated;
-    return false;
+    return std::nullopt;
   }
   const auto bytes = std::make_shared<const Bytes>(to_bytes(signed_notice));
-  for (const directory::NewSession& session : notice->sessions) {
+  Acceptance acceptance;
+  for (std::size_t index = 0; index < notice->sessions.size(); ++index) {
+    const directory::NewSession& session = notice->sessions[index];
     const Key key{notice->recipient.value_or(session.user), session};
     Entry new_entry{bytes, now + directory::notice_lifetime};
     const bool is_kept = entries_.size() < entries_max || find_client_(key.first) != nullptr;
     Entry& entry = is_kept ? entries_.try_emplace(key, new_entry).first->second : new_entry;
-    if ((std::exchange(lookup_mask, lookup_mask >> 1) & 1) != 0) {
-      entry.is_batched = !notice->recipient;
-      entry.remaining_lookup_count = lookups_max;
+    if (const std::uint64_t bit = std::uint64_t{1} << index;
+        (lookup_mask & bit) != 0 && !entry.is_stored) {
+      acceptance.unstored_mask |= bit;
+      acceptance.has_failed_lookup |= std::exchange(entry.has_failed, false);
+      if (entry.open_count == 0 && entry.remaining_lookup_count == 0) {
+        entry.is_batched = !notice->recipient;
+        entry.remaining_lookup_count = lookups_max;
+      }
       look_up_recipient(now, key, entry);
     }
+    acceptance.is_delivered &= !entry.signed_notice;
     deliver_notice(now, key, entry);
     context_.broadcast.handle_session_seen(now,
                                            {session.user, Epoch{session.epoch}, session.login_tag});
   }
-  return true;
+  return acceptance;
 }
 
 void NoticeRelay::deliver_notice(TimePoint now, const Key& key, Entry& entry) {
@@ -117,6 +144,7 @@ void NoticeRelay::deliver_notice(TimePoint now, const Key& key, Entry& entry) {
                          match->second.is_request_open = false;
                          if (response) {
                            match->second.signed_notice.reset();
+                           match->second.is_stored = true;
                          }
                        }
                      });
@@ -131,21 +159,51 @@ void NoticeRelay::look_up_recipient(TimePoint now, const Key& key, Entry& entry)
     return;
   }
   const std::uint8_t retry_count = std::exchange(entry.remaining_lookup_count, 0) - 1;
+  entry.open_count = 1;
   locations_.find_user(
       now, key.first,
-      [this, key, retry_count, notice = entry.signed_notice](
-          TimePoint now, const Result<overlay::Location>& location) {
-        if (!location) {
-          if (const auto match = entries_.find(key); match != entries_.end()) {
-            match->second.remaining_lookup_count = retry_count;
-          }
-        } else if (key.first != key.second.user || location->epoch < Epoch{key.second.epoch}) {
-          for (const Address& supernode : location->supernodes) {
-            port_.send_request(now, port_.connect(now, supernode), link::Channel::takeover, *notice,
-                               request_timeout, {});
-          }
-        }
-      });
+      std::bind_front(&NoticeRelay::handle_location, this, key, entry.signed_notice, retry_count));
+}
+
+void NoticeRelay::handle_location(const Key& key, const std::shared_ptr<const Bytes>& notice,
+                                  std::uint8_t retry_count, TimePoint now,
+                                  const Result<overlay::Location>& location) {
+  // The member that has replaced a record tells the old session's supernodes itself.
+  const overlay::AddressList supernodes =
+      location && (key.first != key.second.user || location->epoch < Epoch{key.second.epoch})
+          ? location->supernodes
+          : overlay::AddressList();
+  if (const auto match = entries_.find(key); match != entries_.end()) {
+    Entry& entry = match->second;
+    entry.open_count = static_cast<std::uint8_t>(supernodes.size());
+    entry.has_failed_forward = false;
+    // A member that is loading its records, or a session that has not published yet, shows none.
+    const bool is_absence_doubtful = location && location->epoch == Epoch{} && !entry.is_batched &&
+                                     ++entry.absence_count < absences_min;
+    entry.is_stored |= location && supernodes.empty() && !is_absence_doubtful;
+    entry.remaining_lookup_count = location ? 0 : retry_count;
+    entry.has_failed = !location && retry_count == 0;
+  }
+  for (const Address& supernode : supernodes) {
+    port_.send_request(now, port_.connect(now, supernode), link::Channel::takeover, *notice,
+                       request_timeout,
+                       std::bind_front(&NoticeRelay::handle_forward_result, this, key));
+  }
+}
+
+// A client validates its session once all of its supernodes have lost their state, so each of
+// them must have had the notice.
+void NoticeRelay::handle_forward_result(const Key& key, TimePoint /*now*/,
+                                        std::optional<ByteView> response) {
+  const auto match = entries_.find(key);
+  if (match == entries_.end() || match->second.open_count == 0) {
+    return;
+  }
+  Entry& entry = match->second;
+  --entry.open_count;
+  entry.has_failed_forward |= !response;
+  entry.is_stored |= (response && std::ranges::equal(*response, delivered_response)) ||
+                     (entry.open_count == 0 && !entry.has_failed_forward);
 }
 
 void NoticeRelay::handle_timeout(TimePoint now) {

@@ -52,6 +52,9 @@ void SessionValidator::set_call_party(TimePoint now, std::optional<UserId> user)
   call_party_ = user;
   if (validation_time_ != no_deadline && !failure_count_) {
     validation_time_ = now + draw_interval();
+  } else if (validation_time_ != no_deadline && user) {
+    // A validation that is in progress has scheduled the next one by the idle interval.
+    validation_time_ = std::min(validation_time_, now + draw_interval());
   }
   schedule_first_poll(now);
 }

@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "protocol/directory/datagram_type.hpp"
+#include "wire/protobuf.hpp"
 
 namespace cedarline::directory {
 namespace {
 
 constexpr std::string_view signature_label = "cedarline takeover";
-constexpr std::size_t session_size =
-    sizeof(UserId) + sizeof(std::uint32_t) + sizeof(crypto::LoginTag);
-constexpr std::size_t body_size_max = sizeof(UserId) + notice_sessions_max * session_size;
+constexpr std::size_t body_size_max = sizeof(UserId) + notice_sessions_max * notice_session_size;
 static_assert(wire::header_size + 2 * sizeof(std::uint64_t) + sizeof(crypto::Signature) +
                   body_size_max <=
               datagram_size_max);
@@ -53,7 +52,7 @@ std::optional<TakeoverNotice> verify_notice(const crypto::Suite& suite,
   if (const auto recipient = reader.read<UserId>(); recipient != UserId{}) {
     notice.recipient = recipient;
   }
-  while (reader.get_remaining_size() >= session_size) {
+  while (reader.get_remaining_size() >= notice_session_size) {
     notice.sessions.push_back(
         {reader.read<UserId>(), reader.read<std::uint32_t>(), reader.read<crypto::LoginTag>()});
   }
@@ -77,18 +76,19 @@ std::optional<NoticeDatagram> parse_notice_datagram(ByteView datagram) {
   return reader.is_valid() ? std::optional(parsed) : std::nullopt;
 }
 
-wire::Writer encode_notice_acknowledgement(std::uint64_t nonce) {
+wire::Writer encode_notice_acknowledgement(const NoticeAcknowledgement& acknowledgement) {
   wire::Writer writer;
   wire::write_header(writer, wire::Family::directory, DatagramType::notice_acknowledgement);
-  writer.write(nonce);
+  writer.write(acknowledgement.nonce, acknowledgement.unstored_mask);
   return writer;
 }
 
-std::optional<std::uint64_t> parse_notice_acknowledgement(ByteView datagram) {
+std::optional<NoticeAcknowledgement> parse_notice_acknowledgement(ByteView datagram) {
   if (!has_type(datagram, DatagramType::notice_acknowledgement)) {
     return std::nullopt;
   }
-  return wire::Reader(datagram.subspan(wire::header_size)).read<std::uint64_t>();
+  return wire::parse_fixed_field<NoticeAcknowledgement>(
+      as_string_view(datagram.subspan(wire::header_size)));
 }
 
 }  // namespace cedarline::directory

@@ -25,6 +25,9 @@ struct NewSession {
   auto operator<=>(const NewSession&) const = default;
 };
 
+inline constexpr std::size_t notice_session_size =
+    sizeof(UserId) + sizeof(NewSession::epoch) + sizeof(crypto::LoginTag);
+
 struct TakeoverNotice {
   /// Without one, each session's own user is its recipient.
   std::optional<UserId> recipient;
@@ -46,9 +49,22 @@ struct NoticeDatagram {
   ByteView signed_notice;
 };
 
+/// The supernode has *taken* the notice. It holds it only in memory, so the replica asks again
+/// until the notice is *stored*: its recipient has it, or each of the recipient's supernodes.
+struct NoticeAcknowledgement {
+  std::uint64_t nonce = 0;
+  /// The bits of NoticeDatagram::lookup_mask whose notices are not stored yet.
+  std::uint64_t unstored_mask = 0;
+};
+
+/// In the reply to one poll. Each has one session.
+inline constexpr std::size_t polled_notices_max = 4;
+inline constexpr std::size_t single_notice_size =
+    sizeof(crypto::Signature) + sizeof(UserId) + notice_session_size;
+
 wire::Writer encode_notice_datagram(const NoticeDatagram& datagram);
 std::optional<NoticeDatagram> parse_notice_datagram(ByteView datagram);
-wire::Writer encode_notice_acknowledgement(std::uint64_t nonce);
-std::optional<std::uint64_t> parse_notice_acknowledgement(ByteView datagram);
+wire::Writer encode_notice_acknowledgement(const NoticeAcknowledgement& acknowledgement);
+std::optional<NoticeAcknowledgement> parse_notice_acknowledgement(ByteView datagram);
 
 }  // namespace cedarline::directory

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/directory/takeover_notice.hpp"
 #include "support/directory_world.hpp"
 
 namespace cedarline::test {
@@ -57,6 +58,15 @@ TEST_F(SessionValidatorTest, PendingHintUpdateReplacesTheValidationOnlyOutsideAC
   validator.set_call_party(network.now, crypto::derive_user_id("bob"));
   validator.handle_notice_holders_lost(network.now, /*is_hint_update_pending=*/true);
   EXPECT_TRUE(wait_until_superseded(3s));
+}
+
+TEST_F(SessionValidatorTest, CallThatStartsDuringAValidationGetsTheIntervalOfACall) {
+  validator.try_accept_claim(network.now);
+  validator.handle_timeout(network.now);
+  validator.set_call_party(network.now, crypto::derive_user_id("bob"));
+  network.run_for(1s);
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_until_superseded(directory::call_validation_interval_max));
 }
 
 TEST_F(SessionValidatorTest, LateAnswerToAnEarlierRequestEndsNoRetries) {

@@ -435,13 +435,42 @@ TEST_F(UnforwardedNoticeTest, DeviceLearnsOfItLater) {
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
 
-TEST_F(UnforwardedNoticeTest, ExpectedFailureDeviceLearnsOfItAlthoughThoseSupernodesRestart) {
+TEST_F(UnforwardedNoticeTest, DeviceLearnsOfItAlthoughThoseSupernodesRestart) {
   const std::vector<std::string> attachments = old_device->get_status().supernodes;
   for (std::size_t index = 0; is_supernode(peers[index]); ++index) {
     if (std::ranges::count(attachments, to_string(peers[index].host.address)) == 0) {
       restart_supernode(index);
     }
   }
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(UnforwardedNoticeTest, DeviceLearnsOfItAlthoughThoseSupernodesDie) {
+  const std::vector<std::string> attachments = old_device->get_status().supernodes;
+  for (std::size_t index = 0; is_supernode(peers[index]); ++index) {
+    if (std::ranges::count(attachments, to_string(peers[index].host.address)) == 0) {
+      peers[index].host.node = nullptr;
+    }
+  }
+  // Only a lookup reaches the attachments, as if the hint named none of them.
+  network.filter = [](const Packet& packet) {
+    const auto notice = parse_notice(packet);
+    return !notice || notice->lookup_mask != 0;
+  };
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
+TEST_F(TakeoverNoticeTest, ResumeIsAnnouncedAlthoughTheSupernodeOfItsLookupIsSilent) {
+  std::optional<Address> silent_supernode;
+  network.filter = [&](const Packet& packet) {
+    const auto notice = parse_notice(packet);
+    if (!notice || notice->lookup_mask == 0) {
+      return !notice;
+    }
+    silent_supernode = silent_supernode.value_or(packet.destination.address);
+    return packet.destination.address != silent_supernode;
+  };
+  resume_cloned_state();
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
 
