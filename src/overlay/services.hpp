@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "overlay/component.hpp"
+#include "protocol/directory/evidence.hpp"
 
 namespace cedarline::overlay {
 
@@ -32,10 +33,15 @@ struct PoolSample {
   std::uint32_t supernode_count = 0;
   /// The same for candidates; 0 from a replica of commit ff51f76.
   std::uint32_t candidate_count = 0;
-  /// The reporter's validated UDP source. Only in reply to report_role.
+  /// The address under which the directory lists the reporter: its validated UDP source, or the
+  /// advertised one. Only in reply to report_role.
   Address observed_address;
   /// See ContactAccess. Only in reply to report_role.
   std::uint32_t epoch_floor = 0;
+  /// These three also. `listings` answers RoleReport::listing_queries, in order.
+  std::optional<directory::AuditOrder> audit_order;
+  std::vector<directory::Listing> listings;
+  bool is_evicted = false;
 };
 
 /// In a larger pool, which one sample cannot list, peers have partners for the reachability test.
@@ -55,6 +61,13 @@ struct RoleReport {
   Role role = Role::client;
   std::uint32_t primary_client_count = 0;
   std::uint32_t free_slot_count = 0;
+  /// Attached clients that are not supernodes.
+  std::uint32_t client_count = 0;
+  std::optional<directory::AuditResult> audit_result;
+  std::vector<Address> listing_queries;
+  /// See PeerConfig. The token is that of the last address challenge.
+  Address advertised_address;
+  std::uint64_t address_token = 0;
 };
 
 /// Encrypts one user's presence. Only that user, and mutual contacts that the user does not block,

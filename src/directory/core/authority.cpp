@@ -107,6 +107,10 @@ std::uint64_t Authority::derive_session_id(std::uint64_t owner_id, std::uint64_t
   return compute_tag(identifier_key_, TagPurpose::session_id, owner_id, resume_counter, keys);
 }
 
+crypto::ShortKey Authority::derive_evidence_key() const {
+  return derive_secret<crypto::ShortKey>(suite_, root_secret_, "evidence key");
+}
+
 std::uint64_t Authority::compute_guess_id(std::uint64_t session_id, std::uint32_t sequence,
                                           const PasswordProof& old_proof,
                                           const PasswordProof& new_proof) const {

@@ -29,6 +29,8 @@ class Authority {
 
   crypto::Key derive_device_secret(const KeyGeneration& generation,
                                    const CredentialId& device) const;
+  /// Keys the tokens of RoleReportService.
+  crypto::ShortKey derive_evidence_key() const;
   /// The secret that release 0.1 issued. Only a renewal accepts it, once.
   crypto::Key derive_legacy_device_secret(const CredentialId& device) const;
   crypto::Key derive_session_secret(const KeyGeneration& generation,

@@ -128,7 +128,7 @@ void ReplicatedState::advance_clocks(TimePoint now, const BatchHeader& header) {
   if (service_time_ >= next_maintenance_time_ || clock_.is_snapshot_outdated()) {
     next_maintenance_time_ = service_time_ + maintenance_interval;
     permits_.erase_expired(now);
-    pool_.expire_reports();
+    pool_.expire_reports(sessions_.size());
     proto::PoolSnapshot snapshot = pool_.create_snapshot();
     snapshot.set_replica_index(replica_index_);
     clock_.fill_snapshot(snapshot);
@@ -240,6 +240,10 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
     case proto::Command::kUpdateHint:
       if (static_cast<std::uint8_t>(row.hint_sequence - command.sequence()) >= hint_replay_window) {
         row.hint_sequence = static_cast<std::uint8_t>(command.sequence());
+        if (command.detached_source() != 0) {
+          pool_.add_complaints(user, wire::to_address(command.detached_source()),
+                               decode_hint(row.hint));
+        }
         row.hint = read_field<LocationHint>(command.update_hint());
       }
       break;

@@ -51,7 +51,7 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
   if (is_write(pending.request) && !try_admit_write(now, pending)) {
     return;
   }
-  const proto::Command command = build_command(pending);
+  const proto::Command command = build_command(now, pending);
   if (command.operation_case() == proto::Command::OPERATION_NOT_SET) {
     context_.propose_read(now, std::move(pending));
   } else {
@@ -146,7 +146,8 @@ GuessStatus SessionService::charge_guess(TimePoint now, const PendingSessionRequ
 }
 
 // No message of the client is copied whole: its unknown fields would enter the log.
-proto::Command SessionService::build_command(const PendingSessionRequest& pending) const {
+proto::Command SessionService::build_command(TimePoint now,
+                                             const PendingSessionRequest& pending) const {
   const Request& request = pending.request;
   proto::Command command;
   if (pending.is_write_withheld) {
@@ -202,19 +203,18 @@ proto::Command SessionService::build_command(const PendingSessionRequest& pendin
       for (const std::uint64_t attachment : request.get_supernodes().attachments()) {
         supernodes.push_back(wire::to_address(attachment));
       }
+      if (supernodes.empty()) {
+        command.set_detached_source(pending.requester.source.address.to_integer());
+      }
       extend_sample(supernodes, context_.sample_supernodes());
       const LocationHint hint = encode_hint(supernodes);
       command.set_update_hint(hint.data(), hint.size());
       break;
     }
-    case Request::kReportRole: {
-      command.mutable_report_role()->set_address(pending.requester.source.address.to_integer());
-      proto::RoleReport& report = *command.mutable_report_role()->mutable_report();
-      report.set_role(request.report_role().role());
-      report.set_primary_client_count(request.report_role().primary_client_count());
-      report.set_free_slot_count(request.report_role().free_slot_count());
+    case Request::kReportRole:
+      *command.mutable_report_role() = role_reports_.build_member(
+          now, pending.session.user, pending.requester.source.address, request.report_role());
       break;
-    }
     default:
       break;
   }
@@ -353,7 +353,8 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
     case Request::kReportRole:
       response = sample_pool({});
       response.set_epoch_floor(context_.state.get_version_offsets().latest);
-      response.mutable_pool()->set_observed_address(pending.requester.source.address.to_integer());
+      role_reports_.complete_reply(now, row.user, pending.requester.source.address,
+                                   request.report_role(), *response.mutable_pool());
       add_partners();
       return response;
     default:

@@ -3,6 +3,7 @@
 #include <tl/expected.hpp>
 
 #include "directory/core/rate_limits.hpp"
+#include "directory/core/role_reports.hpp"
 #include "directory/core/service_context.hpp"
 #include "directory/core/telemetry_collector.hpp"
 #include "protocol/directory/session_request.hpp"
@@ -30,7 +31,7 @@ class SessionService {
   bool try_charge_write(TimePoint now, const PendingSessionRequest& pending);
   GuessStatus charge_guess(TimePoint now, const PendingSessionRequest& pending);
   /// The operation is not set for a read.
-  proto::Command build_command(const PendingSessionRequest& pending) const;
+  proto::Command build_command(TimePoint now, const PendingSessionRequest& pending) const;
   /// Returns the salt that the account should have instead of its own, if any.
   std::optional<std::uint64_t> find_new_presence_salt(UserId user) const;
   bool has_outdated_offset(UserId user) const;
@@ -49,6 +50,7 @@ class SessionService {
   proto::Response sample_pool(AddressSample supernodes) const;
 
   ServiceContext context_;
+  RoleReportService role_reports_{context_};
   SessionLimiters& limiters_;
   TelemetryCollector& telemetry_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/address_scope.hpp"
 #include "base/failure_domain.hpp"
 #include "protocol/directory/location_hint.hpp"
 #include "wire/protobuf.hpp"
@@ -10,8 +11,6 @@
 namespace cedarline::directory {
 namespace {
 
-/// Supernodes report at least every 6 s, so one that is silent for longer has probably died.
-constexpr Duration report_overdue_age = 7s;
 constexpr Duration supernode_report_lifetime = 15s;
 /// Candidates report at least every 75 s.
 constexpr Duration partner_report_lifetime = 90s;
@@ -19,6 +18,13 @@ constexpr std::size_t partner_count_max = 64;
 constexpr std::size_t snapshot_size_max = 256;
 /// A sample is the better half of the draws, which bounds the bias toward any one supernode.
 constexpr std::size_t draw_count = 2 * sample_size_max;
+/// A supernode that needs an audit gets about this many auditors in each report interval.
+constexpr std::size_t audit_choice_count = 4;
+constexpr std::size_t established_count_min = 2;
+/// Free slots are known with the delay of a report, in which a storm signs in about this share of
+/// the sessions. With fewer slots, the preference would direct them all at a few supernodes.
+constexpr std::size_t sessions_per_established_slot = 100;
+constexpr Duration uptime_expiry_interval = 10min;
 
 /// Any account can report any counts, so each counts for at most the default capacity in the pool's
 /// free slots, and for the clients of which that is the 5% at which `SupernodePoolFull` fires.
@@ -32,7 +38,7 @@ std::uint16_t saturate_count(std::uint32_t count, std::uint16_t count_max) {
 }  // namespace
 
 void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
-  const Member member{
+  Member member{
       .user = user,
       .report_time = time_,
       .address = wire::to_address(report.address()),
@@ -41,11 +47,14 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
       .free_slot_count = saturate_count(report.report().free_slot_count(), free_slot_count_max),
       .role = static_cast<Role>(report.report().role())};
   remove_supernode(user);
+  evaluate_evidence(member, report.report());
   if (member.role == Role::supernode) {
     supernode_indices_[user] = supernodes_.size();
     supernodes_.push_back(member);
     primary_client_count_ += member.primary_client_count;
     free_slot_count_ += member.free_slot_count;
+    unreachable_count_ += member.is_unreachable ? 1 : 0;
+    loopback_count_ += !member.is_unreachable && is_loopback(member.address) ? 1 : 0;
     if (member.free_slot_count > 0) {
       free_slot_report_times_[member.address.to_integer()] = time_;
     }
@@ -67,14 +76,74 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
   }
 }
 
+void SupernodePool::evaluate_evidence(Member& member, const proto::RoleReport& report) {
+  if (member.role != Role::client) {
+    member.is_established = uptimes_.add_report(time_, member.user) >= established_uptime;
+  }
+  if (member.role != Role::supernode) {
+    return;
+  }
+  const Standing standing = standings_.add_report(
+      time_, member.address,
+      {.client_count = report.client_count(), .has_free_slots = member.free_slot_count > 0});
+  if (standing == Standing::evicted) {
+    uptimes_.erase_entry(member.user);
+    // The evidence may be wrong, and an empty pool is certain to carry no call.
+    if (!supernodes_.empty()) {
+      member.role = Role::draining;
+    }
+    return;
+  }
+  if (standing == Standing::unreachable) {
+    member.is_unreachable = true;
+    member.free_slot_count = 0;
+  }
+  if (report.has_audit()) {
+    standings_.add_audit(time_, member.address, wire::to_address(report.audit().target()),
+                         static_cast<AuditOutcome>(report.audit().outcome()));
+  }
+}
+
+void SupernodePool::add_complaints(UserId user, const Address& source,
+                                   std::span<const Address> supernodes) {
+  for (const Address& supernode : supernodes) {
+    standings_.add_complaint(time_, supernode, user, source);
+  }
+}
+
+std::optional<Address> SupernodePool::select_audit_target(UserId auditor,
+                                                          std::uint64_t choice) const {
+  const auto position = supernode_indices_.find(auditor);
+  if (position == supernode_indices_.end()) {
+    return std::nullopt;
+  }
+  for (std::size_t index = 0; index < audit_choice_count; ++index) {
+    const Address& target = supernodes_[(choice + index) % supernodes_.size()].address;
+    if (standings_.needs_audit(time_, supernodes_[position->second].address, target)) {
+      return target;
+    }
+  }
+  return std::nullopt;
+}
+
+Listing SupernodePool::get_listing(const Address& address) const {
+  const Listing listing = standings_.get_listing(time_, address);
+  const bool is_suspended =
+      supernodes_.empty() || (supernodes_.size() == 1 && supernodes_[0].address == address);
+  return listing == Listing::evicted && is_suspended ? Listing::listed : listing;
+}
+
 void SupernodePool::remove_supernode(UserId user) {
   const auto node = supernode_indices_.extract(user);
   if (node.empty()) {
     return;
   }
-  primary_client_count_ -= supernodes_[node.mapped()].primary_client_count;
-  free_slot_count_ -= supernodes_[node.mapped()].free_slot_count;
-  free_slot_report_times_.erase(supernodes_[node.mapped()].address.to_integer());
+  const Member& member = supernodes_[node.mapped()];
+  primary_client_count_ -= member.primary_client_count;
+  free_slot_count_ -= member.free_slot_count;
+  unreachable_count_ -= member.is_unreachable ? 1 : 0;
+  loopback_count_ -= !member.is_unreachable && is_loopback(member.address) ? 1 : 0;
+  free_slot_report_times_.erase(member.address.to_integer());
   if (node.mapped() + 1 < supernodes_.size()) {
     supernodes_[node.mapped()] = supernodes_.back();
     supernode_indices_[supernodes_.back().user] = node.mapped();
@@ -82,11 +151,25 @@ void SupernodePool::remove_supernode(UserId user) {
   supernodes_.pop_back();
 }
 
-void SupernodePool::expire_reports() {
+void SupernodePool::expire_reports(std::size_t session_count) {
+  established_supernodes_.clear();
+  std::size_t established_slot_count = 0;
   for (std::size_t index = supernodes_.size(); index-- > 0;) {
-    if (time_ - supernodes_[index].report_time > supernode_report_lifetime) {
-      remove_supernode(supernodes_[index].user);
+    const Member& member = supernodes_[index];
+    if (time_ - member.report_time > supernode_report_lifetime) {
+      remove_supernode(member.user);
+    } else if (member.is_established && member.free_slot_count > 0 && !is_overdue(member)) {
+      established_supernodes_.push_back(member.address);
+      established_slot_count += member.free_slot_count;
     }
+  }
+  if (established_slot_count * sessions_per_established_slot < session_count) {
+    established_supernodes_.clear();
+  }
+  standings_.erase_expired_records(time_);
+  if (time_ >= uptime_expiry_time_) {
+    uptime_expiry_time_ = time_ + uptime_expiry_interval;
+    uptimes_.erase_expired_entries(time_);
   }
   absl::erase_if(report_times_, [&](const auto& entry) {
     return time_ - entry.second > supernode_report_lifetime;
@@ -94,6 +177,28 @@ void SupernodePool::expire_reports() {
   const Duration cutoff = time_ - partner_report_lifetime;
   absl::erase_if(candidate_report_times_, [&](const auto& entry) { return entry.second < cutoff; });
   std::erase_if(partners_, [&](const Member& partner) { return partner.report_time < cutoff; });
+}
+
+bool SupernodePool::is_available(const Address& address) const {
+  const auto report = free_slot_report_times_.find(address.to_integer());
+  return report != free_slot_report_times_.end() && time_ - report->second <= report_overdue_age;
+}
+
+// New accounts cost nothing, so they may be most of the pool, and of any uniform draw from it.
+void SupernodePool::add_established_supernodes(Random& random, AddressSample& sample) const {
+  const std::size_t count = established_supernodes_.size();
+  if (count == 0) {
+    return;
+  }
+  const std::size_t size_max = std::min(sample.size() + established_count_min, attachments_max);
+  const std::size_t first = random.draw_below(count);
+  for (std::size_t index = 0; index < std::min(count, draw_count) && sample.size() < size_max;
+       ++index) {
+    const Address& address = established_supernodes_[(first + index) % count];
+    if (is_available(address) && !shares_failure_domain(sample, address)) {
+      sample.push_back(address);
+    }
+  }
 }
 
 AddressSample SupernodePool::sample_supernodes(Random& random,
@@ -109,19 +214,18 @@ AddressSample SupernodePool::sample_supernodes(Random& random,
       draws.push_back(&supernodes_[random.draw_below(supernodes_.size())]);
     }
   }
-  std::array<absl::InlinedVector<Address, draw_count>, 4> draws_by_rank;
+  std::array<absl::InlinedVector<Address, draw_count>, 5> draws_by_rank;
   for (const Member* member : draws) {
-    const bool is_overdue = time_ - member->report_time > report_overdue_age;
-    const std::size_t rank = (is_overdue ? 2 : 0) + (member->free_slot_count == 0 ? 1 : 0);
-    draws_by_rank[rank].push_back(member->address);
+    const std::size_t rank = (is_overdue(*member) ? 2 : 0) + (member->free_slot_count == 0 ? 1 : 0);
+    draws_by_rank[member->is_unreachable ? 4 : rank].push_back(member->address);
   }
   AddressSample sample;
   for (const Address& address : proposed) {
-    const auto report = free_slot_report_times_.find(address.to_integer());
-    if (report != free_slot_report_times_.end() && time_ - report->second <= report_overdue_age) {
+    if (is_available(address)) {
       extend_sample(sample, {&address, 1});
     }
   }
+  add_established_supernodes(random, sample);
   for (const auto& addresses : draws_by_rank) {
     for (const Address& address : addresses) {
       if (sample.size() < attachments_max && !shares_failure_domain(sample, address)) {
@@ -137,8 +241,8 @@ AddressSample SupernodePool::sample_partners(Random& random, UserId requester) c
   absl::InlinedVector<std::tuple<bool, bool, std::uint64_t, Address>, partner_count_max> ranking;
   for (const Member& partner : partners_) {
     if (partner.user != requester) {
-      ranking.emplace_back(time_ - partner.report_time > report_overdue_age,
-                           partner.role != Role::candidate, random(), partner.address);
+      ranking.emplace_back(is_overdue(partner), partner.role != Role::candidate, random(),
+                           partner.address);
     }
   }
   const std::span best = std::span(ranking).first(std::min(ranking.size(), sample_size_max));
@@ -156,7 +260,7 @@ std::uint32_t SupernodePool::get_supernode_count() const {
 }
 
 void SupernodePool::fill_status(ReplicaStatus& status) const {
-  status.supernode_count = static_cast<std::uint32_t>(supernodes_.size());
+  status.supernode_count = static_cast<std::uint32_t>(supernodes_.size()) - unreachable_count_;
   status.candidate_count = get_candidate_count();
   status.primary_client_count = primary_client_count_;
   status.free_slot_count = free_slot_count_;

@@ -6,10 +6,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "directory/core/log.pb.h"
+#include "directory/core/standing_table.hpp"
+#include "directory/core/uptime_table.hpp"
 #include "protocol/directory/plaintext.hpp"
 #include "protocol/directory/status.hpp"
 
 namespace cedarline::directory {
+
+inline constexpr Duration established_uptime = 1h;
 
 /// The peers that have lately reported their role. Reports age only while the log commits, so a
 /// directory outage does not empty the pool, which peers would take for the greatest deficit.
@@ -17,11 +21,14 @@ class SupernodePool {
  public:
   void add_report(UserId user, const proto::PoolMember& report);
   void advance_time(Duration elapsed) { time_ += elapsed; }
-  /// Linear in the pool's size.
-  void expire_reports();
+  /// `user`, who asks from `source`, has attached to none of `supernodes`.
+  void add_complaints(UserId user, const Address& source, std::span<const Address> supernodes);
+  /// Linear in the pool's size. `session_count` bounds the sign-ins that a storm can bring.
+  void expire_reports(std::size_t session_count);
 
   /// Prefers supernodes that reported on time and have free slots, and distinct failure domains.
-  /// Those of `proposed` that are on time and have free slots come first.
+  /// Those of `proposed` that are on time and have free slots come first, and then two
+  /// established ones: those with an observed uptime of established_uptime.
   AddressSample sample_supernodes(Random& random, std::span<const Address> proposed = {}) const;
   /// Prefers peers that reported lately, and candidates among them.
   AddressSample sample_partners(Random& random, UserId requester) const;
@@ -29,6 +36,11 @@ class SupernodePool {
   bool is_reporting(const Address& address) const {
     return report_times_.contains(address.to_integer());
   }
+  /// Returns a supernode for `auditor` to test, among a few that `choice` selects.
+  std::optional<Address> select_audit_target(UserId auditor, std::uint64_t choice) const;
+  /// An eviction is suspended while the pool is empty.
+  Listing get_listing(const Address& address) const;
+  Duration get_observed_uptime(UserId user) const { return uptimes_.get_uptime(user); }
   std::uint32_t get_supernode_count() const;
   std::uint32_t get_candidate_count() const {
     return static_cast<std::uint32_t>(candidate_report_times_.size());
@@ -47,9 +59,18 @@ class SupernodePool {
     std::uint16_t primary_client_count = 0;
     std::uint16_t free_slot_count = 0;
     Role role = Role::client;
+    bool is_unreachable = false;
+    bool is_established = false;
   };
 
+  /// Applies the report's evidence, and sets the member's role and flags from its standing.
+  void evaluate_evidence(Member& member, const proto::RoleReport& report);
   void remove_supernode(UserId user);
+  bool is_overdue(const Member& member) const {
+    return time_ - member.report_time > report_overdue_age;
+  }
+  bool is_available(const Address& address) const;
+  void add_established_supernodes(Random& random, AddressSample& sample) const;
 
   Duration time_{};
   std::vector<Member> supernodes_;
@@ -62,6 +83,13 @@ class SupernodePool {
   absl::flat_hash_map<UserId, Duration> candidate_report_times_;
   /// The last clients and candidates to report, oldest first.
   std::deque<Member> partners_;
+  StandingTable standings_;
+  UptimeTable uptimes_;
+  Duration uptime_expiry_time_{};
+  /// As of expire_reports. Empty if their free slots are too few for a storm's sign-ins.
+  std::vector<Address> established_supernodes_;
+  std::uint32_t unreachable_count_ = 0;
+  std::uint32_t loopback_count_ = 0;
   std::uint64_t primary_client_count_ = 0;
   std::uint64_t free_slot_count_ = 0;
   std::uint32_t restored_supernode_count_ = 0;

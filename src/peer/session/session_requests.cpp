@@ -41,6 +41,13 @@ overlay::PoolSample convert_pool(TimePoint /*now*/, const proto::Response& respo
   sample.candidate_count = pool.candidate_count();
   sample.observed_address = wire::to_address(pool.observed_address());
   sample.epoch_floor = response.epoch_floor();
+  if (pool.has_audit()) {
+    sample.audit_order = {wire::to_address(pool.audit().target()), pool.audit().token()};
+  }
+  for (const char listing : pool.listings()) {
+    sample.listings.push_back(static_cast<directory::Listing>(listing));
+  }
+  sample.is_evicted = pool.is_evicted();
   return sample;
 }
 
@@ -275,9 +282,21 @@ void Session::fetch_supernodes(TimePoint now, const overlay::AddressList& attach
 void Session::report_role(TimePoint now, const overlay::RoleReport& report,
                           overlay::Callback<overlay::PoolSample> callback) {
   proto::SessionRequest request;
-  request.mutable_report_role()->set_role(to_underlying(report.role));
-  request.mutable_report_role()->set_primary_client_count(report.primary_client_count);
-  request.mutable_report_role()->set_free_slot_count(report.free_slot_count);
+  proto::RoleReport& operation = *request.mutable_report_role();
+  operation.set_role(to_underlying(report.role));
+  operation.set_primary_client_count(report.primary_client_count);
+  operation.set_free_slot_count(report.free_slot_count);
+  operation.set_client_count(report.client_count);
+  if (const auto& audit = report.audit_result) {
+    operation.mutable_audit()->set_target(audit->order.target.to_integer());
+    operation.mutable_audit()->set_token(audit->order.token);
+    operation.mutable_audit()->set_outcome(to_underlying(audit->outcome));
+  }
+  for (const Address& address : report.listing_queries) {
+    operation.add_listing_queries(address.to_integer());
+  }
+  operation.set_advertised_address(report.advertised_address.to_integer());
+  operation.set_address_token(report.address_token);
   send_request(now, std::move(request), now + command_timeout,
                adapt_callback(std::move(callback), convert_pool));
 }

@@ -1,6 +1,7 @@
 #include "protocol/directory/session_request.hpp"
 
 #include "crypto/user_name.hpp"
+#include "protocol/directory/evidence.hpp"
 #include "protocol/directory/password.hpp"
 #include "protocol/directory/plaintext.hpp"
 #include "protocol/directory/telemetry.hpp"
@@ -14,6 +15,8 @@ using Request = proto::SessionRequest;
 constexpr std::size_t access_size_max = 34;
 /// Holds a display name, or two samples of addresses.
 constexpr std::size_t medium_reply_size_max = 168;
+/// An audit order, the listings and the eviction.
+constexpr std::size_t evidence_size_max = 26 + listing_queries_max;
 
 }  // namespace
 
@@ -30,8 +33,9 @@ std::size_t get_reply_size_max(const Request& request) {
       return short_reply_size_max + access_size_max * request.change_lists().changes_size();
     case Request::kGetProfile:
     case Request::kGetSupernodes:
-    case Request::kReportRole:
       return medium_reply_size_max;
+    case Request::kReportRole:
+      return medium_reply_size_max + evidence_size_max;
     default:
       return short_reply_size_max;
   }
@@ -53,7 +57,9 @@ bool is_session_request_valid(UserId user, const Request& request) {
     case Request::kGetSupernodes:
       return std::cmp_less_equal(request.get_supernodes().attachments_size(), attachments_max);
     case Request::kReportRole:
-      return request.report_role().role() <= to_underlying(Role::draining);
+      return request.report_role().role() <= to_underlying(Role::draining) &&
+             request.report_role().audit().outcome() <= to_underlying(AuditOutcome::silent) &&
+             std::cmp_less_equal(request.report_role().listing_queries_size(), listing_queries_max);
     case Request::kReportTelemetry:
       return request.report_telemetry().calls_size() <= calls_per_report_max;
     default:

@@ -1,0 +1,83 @@
+#include "directory/core/role_reports.hpp"
+
+#include "base/address_scope.hpp"
+#include "wire/protobuf.hpp"
+
+namespace cedarline::directory {
+namespace {
+
+/// A subnet gets one random choice of targets in each period, however often it reports.
+constexpr Duration audit_period = 4s;
+/// Covers the longest audit and the wait for the next report.
+constexpr std::int64_t token_period_count = 6;
+
+}  // namespace
+
+RoleReportService::RoleReportService(const ServiceContext& context)
+    : context_(context), key_(context.authority.derive_evidence_key()) {}
+
+template <typename... Fields>
+std::uint64_t RoleReportService::compute_tag(Purpose purpose, const Fields&... fields) const {
+  wire::Writer message;
+  return crypto::compute_short_tag(key_,
+                                   message.write(to_underlying(purpose), fields...).get_view());
+}
+
+std::int64_t RoleReportService::get_audit_period(TimePoint now) const {
+  return context_.state.get_log_time(now) / audit_period;
+}
+
+// Other peers will send to the address, so a stranger must prove that it receives there. A private
+// source is in the operator's own network, from which the public address often has no route.
+Address RoleReportService::select_address(UserId user, const Address& source,
+                                          const proto::RoleReport& report) const {
+  const Address advertised = wire::to_address(report.advertised_address());
+  const bool is_accepted =
+      advertised != Address{} &&
+      (is_private(source) ||
+       report.address_token() == compute_tag(Purpose::address_proof, user, advertised));
+  return is_accepted ? advertised : source;
+}
+
+proto::PoolMember RoleReportService::build_member(TimePoint now, UserId user, const Address& source,
+                                                  const proto::RoleReport& report) const {
+  proto::PoolMember member;
+  const Address address = select_address(user, source, report);
+  member.set_address(address.to_integer());
+  proto::RoleReport& copy = *member.mutable_report();
+  copy.set_role(report.role());
+  copy.set_primary_client_count(report.primary_client_count());
+  copy.set_free_slot_count(report.free_slot_count());
+  copy.set_client_count(report.client_count());
+  const Address target = wire::to_address(report.audit().target());
+  const std::int64_t period = get_audit_period(now);
+  // Another replica's log time may be in the next period.
+  for (std::int64_t age = -1; report.has_audit() && age < token_period_count; ++age) {
+    if (report.audit().token() ==
+        compute_tag(Purpose::audit_token, address, target, period - age)) {
+      copy.mutable_audit()->set_target(target.to_integer());
+      copy.mutable_audit()->set_outcome(report.audit().outcome());
+    }
+  }
+  return member;
+}
+
+void RoleReportService::complete_reply(TimePoint now, UserId user, const Address& source,
+                                       const proto::RoleReport& report, proto::Pool& reply) const {
+  const SupernodePool& pool = context_.state.get_pool();
+  const Address address = select_address(user, source, report);
+  reply.set_observed_address(address.to_integer());
+  reply.set_is_evicted(pool.get_listing(address) == Listing::evicted);
+  for (const std::uint64_t query : report.listing_queries()) {
+    reply.mutable_listings()->push_back(
+        static_cast<char>(pool.get_listing(wire::to_address(query))));
+  }
+  const std::int64_t period = get_audit_period(now);
+  if (const auto target = pool.select_audit_target(
+          user, compute_tag(Purpose::audit_choice, get_subnet(address), period))) {
+    reply.mutable_audit()->set_target(target->to_integer());
+    reply.mutable_audit()->set_token(compute_tag(Purpose::audit_token, address, *target, period));
+  }
+}
+
+}  // namespace cedarline::directory

@@ -1,0 +1,77 @@
+// The evidence about each supernode's address. Invariants:
+//  - Only audits evict. Each /24 has one vote, and an eviction needs at least two votes, and more
+//    than two thirds of a round's.
+//  - Clients' complaints only make a supernode unreachable, which ranks it last and ends as soon
+//    as it has as many clients as there are complaining IPs.
+//  - A verdict is reached only at the supernode's own report, from evidence of the same unbroken
+//    series of reports. The silence of a stopped supernode therefore counts for nothing.
+#pragma once
+
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/ids.hpp"
+#include "protocol/directory/evidence.hpp"
+
+namespace cedarline::directory {
+
+/// Supernodes report at least every 6 s, so one that is silent for longer has probably died.
+inline constexpr Duration report_overdue_age = 7s;
+
+enum class Standing : std::uint8_t { good, unreachable, evicted };
+
+/// Every `time` is the pool's, which advances only while the log commits.
+class StandingTable {
+ public:
+  /// What a serving supernode states. A false claim can only keep it from being found unreachable.
+  struct Claims {
+    /// Its attached clients that are not supernodes.
+    std::uint32_t client_count = 0;
+    bool has_free_slots = false;
+  };
+
+  Standing add_report(Duration time, const Address& supernode, const Claims& claims);
+  void add_audit(Duration time, const Address& auditor, const Address& target,
+                 AuditOutcome outcome);
+  /// The directory named `supernode` to `user`, who has no attachment and asks from `source`.
+  void add_complaint(Duration time, const Address& supernode, UserId user, const Address& source);
+  /// Linear in the table's size.
+  void erase_expired_records(Duration time);
+
+  /// Returns whether a vote of `auditor` on `target` is needed.
+  bool needs_audit(Duration time, const Address& auditor, const Address& target) const;
+  Listing get_listing(Duration time, const Address& address) const;
+  std::uint32_t get_eviction_count() const {
+    return static_cast<std::uint32_t>(eviction_end_times_.size());
+  }
+
+ private:
+  struct Vote {
+    std::uint32_t subnet = 0;
+    AuditOutcome outcome{};
+  };
+  struct Complaint {
+    UserId user{};
+    std::uint32_t ip = 0;
+    Duration time{};
+  };
+  struct Record {
+    /// The first and the last of the unbroken series of reports.
+    Duration start_time{};
+    Duration report_time{};
+    /// When the next round of audits begins or, once there are `votes`, when the first arrived.
+    Duration round_time{};
+    std::vector<Vote> votes;
+    std::vector<Complaint> complaints;
+  };
+
+  /// Returns whether the open round evicts the supernode.
+  static bool evaluate_votes(Duration time, Record& record, const Claims& claims);
+  static bool evaluate_complaints(Duration time, Record& record, const Claims& claims);
+
+  absl::flat_hash_map<Address, Record> records_;
+  absl::flat_hash_map<Address, Duration> eviction_end_times_;
+};
+
+}  // namespace cedarline::directory
