@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "config/values.hpp"
+#include "protocol/network/signed_history.hpp"
 #include "protocol/network/signed_network.hpp"
 #include "runtime/files.hpp"
 #include "wire/codec.hpp"
@@ -62,6 +63,14 @@ overlay::NetworkConfig read_without_replicas(const Table& table) {
   network.signing_key = signing_key ? signing_key->to_key() : network.ticket_keys.back();
   if (const auto signed_form = table.find_value("signed")) {
     read_signed_form(*signed_form, network);
+  }
+  if (const auto history = table.find_value("history")) {
+    auto verified = network::verify_history(crypto::get_sodium_suite(), network.signing_key,
+                                            history->to_bytes());
+    if (!verified) {
+      history->throw_error("expected a history that signing_key has signed");
+    }
+    network.history = std::move(*verified);
   }
   const Table cost = table.get_table("password_cost");
   cost.read_integer("pass_count", network.password_cost.pass_count, password_cost_min.pass_count,
@@ -145,13 +154,18 @@ overlay::NetworkConfig read_network_config(const Table& table) {
 }
 
 std::string format_network_config(const overlay::NetworkConfig& network) {
-  const std::string signed_form =
+  std::string signed_form =
       network.signed_form.empty()
           ? ""
           : fmt::format(
                 "\n# Signed configuration {}, which replicas and supernodes pass on.\n"
                 "signed = \"{}\"\n",
                 network.serial, format_hex(network.signed_form));
+  if (!network.history.signed_form.empty()) {
+    signed_form += fmt::format(
+        "\n# Signed history {}. A replica that lacks it does not serve.\nhistory = \"{}\"\n",
+        network.history.get_version(), format_hex(network.history.signed_form));
+  }
   return fmt::format(
       R"(# The public description of a Cedarline network. It holds no secret.
 version = {}

@@ -14,6 +14,21 @@ inline constexpr std::size_t replicas_max = 9;
 /// The current key, the next and the previous.
 inline constexpr std::size_t ticket_keys_max = 3;
 
+/// Says which data is the directory's, after an operator's command has abandoned or outgrown other
+/// data. See docs/recovery.md.
+struct History {
+  /// `restore` and `recover` raise it. Every epoch that the history grants is higher.
+  std::uint32_t number = 0;
+  /// The changes of the replica count that were committed under `number`.
+  std::uint32_t resize_count = 0;
+  std::uint32_t replica_count = 0;
+  /// From network::sign_history. Empty if nobody has signed it.
+  Bytes signed_form;
+
+  /// Orders histories, because each number exceeds the previous version. 0 without a history.
+  std::uint32_t get_version() const { return number + resize_count; }
+};
+
 /// The public description of a network: the contents of network.toml. A peer's copy is replaced
 /// between inputs when a newer signed one arrives, so read it at each use.
 struct NetworkConfig {
@@ -34,6 +49,8 @@ struct NetworkConfig {
   std::uint32_t serial = 0;
   /// The network::SignedNetwork with that serial, which replicas and supernodes pass on.
   Bytes signed_form;
+  /// The newest signed one. A peer accepts no reply of a directory that lacks it.
+  History history;
 
   std::string_view get_replica_host(std::size_t index) const {
     return index < replica_hosts.size() ? replica_hosts[index] : std::string_view();

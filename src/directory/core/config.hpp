@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/policy.hpp"
 #include "base/time.hpp"
+#include "directory/core/history_fence.hpp"
 #include "directory/core/keys.hpp"
 
 namespace cedarline::directory {
@@ -26,6 +28,8 @@ struct DirectoryConfig {
   std::size_t contact_table_size_max = 0;
   /// Equal in two processes only if their TimePoints have the same origin.
   std::uint64_t boot_clock_id = 0;
+  /// Outlasts the restarts of a replica's DirectoryCore. If null, no history is ever verified.
+  std::shared_ptr<HistoryFence> history_fence;
 };
 
 }  // namespace cedarline::directory

@@ -18,6 +18,8 @@ struct DirectoryCore {
       : suite(crypto_suite),
         replica_index(config.replica_index),
         network_id(derive_network_id(suite, config.keys.root_secret)),
+        history_fence(config.history_fence ? config.history_fence
+                                           : std::make_shared<HistoryFence>(suite)),
         state(now, store, config.replica_index, config.replica_count, config.contact_table_size_max,
               {config.boot_clock_id, proposer_id}),
         authority(suite, config.keys),
@@ -54,6 +56,10 @@ struct DirectoryCore {
                          .network_id = network_id,
                          .network_serial = authority.get_keys().network_serial,
                          .is_network_file_damaged = authority.get_keys().is_network_file_damaged};
+    const overlay::History history = history_fence->get_log_history();
+    status.history_number = history.number;
+    status.resize_count = history.resize_count;
+    status.replica_count = static_cast<std::uint8_t>(history.replica_count);
     admission.fill_status(now, status);
     const auto lock = state.lock_for_reading();
     status.revision = to_underlying(state.get_revision());
@@ -64,6 +70,7 @@ struct DirectoryCore {
   const crypto::Suite& suite;
   const std::uint32_t replica_index;
   const std::uint64_t network_id;
+  const std::shared_ptr<HistoryFence> history_fence;
   ReplicatedState state;
   Authority authority;
   Admission admission;

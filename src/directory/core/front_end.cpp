@@ -65,7 +65,13 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
   const auto tunnelled = parse_tunnelled_datagram(datagram, TunnelDirection::to_replica);
   const auto envelope = parse_request(tunnelled ? tunnelled->datagram : datagram);
   if (!envelope) {
-    handle_unparsed_datagram(source, datagram);
+    if (!core_.history_fence->try_handle_request(now, source, datagram, transport_)) {
+      handle_unparsed_datagram(source, datagram);
+    }
+    return;
+  }
+  const auto history_version = core_.history_fence->get_serving_version();
+  if (!history_version) {
     return;
   }
   if (policy_.booked_retries && socket_queue_.delay > queue_delay_max) {
@@ -90,8 +96,14 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
       .requester = {.source = source,
                     .tunnel_route = tunnelled ? std::optional(tunnelled->route) : std::nullopt,
                     .answer_size_max = static_cast<std::uint16_t>(answer_size_max),
+                    .history_version = *history_version,
                     .nonce = envelope->header.nonce},
       .is_admitted = is_admitted};
+  if (envelope->history_version > *history_version) {
+    sender_.send_rejection(input.requester, DatagramType::history_demand,
+                           core_.authority.get_keys().network_serial);
+    return;
+  }
   switch (envelope->type) {
     case DatagramType::password_request:
       handle_password_request(now, input);
@@ -220,7 +232,7 @@ std::optional<ByteView> FrontEnd::authenticate_request(Input& input) {
   ++statistics_.drops.unauthenticated;
   // Before the first signed configuration, no key has been retired.
   if (keys.network_serial != 0) {
-    sender_.send_unknown_key(input.requester, keys.network_serial);
+    sender_.send_rejection(input.requester, DatagramType::unknown_key, keys.network_serial);
   }
   return std::nullopt;
 }

@@ -53,15 +53,17 @@ void ReplySender::send_refusal(const Requester& requester, Duration retry_after,
   send_answer(requester, datagram);
 }
 
-void ReplySender::send_unknown_key(const Requester& requester, std::uint32_t network_serial) {
+void ReplySender::send_rejection(const Requester& requester, DatagramType type,
+                                 std::uint32_t network_serial) {
   wire::Writer datagram = start_answer(requester);
-  write_unknown_key(datagram, requester.nonce, network_serial);
+  write_rejection(datagram, type, requester.nonce, network_serial);
   send_answer(requester, datagram);
 }
 
 void ReplySender::send_reply(const Requester& requester, ByteView plaintext) {
   wire::Writer datagram = start_answer(requester);
-  write_reply(datagram, suite_, requester.key, requester.nonce, nonces_(), plaintext);
+  write_reply(datagram, suite_, requester.key, requester.nonce, nonces_(), plaintext,
+              requester.history_version);
   send_answer(requester, datagram);
 }
 

@@ -17,6 +17,9 @@ struct Requester {
   std::optional<TunnelRoute> tunnel_route;
   /// Over UDP, the size of the request, so that a forged source gains no amplification.
   std::uint16_t answer_size_max = 0;
+  /// HistoryFence::get_serving_version at the request's arrival. A later one would vouch for a log
+  /// that lacks it.
+  std::uint32_t history_version = 0;
   std::uint64_t nonce = 0;
   crypto::Key key{};
   /// Of `key`.
@@ -36,7 +39,7 @@ class ReplySender {
   /// These three are not encrypted, and do not use Requester::key.
   void send_cookie(const Requester& requester, std::uint64_t cookie);
   void send_refusal(const Requester& requester, Duration retry_after, const AdmissionToken& token);
-  void send_unknown_key(const Requester& requester, std::uint32_t network_serial);
+  void send_rejection(const Requester& requester, DatagramType type, std::uint32_t network_serial);
 
  private:
   void send_reply(const Requester& requester, ByteView plaintext);

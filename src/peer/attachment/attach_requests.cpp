@@ -123,6 +123,9 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
   if (response->network_serial() > context_.config.network.serial) {
     context_.broadcast.handle_network_serial(now, response->network_serial(), address);
   }
+  if (response->history_version() > context_.config.network.history.get_version()) {
+    context_.broadcast.handle_history_version(now, address);
+  }
   if (response->epoch_floor() != 0) {
     context_.broadcast.handle_epoch_floor_claimed(now, response->epoch_floor());
   }

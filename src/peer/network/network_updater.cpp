@@ -1,7 +1,8 @@
 #include "peer/network/network_updater.hpp"
 
 #include "link/link_table.hpp"
-#include "protocol/directory/network_request.hpp"
+#include "protocol/directory/history_request.hpp"
+#include "protocol/network/signed_history.hpp"
 #include "protocol/network/signed_network.hpp"
 
 namespace cedarline::peer {
@@ -9,7 +10,8 @@ namespace {
 
 using directory::DatagramType;
 
-constexpr std::uint8_t record_version = 1;
+/// Version 1 has no signed history.
+constexpr std::uint8_t record_version = 2;
 constexpr Rate request_rate{.units_per_second = 2, .burst_units = 3};
 /// A poll tries each replica in turn, and a few replicas repeatedly, until one answers.
 constexpr Duration poll_interval_max = 40s;
@@ -17,6 +19,8 @@ constexpr Duration poll_attempt_interval = 2s;
 constexpr int poll_attempts_max = overlay::replicas_max;
 /// No answer is larger than its request, so requests cannot multiply the load on an uplink.
 constexpr ByteArray<network::signed_form_size_max> padding{};
+/// To a supernode. Its first byte tells it from a request for the configuration.
+constexpr ByteArray<network::signed_history_size_max> history_link_request{1};
 
 static_assert(poll_interval_max + poll_attempts_max * poll_attempt_interval < 1min);
 static_assert(network::signed_form_size_max <= link::payload_size_max);
@@ -32,15 +36,27 @@ std::unique_ptr<overlay::PeerConfig> load_updatable_config(
   const Bytes record =
       environment.state_store.load_record(overlay::StateKey::network).value_or(Bytes());
   wire::Reader reader(record);
-  if (reader.read<std::uint8_t>() == record_version) {
+  if (const auto version = reader.read<std::uint8_t>(); version == 1 || version == record_version) {
     const auto pinned_key = reader.read<crypto::PublicKey>();
     const auto stored_key = reader.read<crypto::PublicKey>();
+    const ByteView signed_history =
+        reader.read_bytes(version == 1 ? 0 : reader.read<std::uint16_t>());
     // What was learned under a file with another signing key must verify under this file's.
     overlay::NetworkConfig trusted = config.network;
     trusted.signing_key = pinned_key == trusted.signing_key ? stored_key : trusted.signing_key;
     auto stored = network::verify_config(environment.suite, trusted, reader.read_remaining());
     if (stored && stored->serial > config.network.serial) {
       copy->network = std::move(*stored);
+    }
+    overlay::NetworkConfig& network = copy->network;
+    if (network.signing_key != config.network.signing_key &&
+        !network::verify_history(environment.suite, network.signing_key,
+                                 network.history.signed_form)) {
+      network.history = {};
+    }
+    auto history = network::verify_history(environment.suite, network.signing_key, signed_history);
+    if (history && history->get_version() > network.history.get_version()) {
+      network.history = std::move(*history);
     }
   }
   return copy;
@@ -105,6 +121,30 @@ void NetworkUpdater::handle_network_serial(TimePoint now, std::uint32_t serial,
   }
 }
 
+void NetworkUpdater::handle_history_version(TimePoint now, std::optional<Address> supernode) {
+  RateLimiter& limiter = supernode ? supernode_history_limiter_ : replica_history_limiter_;
+  if (!limiter.try_consume(now, request_rate)) {
+    return;
+  }
+  if (supernode) {
+    port_.send_request(now, port_.connect(now, *supernode), link::Channel::network_update,
+                       history_link_request, command_timeout,
+                       [this](TimePoint /*now*/, std::optional<ByteView> response) {
+                         adopt_history(response.value_or(ByteView()));
+                       });
+    return;
+  }
+  history_nonce_ = history_nonce_ != 0 ? history_nonce_ : context_.random() | 1;
+  const wire::Writer request =
+      directory::encode_history_request(history_nonce_, {}, network::signed_history_size_max);
+  for (const Protocol protocol : context_.links.get_protocol_selector().select_protocols(
+           now, link::ServerKind::replica, context_.links.get_preferred_protocol(), {})) {
+    for (const Address& replica : network_.replicas) {
+      context_.transport.send({replica, protocol}, request.get_view());
+    }
+  }
+}
+
 void NetworkUpdater::request_from_supernode(TimePoint now, const Address& supernode) {
   port_.send_request(now, port_.connect(now, supernode), link::Channel::network_update, padding,
                      command_timeout, [this](TimePoint now, std::optional<ByteView> response) {
@@ -131,6 +171,12 @@ void NetworkUpdater::request_from_replicas(TimePoint now, std::span<const Addres
 }
 
 bool NetworkUpdater::try_handle_reply(TimePoint now, ByteView datagram) {
+  if (const auto reply = directory::parse_network_datagram(DatagramType::history_reply, datagram)) {
+    if (history_nonce_ != 0 && reply->nonce == history_nonce_) {
+      adopt_history(reply->body);
+    }
+    return true;
+  }
   const auto reply = directory::parse_network_datagram(DatagramType::network_reply, datagram);
   if (reply && nonce_ != 0 && reply->nonce == nonce_) {
     adopt_config(now, reply->body);
@@ -142,9 +188,38 @@ bool NetworkUpdater::try_handle_reply(TimePoint now, ByteView datagram) {
 }
 
 void NetworkUpdater::handle_message(TimePoint now, const link::Message& message) {
-  if (message.request && message.payload.size() >= network_.signed_form.size()) {
-    port_.send_response(now, *message.request, network_.signed_form);
+  const Bytes& signed_form =
+      wire::Reader(message.payload).read<std::uint8_t>() == history_link_request[0]
+          ? network_.history.signed_form
+          : network_.signed_form;
+  if (message.request && message.payload.size() >= signed_form.size()) {
+    port_.send_response(now, *message.request, signed_form);
   }
+}
+
+void NetworkUpdater::adopt_history(ByteView signed_form) {
+  if (std::ranges::equal(signed_form, network_.history.signed_form)) {
+    return;
+  }
+  auto history = network::verify_history(context_.suite, network_.signing_key, signed_form);
+  if (history && history->get_version() > network_.history.get_version()) {
+    network_.history = std::move(*history);
+    history_nonce_ = 0;
+    store_record();
+  }
+}
+
+// If the write is lost, the peer learns both documents again.
+void NetworkUpdater::store_record() {
+  const Bytes& signed_history = network_.history.signed_form;
+  wire::Writer prefix;
+  prefix
+      .write(record_version, pinned_key_, network_.signing_key,
+             static_cast<std::uint16_t>(signed_history.size()))
+      .write_bytes(signed_history);
+  Bytes record = to_bytes(prefix.get_view());
+  record.insert(record.end(), network_.signed_form.begin(), network_.signed_form.end());
+  context_.state_store.queue_record(overlay::StateKey::network, record);
 }
 
 void NetworkUpdater::adopt_config(TimePoint now, ByteView signed_form) {
@@ -158,10 +233,7 @@ void NetworkUpdater::adopt_config(TimePoint now, ByteView signed_form) {
   network_ = std::move(*config);
   nonce_ = 0;
   context_.links.set_ticket_keys(network_.ticket_keys);
-  wire::Writer record;
-  record.write(record_version, pinned_key_, network_.signing_key).write_bytes(network_.signed_form);
-  // If the write is lost, the peer learns the configuration again.
-  context_.state_store.queue_record(overlay::StateKey::network, record.get_view());
+  store_record();
   context_.observer.handle_network_config();
   context_.broadcast.handle_change(now, overlay::Change::network_changed);
 }

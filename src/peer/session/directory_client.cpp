@@ -3,6 +3,7 @@
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
 #include "peer/session/errors.hpp"
+#include "protocol/directory/history_request.hpp"
 
 namespace cedarline::peer {
 namespace {
@@ -290,19 +291,25 @@ void DirectoryClient::transmit_request(TimePoint now, Exchange& exchange, const 
   }
   const std::uint64_t nonce = context_.random();
   exchange.transmissions.push_back({nonce, now, path});
-  wire::Writer datagram = directory::encode_request(
-      context_.suite, request.key, {nonce, cookie, request.token}, request.plaintext);
+  wire::Writer datagram =
+      directory::encode_request(context_.suite, request.key, {nonce, cookie, request.token},
+                                request.plaintext, context_.config.network.history.get_version());
   if (path.protocol == Protocol::udp) {
     datagram.pad_to(directory::reply_overhead + request.reply_size_max);
   }
   if (request.attempt_kind || request.key.type == DatagramType::probe_request) {
     context_.observer.handle_trace(overlay::DirectoryDatagramSent{});
   }
+  send_datagram(now, path, datagram, request.deadline);
+}
+
+void DirectoryClient::send_datagram(TimePoint now, const Path& path, const wire::Writer& datagram,
+                                    TimePoint deadline) {
   if (path.tunnel) {
     wire::Writer payload;
     payload.write(path.replica_index).write_bytes(datagram.get_view());
     port_.send_message(now, port_.connect(now, *path.tunnel), link::Channel::tunnel_server,
-                       payload.get_view(), request.deadline);
+                       payload.get_view(), deadline);
   } else {
     context_.transport.send({context_.config.network.replicas[path.replica_index], path.protocol},
                             datagram.get_view());
@@ -404,6 +411,8 @@ void DirectoryClient::handle_answer(TimePoint now, ByteView datagram) {
       handle_cookie(now, id, transmission, answer->cookie);
     } else if (answer->type == DatagramType::redirect) {
       handle_redirect(now, exchange, transmission.path, answer->replica_index);
+    } else if (answer->type == DatagramType::history_demand) {
+      handle_history_demand(now, exchange, transmission.path, answer->network_serial);
     } else if (answer->type == DatagramType::version_notice) {
       handle_version_notice(exchange, transmission.path, answer->replica_wire_version);
     } else {
@@ -422,6 +431,17 @@ void DirectoryClient::handle_reply(TimePoint now, RequestId id, const Transmissi
   if (!plaintext) {
     ++context_.drops.unauthenticated;
     return;
+  }
+  const std::uint32_t history_version = context_.config.network.history.get_version();
+  if (reply.history_version < history_version) {
+    // The history arrived after the request had left, and the replica may lack it.
+    Exchange& exchange = exchanges_.at(id);
+    transmit_request(now, exchange, transmission.path,
+                     exchange.request.requires_direct_udp ? udp_cookie_ : 0);
+    return;
+  }
+  if (reply.history_version > history_version) {
+    context_.broadcast.handle_history_version(now, transmission.path.tunnel);
   }
   prefer_path(now, transmission);
   wire::Reader reader(*plaintext);
@@ -469,6 +489,21 @@ void DirectoryClient::handle_redirect(TimePoint now, Exchange& exchange, Path pa
       !std::exchange(exchange.is_redirected, true)) {
     path.replica_index = replica_index;
     transmit_request(now, exchange, path, exchange.request.requires_direct_udp ? udp_cookie_ : 0);
+  }
+}
+
+// The replica either has the history in its log, and then serves the repeated request, or stops.
+void DirectoryClient::handle_history_demand(TimePoint now, Exchange& exchange, const Path& path,
+                                            std::uint32_t network_serial) {
+  const overlay::NetworkConfig& network = context_.config.network;
+  send_datagram(now, path, directory::encode_history_request(0, network.history.signed_form, 0),
+                exchange.request.deadline);
+  if (!std::exchange(exchange.is_history_offered, true)) {
+    transmit_request(now, exchange, path, exchange.request.requires_direct_udp ? udp_cookie_ : 0);
+  }
+  // The key that signed the history may have been replaced.
+  if (network_serial > network.serial) {
+    context_.broadcast.handle_network_serial(now, network_serial, path.tunnel);
   }
 }
 

@@ -136,6 +136,7 @@ class DirectoryClient final : private link::Handler {
     std::uint8_t refusal_count = 0;
     bool is_redirected = false;
     bool is_key_rejected = false;
+    bool is_history_offered = false;
     std::uint32_t replica_rotation = 0;
     std::uint8_t tunnel_step_count = 0;
     /// Observer::count_routed_sends before the first transmission of a write.
@@ -159,6 +160,8 @@ class DirectoryClient final : private link::Handler {
   Duration get_step_timeout(const Exchange& exchange) const;
   void run_step(TimePoint now, Exchange& exchange);
   void transmit_request(TimePoint now, Exchange& exchange, const Path& path, std::uint64_t cookie);
+  void send_datagram(TimePoint now, const Path& path, const wire::Writer& datagram,
+                     TimePoint deadline);
   Duration get_retransmit_timeout(const Path& path) const;
   Duration get_retransmit_timeout_max() const;
   bool is_provably_unsent(const Exchange& exchange) const;
@@ -171,6 +174,8 @@ class DirectoryClient final : private link::Handler {
                      std::uint64_t cookie);
   void refresh_key(TimePoint now, RequestId id, Exchange& exchange);
   void handle_redirect(TimePoint now, Exchange& exchange, Path path, std::uint8_t replica_index);
+  void handle_history_demand(TimePoint now, Exchange& exchange, const Path& path,
+                             std::uint32_t network_serial);
   static void handle_version_notice(Exchange& exchange, const Path& path,
                                     std::uint8_t replica_wire_version);
   void handle_refusal(TimePoint now, RequestId id, const Transmission& transmission,

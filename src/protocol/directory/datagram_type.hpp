@@ -23,6 +23,9 @@ enum class DatagramType : std::uint8_t {
   network_reply,
   takeover_notice,  ///< From a replica to a supernode.
   notice_acknowledgement,
+  history_demand,   ///< The request names a history that the replica has not verified.
+  history_request,  ///< Offers the sender's signed history, and asks for the replica's.
+  history_reply,
   /// Has no header, and is never sent as a type: see write_version_notice.
   version_notice,
 };

@@ -51,13 +51,14 @@ crypto::Key derive_password_request_key(const crypto::Suite& suite,
 }
 
 wire::Writer encode_request(const crypto::Suite& suite, const RequestKey& key,
-                            const RequestHeader& header, ByteView plaintext) {
+                            const RequestHeader& header, ByteView plaintext,
+                            std::uint32_t history_version) {
   wire::Writer writer;
   wire::write_header(writer, wire::Family::directory, key.type);
   writer.write(header);
   if (key.type != DatagramType::probe_request) {
     std::visit([&](const auto& id) { writer.write(id); }, key.id);
-    writer.write(static_cast<std::uint16_t>(plaintext.size()));
+    writer.write(history_version, static_cast<std::uint16_t>(plaintext.size()));
     write_ciphertext(writer, 0, suite, key.key, header.nonce, plaintext);
   }
   return writer;
@@ -73,6 +74,7 @@ std::optional<RequestEnvelope> parse_request(ByteView datagram) {
   if (*type != DatagramType::probe_request) {
     request.key_id = *type == DatagramType::password_request ? KeyId(reader.read<ExchangeId>())
                                                              : KeyId(reader.read<CredentialId>());
+    request.history_version = reader.read<std::uint32_t>();
     const std::size_t plaintext_size = reader.read<std::uint16_t>();
     request.associated_data = datagram.first(datagram.size() - reader.get_remaining_size());
     request.ciphertext = reader.read_bytes(plaintext_size + crypto::aead_tag_size);
@@ -86,10 +88,11 @@ std::optional<ByteView> decrypt_request(const crypto::Suite& suite, const crypto
 }
 
 void write_reply(wire::Writer& writer, const crypto::Suite& suite, const crypto::Key& key,
-                 std::uint64_t request_nonce, std::uint64_t nonce, ByteView plaintext) {
+                 std::uint64_t request_nonce, std::uint64_t nonce, ByteView plaintext,
+                 std::uint32_t history_version) {
   const std::size_t offset = writer.size();
   wire::write_header(writer, wire::Family::directory, DatagramType::reply);
-  writer.write(request_nonce, nonce);
+  writer.write(request_nonce, nonce, history_version);
   write_ciphertext(writer, offset, suite, key, nonce, plaintext);
 }
 
@@ -110,9 +113,9 @@ void write_redirect(wire::Writer& writer, std::uint64_t request_nonce, std::uint
   writer.write(request_nonce, replica_index);
 }
 
-void write_unknown_key(wire::Writer& writer, std::uint64_t request_nonce,
-                       std::uint32_t network_serial) {
-  wire::write_header(writer, wire::Family::directory, DatagramType::unknown_key);
+void write_rejection(wire::Writer& writer, DatagramType type, std::uint64_t request_nonce,
+                     std::uint32_t network_serial) {
+  wire::write_header(writer, wire::Family::directory, type);
   writer.write(request_nonce, network_serial);
 }
 
@@ -148,6 +151,7 @@ std::optional<AnswerEnvelope> parse_answer(ByteView datagram) {
   switch (*type) {
     case DatagramType::reply:
       answer.nonce = reader.read<std::uint64_t>();
+      answer.history_version = reader.read<std::uint32_t>();
       answer.associated_data = datagram.first(datagram.size() - reader.get_remaining_size());
       answer.ciphertext = reader.read_remaining();
       break;
@@ -162,6 +166,7 @@ std::optional<AnswerEnvelope> parse_answer(ByteView datagram) {
       answer.replica_index = reader.read<std::uint8_t>();
       break;
     case DatagramType::unknown_key:
+    case DatagramType::history_demand:
       answer.network_serial = reader.read<std::uint32_t>();
       break;
     default:

@@ -12,9 +12,9 @@
 namespace cedarline::directory {
 
 /// Leaves room for the wrapping of a tunnel.
-inline constexpr std::size_t envelope_size_max = 1140;
+inline constexpr std::size_t envelope_size_max = 1144;
 inline constexpr std::size_t reply_overhead =
-    wire::header_size + 2 * sizeof(std::uint64_t) + crypto::aead_tag_size;
+    wire::header_size + 2 * sizeof(std::uint64_t) + sizeof(std::uint32_t) + crypto::aead_tag_size;
 inline constexpr std::size_t reply_plaintext_size_max = envelope_size_max - reply_overhead;
 
 /// A booked retry slot. Opaque to the client; all zeros when it has none.
@@ -55,6 +55,8 @@ struct RequestKey {
 struct RequestEnvelope {
   DatagramType type{};
   RequestHeader header;
+  /// overlay::History::get_version of the client. A probe has none.
+  std::uint32_t history_version = 0;
   KeyId key_id;
   ByteView associated_data;
   ByteView ciphertext;
@@ -70,6 +72,8 @@ struct AnswerEnvelope {
   std::uint8_t replica_index = 0;
   std::uint8_t replica_wire_version = 0;
   std::uint32_t network_serial = 0;
+  /// Of the signed history under which the replica accepted the request.
+  std::uint32_t history_version = 0;
   std::uint64_t nonce = 0;
   ByteView associated_data;
   ByteView ciphertext;
@@ -87,19 +91,22 @@ crypto::Key derive_password_request_key(const crypto::Suite& suite,
 
 /// The caller pads the result to the size of the largest reply.
 wire::Writer encode_request(const crypto::Suite& suite, const RequestKey& key,
-                            const RequestHeader& header, ByteView plaintext);
+                            const RequestHeader& header, ByteView plaintext,
+                            std::uint32_t history_version = 0);
 std::optional<RequestEnvelope> parse_request(ByteView datagram);
 std::optional<ByteView> decrypt_request(const crypto::Suite& suite, const crypto::Key& key,
                                         const RequestEnvelope& request, PlaintextBuffer& buffer);
 
 void write_reply(wire::Writer& writer, const crypto::Suite& suite, const crypto::Key& key,
-                 std::uint64_t request_nonce, std::uint64_t nonce, ByteView plaintext);
+                 std::uint64_t request_nonce, std::uint64_t nonce, ByteView plaintext,
+                 std::uint32_t history_version = 0);
 void write_cookie(wire::Writer& writer, std::uint64_t request_nonce, std::uint64_t cookie);
 void write_refusal(wire::Writer& writer, std::uint64_t request_nonce, Duration retry_after,
                    const AdmissionToken& token);
 void write_redirect(wire::Writer& writer, std::uint64_t request_nonce, std::uint8_t replica_index);
-void write_unknown_key(wire::Writer& writer, std::uint64_t request_nonce,
-                       std::uint32_t network_serial);
+/// `type` is unknown_key or history_demand. Either can follow from an outdated configuration.
+void write_rejection(wire::Writer& writer, DatagramType type, std::uint64_t request_nonce,
+                     std::uint32_t network_serial);
 
 /// The answer to a request of another wire version: a zero byte, this version and the request's
 /// nonce. Its layout, and the first 11 bytes of a request, are the same in all later versions.

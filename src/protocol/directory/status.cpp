@@ -41,6 +41,7 @@ Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
   writer.write(static_cast<std::uint8_t>(status.network_serial.has_value()),
                status.network_serial.value_or(0),
                static_cast<std::uint8_t>(status.is_network_file_damaged));
+  writer.write(status.history_number, status.resize_count, status.replica_count);
   return to_bytes(writer.get_view());
 }
 
@@ -77,10 +78,14 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
     status.recovery_advice->copy_count = copy_count;
   }
   status.network_id = extension.read<std::uint64_t>();
-  if (extension.read<std::uint8_t>() != 0) {
-    status.network_serial = extension.read<std::uint32_t>();
-    status.is_network_file_damaged = extension.read<std::uint8_t>() != 0;
+  const bool has_network_serial = extension.read<std::uint8_t>() != 0;
+  if (const auto serial = extension.read<std::uint32_t>(); has_network_serial) {
+    status.network_serial = serial;
   }
+  status.is_network_file_damaged = extension.read<std::uint8_t>() != 0;
+  status.history_number = extension.read<std::uint32_t>();
+  status.resize_count = extension.read<std::uint32_t>();
+  status.replica_count = extension.read<std::uint8_t>();
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
 }
 

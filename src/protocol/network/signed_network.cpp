@@ -5,31 +5,14 @@
 #include <fmt/core.h>
 
 #include "base/result.hpp"
-#include "protocol/network/network.pb.h"
+#include "protocol/network/signature_chain.hpp"
+#include "protocol/network/signed_history.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::network {
 namespace {
 
 constexpr const char* description_label = "cedarline network description";
-constexpr const char* endorsement_label = "cedarline network signer";
-
-std::string sign_field(const crypto::Suite& suite, const crypto::SigningKeyPair& keys,
-                       const std::string& message) {
-  return std::string(as_string_view(suite.sign_message(keys, as_byte_view(message))));
-}
-
-bool verify_field(const crypto::Suite& suite, const crypto::PublicKey& key,
-                  const std::string& message, const std::string& signature_field) {
-  const auto signature = wire::parse_fixed_field<crypto::Signature>(signature_field);
-  return signature && suite.verify_signature(key, as_byte_view(message), *signature);
-}
-
-/// Includes the signers, so that nobody can remove an endorsement that an older client needs.
-std::string encode_signed_fields(SignedNetwork message) {
-  message.clear_signature();
-  return description_label + message.SerializeAsString();
-}
 
 Description build_description(const overlay::NetworkConfig& config) {
   Description description;
@@ -45,19 +28,6 @@ Description build_description(const overlay::NetworkConfig& config) {
   }
   description.set_password_salt(config.password_salt);
   return description;
-}
-
-/// Follows the endorsements from `key` as far as they verify.
-crypto::PublicKey find_newest_signer(const crypto::Suite& suite, const SignedNetwork& message,
-                                     crypto::PublicKey key) {
-  for (int index = 1; index < message.signers_size(); ++index) {
-    const Signer& signer = message.signers(index);
-    if (message.signers(index - 1).key() == as_string_view(key) &&
-        verify_field(suite, key, endorsement_label + signer.key(), signer.endorsement())) {
-      key = wire::parse_fixed_field<crypto::PublicKey>(signer.key()).value_or(key);
-    }
-  }
-  return key;
 }
 
 Address select_address(const overlay::NetworkConfig& trusted, const Replica& replica) {
@@ -85,16 +55,14 @@ void sign_config(const crypto::Suite& suite, const crypto::SigningKeyPair& previ
   }
   if (keys.public_key != config.signing_key) {
     CEDARLINE_CHECK(previous_keys.public_key == config.signing_key);
-    Signer& signer = *message.add_signers();
-    signer.set_key(keys.public_key.data(), keys.public_key.size());
-    signer.set_endorsement(sign_field(suite, previous_keys, endorsement_label + signer.key()));
+    add_signer(suite, previous_keys, keys, message);
   }
   if (message.signers_size() > signers_max) {
     message.mutable_signers()->DeleteSubrange(0, message.signers_size() - signers_max);
     message.mutable_signers(0)->clear_endorsement();
   }
   message.set_description(build_description(config).SerializeAsString());
-  message.set_signature(sign_field(suite, keys, encode_signed_fields(message)));
+  sign_document(suite, keys, description_label, message);
   if (message.ByteSizeLong() > signed_form_size_max) {
     throw InputError(fmt::format(
         "the signed configuration has {} bytes; the limit is {}: shorten the host names",
@@ -111,17 +79,16 @@ std::optional<overlay::NetworkConfig> verify_config(const crypto::Suite& suite,
   if (!message || signed_form.size() > signed_form_size_max) {
     return std::nullopt;
   }
-  const crypto::PublicKey key = find_newest_signer(suite, *message, trusted.signing_key);
+  const auto key = verify_document(suite, trusted.signing_key, description_label, *message);
   const auto description = wire::parse_message<Description>(as_byte_view(message->description()));
-  if (!verify_field(suite, key, encode_signed_fields(*message), message->signature()) ||
-      !description || description->replicas().empty() ||
+  if (!key || !description || description->replicas().empty() ||
       std::cmp_greater(description->replicas_size(), overlay::replicas_max)) {
     return std::nullopt;
   }
   overlay::NetworkConfig config{.directory_key = read_key(description->directory_key()),
                                 .password_cost = trusted.password_cost,
                                 .password_salt = description->password_salt(),
-                                .signing_key = key,
+                                .signing_key = *key,
                                 .serial = description->serial(),
                                 .signed_form = to_bytes(signed_form)};
   for (const Replica& replica : description->replicas()) {
@@ -130,6 +97,10 @@ std::optional<overlay::NetworkConfig> verify_config(const crypto::Suite& suite,
   }
   std::ranges::transform(description->ticket_keys(), std::back_inserter(config.ticket_keys),
                          read_key);
+  // A replica cannot verify the history of a key that has been replaced.
+  if (*key == trusted.signing_key || verify_history(suite, *key, trusted.history.signed_form)) {
+    config.history = trusted.history;
+  }
   return config;
 }
 

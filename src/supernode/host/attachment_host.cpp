@@ -146,6 +146,7 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   response.set_has_address_changed(previous != nullptr &&
                                    previous->client.address != entry->client.address);
   response.set_network_serial(context_.config.network.serial);
+  response.set_history_version(context_.config.network.history.get_version());
   response.set_epoch_floor(parameters_.epoch_floor);
   response.set_is_primary(entry->client.is_primary);
   response.set_load_permille(static_cast<std::uint32_t>(1000 * get_slot_load()));

@@ -1,5 +1,6 @@
 #include "supernode/tunnel/directory_tunnel.hpp"
 
+#include "protocol/directory/history_request.hpp"
 #include "protocol/directory/tunnel_rate.hpp"
 
 namespace cedarline::supernode {
@@ -31,7 +32,8 @@ void DirectoryTunnel::handle_message(TimePoint now, const link::Message& message
   const std::size_t replica_index = reader.read<std::uint8_t>();
   const ByteView request = reader.read_remaining();
   const std::vector<Address>& replicas = context_.config.network.replicas;
-  if (replica_index >= replicas.size() || !directory::parse_request(request)) {
+  if (replica_index >= replicas.size() ||
+      (!directory::parse_request(request) && !directory::parse_history_request(request))) {
     ++context_.drops.malformed;
     return;
   }
