@@ -92,6 +92,8 @@ class Listener {
   /// `supernode`, or else the directory, claims to hold the network configuration with `serial`.
   virtual void handle_network_serial(TimePoint /*now*/, std::uint32_t /*serial*/,
                                      std::optional<Address> /*supernode*/) {}
+  /// `supernode`, or else the directory, claims to hold a newer signed history than this peer.
+  virtual void handle_history_version(TimePoint /*now*/, std::optional<Address> /*supernode*/) {}
 };
 
 /// The timer contract is that of Node, except that handle_timeout is called only when it is due.

@@ -165,6 +165,12 @@ struct Peer::Components final : overlay::Listener,
     }
   }
 
+  void handle_history_version(TimePoint now, std::optional<Address> source) override {
+    if (network_updater) {
+      network_updater->handle_history_version(now, source);
+    }
+  }
+
   void advance_uplink(TimePoint now) const {
     if (uplink) {
       uplink->advance_time(now);
