@@ -99,11 +99,6 @@ void FrontEnd::dispatch_datagram(TimePoint now, const Endpoint& source, ByteView
                     .history_version = *history_version,
                     .nonce = envelope->header.nonce},
       .is_admitted = is_admitted};
-  if (envelope->history_version > *history_version) {
-    sender_.send_rejection(input.requester, DatagramType::history_demand,
-                           core_.authority.get_keys().network_serial);
-    return;
-  }
   switch (envelope->type) {
     case DatagramType::password_request:
       handle_password_request(now, input);
@@ -221,6 +216,10 @@ std::optional<ByteView> FrontEnd::authenticate_request(Input& input) {
     if (const auto plaintext =
             key ? decrypt_request(core_.suite, *key, input.envelope, plaintext_buffer_)
                 : std::nullopt) {
+      if (input.envelope.history_version > input.requester.history_version) {
+        sender_.send_rejection(input.requester, DatagramType::history_demand, keys.network_serial);
+        return std::nullopt;
+      }
       input.requester.key = *key;
       input.requester.generation = &generation;
       if (const auto* exchange = std::get_if<ExchangeId>(&input.envelope.key_id)) {

@@ -57,7 +57,8 @@ class FrontEnd final : public Node {
   void handle_probe_request(TimePoint now, const Input& input);
   void handle_session_request(TimePoint now, Input& input);
 
-  /// Sets the requester's key. The plaintext is valid until the next call.
+  /// Sets the requester's key. The plaintext is valid until the next call. A request under a
+  /// history that the replica has not verified gets none.
   std::optional<ByteView> authenticate_request(Input& input);
   std::optional<crypto::Key> find_request_key(const KeyGeneration& generation,
                                               const RequestEnvelope& request) const;

@@ -393,6 +393,8 @@ void DirectoryClient::handle_answer(TimePoint now, ByteView datagram) {
     }
     if (answer->type == DatagramType::unknown_key) {
       if (!std::exchange(exchange.is_key_rejected, true)) {
+        // The replica may have been rolled back to before a rotation.
+        offer_history(now, exchange, match->path);
         refresh_key(now, id, exchange);
       }
       context_.broadcast.handle_network_serial(now, answer->network_serial, match->path.tunnel);
@@ -492,12 +494,19 @@ void DirectoryClient::handle_redirect(TimePoint now, Exchange& exchange, Path pa
   }
 }
 
+void DirectoryClient::offer_history(TimePoint now, const Exchange& exchange, const Path& path) {
+  if (const Bytes& signed_form = context_.config.network.history.signed_form;
+      !signed_form.empty()) {
+    send_datagram(now, path, directory::encode_history_request(0, signed_form, 0),
+                  exchange.request.deadline);
+  }
+}
+
 // The replica either has the history in its log, and then serves the repeated request, or stops.
 void DirectoryClient::handle_history_demand(TimePoint now, Exchange& exchange, const Path& path,
                                             std::uint32_t network_serial) {
   const overlay::NetworkConfig& network = context_.config.network;
-  send_datagram(now, path, directory::encode_history_request(0, network.history.signed_form, 0),
-                exchange.request.deadline);
+  offer_history(now, exchange, path);
   if (!std::exchange(exchange.is_history_offered, true)) {
     transmit_request(now, exchange, path, exchange.request.requires_direct_udp ? udp_cookie_ : 0);
   }

@@ -174,6 +174,7 @@ class DirectoryClient final : private link::Handler {
                      std::uint64_t cookie);
   void refresh_key(TimePoint now, RequestId id, Exchange& exchange);
   void handle_redirect(TimePoint now, Exchange& exchange, Path path, std::uint8_t replica_index);
+  void offer_history(TimePoint now, const Exchange& exchange, const Path& path);
   void handle_history_demand(TimePoint now, Exchange& exchange, const Path& path,
                              std::uint32_t network_serial);
   static void handle_version_notice(Exchange& exchange, const Path& path,
