@@ -49,6 +49,10 @@ struct ClientOptions {
   /// and calls send_audio_frame. `sequence` counts them from 0; they may be lost or reordered.
   std::function<void(CallId, std::uint32_t sequence, std::span<const std::uint8_t> frame)>
       on_audio_frame;
+  /// With on_audio_frame: from now on, frames of this call should have at most `frame_size_max`
+  /// bytes. Each call starts at 400. It falls to 20 (8 kbit/s) while a link or relay is short of
+  /// bandwidth. Larger frames stay valid, but those that do not fit are then dropped.
+  std::function<void(CallId, std::size_t frame_size_max)> on_audio_rate;
 };
 
 /// Every function is thread-safe. Those that return a Reply block, for at most 5 s, and report

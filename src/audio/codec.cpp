@@ -1,5 +1,7 @@
 #include "audio/codec.hpp"
 
+#include <algorithm>
+
 #include "base/check.hpp"
 
 namespace cedarline::audio {
@@ -17,6 +19,11 @@ Encoder::Encoder()
   opus_encoder_ctl(state_.get(), OPUS_SET_BITRATE(encoded_bits_per_second));
   // In-band FEC stays off: at this constant rate it distorts lossless calls (journal/voice.md).
   opus_encoder_ctl(state_.get(), OPUS_SET_VBR(0));
+}
+
+void Encoder::set_frame_size_max(std::size_t size) {
+  const auto bit_count = static_cast<int>(8 * std::min(size, encoded_frame_size));
+  opus_encoder_ctl(state_.get(), OPUS_SET_BITRATE(bit_count * int{1s / audio_frame_interval}));
 }
 
 Bytes Encoder::encode_frame(const PcmFrame& frame) {

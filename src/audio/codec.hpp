@@ -18,6 +18,8 @@ static_assert(encoded_frame_size <= audio_frame_size_max);
 class Encoder {
  public:
   Encoder();
+  /// Lowers the bit rate to frames of `size` bytes, or restores it.
+  void set_frame_size_max(std::size_t size);
   Bytes encode_frame(const PcmFrame& frame);
 
  private:

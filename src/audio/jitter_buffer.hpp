@@ -7,13 +7,14 @@
 
 namespace cedarline::audio {
 
-/// Reorders frames and delays them. A late frame raises the delay, and a period without one lowers
-/// it. All quantities are in frames.
+/// Reorders frames and delays them. A late frame raises the delay, and a period that did not need
+/// it lowers it. All quantities are in frames.
 class JitterBuffer {
  public:
   static constexpr std::int64_t target_depth_min = 2;
-  static constexpr std::int64_t target_depth_max = 12;
-  static constexpr std::int64_t depth_max = 25;
+  static constexpr std::int64_t target_depth_max = 20;
+  /// Leaves room for a packet of several frames.
+  static constexpr std::int64_t depth_max = 32;
 
   void insert_frame(std::uint32_t sequence, Bytes frame);
 
@@ -32,8 +33,12 @@ class JitterBuffer {
   std::int64_t target_depth_ = target_depth_min;
   /// For this many intervals playout stands still, which raises the delay.
   std::int64_t hold_count_ = 0;
-  std::int64_t intervals_since_late_frame_ = 0;
+  /// The intervals for which playout has waited with an empty buffer.
+  std::int64_t underrun_count_ = 0;
+  std::int64_t interval_count_ = 0;
   std::int64_t window_depth_min_ = depth_max;
+  /// The same for the period after which the target may fall.
+  std::int64_t period_depth_min_ = depth_max;
 };
 
 }  // namespace cedarline::audio

@@ -13,7 +13,8 @@ inline constexpr int frame_sample_count = sample_rate * audio_frame_interval / 1
 
 using PcmFrame = std::array<std::int16_t, frame_sample_count>;
 
-/// Sources and sinks never block, and throw std::runtime_error when they fail for good.
+/// Sources and sinks do not wait for samples or room, and throw std::runtime_error when they fail
+/// for good.
 class Source {
  public:
   virtual ~Source() = default;

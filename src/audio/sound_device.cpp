@@ -16,11 +16,18 @@ namespace {
 /// frame is dropped or one frame of silence is inserted.
 constexpr Duration device_buffer_duration = 4 * audio_frame_interval;
 
+/// A device that reports no error but transfers nothing for this many frames has failed.
+constexpr int stalled_frames_max = 3s / audio_frame_interval;
+
+std::string describe_device(const std::string& name, snd_pcm_stream_t direction) {
+  return fmt::format("{} device {:?}", direction == SND_PCM_STREAM_CAPTURE ? "capture" : "playback",
+                     name);
+}
+
 class SoundDevice final : public Source, public Sink {
  public:
   SoundDevice(const std::string& name, snd_pcm_stream_t direction)
-      : description_(fmt::format(
-            "{} device {:?}", direction == SND_PCM_STREAM_CAPTURE ? "capture" : "playback", name)) {
+      : description_(describe_device(name, direction)) {
     // For this thread only. ALSA would otherwise print a page of diagnostics on standard error.
     snd_lib_error_set_local([](const char*, int, const char*, int, const char*, va_list) {});
     snd_pcm_t* handle = nullptr;
@@ -36,14 +43,14 @@ class SoundDevice final : public Source, public Sink {
       check_result(snd_pcm_start(handle_.get()));
     }
     PcmFrame frame{};
-    if (can_transfer_frame()) {
+    if (try_start_transfer()) {
       recover_from_error(snd_pcm_readi(handle_.get(), frame.data(), frame_sample_count));
     }
     return frame;
   }
 
   void write_frame(const PcmFrame& frame) override {
-    if (can_transfer_frame()) {
+    if (try_start_transfer()) {
       recover_from_error(snd_pcm_writei(handle_.get(), frame.data(), frame_sample_count));
     }
     // Playback starts by itself only when the buffer is exactly full.
@@ -53,6 +60,12 @@ class SoundDevice final : public Source, public Sink {
   }
 
  private:
+  bool try_start_transfer() {
+    stalled_frame_count_ = can_transfer_frame() ? 0 : stalled_frame_count_ + 1;
+    check_result(stalled_frame_count_ > stalled_frames_max ? -ETIMEDOUT : 0);
+    return stalled_frame_count_ == 0;
+  }
+
   bool can_transfer_frame() {
     const snd_pcm_sframes_t sample_count = snd_pcm_avail(handle_.get());
     recover_from_error(sample_count);
@@ -74,6 +87,7 @@ class SoundDevice final : public Source, public Sink {
   }
 
   std::string description_;
+  int stalled_frame_count_ = 0;
   std::unique_ptr<snd_pcm_t, decltype(&snd_pcm_close)> handle_{nullptr, snd_pcm_close};
 };
 
@@ -85,6 +99,22 @@ std::unique_ptr<Source> open_capture_device(const std::string& name) {
 
 std::unique_ptr<Sink> open_playback_device(const std::string& name) {
   return std::make_unique<SoundDevice>(name, SND_PCM_STREAM_PLAYBACK);
+}
+
+std::unique_ptr<DeviceWorker> create_capture_worker(const std::string& name) {
+  return std::make_unique<DeviceWorker>(describe_device(name, SND_PCM_STREAM_CAPTURE), [name] {
+    return [source = std::shared_ptr(open_capture_device(name))](PcmFrame& frame) {
+      frame = source->read_frame();
+    };
+  });
+}
+
+std::unique_ptr<DeviceWorker> create_playback_worker(const std::string& name) {
+  return std::make_unique<DeviceWorker>(describe_device(name, SND_PCM_STREAM_PLAYBACK), [name] {
+    return [sink = std::shared_ptr(open_playback_device(name))](const PcmFrame& frame) {
+      sink->write_frame(frame);
+    };
+  });
 }
 
 }  // namespace cedarline::audio

@@ -31,6 +31,11 @@ VoiceEngine::VoiceEngine(AudioOptions options, Callbacks callbacks)
     : options_(std::move(options)),
       callbacks_(std::move(callbacks)),
       recording_(open_recording(options_)),
+      capture_(options_.sound_device.empty() || !options_.input_file.empty()
+                   ? nullptr
+                   : create_capture_worker(options_.sound_device)),
+      playback_(options_.sound_device.empty() ? nullptr
+                                              : create_playback_worker(options_.sound_device)),
       frame_timer_(loop_, [this](TimePoint now) { process_frame(now); }),
       thread_(loop_) {}
 
@@ -42,7 +47,20 @@ void VoiceEngine::stop_call(CallId call_id) {
   loop_.post([this, call_id] {
     if (call_ && call_->id == call_id) {
       call_.reset();
+      for (DeviceWorker* worker : {capture_.get(), playback_.get()}) {
+        if (worker != nullptr) {
+          worker->close_device();
+        }
+      }
       frame_timer_.set_deadline(no_deadline);
+    }
+  });
+}
+
+void VoiceEngine::set_frame_size_max(CallId call_id, std::size_t size) {
+  loop_.post([this, call_id, size] {
+    if (call_ && call_->id == call_id) {
+      call_->encoder.set_frame_size_max(size);
     }
   });
 }
@@ -58,12 +76,7 @@ void VoiceEngine::receive_frame(CallId call_id, std::uint32_t sequence, Bytes fr
 void VoiceEngine::open_call(CallId call_id) {
   call_ = Call{.id = call_id, .is_recording = recording_ != nullptr};
   if (!options_.input_file.empty()) {
-    try_action([&] { call_->source = open_wav_source(options_.input_file); });
-  } else if (!options_.sound_device.empty()) {
-    try_action([&] { call_->source = open_capture_device(options_.sound_device); });
-  }
-  if (!options_.sound_device.empty()) {
-    try_action([&] { call_->playback = open_playback_device(options_.sound_device); });
+    try_action([&] { call_->input_file = open_wav_source(options_.input_file); });
   }
   call_->next_frame_time = runtime::read_boot_clock();
   frame_timer_.set_deadline(call_->next_frame_time);
@@ -71,20 +84,28 @@ void VoiceEngine::open_call(CallId call_id) {
 
 void VoiceEngine::process_frame(TimePoint now) {
   Call& call = *call_;
-  PcmFrame captured{};
-  if (call.source && !try_action([&] { captured = call.source->read_frame(); })) {
-    call.source.reset();
+  PcmFrame captured = exchange_frame(capture_.get(), {});
+  if (call.input_file && !try_action([&] { captured = call.input_file->read_frame(); })) {
+    call.input_file.reset();
   }
   callbacks_.send_frame(call.id, call.encoder.encode_frame(captured));
 
   const PcmFrame received = call.decoder.decode_frame(call.jitter_buffer.pop_frame());
-  if (call.playback && !try_action([&] { call.playback->write_frame(received); })) {
-    call.playback.reset();
-  }
+  exchange_frame(playback_.get(), received);
   call.is_recording = call.is_recording && try_action([&] { recording_->write_frame(received); });
   call.next_frame_time =
       std::max(call.next_frame_time + audio_frame_interval, now - frame_backlog_max);
   frame_timer_.set_deadline(call.next_frame_time);
+}
+
+PcmFrame VoiceEngine::exchange_frame(DeviceWorker* worker, const PcmFrame& frame) const {
+  if (worker == nullptr) {
+    return {};
+  }
+  for (const std::string& message : worker->take_warnings()) {
+    callbacks_.report_warning(message);
+  }
+  return worker->exchange_frame(frame);
 }
 
 bool VoiceEngine::try_action(const std::function<void()>& action) const {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "audio/codec.hpp"
+#include "audio/device_worker.hpp"
 #include "audio/jitter_buffer.hpp"
 #include "cedarline/client.hpp"
 #include "runtime/loop_thread.hpp"
@@ -25,6 +26,7 @@ class VoiceEngine {
 
   void start_call(CallId call_id);
   void stop_call(CallId call_id);
+  void set_frame_size_max(CallId call_id, std::size_t size);
   void receive_frame(CallId call_id, std::uint32_t sequence, Bytes frame);
 
  private:
@@ -33,8 +35,7 @@ class VoiceEngine {
     /// A write error ends the recording of this call only.
     bool is_recording = false;
     TimePoint next_frame_time;
-    std::unique_ptr<Source> source;
-    std::unique_ptr<Sink> playback;
+    std::unique_ptr<Source> input_file;
     Encoder encoder;
     Decoder decoder;
     JitterBuffer jitter_buffer;
@@ -42,12 +43,17 @@ class VoiceEngine {
 
   void open_call(CallId call_id);
   void process_frame(TimePoint now);
+  /// Returns silence if `worker` is null.
+  PcmFrame exchange_frame(DeviceWorker* worker, const PcmFrame& frame) const;
   /// Reports an exception from `action` as a warning and returns false: the call goes on.
   bool try_action(const std::function<void()>& action) const;
 
   AudioOptions options_;
   Callbacks callbacks_;
   std::unique_ptr<Sink> recording_;
+  /// Each is null unless the options ask for it.
+  std::unique_ptr<DeviceWorker> capture_;
+  std::unique_ptr<DeviceWorker> playback_;
   std::optional<Call> call_;
   runtime::EventLoop loop_;
   runtime::Timer frame_timer_;

@@ -264,6 +264,16 @@ void Client::Runner::handle_audio(CallId call_id, std::uint32_t sequence, ByteVi
 void Client::Runner::handle_trace(const overlay::Trace& trace) {
   if (const auto* path = std::get_if<overlay::MediaPathChanged>(&trace)) {
     media_path_ = *path;
+  } else if (const auto* rate = std::get_if<overlay::AudioRateChanged>(&trace)) {
+    if (voice_) {
+      voice_->set_frame_size_max(rate->call_id, rate->frame_size_max);
+    } else if (options_.on_audio_rate) {
+      post_handler([this, rate = *rate] {
+        if (!is_refusing_commands_) {
+          options_.on_audio_rate(rate.call_id, rate.frame_size_max);
+        }
+      });
+    }
   }
 }
 

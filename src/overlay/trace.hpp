@@ -41,10 +41,16 @@ struct MediaPathChanged {
   AddressList relays;  ///< The reserved relays; unless is_direct, the first is in use.
 };
 
+/// From now on, the application's frames of this call should have at most `frame_size_max` bytes.
+struct AudioRateChanged {
+  CallId call_id{};
+  std::size_t frame_size_max = 0;
+};
+
 /// This supernode left its role, or dropped attached clients, because of load.
 struct OverloadExit {};
 
 using Trace = std::variant<DirectoryAttemptStarted, DirectoryDatagramSent, AttachmentsChanged,
-                           MediaPathChanged, OverloadExit>;
+                           MediaPathChanged, AudioRateChanged, OverloadExit>;
 
 }  // namespace cedarline::overlay

@@ -59,6 +59,27 @@ TEST(JitterBuffer, RemovesTheDelayOfAStall) {
   EXPECT_EQ(delays.at(320), JitterBuffer::target_depth_min);
 }
 
+TEST(JitterBuffer, GrowsToCoverRecurringDelaySpikes) {
+  for (const int spike : {5, 9, 15}) {
+    for (const int period : {40, 150, 500}) {
+      const auto delays = simulate_playout(9000, [&](int sequence) {
+        return sequence < 6000 ? std::max(spike - (sequence + 20) % period, 0) : 0;
+      });
+      EXPECT_EQ(std::distance(delays.begin(), delays.lower_bound(6000)), 6000)
+          << spike << ' ' << period;
+      EXPECT_LE(delays.at(5999), spike + JitterBuffer::target_depth_min);
+      EXPECT_LE(delays.rbegin()->second, JitterBuffer::target_depth_min + 1);
+    }
+  }
+}
+
+TEST(JitterBuffer, PlaysEveryFrameOfLongPackets) {
+  const auto delays =
+      simulate_playout(3000, [](int sequence) { return sequence < 120 ? 0 : 5 - sequence % 6; });
+  EXPECT_EQ(delays.size(), 3000);
+  EXPECT_LE(delays.at(2999), 5 + JitterBuffer::target_depth_min);
+}
+
 TEST(JitterBuffer, AdaptsToJitterAndBack) {
   SeededRandom random(1);
   const auto delays = simulate_playout(9000, [&](int sequence) {

@@ -66,6 +66,21 @@ TEST(Codec, FrameSizeDoesNotRevealSpeech) {
   }
 }
 
+TEST(Codec, FollowsTheRateInBothDirections) {
+  Encoder encoder;
+  Decoder decoder;
+  for (const std::size_t size_max : {400, 20, 400}) {
+    encoder.set_frame_size_max(size_max);
+    PcmFrame decoded{};
+    for (int index = 0; index < 30; ++index) {
+      const Bytes encoded = encoder.encode_frame(make_tone());
+      EXPECT_EQ(encoded.size(), std::min(size_max, encoded_frame_size));
+      decoded = decoder.decode_frame(encoded);
+    }
+    EXPECT_NEAR(measure_tone(decoded), 1, 0.25) << size_max;
+  }
+}
+
 TEST(WavFile, ConvertsRateAndChannels) {
   const test::TemporaryDirectory root;
   const auto path = root.get_path() / "stereo.wav";
@@ -109,15 +124,15 @@ TEST(VoiceEngine, MissingDeviceIsAWarningAndFramesStillFlow) {
       {.sound_device = "missing"},
       {.send_frame =
            [&](CallId, const Bytes&) {
-             if (++frame_count == 3) {
+             if (warnings.size() == 2 && ++frame_count == 3) {
                third_frame.set_value();
              }
            },
        .report_warning = [&](const std::string& message) { warnings.push_back(message); }});
   engine.start_call(CallId{1});
   ASSERT_EQ(third_frame.get_future().wait_for(30s), std::future_status::ready);
-  EXPECT_THAT(warnings, ::testing::ElementsAre(::testing::HasSubstr("capture device"),
-                                               ::testing::HasSubstr("playback device")));
+  EXPECT_THAT(warnings, ::testing::UnorderedElementsAre(::testing::HasSubstr("capture device"),
+                                                        ::testing::HasSubstr("playback device")));
 }
 
 TEST(VoiceEngine, WriteErrorEndsTheRecordingOfOneCall) {

@@ -94,7 +94,11 @@ struct CallNode : Node,
   }
   void handle_event(const Event& event) override { events.push_back(event); }
   void handle_trace(const overlay::Trace& trace) override {
-    path = std::get<overlay::MediaPathChanged>(trace);
+    if (const auto* rate = std::get_if<overlay::AudioRateChanged>(&trace)) {
+      frame_size_max = rate->frame_size_max;
+    } else {
+      path = std::get<overlay::MediaPathChanged>(trace);
+    }
   }
   void handle_audio(CallId, std::uint32_t sequence, ByteView frame) override {
     CEDARLINE_CHECK(audio_frames.emplace(sequence, to_bytes(frame)).second);
@@ -136,6 +140,7 @@ struct CallNode : Node,
   std::map<CommandId, Reply> replies;
   std::vector<Event> events;
   overlay::MediaPathChanged path;
+  std::size_t frame_size_max = audio_frame_size_max;
   std::map<std::uint32_t, Bytes> audio_frames;
   std::optional<TimePoint> audio_time;
   Duration audio_gap_max{};

@@ -28,7 +28,10 @@ struct BodyEncoder {
     envelope.mutable_victim_reply()->set_event_index(body.event_index);
     envelope.mutable_victim_reply()->set_is_victim(body.is_victim);
   }
-  void operator()(const RelayCharge& body) const { envelope.set_relay_charge_ms(body.duration_ms); }
+  void operator()(const RelayCharge& body) const {
+    envelope.mutable_relay_charge()->set_duration_ms(body.duration_ms);
+    envelope.mutable_relay_charge()->set_low_rate_direction_count(body.low_rate_direction_count);
+  }
   void operator()(const PresenceQuery&) const { envelope.set_presence_query(true); }
   void operator()(const PresenceReply& body) const {
     Envelope::PresenceReply& reply = *envelope.mutable_presence_reply();
@@ -69,8 +72,9 @@ std::optional<HostMessage::Body> decode_body(const Workload& workload, const Env
       return accept_if(reply.event_index() < event_count,
                        VictimReply{reply.event_index(), reply.is_victim()});
     }
-    case Envelope::kRelayChargeMs:
-      return RelayCharge{envelope.relay_charge_ms()};
+    case Envelope::kRelayCharge:
+      return RelayCharge{envelope.relay_charge().duration_ms(),
+                         envelope.relay_charge().low_rate_direction_count()};
     case Envelope::kPresenceQuery:
       return PresenceQuery{};
     case Envelope::kPresenceReply: {

@@ -197,6 +197,8 @@ void Agent::handle_trace(const overlay::Trace& trace) {
     handle_attachments(*attachments);
   } else if (const auto* path = std::get_if<overlay::MediaPathChanged>(&trace)) {
     calls_.handle_path_change(*path);
+  } else if (const auto* rate = std::get_if<overlay::AudioRateChanged>(&trace)) {
+    calls_.handle_rate_change(*rate);
   } else if (std::holds_alternative<overlay::OverloadExit>(trace)) {
     device_.add_record(record::OverloadExit{});
   }

@@ -8,7 +8,7 @@
 
 namespace cedarline::harness {
 
-/// 40 kbit/s at 50 frames a second.
+/// 40 kbit/s at 50 frames a second. The meter reads the first 12 bytes, so a prefix is a frame too.
 using TestFrame = ByteArray<100>;
 
 /// `skipped_count` frames before this one were never sent, because the load generator stalled. All

@@ -74,6 +74,9 @@ struct CallAgent::Call {
   TimePoint last_audio_time;
   std::uint32_t frame_count = 0;
   Duration short_gap_max{};
+  /// The size follows the rate event, as the bit rate of an encoder does.
+  std::size_t sent_frame_size = sizeof(TestFrame);
+  std::size_t received_frame_size = sizeof(TestFrame);
   /// Of a connected, sampled call.
   std::optional<AudioMeter> meter;
 
@@ -329,6 +332,9 @@ void CallAgent::handle_audio(CallId call, ByteView frame) {
   if (call_->is_connected()) {
     record_silence();
   }
+  if (std::exchange(call_->received_frame_size, frame.size()) != frame.size()) {
+    charge_relay();
+  }
   record_impaired_seconds();
   if (std::optional<AudioMeter>& meter = call_->meter) {
     meter->add_frame(device_.get_run_time(), frame);
@@ -350,11 +356,20 @@ void CallAgent::handle_path_change(const overlay::MediaPathChanged& path) {
   }
 }
 
+void CallAgent::handle_rate_change(const overlay::AudioRateChanged& rate) {
+  if (is_current(rate.call_id)) {
+    call_->sent_frame_size = std::min(rate.frame_size_max, sizeof(TestFrame));
+    charge_relay();
+  }
+}
+
 void CallAgent::charge_relay() {
   if (call_->charged_relay != no_device && call_->is_connected()) {
     const Duration remaining = std::max<Duration>(call_->hang_up_time - device_.get_time(), 1ms);
+    const std::uint32_t low_rate_count = (call_->sent_frame_size < sizeof(TestFrame) ? 1 : 0) +
+                                         (call_->received_frame_size < sizeof(TestFrame) ? 1 : 0);
     device_.send_message(call_->charged_relay,
-                         host_message::RelayCharge{count_milliseconds(remaining)});
+                         host_message::RelayCharge{count_milliseconds(remaining), low_rate_count});
   }
 }
 
@@ -374,9 +389,9 @@ void CallAgent::send_frame() {
       std::max(now - frame_backlog_max - call_->next_frame_time, Duration{}) / interval);
   const TimePoint send_time = call_->next_frame_time + skipped_count * interval;
   call_->next_frame_time = send_time + interval;
-  device_.send_audio(
-      call_->id,
-      encode_test_frame(send_time - device_.get_workload().measurement_start, skipped_count));
+  const TestFrame frame =
+      encode_test_frame(send_time - device_.get_workload().measurement_start, skipped_count);
+  device_.send_audio(call_->id, ByteView(frame).first(call_->sent_frame_size));
 }
 
 void CallAgent::handle_resume() {

@@ -32,6 +32,7 @@ class CallAgent {
   void handle_ended(CallId call, CallEndReason reason);
   void handle_audio(CallId call, ByteView frame);
   void handle_path_change(const overlay::MediaPathChanged& path);
+  void handle_rate_change(const overlay::AudioRateChanged& rate);
   /// Drops the arrivals of the time that the device was frozen.
   void handle_resume();
   void handle_timeout();

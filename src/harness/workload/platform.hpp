@@ -42,6 +42,8 @@ struct VictimReply {
 /// The sender's muted call uses the receiver as its relay for `duration_ms` more; 0 ends that.
 struct RelayCharge {
   std::uint32_t duration_ms = 0;
+  /// Of the two directions, those whose sender has been asked for the low rate.
+  std::uint32_t low_rate_direction_count = 0;
 };
 
 /// In the drain, a watcher asks for the presence that it should come to see.

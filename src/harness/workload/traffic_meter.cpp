@@ -4,8 +4,10 @@ namespace cedarline::harness {
 namespace {
 
 constexpr Duration sample_interval = 10s;
-/// Two directions of 50 packets a second, each with a frame of 100 bytes and about 60 of headers.
-constexpr std::uint32_t relayed_call_kbps = 128;
+/// 50 packets a second, each with a frame of 100 bytes and about 60 of headers.
+constexpr std::uint32_t full_rate_direction_kbps = 64;
+/// A packet every 120 ms, with six frames of 20 bytes and 72 of headers.
+constexpr std::uint32_t low_rate_direction_kbps = 13;
 
 }  // namespace
 
@@ -16,15 +18,21 @@ TrafficMeter::TrafficMeter(Device& device)
 
 void TrafficMeter::handle_relay_charge(DeviceIndex caller,
                                        const host_message::RelayCharge& charge) {
-  charge_expiries_[caller] = device_.get_time() + std::chrono::milliseconds(charge.duration_ms);
+  const std::uint32_t low_count = std::min(charge.low_rate_direction_count, 2U);
+  charges_[caller] = {
+      device_.get_time() + std::chrono::milliseconds(charge.duration_ms),
+      low_count * low_rate_direction_kbps + (2 - low_count) * full_rate_direction_kbps};
   update_background_load();
 }
 
 void TrafficMeter::update_background_load() {
-  std::erase_if(charge_expiries_,
-                [&](const auto& entry) { return entry.second <= device_.get_time(); });
-  device_.get_link().set_background_load(
-      device_.get_time(), static_cast<std::uint32_t>(charge_expiries_.size() * relayed_call_kbps));
+  std::erase_if(charges_,
+                [&](const auto& entry) { return entry.second.expiry <= device_.get_time(); });
+  std::uint32_t kbps = 0;
+  for (const auto& [caller, charge] : charges_) {
+    kbps += charge.kbps;
+  }
+  device_.get_link().set_background_load(device_.get_time(), kbps);
 }
 
 void TrafficMeter::handle_timeout(bool is_serving) {

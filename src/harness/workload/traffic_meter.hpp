@@ -20,6 +20,11 @@ class TrafficMeter {
   TimePoint poll_timeout() const;
 
  private:
+  struct Charge {
+    TimePoint expiry;
+    std::uint32_t kbps = 0;
+  };
+
   void update_background_load();
 
   Device& device_;
@@ -27,7 +32,7 @@ class TrafficMeter {
   TrafficCounters counters_at_start_;
   bool is_idle_ = false;
   /// By caller.
-  std::map<DeviceIndex, TimePoint> charge_expiries_;
+  std::map<DeviceIndex, Charge> charges_;
 };
 
 }  // namespace cedarline::harness

@@ -5,33 +5,89 @@ namespace {
 
 constexpr Duration congestion_pause = 60s;
 /// Enough for a search to measure the delay of the other paths.
-constexpr std::uint32_t congested_frames_per_copy = 10;
-constexpr Duration yielding_frame_interval = 200ms;
+constexpr std::uint32_t congested_packets_per_copy = 10;
+constexpr double yielding_kbps = call::low_rate_kbps / 2;
+/// Holds the frames that the application sends before it has followed a change of the rate.
+constexpr double burst_byte_count = 600;
+static_assert(burst_byte_count >= call::get_audio_wire_size(audio_frame_size_max));
 
 }  // namespace
 
-void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant, bool is_yielding) {
-  if ((is_yielding && now < send_time_ + yielding_frame_interval) ||
-      !rate_limiter_.try_admit_frame(now)) {
-    ++sent_frame_count_;  // The receiver conceals it like a lost frame.
-    return;
+void AudioStream::set_conditions(TimePoint now, const Conditions& conditions) {
+  conditions_ = conditions;
+  rate_limit_start_ = conditions.is_rate_limited ? std::min(rate_limit_start_, now) : no_deadline;
+  is_low_rate_ =
+      conditions.is_yielding || conditions.is_rate_limited || uplink_limiter_.is_low_rate(now);
+}
+
+std::size_t AudioStream::get_frame_size_max() const {
+  return is_low_rate_ ? call::low_rate_frame_size : audio_frame_size_max;
+}
+
+std::optional<double> AudioStream::get_limit_kbps(TimePoint now) const {
+  std::optional<double> limit = uplink_limiter_.get_limit_kbps(now);
+  if (conditions_.is_yielding || rate_limit_start_ <= now - call::rate_limit_grace) {
+    const double kbps = conditions_.is_yielding ? yielding_kbps : call::low_rate_kbps;
+    limit = std::min(limit.value_or(kbps), kbps);
   }
-  const TimePoint previous_time = std::exchange(send_time_, now);
-  // The receiver must not take skipped frames for a dead path.
-  const bool skips_frames = is_yielding || rate_limiter_.is_limiting(now);
-  const bool follows_pause = previous_time + audio_pause_timeout <= now || skips_frames;
+  return limit;
+}
+
+void AudioStream::update_sending(Schedule& schedule, const Conditions& conditions) {
+  set_conditions(schedule.now, conditions);
+  if (schedule.is_due(bundler_.get_deadline())) {
+    send_bundle(schedule.now);
+  }
+}
+
+void AudioStream::send_frame(TimePoint now, ByteView payload, const Conditions& conditions) {
+  set_conditions(now, conditions);
+  if (!bundler_.is_empty() && (!is_low_rate_ || !bundler_.has_room_for(payload.size()))) {
+    send_bundle(now);
+  }
+  const TimePoint previous_time = std::exchange(frame_time_, now);
+  // The receiver must not take the intervals of the low rate for a dead path.
+  const bool follows_pause = previous_time + audio_pause_timeout <= now || is_low_rate_;
   // The first frames of a run go on all paths, since the one in use may have died unnoticed.
   if (follows_pause ? previous_time + heartbeat_interval <= now : !is_streaming(now)) {
     redundancy_expiry_ = now + 2 * get_hedge_interval(paths_.get_typical_rtt());
   }
   pause_time_ = follows_pause ? pause_time_ : now + audio_pause_timeout;
-  const wire::Writer frame = encode_frame(AudioFrame{sent_frame_count_++, payload, follows_pause});
+  const AudioFrame frame{sent_frame_count_++, payload, follows_pause};
+  if (!is_low_rate_) {
+    uplink_limiter_.add_frame(payload.size());
+    send_packet(now, encode_frame(frame).get_view());
+    return;
+  }
+  bundler_.add_frame(now, frame);
+  // A frame after a long pause may have no successor to wait for.
+  if (!bundler_.has_room_for(payload.size()) ||
+      previous_time + call::low_rate_packet_interval < now) {
+    send_bundle(now);
+  }
+}
+
+void AudioStream::send_bundle(TimePoint now) {
+  constexpr std::size_t frame_header_size = sizeof(FrameType) + sizeof(AudioFrame::sequence);
+  const wire::Writer plaintext = bundler_.take_packet();
+  const std::size_t size = call::get_audio_wire_size(plaintext.size() - frame_header_size);
+  const std::optional<double> limit_kbps = get_limit_kbps(now);
+  // The receiver conceals the frames of a dropped packet like lost ones.
+  if (!limit_kbps || byte_limiter_.try_consume(now, {*limit_kbps * 1000 / 8, burst_byte_count},
+                                               static_cast<double>(size))) {
+    send_packet(now, plaintext.get_view());
+  }
+}
+
+void AudioStream::send_packet(TimePoint now, ByteView plaintext) {
+  ++sent_packet_count_;
   const Path* send_path = choose_main_path(now);
   main_path_ = send_path != nullptr ? send_path->id : main_path_;
   const bool is_searching = state_.find_send_path(paths_) == nullptr;
-  const bool sends_copies = is_congested(now) && send_path != nullptr
-                                ? is_searching && sent_frame_count_ % congested_frames_per_copy == 0
-                                : is_searching || is_redundant || now < redundancy_expiry_;
+  const bool sends_copies =
+      is_congested(now) && send_path != nullptr
+          ? is_searching && sent_packet_count_ % congested_packets_per_copy == 0
+          : is_searching || conditions_.is_redundant || now < redundancy_expiry_;
   // A copy for every spare relay would overload the few that survive a mass failure.
   std::array<std::size_t, 2> copy_counts{};
   const std::size_t copies_per_owner_max =
@@ -41,7 +97,8 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant,
            (is_searching ? ++copy_counts.at(path.is_own ? 1 : 0) <= copies_per_owner_max
                          : !path.is_draining && !path.is_degraded && ++copy_counts.front() == 1);
   };
-  const bool sends_in_turn = skips_frames && is_searching;
+  const bool sends_in_turn =
+      send_path == nullptr && (conditions_.is_yielding || uplink_limiter_.is_low_rate(now));
   absl::InlinedVector<Path*, 4> targets;
   for (Path& path : paths_) {
     if (&path == send_path ||
@@ -49,7 +106,11 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, bool is_redundant,
       targets.push_back(&path);
     }
   }
-  send_copies(now, frame.get_view(), targets, sends_in_turn ? 1 : targets.size());
+  // A packet without a copy must not go to a relay that the other end may not have joined.
+  if (sends_in_turn && std::ranges::any_of(targets, &Path::is_confirmed)) {
+    targets.erase(std::ranges::remove(targets, false, &Path::is_confirmed).begin(), targets.end());
+  }
+  send_copies(now, plaintext, targets, sends_in_turn ? 1 : targets.size());
 }
 
 // A full buffer has room only for the first copy, which must not always be that of a dead path.
@@ -63,7 +124,7 @@ void AudioStream::send_copies(TimePoint now, ByteView frame, std::span<Path* con
 }
 
 bool AudioStream::is_congested(TimePoint now) const {
-  return now < congestion_time_ + congestion_pause || rate_limiter_.is_limiting(now);
+  return now < congestion_time_ + congestion_pause || uplink_limiter_.is_low_rate(now);
 }
 
 // A congested end keeps its path during a search, unless that path has fallen silent here too.
@@ -79,16 +140,22 @@ const Path* AudioStream::choose_main_path(TimePoint now) const {
   return is_alive ? path : nullptr;
 }
 
-void AudioStream::handle_backlog(TimePoint now, std::uint32_t frame_rate) {
-  rate_limiter_.handle_backlog(now, frame_rate);
-  if (rate_limiter_.is_backlog_persistent()) {
+void AudioStream::handle_backlog(TimePoint now, std::uint32_t delivered_kbps) {
+  uplink_limiter_.handle_backlog(now, delivered_kbps);
+  if (uplink_limiter_.is_backlog_persistent()) {
     handle_congestion(now);
   }
 }
 
-void AudioStream::handle_frame(TimePoint now, const Path& path, const AudioFrame& frame) {
-  if (received_frames_.try_accept(std::uint64_t{frame.sequence} + 1)) {
-    backlog_detector_.add_frame(now, path.quality, frame.follows_pause);
+void AudioStream::handle_frames(TimePoint now, const Path& path,
+                                std::span<const AudioFrame> frames) {
+  for (const AudioFrame& frame : frames) {
+    if (!received_frames_.try_accept(std::uint64_t{frame.sequence} + 1)) {
+      continue;
+    }
+    if (&frame == &frames.back()) {
+      backlog_detector_.add_packet(now, path.quality, frames);
+    }
     ++received_frame_count_;
     received_sequence_max_ = std::max(received_sequence_max_, frame.sequence);
     callback_(now, frame);
@@ -99,8 +166,8 @@ void AudioStream::detect_backlog(Schedule& schedule, bool is_redundant, bool rem
   backlog_detector_.update_measurement(
       schedule, {.uses_tcp = remote_uses_tcp,
                  .awaits_search = !is_redundant && !paths_.is_paced(schedule.now)});
-  if (const std::uint32_t frame_rate = backlog_detector_.get_frame_rate(schedule.now)) {
-    paths_.start_pacing(schedule.now, frame_rate < unlimited_frame_rate);
+  if (const std::uint32_t kbps = backlog_detector_.get_backlog_kbps(schedule.now)) {
+    paths_.start_pacing(schedule.now, kbps < unlimited_backlog_kbps);
   }
 }
 
@@ -110,7 +177,7 @@ CallQuality AudioStream::get_quality() const {
     quality.loss_rate = 1 - received_frame_count_ / (received_sequence_max_ + 1.0);
   }
   if (const Path* path = state_.find_send_path(paths_); path != nullptr && path->rtt.has_sample()) {
-    quality.round_trip = std::chrono::ceil<std::chrono::microseconds>(path->rtt.get_rtt());
+    quality.round_trip = std::chrono::ceil<std::chrono::microseconds>(path->last_rtt);
   }
   return quality;
 }

@@ -102,6 +102,7 @@ void Call::update_call(Schedule& schedule) {
   connection->update_connection(schedule);
   if (stage_ == Stage::connected) {
     trace_path();
+    trace_audio_rate();
   }
 }
 
@@ -112,6 +113,13 @@ void Call::trace_path() {
     path->call_id = id_;
     traced_path_ = path;
     context.peer.observer.handle_trace(*path);
+  }
+}
+
+void Call::trace_audio_rate() {
+  const std::size_t size = connection->get_frame_size_max();
+  if (std::exchange(traced_frame_size_max_, size) != size) {
+    context.peer.observer.handle_trace(overlay::AudioRateChanged{id_, size});
   }
 }
 

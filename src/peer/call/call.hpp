@@ -90,12 +90,14 @@ class Call {
  private:
   void finish_call(TimePoint now, EndCause cause, CallEndReason reason);
   void trace_path();
+  void trace_audio_rate();
 
   CallId id_;
   Stage stage_ = Stage::setup;
   EndCause end_cause_ = call::EndState::NONE;
   TimePoint ring_deadline_ = no_deadline;
   std::optional<overlay::MediaPathChanged> traced_path_;
+  std::size_t traced_frame_size_max_ = audio_frame_size_max;
 };
 
 }  // namespace cedarline::peer

@@ -145,7 +145,7 @@ void CallConnection::handle_relay_notice(TimePoint now, Path& path, const Endpoi
   } else if (notice.type == call::MediaType::draining) {
     path.is_draining = true;
     if (std::ranges::equal(notice.payload, call::rate_limit_payload)) {
-      rate_limit_time_ = now;
+      path.rate_limit_expiry = now + rate_limit_lifetime;
     }
   } else if (notice.type == call::MediaType::unknown_reservation) {
     is_first_relay_trusted_ &= path.id != PathId::first_relay;
@@ -183,10 +183,13 @@ bool CallConnection::handle_packet(TimePoint now, Path& path, const Endpoint& so
     return state->probe.has_value();
   }
   if (path.id != PathId::router) {
+    const auto* bundle = std::get_if<AudioBundle>(&*frame);
+    const std::span<const AudioFrame> frames =
+        bundle != nullptr ? std::span(*bundle) : std::span(&std::get<AudioFrame>(*frame), 1);
     path.audio_time = now;
-    selector_.handle_audio(now, std::get<AudioFrame>(*frame));
+    selector_.handle_audio(now, frames.back());
     state_.set_remote_answered();
-    audio_.handle_frame(now, path, std::get<AudioFrame>(*frame));
+    audio_.handle_frames(now, path, frames);
   }
   return false;
 }
@@ -196,9 +199,9 @@ void CallConnection::handle_state(TimePoint now, PathId path_id, const Endpoint&
   if (frame.is_congested) {
     audio_.handle_congestion(now);
   }
-  if (frame.backlog_frame_rate != 0) {
-    audio_.handle_backlog(now, frame.backlog_frame_rate);
-    paths_.start_pacing(now, frame.backlog_frame_rate < unlimited_frame_rate);
+  if (frame.backlog_kbps != 0) {
+    audio_.handle_backlog(now, frame.backlog_kbps);
+    paths_.start_pacing(now, frame.backlog_kbps < unlimited_backlog_kbps);
   }
   if (state_.handle_frame(now, frame, paths_)) {
     puncher_.set_advertised_address(now, state_.get_remote().direct_address);
@@ -217,17 +220,21 @@ void CallConnection::handle_state(TimePoint now, PathId path_id, const Endpoint&
 
 void CallConnection::send_audio(TimePoint now, ByteView payload) {
   sender_.set_send_time(now);
+  audio_.send_frame(now, payload, get_audio_conditions(now));
+}
+
+AudioStream::Conditions CallConnection::get_audio_conditions(TimePoint now) {
   // TCP acknowledges each copy, on the uplink that may be full.
-  audio_.send_frame(now, payload, is_redundant() && !paths_.is_paced(now),
-                    is_rate_limited(now) || should_yield_uplink(now));
+  return {.is_redundant = is_redundant() && !paths_.is_paced(now),
+          .is_yielding = should_yield_uplink(now),
+          .is_rate_limited = is_rate_limited(now)};
 }
 
 bool CallConnection::is_rate_limited(TimePoint now) {
-  if (now >= rate_limit_time_ + rate_limit_lifetime) {
-    return false;
-  }
   const Path* send_path = state_.find_send_path(paths_);
-  return send_path == nullptr || send_path->is_draining;
+  return std::ranges::any_of(paths_, [&](const Path& path) {
+    return now < path.rate_limit_expiry && (send_path == nullptr || send_path == &path);
+  });
 }
 
 // Stalled TCP connections may deliver too little for the other end to measure a backlog.
@@ -269,6 +276,7 @@ void CallConnection::update_connection(Schedule& schedule) {
   }
   if (!state_.is_closing()) {
     update_paths(schedule);
+    audio_.update_sending(schedule, get_audio_conditions(schedule.now));
   }
   if (!may_send(schedule)) {
     return;

@@ -71,6 +71,7 @@ class CallConnection {
   }
   const RttEstimator& get_typical_rtt() const { return paths_.get_typical_rtt(); }
   CallQuality get_quality() const { return audio_.get_quality(); }
+  std::size_t get_frame_size_max() const { return audio_.get_frame_size_max(); }
   bool is_lost(Schedule& schedule);
   bool is_end_known() const { return state_.is_end_known(); }
   bool is_closed() const { return is_closed_; }
@@ -99,8 +100,9 @@ class CallConnection {
   bool has_media_path() const { return receive_time_ != never; }
   /// Returns whether no media path is expected to work.
   bool is_isolated(Schedule& schedule) const;
-  /// Returns whether the relay in use has room for only a few frames a second.
+  /// Returns whether the relay in use demands the low rate.
   bool is_rate_limited(TimePoint now);
+  AudioStream::Conditions get_audio_conditions(TimePoint now);
   /// Returns whether the audio reaches nobody, and may be what fills the uplink.
   bool should_yield_uplink(TimePoint now) const;
   /// One lost segment stalls a TCP connection for about 300 ms; two rarely stall together.
@@ -123,8 +125,6 @@ class CallConnection {
   TimePoint receive_time_ = never;
   /// Since when the other end has asked for all paths.
   TimePoint remote_search_time_ = no_deadline;
-  /// When a relay last said that it has room for only a few frames a second.
-  TimePoint rate_limit_time_ = never;
   /// Since when this end has been isolated.
   TimePoint isolation_time_ = no_deadline;
   TimePoint close_time_ = no_deadline;

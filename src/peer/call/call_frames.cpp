@@ -33,7 +33,7 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
                    .uses_tcp = message->uses_tcp(),
                    .audio_frame_count = message->audio_frame_count(),
                    .is_congested = message->is_congested(),
-                   .backlog_frame_rate = message->backlog_frame_rate()};
+                   .backlog_kbps = message->backlog_kbps()};
   if (message->requested_path_id() != 0) {
     frame.state.requested_path = PathId{message->requested_path_id()};
   }
@@ -53,7 +53,31 @@ std::optional<StateFrame> parse_state_frame(ByteView bytes) {
   return frame;
 }
 
+std::optional<AudioBundle> parse_bundle(wire::Reader& reader) {
+  auto sequence = reader.read<std::uint32_t>();
+  AudioBundle bundle;
+  for (ByteView rest = reader.read_remaining(); !rest.empty();) {
+    const std::size_t size = rest.front();
+    if (size == 0 || size >= rest.size() || bundle.size() == call::frames_per_packet_max) {
+      return std::nullopt;
+    }
+    bundle.push_back({sequence++, rest.subspan(1, size), true});
+    rest = rest.subspan(1 + size);
+  }
+  return bundle.size() > 1 ? std::optional(bundle) : std::nullopt;
+}
+
 }  // namespace
+
+wire::Writer encode_bundle(const AudioBundle& bundle) {
+  wire::Writer writer;
+  writer.write(FrameType::audio_bundle, bundle.front().sequence);
+  for (const AudioFrame& frame : bundle) {
+    CEDARLINE_CHECK(frame.payload.size() <= bundled_frame_size_max);
+    writer.write(static_cast<std::uint8_t>(frame.payload.size())).write_bytes(frame.payload);
+  }
+  return writer;
+}
 
 wire::Writer encode_frame(const AudioFrame& frame) {
   wire::Writer writer;
@@ -84,7 +108,7 @@ wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
   message.set_is_streaming(frame.is_streaming);
   message.set_audio_frame_count(frame.audio_frame_count);
   message.set_is_congested(frame.is_congested);
-  message.set_backlog_frame_rate(frame.backlog_frame_rate);
+  message.set_backlog_kbps(frame.backlog_kbps);
   message.set_uses_tcp(frame.uses_tcp);
   if (frame.probe) {
     write_probe(*frame.probe, *message.mutable_probe());
@@ -94,7 +118,7 @@ wire::Writer encode_frame(const StateFrame& frame, bool is_padded) {
   }
   // The padded size predates this field, which fits unless all others are at their largest.
   if (state_header_size + message.ByteSizeLong() > padded_frame_size) {
-    message.clear_backlog_frame_rate();
+    message.clear_backlog_kbps();
   }
   wire::Writer writer;
   writer.write(FrameType::state, static_cast<std::uint8_t>(message.ByteSizeLong()));
@@ -113,6 +137,8 @@ std::optional<CallFrame> parse_call_frame(ByteView plaintext) {
     if (const ByteView payload = reader.read_remaining(); !payload.empty()) {
       frame = AudioFrame{sequence, payload, type == FrameType::audio_after_pause};
     }
+  } else if (type == FrameType::audio_bundle) {
+    frame = parse_bundle(reader);
   } else if (type == FrameType::state) {
     frame = parse_state_frame(reader.read_bytes(reader.read<std::uint8_t>()));
   }

@@ -1,9 +1,10 @@
-// The plaintext of a call's packets: an audio frame, or the state of the sending end.
+// The plaintext of a call's packets: audio frames, or the state of the sending end.
 #pragma once
 
 #include <variant>
 
 #include "peer/call/path_set.hpp"
+#include "protocol/call/audio_rate.hpp"
 #include "protocol/call/messages.pb.h"
 
 namespace cedarline::peer {
@@ -40,19 +41,26 @@ struct StateFrame {
   bool uses_tcp = false;
   std::uint32_t audio_frame_count = 0;
   bool is_congested = false;
-  std::uint32_t backlog_frame_rate = 0;
+  std::uint32_t backlog_kbps = 0;
 };
 
 struct AudioFrame {
   std::uint32_t sequence = 0;
   ByteView payload;
-  /// It follows a pause, as comfort noise does, so the receiver expects no next frame.
+  /// It follows a pause, as comfort noise and each packet of the low rate do, so the receiver
+  /// expects no next packet within audio_frame_interval.
   bool follows_pause = false;
 };
 
-using CallFrame = std::variant<AudioFrame, StateFrame>;
+/// Two or more consecutive frames, all of which follow a pause.
+using AudioBundle = absl::InlinedVector<AudioFrame, call::frames_per_packet_max>;
+/// The largest payload in an AudioBundle.
+inline constexpr std::size_t bundled_frame_size_max = UINT8_MAX;
+
+using CallFrame = std::variant<AudioFrame, AudioBundle, StateFrame>;
 
 wire::Writer encode_frame(const AudioFrame& frame);
+wire::Writer encode_bundle(const AudioBundle& bundle);
 /// `is_padded` gives every state frame one size, so that a reply is no larger than its probe.
 wire::Writer encode_frame(const StateFrame& frame, bool is_padded);
 std::optional<CallFrame> parse_call_frame(ByteView plaintext);

@@ -63,7 +63,7 @@ Path* PathSet::find_path(call::Token token) {
 RelayOffers PathSet::list_own_offers() const {
   RelayOffers offers;
   for (const Path& path : paths_) {
-    if (path.is_own) {
+    if (path.is_own && (path.has_relay_answered || !path.is_offered_after_grant)) {
       offers.push_back({path.id, path.remote.address, path.is_spare});
     }
   }

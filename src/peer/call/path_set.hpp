@@ -24,6 +24,7 @@ enum class FrameType : std::uint8_t {
   audio,  ///< sequence, payload
   state,  ///< size, call::EndState, padding
   audio_after_pause,
+  audio_bundle,  ///< The first sequence; then a size (1 byte) and a payload for each frame.
 };
 
 /// Each end has one relay, and a second while it replaces the first.
@@ -53,11 +54,15 @@ struct Path {
   /// Set while the relay may not yet know this end's address.
   std::optional<call::Cookie> cookie;
   bool has_relay_answered = false;
+  /// A refusal is likely, and each change of the offers takes uplink from the audio.
+  bool is_offered_after_grant = false;
   /// The invite reply has reserved it; see call::provisional_duration.
   bool is_provisional = false;
   /// This end has sent RelayType::closing_data.
   bool is_released = false;
   bool is_draining = false;
+  /// Until then, the relay demands the low rate.
+  TimePoint rate_limit_expiry = never;
   /// The relay has said that it no longer holds the reservation.
   bool is_revoked = false;
   /// Its owner offers it as a spare.
@@ -79,6 +84,8 @@ struct Path {
   /// The version of the state in the last probe.
   std::uint32_t probed_version = 0;
   RttEstimator rtt;
+  /// The latest sample. Samples are seconds apart, so `rtt` takes minutes to follow a change.
+  Duration last_rtt{};
   PathQuality quality;
 
   /// The last search found it degraded, so its owner replaces it.

@@ -18,10 +18,9 @@ constexpr Duration paced_attempt_interval = 8s;
 constexpr Duration paced_timeout_min = 3s;
 /// Covers two unanswered hellos, and then the handshakes over TCP.
 constexpr Duration fallback_timeout_min = 1500ms;
-/// A call without a path looks this long for a relay with room for all of its frames.
-constexpr Duration full_rate_search_duration = 1s;
-/// A later refusal starts a new series.
-constexpr Duration refusal_lifetime = 10s;
+/// A call at the low rate is audible, and each request loads a pool that is short of uplink.
+constexpr Duration full_rate_attempt_interval = 1s;
+constexpr Duration spare_retry_interval = 1s;
 constexpr int parallel_request_count = 3;
 constexpr std::size_t retried_spares_max =
     offers_per_end_max - relays_per_end_max - parallel_request_count;
@@ -112,15 +111,10 @@ void RelayReserver::request_reservation(TimePoint now, Path& path) {
                            2 * rtt.get_retransmit_timeout() + get_hedge_interval(rtt);
   context_.port.send_request(
       now, link, link::Channel::relay_server,
-      encode_reservation(path, purpose_, should_accept_rate_limit(now)),
+      encode_reservation(path, purpose_, is_isolated_ && purpose_ == call::Reservation::RECOVERY),
       std::max(
           {timeout, get_timeout_min(now), is_udp_suspected ? fallback_timeout_min : Duration{}}),
       callbacks_.wrap_callback(std::bind_front(&RelayReserver::handle_result, this, path.id)));
-}
-
-bool RelayReserver::should_accept_rate_limit(TimePoint now) const {
-  return is_isolated_ && now < refusal_time_ + refusal_lifetime &&
-         now >= first_refusal_time_ + full_rate_search_duration;
 }
 
 void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteView> response) {
@@ -139,11 +133,11 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
     path->is_revoked = false;
     path->remote.protocol = result->observed_address() != 0 ? Protocol::udp : Protocol::tcp;
   } else if (path->receive_time == never) {
-    // Signals may not get through to name another relay, so two spares wait for a rate limit.
+    // Signals may not get through to name another relay, so two spares wait for room.
     if (result && is_isolated_ && std::exchange(path->was_spare, false) &&
         list_own_paths(true).size() < retried_spares_max) {
       path->is_spare = path->is_dormant = true;
-      path->spare_retry_time = now + full_rate_search_duration;
+      path->spare_retry_time = now + spare_retry_interval;
     } else {
       paths_.erase_path(id);
     }
@@ -163,10 +157,6 @@ void RelayReserver::record_failure(TimePoint now, const Address& supernode, bool
   }
   if (purpose_ == call::Reservation::RECOVERY) {
     context_.attachments.report_missing_relay(now);
-    if (result) {
-      first_refusal_time_ = now < refusal_time_ + refusal_lifetime ? first_refusal_time_ : now;
-      refusal_time_ = now;
-    }
   }
 }
 
@@ -192,6 +182,14 @@ void RelayReserver::release_relays(TimePoint now) {
   erase_spares();
 }
 
+void RelayReserver::release_draining_relays(TimePoint now) {
+  for (const Path* path : list_own_paths(false)) {
+    if (path->is_draining) {
+      release_relay(now, *path);
+    }
+  }
+}
+
 void RelayReserver::erase_spares() {
   for (const Path* spare : list_own_paths(true)) {
     paths_.erase_path(spare->id);
@@ -205,8 +203,9 @@ bool RelayReserver::is_working_remote_relay(const Demand& demand, const Address&
 }
 
 bool RelayReserver::is_healthy(Schedule& schedule, const Demand& demand, const Path& path) {
+  // A call without a path needs the time to meet at a relay that has room for only the low rate.
   // If both ends have chosen one supernode, the caller moves.
-  if (path.is_draining || path.is_revoked || path.is_degraded ||
+  if ((path.is_draining && !demand.is_isolated) || path.is_revoked || path.is_degraded ||
       (paths_.is_caller() && path.is_confirmed() &&
        is_working_remote_relay(demand, path.remote.address))) {
     return false;
@@ -258,7 +257,7 @@ void RelayReserver::update_spares(Schedule& schedule, const Demand& demand) {
       demand.receive_path.value_or(PathId::direct) == PathId::direct ||
       !schedule.is_due(std::max(demand.start_time, attempt_time_) +
                        get_loss_timeout(paths_.get_typical_rtt())) ||
-      (paths_.is_paced(now) && !list_own_paths(true).empty()) ||
+      ((paths_.is_paced(now) || demand.is_rate_limited) && !list_own_paths(true).empty()) ||
       !schedule.is_due(spare_choice_time_ + spare_lifetime) ||
       list_own_paths(false).size() > get_relay_count_max(demand)) {
     return;
@@ -321,6 +320,9 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
     ++request_count;
   }
   if (working_paths.size() < demand.relay_count) {
+    if (demand.receive_path == PathId::direct && demand.send_path == PathId::direct) {
+      release_draining_relays(schedule.now);
+    }
     return;
   }
   working_paths.resize(demand.relay_count);
@@ -348,6 +350,10 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
       !schedule.is_due(attempt_time_ + paced_attempt_interval)) {
     return false;
   }
+  const bool seeks_full_rate = demand.is_rate_limited && !demand.is_isolated;
+  if (seeks_full_rate && !schedule.is_due(attempt_time_ + full_rate_attempt_interval)) {
+    return false;
+  }
   const auto supernode = choose_supernode(schedule.now, demand);
   if (!supernode) {
     tried_supernodes_.clear();
@@ -371,7 +377,9 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
                                       !path->has_relay_answered, path->receive_time);
                   }));
   }
-  reserve_relay(schedule.now, *supernode);
+  Path& path = add_own_path(schedule.now, *supernode);
+  path.is_offered_after_grant = seeks_full_rate;
+  request_reservation(schedule.now, path);
   schedule.add_deadline(schedule.now + get_join_timeout(schedule.now));
   return true;
 }

@@ -21,7 +21,7 @@ class RelayReserver {
     /// When the other end first had the keys; no_deadline before.
     TimePoint start_time;
     bool is_isolated = false;
-    /// The relay in use has room for only a few frames a second.
+    /// The relay in use demands the low rate.
     bool is_rate_limited = false;
     call::Reservation::Purpose purpose{};
     /// The paths that this end and the other ask to receive on; nothing for all.
@@ -50,7 +50,7 @@ class RelayReserver {
   void record_attempt(TimePoint now, const Address& supernode);
   PathList list_own_paths(bool is_spare);
   void erase_spares();
-  bool should_accept_rate_limit(TimePoint now) const;
+  void release_draining_relays(TimePoint now);
   void update_spares(Schedule& schedule, const Demand& demand);
   Duration get_timeout_min(TimePoint now) const;
   Duration get_join_timeout(TimePoint now) const;
@@ -79,9 +79,6 @@ class RelayReserver {
   bool has_had_relay_ = false;
   bool is_pool_full_ = false;
   bool is_isolated_ = false;
-  /// Of the latest series of refusals of a call in progress.
-  TimePoint first_refusal_time_ = never;
-  TimePoint refusal_time_ = never;
   call::Reservation::Purpose purpose_ = call::Reservation::FIRST_PATH;
   TimePoint attempt_time_ = never;
   /// When there was last no supernode left to try.

@@ -32,8 +32,9 @@ void StateSender::send_due_probes(Schedule& schedule, bool defers_state) {
       continue;
     }
     const auto get_deadline = [&] {
-      return std::min(defers_state ? no_deadline : get_state_deadline(schedule.now, path),
-                      get_relay_probe_deadline(schedule.now, path));
+      return std::min({defers_state ? no_deadline : get_state_deadline(schedule.now, path),
+                       get_relay_probe_deadline(schedule.now, path),
+                       get_rtt_probe_deadline(path, 2 * heartbeat_interval)});
     };
     if (schedule.is_due(get_deadline())) {
       send_probe(schedule.now, path, path.remote);
@@ -95,6 +96,15 @@ TimePoint StateSender::get_relay_probe_deadline(TimePoint now, const Path& path)
                      : no_deadline;
 }
 
+// The round trip of the path in use is reported to the user, and sets the call's timers.
+TimePoint StateSender::get_rtt_probe_deadline(const Path& path, Duration delay) const {
+  const bool is_in_use = state_.local.phase == call::EndState::ANSWERED && !state_.is_closing() &&
+                         path.is_confirmed() && &path == state_.find_send_path(paths_);
+  return is_in_use ? std::max(path.confirm_time, path.probe_timer.get_send_time()) +
+                         slow_probe_interval + delay
+                   : no_deadline;
+}
+
 void StateSender::send_heartbeat(Schedule& schedule, Duration interval) {
   // A pause is announced at once and repeated, or the other end would search for a path.
   const auto get_deadline = [&] {
@@ -113,9 +123,11 @@ void StateSender::send_heartbeat(Schedule& schedule, Duration interval) {
   schedule.add_deadline(get_deadline());
   const Path* send_path = state_.find_send_path(paths_);
   for (Path& path : paths_) {
-    if (send_path == nullptr
-            ? path.may_deliver() && !(path.is_relay() && path.probe_timer.is_unanswered())
-            : &path == send_path) {
+    if (get_rtt_probe_deadline(path, {}) <= schedule.now) {
+      send_probe(schedule.now, path, path.remote);
+    } else if (send_path == nullptr
+                   ? path.may_deliver() && !(path.is_relay() && path.probe_timer.is_unanswered())
+                   : &path == send_path) {
       send_state(send_time_, path, path.remote);
     }
   }
@@ -129,7 +141,9 @@ void StateSender::handle_frame(TimePoint now, Path& path, const Endpoint& source
       path.remote = source;
       path.confirm_time = now;
       path.probe_timer.record_answer();
-      path.rtt.add_sample(std::chrono::milliseconds(current.time_ms - frame.echo->time_ms));
+      path.last_rtt =
+          std::max<Duration>(std::chrono::milliseconds(current.time_ms - frame.echo->time_ms), 1us);
+      path.rtt.add_sample(path.last_rtt);
     }
   }
   if (frame.probe) {
@@ -164,7 +178,7 @@ wire::Writer StateSender::encode_state(TimePoint now, const Path& path, std::opt
   frame.is_streaming = audio_.is_streaming(now);
   frame.audio_frame_count = audio_.get_sent_frame_count();
   frame.is_congested = paths_.is_congested(now);
-  frame.backlog_frame_rate = audio_.get_backlog_detector().get_frame_rate(now);
+  frame.backlog_kbps = audio_.get_backlog_detector().get_backlog_kbps(now);
   frame.probe = probe;
   frame.echo = echo;
   frame.uses_tcp = context_.uses_tcp();

@@ -40,6 +40,8 @@ class StateSender {
   TimePoint get_state_deadline(TimePoint now, const Path& path) const;
   Duration get_retry_interval(TimePoint now, const Path& path) const;
   TimePoint get_relay_probe_deadline(TimePoint now, const Path& path) const;
+  /// `delay` lets a heartbeat serve as the probe.
+  TimePoint get_rtt_probe_deadline(const Path& path, Duration delay) const;
   Probe create_probe(TimePoint now, const Path& path, const Address& destination) const;
   wire::Writer encode_state(TimePoint now, const Path& path, std::optional<Probe> probe,
                             std::optional<Probe> echo) const;

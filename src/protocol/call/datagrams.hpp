@@ -49,7 +49,7 @@ inline constexpr std::size_t packet_size_max =
 // A notice may go to an unvalidated address, so it is no larger than the datagram that causes it.
 static_assert(notice_size <= prefix_size + packet_size_min && notice_size <= signal_prefix_size);
 
-/// In a draining notice: until the call moves, the relay has room for only a few frames a second.
+/// In a draining notice: until the call moves, the relay has room for only the low rate.
 inline constexpr ByteArray<1> rate_limit_payload{1};
 
 /// A relay forgets a reservation whose owner has sent nothing for this long.

@@ -5,17 +5,18 @@
 #include <tuple>
 
 #include "link/uplink_scheduler.hpp"
+#include "protocol/call/audio_rate.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::supernode {
 namespace {
 
+using call::ip_udp_header_size;
 using call::Side;
 
 constexpr Duration accounting_period = 1s;
 /// Outlasts two lost heartbeats of a muted call.
 constexpr Duration active_lifetime = 3s;
-constexpr std::size_t ip_udp_header_size = 28;
 
 /// The least charge of a call in progress: 40 kbit/s each way, and headers.
 constexpr double active_charge_kbps = 135;
@@ -33,14 +34,9 @@ constexpr std::size_t end_bytes_per_period_max =
 constexpr double full_pool_utilization = 0.95;
 /// For the probes of all standbys.
 constexpr double standby_uplink_share = 0.05;
-/// Bounds the admission of calls that no relay has room for. They share what the others leave of
-/// the ceiling, and the allowance of standbys.
-constexpr double rate_limited_uplink_share = 0.1;
-/// Five frames a second each way, and the states of two ends that look for another relay.
-constexpr double rate_limited_charge_kbps = 25;
-constexpr std::size_t rate_limited_allowance_bytes = 2500;
-/// An evicted call keeps its guarantee for the time that its ends need to change to their standby.
-constexpr Duration eviction_grace = 700ms;
+/// The low rate each way, and the states of two ends that look for another relay.
+constexpr double low_rate_charge_kbps = 2 * call::low_rate_kbps + 2;
+constexpr std::size_t low_rate_allowance_bytes = 3000;
 
 Rate to_byte_rate(double kbps) {
   const double bytes_per_second = std::max(kbps, 1.0) * 1000 / 8;
@@ -75,7 +71,7 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
     return;
   }
   if (context_.get_uplink_kbps() < uplink_kbps_) {
-    evict_excess_calls(now);
+    assign_guarantees(now);
   }
   const Side side = call::get_side(parsed->token);
   End& sender = reservation->ends[to_underlying(side)];
@@ -118,16 +114,17 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
 bool Relay::try_activate(TimePoint now, Reservation& reservation) {
   if (!reservation.active_expiry) {
     const bool has_room = has_uplink_for(call::Reservation::RECOVERY);
-    if (!has_room && !reservation.is_recovery) {
+    if (!has_room && !has_uplink_for_rate_limited_call()) {
       return false;
     }
     add_to_totals(reservation, -1);
     reservation.active_expiry = now;
     reservation.provisional_expiry.reset();
     reservation.charge_kbps = active_charge_kbps;
-    reservation.guarantee_expiry = has_room ? no_deadline : now;
+    reservation.guarantee = has_room ? Guarantee::full : Guarantee::none;
     add_to_totals(reservation, 1);
     if (!has_room) {
+      assign_guarantees(now);
       send_draining_notices(now, reservation);
     }
   }
@@ -136,17 +133,16 @@ bool Relay::try_activate(TimePoint now, Reservation& reservation) {
 }
 
 std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation& reservation,
-                                                const End& sender, std::size_t size) {
+                                                End& sender, std::size_t size) {
   const auto try_consume = [&](RateLimiter& limiter, double kbps) {
     return limiter.try_consume(now, to_byte_rate(kbps), static_cast<double>(size));
   };
-  const bool is_guaranteed = reservation.active_expiry && now < reservation.guarantee_expiry;
-  if (is_guaranteed && sender.byte_count < active_allowance_bytes) {
-    return TrafficClass::relayed_audio;
-  }
-  if (reservation.is_rate_limited() && sender.byte_count < rate_limited_allowance_bytes &&
-      try_consume(overflow_limiter_,
-                  get_budget().ceiling_kbps - active_count_ * active_charge_kbps)) {
+  const bool has_full_rate = reservation.holds_full_rate() || now < reservation.grace_expiry;
+  const bool has_low_rate = reservation.active_expiry && reservation.guarantee == Guarantee::low;
+  if ((has_full_rate && sender.byte_count < active_allowance_bytes) ||
+      (has_low_rate &&
+       sender.byte_count < sender.full_rate_byte_count + low_rate_allowance_bytes)) {
+    sender.full_rate_byte_count += has_full_rate ? size : 0;
     return TrafficClass::relayed_audio;
   }
   if (sender.byte_count < standby_allowance_bytes &&
@@ -155,7 +151,7 @@ std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation
   }
   const bool has_spare_uplink =
       sender.byte_count < end_bytes_per_period_max &&
-      (context_.uplink == nullptr || reservation.holds_uplink() || context_.uplink->is_idle()) &&
+      (context_.uplink == nullptr || reservation.holds_full_rate() || context_.uplink->is_idle()) &&
       try_consume(spare_limiter_, get_budget().admission_kbps - active_count_ * active_charge_kbps);
   return has_spare_uplink ? std::optional(TrafficClass::relayed_audio) : std::nullopt;
 }
@@ -174,6 +170,10 @@ bool Relay::try_bind(TimePoint now, const Endpoint& source, const call::RelayDat
     return false;
   }
   reservation.ends[to_underlying(call::get_side(datagram.token))].endpoint = source;
+  // The ends then prefer another of their spares, which may have room for the full rate.
+  if (!reservation.active_expiry && !has_uplink_for(call::Reservation::RECOVERY)) {
+    send_draining_notices(now, reservation);
+  }
   return true;
 }
 
@@ -193,8 +193,7 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
         (has_uplink_for(request->purpose()) ||
          (request->accepts_rate_limit() && has_uplink_for_rate_limited_call()));
     if (is_admitted) {
-      add_reservation(now, message, *secret, false).is_recovery =
-          request->purpose() == call::Reservation::RECOVERY;
+      add_reservation(now, message, *secret, false);
     }
     call::ReservationResult result;
     result.set_is_granted(is_admitted || is_owner);
@@ -232,8 +231,7 @@ bool Relay::accepts_reservations() const {
 }
 
 bool Relay::has_uplink_for_rate_limited_call() const {
-  return rate_limited_count_ * rate_limited_charge_kbps <
-         rate_limited_uplink_share * context_.get_uplink_kbps();
+  return (active_count_ + 1) * low_rate_charge_kbps <= get_budget().ceiling_kbps;
 }
 
 bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
@@ -253,11 +251,10 @@ bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
 
 void Relay::add_to_totals(const Reservation& reservation, int sign) {
   load_kbps_ += sign * reservation.charge_kbps;
-  if (reservation.holds_uplink()) {
+  if (reservation.active_expiry) {
     active_load_kbps_ += sign * reservation.charge_kbps;
     active_count_ += sign;
   }
-  rate_limited_count_ += reservation.is_rate_limited() ? sign : 0;
 }
 
 const Relay::Reservation* Relay::find_reservation_to_replace(UserId owner) {
@@ -328,10 +325,10 @@ void Relay::handle_timeout(TimePoint now) {
   for (Reservation& reservation : reservations_) {
     const std::size_t byte_count = std::exchange(reservation.ends[0].byte_count, 0) +
                                    std::exchange(reservation.ends[1].byte_count, 0);
+    reservation.ends[0].full_rate_byte_count = reservation.ends[1].full_rate_byte_count = 0;
     add_to_totals(reservation, -1);
     if (reservation.active_expiry <= now) {
       reservation.active_expiry.reset();
-      reservation.guarantee_expiry = no_deadline;
     }
     const double idle_charge_kbps = reservation.provisional_expiry ? 0 : standby_charge_kbps;
     // Whole numbers keep the totals free of rounding errors.
@@ -340,11 +337,12 @@ void Relay::handle_timeout(TimePoint now) {
                  reservation.active_expiry ? active_charge_kbps : idle_charge_kbps);
     add_to_totals(reservation, 1);
   }
-  evict_excess_calls(now);
+  repeat_draining_notices(now);
+  assign_guarantees(now);
   report_utilization();
 }
 
-void Relay::handle_drain_started(TimePoint now) { evict_excess_calls(now); }
+void Relay::handle_drain_started(TimePoint now) { repeat_draining_notices(now); }
 
 void Relay::send_draining_notices(TimePoint now, const Reservation& reservation) {
   for (const Side side : {Side::owner, Side::guest}) {
@@ -357,23 +355,37 @@ void Relay::send_draining_notices(TimePoint now, const Reservation& reservation)
   }
 }
 
-void Relay::evict_excess_calls(TimePoint now) {
+void Relay::assign_guarantees(TimePoint now) {
   uplink_kbps_ = context_.get_uplink_kbps();
-  const double ceiling_kbps = get_budget().ceiling_kbps;
-  const auto has_room_for = [&](int call_count) {
-    return call_count * active_charge_kbps <= ceiling_kbps;
-  };
+  std::vector<Reservation*> calls;
   for (Reservation& reservation : reservations_) {
     if (reservation.active_expiry) {
-      add_to_totals(reservation, -1);
-      reservation.guarantee_expiry =
-          has_room_for(active_count_ + 1)
-              ? no_deadline
-              : std::min(reservation.guarantee_expiry, now + eviction_grace);
-      add_to_totals(reservation, 1);
+      calls.push_back(&reservation);
     }
-    // Notices are unreliable, so each period repeats them.
-    if (host_.is_draining() || !has_room_for(1) || reservation.guarantee_expiry != no_deadline) {
+  }
+  // Few calls change their rate if each keeps its rank.
+  std::ranges::stable_sort(calls, {}, &Reservation::guarantee);
+  double free_kbps = get_budget().ceiling_kbps;
+  double upgrade_kbps = free_kbps - static_cast<double>(calls.size()) * low_rate_charge_kbps;
+  for (Reservation* reservation : calls) {
+    free_kbps -= low_rate_charge_kbps;
+    upgrade_kbps -= active_charge_kbps - low_rate_charge_kbps;
+    const Guarantee guarantee = upgrade_kbps >= 0 ? Guarantee::full
+                                : free_kbps >= 0  ? Guarantee::low
+                                                  : Guarantee::none;
+    if (std::exchange(reservation->guarantee, guarantee) == Guarantee::full &&
+        guarantee != Guarantee::full) {
+      reservation->grace_expiry = now + call::rate_limit_grace;
+      send_draining_notices(now, *reservation);
+    }
+  }
+}
+
+// Notices are unreliable, so each period repeats them.
+void Relay::repeat_draining_notices(TimePoint now) {
+  const bool drains_all = host_.is_draining() || get_budget().ceiling_kbps < active_charge_kbps;
+  for (const Reservation& reservation : reservations_) {
+    if (drains_all || reservation.is_rate_limited()) {
       send_draining_notices(now, reservation);
     }
   }

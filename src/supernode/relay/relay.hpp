@@ -47,27 +47,31 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
     std::optional<Endpoint> endpoint;
     /// Forwarded from this end in the current accounting period, with IP and UDP headers.
     std::size_t byte_count = 0;
+    /// The part of byte_count that passed at the full rate.
+    std::size_t full_rate_byte_count = 0;
   };
 
+  /// The uplink that a call in progress holds. Below `full`, the call is told to move.
+  enum class Guarantee : std::uint8_t { full, low, none };
+
   struct Reservation {
-    bool holds_uplink() const { return active_expiry && guarantee_expiry == no_deadline; }
-    bool is_rate_limited() const { return is_recovery && active_expiry && !holds_uplink(); }
+    bool holds_full_rate() const { return active_expiry && guarantee == Guarantee::full; }
+    bool is_rate_limited() const { return active_expiry && guarantee != Guarantee::full; }
 
     std::array<End, 2> ends;  ///< Indexed by call::Side.
     /// Only the owner's packets change it.
     TimePoint expiry;
     /// Set while the reservation carries a call in progress, even a muted one.
     std::optional<TimePoint> active_expiry;
-    /// Set for a call that has been told to move. From then on it gets only spare uplink.
-    TimePoint guarantee_expiry = no_deadline;
+    Guarantee guarantee = Guarantee::none;
+    /// A call that has lost Guarantee::full still gets its allowance until then.
+    TimePoint grace_expiry = TimePoint::min();
     /// Set while the reservation is provisional. A later packet of the owner ends that.
     std::optional<TimePoint> provisional_expiry;
     call::Token token{};  ///< The owner's.
     crypto::ShortKey secret{};
     UserId owner{};
     double charge_kbps = 0;
-    /// Its call had no other path, so it gets a few frames a second if the relay has no room.
-    bool is_recovery = false;
   };
 
   void handle_message(TimePoint now, const link::Message& message) override;
@@ -86,11 +90,14 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   bool try_activate(TimePoint now, Reservation& reservation);
   /// Returns nothing if the packet must be dropped.
   std::optional<TrafficClass> admit_packet(TimePoint now, const Reservation& reservation,
-                                           const End& sender, std::size_t size);
+                                           End& sender, std::size_t size);
   /// Adds the reservation to the totals, or removes it if `sign` is -1.
   void add_to_totals(const Reservation& reservation, int sign);
-  /// Tells the calls that the uplink no longer carries to move, or all calls while draining.
-  void evict_excess_calls(TimePoint now);
+  /// Fits the calls in progress under the ceiling: as many as possible get a guarantee, and then as
+  /// many as possible the full rate. Each call that loses the full rate is told at once.
+  void assign_guarantees(TimePoint now);
+  /// Tells the calls without the full rate to move, or all calls while draining.
+  void repeat_draining_notices(TimePoint now);
   RelayBudget get_budget() const { return compute_relay_budget(context_, pool_utilization_); }
   void report_utilization();
 
@@ -102,16 +109,14 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   absl::flat_hash_map<call::Token, std::size_t> index_by_token_;
   absl::flat_hash_map<UserId, absl::InlinedVector<call::Token, 2>> tokens_by_owner_;
   TimePoint period_start_;
-  /// At the last evict_excess_calls.
+  /// At the last assign_guarantees.
   std::uint32_t uplink_kbps_ = UINT32_MAX;
   double pool_utilization_ = 1;
   double recovery_reserve_share_ = 0;
   double load_kbps_ = 0;
   double active_load_kbps_ = 0;
   int active_count_ = 0;
-  int rate_limited_count_ = 0;
   RateLimiter standby_limiter_;
-  RateLimiter overflow_limiter_;
   RateLimiter spare_limiter_;
 };
 

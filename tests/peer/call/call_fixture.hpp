@@ -90,11 +90,16 @@ struct CallTest : testing::Test {
     ASSERT_FALSE(callee.audio_frames.empty());
   }
 
+  void send_frame(CallClient& client, ByteView frame, CallId id = call_id) {
+    const std::size_t size_max = follows_rate ? client.frame_size_max : audio_frame_size_max;
+    client.manager.send_audio(network.now, id, frame.first(std::min(frame.size(), size_max)));
+  }
+
   void stream_audio(Duration duration) {
     for (const TimePoint end = network.now + duration; network.now < end;) {
-      caller.manager.send_audio(network.now, call_id, as_byte_view(audio_text));
+      send_frame(caller, as_byte_view(audio_text));
       if (!is_callee_muted) {
-        callee.manager.send_audio(network.now, call_id, as_byte_view(audio_text));
+        send_frame(callee, as_byte_view(audio_text));
       }
       network.run_for(audio_frame_interval);
     }
@@ -124,6 +129,8 @@ struct CallTest : testing::Test {
   std::function<bool(Packet&)> filter;
   std::set<std::pair<Address, Address>> nat_permissions;
   bool can_punch = false;
+  /// Whether the applications shrink their frames on request.
+  bool follows_rate = false;
   bool is_callee_muted = false;
 };
 

@@ -3,6 +3,7 @@
 
 #include "link/uplink_scheduler.hpp"
 #include "peer/call/call_fixture.hpp"
+#include "protocol/call/audio_rate.hpp"
 
 namespace cedarline::test {
 namespace {
@@ -51,8 +52,7 @@ struct FullPoolTest : CallTest {
     for (const TimePoint end = network.now + duration; network.now < end;) {
       for (CallClient& client : clients) {
         if (connected_ends.contains(&client)) {
-          client.manager.send_audio(network.now, connected_ends.at(&client),
-                                    as_byte_view(audio_text));
+          send_frame(client, as_byte_view(audio_text), connected_ends.at(&client));
         }
       }
       network.run_for(audio_frame_interval);
@@ -154,6 +154,15 @@ TEST_F(SaturatedPoolTest, EndsMeetAtASpareAndGetItsGuarantee) {
   EXPECT_GE(count_frames(2s), 99U);
 }
 
+TEST_F(SaturatedPoolTest, CallKeepsEveryFrameAtTheLowRate) {
+  follows_rate = true;
+  fail_relays(150);
+  stream_audio(5s);
+  EXPECT_GE(count_frames(30s), 1500 - call::frames_per_packet_max);
+  EXPECT_EQ(caller.frame_size_max, call::low_rate_frame_size);
+  expect_gaps_below(1500ms);
+}
+
 TEST_F(SaturatedPoolTest, CallSkipsFramesUntilARelayHasRoom) {
   fail_relays(150);
   stream_audio(10s);
@@ -168,6 +177,7 @@ TEST_F(SaturatedPoolTest, CallSkipsFramesUntilARelayHasRoom) {
 /// The ends know two supernodes and have a path at each. Only the first has room for a call.
 struct RateLimitedCallTest : SaturatedPoolTest {
   RateLimitedCallTest() {
+    follows_rate = true;
     world.supernode_addresses = {first_relay, second_relay};
     caller.sign_in({first_relay, second_relay});
     callee.sign_in({first_relay, second_relay});
@@ -182,14 +192,16 @@ struct RateLimitedCallTest : SaturatedPoolTest {
 
   void expect_rate_limit() {
     stream_audio(15s);
-    const std::size_t frame_count = count_frames(5s);
-    EXPECT_GE(frame_count, 4 * 5U);
-    EXPECT_LE(frame_count, 6 * 5U);
+    EXPECT_GE(count_frames(5s), 250 - call::frames_per_packet_max);
+    EXPECT_EQ(caller.frame_size_max, call::low_rate_frame_size);
+    EXPECT_EQ(callee.frame_size_max, call::low_rate_frame_size);
   }
 
   void expect_full_rate() {
     stream_audio(8s);
     EXPECT_GE(count_frames(10s), 499U);
+    EXPECT_EQ(caller.frame_size_max, audio_frame_size_max);
+    EXPECT_EQ(callee.frame_size_max, audio_frame_size_max);
   }
 
   const Address first_relay = get_supernode_address(0);

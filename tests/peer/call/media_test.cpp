@@ -302,6 +302,46 @@ TEST_F(MediaTest, ConnectsDirectlyWhenNoRelayHasUplink) {
   expect_gaps_below(50ms);
 }
 
+/// The parameter is whether the call is direct.
+struct RoundTripTest : CallTest, testing::WithParamInterface<bool> {};
+
+TEST_P(RoundTripTest, BothEndsFollowThePathWhileStreamingAndWhileMuted) {
+  can_punch = GetParam();
+  network.one_way_delay = 75ms;
+  connect_call();
+  stream_audio(10s);
+  const auto expect_round_trip = [&] {
+    for (CallClient* client : {&caller, &callee}) {
+      EXPECT_EQ(client->manager.get_call_quality().value().round_trip,
+                (can_punch ? 2 : 4) * network.one_way_delay)
+          << client->name;
+    }
+  };
+  expect_round_trip();
+  network.one_way_delay = 10ms;
+  stream_audio(8s);
+  expect_round_trip();
+  network.one_way_delay = 30ms;
+  network.run_for(8s);
+  expect_round_trip();
+}
+
+INSTANTIATE_TEST_SUITE_P(IsDirect, RoundTripTest, testing::Bool());
+
+TEST(CallFrames, BundleIsMalformedUnlessItHasTwoToSixWholeFrames) {
+  const Bytes payload(20, 1);
+  for (std::size_t count = 1; count <= 7; ++count) {
+    const wire::Writer encoded = peer::encode_bundle(peer::AudioBundle(count, {7, payload}));
+    const auto parsed = peer::parse_call_frame(encoded.get_view());
+    ASSERT_EQ(parsed.has_value(), count >= 2 && count <= 6);
+    if (parsed) {
+      EXPECT_EQ(std::get<peer::AudioBundle>(*parsed).back().sequence, 6 + count);
+    }
+    EXPECT_FALSE(peer::parse_call_frame(encoded.get_view().first(encoded.size() - 1)));
+  }
+  EXPECT_FALSE(peer::parse_call_frame(peer::encode_bundle({{7, payload}, {8, {}}}).get_view()));
+}
+
 TEST(CallFrameTest, LargestStateHasThePaddedSize) {
   constexpr Address address{UINT32_MAX, UINT16_MAX};
   constexpr peer::PathId id{UINT32_MAX};

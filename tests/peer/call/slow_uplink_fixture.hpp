@@ -84,11 +84,11 @@ struct SlowUplinkFixture : CallTest {
     for (const TimePoint end = network.now + duration; network.now < end;) {
       wire::Writer frame;
       frame.write(network.now.time_since_epoch().count()).pad_to(frame_size);
-      caller.manager.send_audio(network.now, call_id, frame.get_view());
-      callee.manager.send_audio(network.now, call_id, frame.get_view());
+      send_frame(caller, frame.get_view());
+      send_frame(callee, frame.get_view());
       network.run_for(audio_frame_interval);
-      if (!callee.audio_frames.empty() &&
-          callee.audio_frames.rbegin()->second.size() == frame_size) {
+      if (!callee.audio_frames.empty() && !as_string_view(callee.audio_frames.rbegin()->second)
+                                               .starts_with(audio_text.substr(0, 8))) {
         const TimePoint send_time(
             Duration(wire::Reader(callee.audio_frames.rbegin()->second).read<Duration::rep>()));
         frame_age_max = std::max(frame_age_max, network.now - send_time);

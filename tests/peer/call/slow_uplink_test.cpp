@@ -38,6 +38,30 @@ TEST_P(SlowUplinkTest, TcpEndSendsOnlyTheFramesThatFit) {
   EXPECT_GT(measure_delivery(20s), 0.97);
 }
 
+TEST_P(SlowUplinkTest, LowRateCarriesTheSpeechOfTwoSlowEnds) {
+  follows_rate = true;
+  start_voice();
+  caller_uplink->set_free_rate(free_kbps);
+  callee_uplink->set_free_rate(free_kbps);
+  stream_voice(60s);
+  EXPECT_GT(measure_delivery(5min), 0.93);  // The links lose 2%, and each return costs a second.
+  expect_gaps_below(3s);
+  caller_uplink->set_free_rate(EmulatedUplink::uplink_kbps);
+  callee_uplink->set_free_rate(EmulatedUplink::uplink_kbps);
+  stream_voice(50s);
+  EXPECT_EQ(caller.frame_size_max, audio_frame_size_max);
+}
+
+TEST_P(SlowUplinkTest, LowRateCarriesTheSpeechOfATcpEnd) {
+  follows_rate = true;
+  block_udp_of_caller();
+  start_voice();
+  caller_uplink->set_free_rate(free_kbps);
+  stream_voice(60s);
+  EXPECT_GT(measure_delivery(5min), 0.9);
+  expect_gaps_below(5s);
+}
+
 TEST_P(SlowUplinkTest, TwoSlowEndsStayAudibleAndOutliveTheirRelay) {
   start_voice();
   caller_uplink->set_free_rate(free_kbps);
@@ -101,8 +125,9 @@ TEST_P(SharedQueueTest, LimitEndsIfItDoesNotDrainADeepQueue) {
   EXPECT_GT(callee.audio_frames.size(), 2950);
 }
 
-// Only skipping frames shows that a queue of over 2 s is not the call's own.
-TEST_P(SharedQueueTest, ExpectedFailureDeepQueueOfAnUploadCostsNoFrame) {
+// Only a lower rate shows that a queue of over 2 s is not the call's own.
+TEST_P(SharedQueueTest, DeepQueueOfAnUploadCostsNoFrame) {
+  follows_rate = true;
   start_call_with_upload(3s);
   stream_voice(60s);
   EXPECT_EQ(callee.audio_frames.size(), callee.audio_frames.rbegin()->first + 1);

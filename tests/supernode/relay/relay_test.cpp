@@ -158,9 +158,22 @@ TEST_F(RelayTest, ShortUplinkGoesToCallsInProgressThenToNewCallsThenToStandbys) 
   supernode.relay.set_pool_utilization(1);
   EXPECT_TRUE(reserve_relay(owner, {7}, call::Reservation::FIRST_PATH));
   start_call(6);
+  EXPECT_EQ(count_received(owner.host.address, MediaType::draining), 0);
   start_call(0);
-  EXPECT_EQ(count_received(guest_address, MediaType::packet), 1);
-  EXPECT_EQ(count_received(owner.host.address, MediaType::unknown_reservation), 1);
+  EXPECT_EQ(count_received(guest_address, MediaType::packet), 2);
+  EXPECT_GT(count_received(owner.host.address, MediaType::draining), 0);
+}
+
+TEST_F(RelayTest, RevokesAStandbyThatWouldExceedTheCeilingAtTheLowRate) {
+  for (std::uint8_t index = 0; index < 4; ++index) {
+    ASSERT_TRUE(reserve_relay(owner, {index}));
+  }
+  world.config.supernode.uplink_kbps = 130;
+  for (std::uint8_t index = 0; index < 4; ++index) {
+    start_call(index);
+    EXPECT_EQ(count_received(owner.host.address, MediaType::unknown_reservation), index / 3);
+  }
+  EXPECT_EQ(count_received(guest_address, MediaType::packet), 3);
 }
 
 TEST_F(RelayTest, CallsMayUseTheUplinkThatControlTrafficLeaves) {
@@ -182,7 +195,7 @@ TEST_F(RelayTest, NewCallsLeaveTheRecoveryReserveToTheCallsOfLostRelays) {
   }
 }
 
-TEST_F(RelayTest, SmallerUplinkTellsOnlyTheExcessCallsToMoveAndThenStopsCarryingThem) {
+TEST_F(RelayTest, SmallerUplinkDemandsTheLowRateOfAsFewCallsAsPossible) {
   for (std::uint8_t index = 0; index < 3; ++index) {
     ASSERT_TRUE(reserve_relay(owner, {index}));
     start_call(index);
@@ -195,14 +208,21 @@ TEST_F(RelayTest, SmallerUplinkTellsOnlyTheExcessCallsToMoveAndThenStopsCarrying
     }
     return count_received(guest_address, MediaType::packet);
   };
-  world.config.supernode.uplink_kbps = 360;
+  world.config.supernode.uplink_kbps = 390;
   send_data(owner.host.address, Side::owner, {0});
   EXPECT_EQ(count_received(guest_address, MediaType::draining), 1);
   EXPECT_EQ(count_received(owner.host.address, MediaType::draining), 1);
-  EXPECT_EQ(count_forwarded_frames(0), 25);
-  EXPECT_EQ(count_forwarded_frames(1), 25);
-  EXPECT_EQ(count_forwarded_frames(2), 25);
-  EXPECT_LT(count_forwarded_frames(0) + count_forwarded_frames(0), 35);
+  std::vector<std::ptrdiff_t> frame_counts(3);
+  for (int round = 0; round < 4; ++round) {
+    for (std::uint8_t index = 0; index < 3; ++index) {
+      frame_counts[index] += count_forwarded_frames(index);
+    }
+  }
+  EXPECT_EQ(frame_counts[0], 100);
+  EXPECT_EQ(frame_counts[1], 100);
+  // The allowance of the low rate is 19 of these packets in each period.
+  EXPECT_GE(frame_counts[2], 4 * 19);
+  EXPECT_LT(frame_counts[2], 100);
 }
 
 TEST_F(RelayTest, CopiesOfAudioOnAStandbyYieldToQueuedControlTraffic) {

@@ -1,4 +1,4 @@
-#include "peer/call/frame_rate_control.hpp"
+#include "peer/call/backlog_detector.hpp"
 
 #include <cmath>
 #include <utility>
@@ -29,30 +29,22 @@ constexpr Duration search_duration = 1s;
 
 constexpr Duration drain_trial_delay_min = 1s;
 constexpr Duration drain_trial_duration = 2s;
-/// Most of a window's frames. On a slower link, the call's own probes can keep up a queue.
-constexpr std::uint32_t carried_frame_count_min = window_duration / audio_frame_interval * 3 / 5;
+/// Most of the full rate. On a slower link, the call's own probes can keep up a queue.
+constexpr std::uint32_t carried_packet_count_min = window_duration / audio_frame_interval * 3 / 5;
 /// Bounds the delay if the call's own queue drains too slowly to be recognized.
 constexpr Duration foreign_delay_max = 6s;
 
 constexpr double full_frame_rate = 1.0s / audio_frame_interval;
 constexpr double deficient_frame_rate = 0.8 * full_frame_rate;
-constexpr double frame_rate_min = 2.5;
-/// The rest drains the backlog.
-constexpr double delivered_rate_share = 0.7;
-/// In frames per second cubed. The limit is gone at most 14 s after the last report.
-constexpr double frame_rate_growth = 0.25;
-constexpr double transient_frame_rate_growth = 6;
-constexpr Duration transient_duration_max = 1500ms;
-constexpr Duration report_lifetime = 30s;
 
 }  // namespace
 
-void ForeignQueueDetector::add_frame(Duration delay, bool follows_pause) {
+void ForeignQueueDetector::add_packet(Duration delay, bool follows_pause) {
   delay_min_ = std::min(delay_min_, delay);
   is_sender_limited_ = is_sender_limited_ && follows_pause;
 }
 
-void ForeignQueueDetector::finish_window(TimePoint now, std::uint32_t frame_count) {
+void ForeignQueueDetector::finish_window(TimePoint now, std::uint32_t packet_count) {
   const Duration delay = std::exchange(delay_min_, Duration::max());
   const TimePoint previous_time = std::exchange(window_end_, now);
   base_delay_ = previous_time == never
@@ -62,7 +54,7 @@ void ForeignQueueDetector::finish_window(TimePoint now, std::uint32_t frame_coun
   if (queue_delay < backlog_delay_min || queue_delay > foreign_delay_max) {
     delay_max_ = {};
     has_carried_audio_ = false;
-  } else if (frame_count >= carried_frame_count_min) {
+  } else if (packet_count >= carried_packet_count_min) {
     has_carried_audio_ = true;
   }
   if (!std::exchange(is_sender_limited_, true) || !has_carried_audio_ ||
@@ -84,12 +76,19 @@ void ForeignQueueDetector::finish_window(TimePoint now, std::uint32_t frame_coun
   trial_start_delay_ = delay;
 }
 
-void BacklogDetector::add_frame(TimePoint now, const PathQuality& quality, bool follows_pause) {
+void BacklogDetector::add_packet(TimePoint now, const PathQuality& quality,
+                                 std::span<const AudioFrame> frames) {
   window_end_ = std::min(window_end_, now + window_duration);
-  foreign_queue_.add_frame(quality.get_last_delay(), follows_pause);
-  ++frame_count_;
+  foreign_queue_.add_packet(quality.get_last_delay(), frames.front().follows_pause);
+  ++window_.packet_count;
+  window_.frame_count += frames.size();
+  window_.byte_count += call::get_audio_wire_size(0);
+  for (const AudioFrame& frame : frames) {
+    window_.byte_count += frame.payload.size();
+  }
   delay_min_ = std::min(delay_min_, quality.get_last_queue_delay());
   const std::uint32_t lost_count = std::min(quality.get_last_lost_count(), counted_losses_max);
+  window_.lost_count += lost_count;
   lost_packet_sum_ += lost_count;
   sent_packet_sum_ += lost_count + 1;
 }
@@ -98,11 +97,11 @@ void BacklogDetector::update_measurement(Schedule& schedule, const Sender& sende
   if (!schedule.is_due(window_end_)) {
     return;
   }
-  foreign_queue_.finish_window(schedule.now, frame_count_);
+  foreign_queue_.finish_window(schedule.now, window_.packet_count);
   evaluate_window(schedule.now, sender);
   window_end_ = no_deadline;
   previous_window_end_ = schedule.now;
-  frame_count_ = 0;
+  window_ = {};
   previous_delay_min_ = std::exchange(delay_min_, Duration::max());
   lost_packet_sum_ *= loss_decay;
   sent_packet_sum_ *= loss_decay;
@@ -124,19 +123,24 @@ void BacklogDetector::evaluate_window(TimePoint now, const Sender& sender) {
     return;
   }
   const TimePoint start_time = std::max(previous_window_end_, now - 4 * window_duration);
-  const auto frame_rate = static_cast<std::uint32_t>(
-      std::ceil(std::min(frame_count_ / to_seconds(now - start_time), 2 * full_frame_rate)));
+  const double seconds = to_seconds(now - start_time);
+  double kbps = static_cast<double>(window_.byte_count) * 8 / 1000 / seconds;
+  // A queue that loses nothing may be another program's, so it costs quality but no frame.
+  if (window_.lost_count == 0 && delay_min_ < foreign_delay_max) {
+    kbps = std::max(kbps, call::low_rate_kbps / delivered_rate_share);
+  }
   // If the loss is random, each limit would lower the next measurement.
-  frame_rate_ = is_changing || overflow_start_ == no_deadline ? frame_rate
-                                                              : std::max(frame_rate_, frame_rate);
+  delivered_kbps_ =
+      is_changing || overflow_start_ == no_deadline ? kbps : std::max(delivered_kbps_, kbps);
   backlog_start_ = std::min(backlog_start_, now);
   overflow_start_ = is_overflowing ? std::min(overflow_start_, now) : overflow_start_;
   // Another program's upload fills a queue too, and takes whatever the call gives up. So a queue
-  // alone limits the frames only if no buffer bounds it.
-  const bool is_unbounded = is_changing && delay_min_ > foreign_queue_.get_delay_max() &&
-                            (delay_min_ > buffer_delay_max ||
-                             (sender.uses_tcp && frame_rate < deficient_frame_rate &&
-                              delay_min_ - previous_delay_min_ > (now - start_time) / 5));
+  // alone limits the rate only if no buffer bounds it.
+  const bool is_unbounded =
+      is_changing && delay_min_ > foreign_queue_.get_delay_max() &&
+      (delay_min_ > buffer_delay_max ||
+       (sender.uses_tcp && window_.frame_count < deficient_frame_rate * seconds &&
+        delay_min_ - previous_delay_min_ > (now - start_time) / 5));
   requires_limit_ =
       is_unbounded || (is_overflowing && now < overflow_start_ + overflow_duration_max);
   if ((!sender.awaits_search || backlog_start_ + search_duration <= now) &&
@@ -145,43 +149,13 @@ void BacklogDetector::evaluate_window(TimePoint now, const Sender& sender) {
   }
 }
 
-std::uint32_t BacklogDetector::get_frame_rate(TimePoint now) const {
+std::uint32_t BacklogDetector::get_backlog_kbps(TimePoint now) const {
   if (now >= detection_time_ + window_duration) {
     return 0;
   }
-  return requires_limit_ ? frame_rate_ : unlimited_frame_rate;
-}
-
-void FrameRateLimiter::handle_backlog(TimePoint now, std::uint32_t delivered_frame_rate) {
-  if (delivered_frame_rate >= unlimited_frame_rate) {
-    return;
-  }
-  initial_frame_rate_ = std::clamp(delivered_rate_share * delivered_frame_rate, frame_rate_min,
-                                   get_frame_rate_max(now));
-  first_report_time_ = now < report_time_ + report_lifetime ? first_report_time_ : now;
-  report_time_ = now;
-}
-
-bool FrameRateLimiter::is_backlog_persistent() const {
-  return report_time_ >= first_report_time_ + transient_duration_max;
-}
-
-double FrameRateLimiter::get_frame_rate_max(TimePoint now) const {
-  if (report_time_ == never) {
-    return full_frame_rate;
-  }
-  const double seconds = to_seconds(now - report_time_);
-  const double growth = is_backlog_persistent() ? frame_rate_growth : transient_frame_rate_growth;
-  return std::min(initial_frame_rate_ + growth * seconds * seconds, full_frame_rate);
-}
-
-bool FrameRateLimiter::is_limiting(TimePoint now) const {
-  return get_frame_rate_max(now) < full_frame_rate;
-}
-
-bool FrameRateLimiter::try_admit_frame(TimePoint now) {
-  return !is_limiting(now) ||
-         limiter_.try_consume(now, {.units_per_second = get_frame_rate_max(now), .burst_units = 2});
+  return requires_limit_ ? std::min(static_cast<std::uint32_t>(std::ceil(delivered_kbps_)),
+                                    unlimited_backlog_kbps - 1)
+                         : unlimited_backlog_kbps;
 }
 
 }  // namespace cedarline::peer
