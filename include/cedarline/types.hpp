@@ -16,8 +16,9 @@ enum class CallId : std::uint64_t {};
 /// Numbers a user's sessions. Every sign-in advances it; 0 means that there has been none.
 enum class Epoch : std::uint64_t {};
 
-/// Contacts see `invisible` as `offline`. `offline` cannot be set.
-enum class Presence : std::uint8_t { offline, online, away, busy, invisible };
+/// Contacts see `invisible` as `offline`. A contact is `unknown` while this client cannot confirm
+/// its presence. `offline` and `unknown` cannot be set.
+enum class Presence : std::uint8_t { offline, online, away, busy, invisible, unknown };
 
 enum class Role : std::uint8_t {
   client,

@@ -31,7 +31,7 @@ constexpr std::optional<Enum> parse_enum(std::string_view name) {
 
 template <>
 inline constexpr auto enum_names<Presence> =
-    std::to_array<std::string_view>({"offline", "online", "away", "busy", "invisible"});
+    std::to_array<std::string_view>({"offline", "online", "away", "busy", "invisible", "unknown"});
 
 template <>
 inline constexpr auto enum_names<Role> =

@@ -63,7 +63,7 @@ Result<> set_argument(Command& command, Parameter parameter, std::string text) {
     case Parameter::presence:
       command.presence = parse_enum<Presence>(absl::AsciiStrToLower(config::trim_text(text)))
                              .value_or(Presence::offline);
-      if (command.presence == Presence::offline) {
+      if (command.presence == Presence::offline || command.presence == Presence::unknown) {
         return make_error(
             ErrorCode::invalid_argument,
             "presence must be online, away, busy or invisible, not " + quote_excerpt(text));

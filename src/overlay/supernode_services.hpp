@@ -49,6 +49,8 @@ class SupernodeHost {
 
   /// Returns the directory's latest estimate of the pool size; at least 1.
   virtual std::uint32_t get_supernode_count() const = 0;
+  /// Returns about when that estimate arrived.
+  virtual TimePoint get_supernode_count_time() const { return TimePoint::min(); }
 
   /// Returns whether CPU time is so short that bulk presence work must wait.
   virtual bool should_defer_presence(TimePoint /*now*/) const { return false; }

@@ -156,6 +156,7 @@ struct PresenceSupernode final : PresenceNode, overlay::SupernodeHost, link::Han
     return sample;
   }
   std::uint32_t get_supernode_count() const override { return world.pool.size(); }
+  TimePoint get_supernode_count_time() const override { return world.network.now; }
   void set_relay_utilization(double) override {}
 
   link::Port port{links, link::Channel::attachment_server, *this};

@@ -70,8 +70,8 @@ void IndexConnection::handle_check(TimePoint now, const Address& supernode,
     send_stream_closure(now, supernode, stream);
     return;
   }
-  // The wait keeps a client whose attachments all lack uplink from cycling through them.
-  if (check.lacks_uplink() && now >= state_.selection_time + client_check_interval / 2 &&
+  // The wait keeps a client whose attachments are all unsuitable from cycling through them.
+  if (check.is_unsuitable() && now >= state_.selection_time + client_check_interval / 2 &&
       attachments_.get_attachments().size() > 1) {
     leave_server(now);
     schedule_send(now);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/constants.hpp"
+#include "base/ids.hpp"
 #include "link/port.hpp"
 
 namespace cedarline::presence {
@@ -31,12 +32,19 @@ inline constexpr Duration check_delay_max = 1500ms;
 inline constexpr Duration queue_deadline = 2s;
 /// A subscriber looks for another supernode when its own reports a longer delay.
 inline constexpr Duration service_delay_max = 5s;
+/// A presence that no Check has confirmed for this long is shown as `unknown`.
+inline constexpr Duration unconfirmed_duration_max = 45s;
 /// A client coalesces faster changes of its record.
 inline constexpr Duration publication_interval_min = 500ms;
 
 /// Allows five transmissions.
 constexpr Duration compute_request_timeout(Duration retransmit_timeout) {
   return std::clamp<Duration>(5 * retransmit_timeout, 3s, 10s);
+}
+
+/// Returns the bit of `user` in Check.unconfirmed_ranges.
+constexpr std::uint64_t get_range_bit(UserId user) {
+  return std::uint64_t{1} << (to_underlying(user) >> 58);
 }
 
 /// The contacts and the call party, with room for removals in transit.

@@ -5,6 +5,13 @@
 #include <google/protobuf/io/coded_stream.h>
 
 namespace cedarline::presence {
+namespace {
+
+/// The largest varint of one byte.
+constexpr Duration age_max = 127s;
+static_assert(age_max > unconfirmed_duration_max);
+
+}  // namespace
 
 bool VersionListWriter::try_append_version(UserId user, const Version& version) {
   using google::protobuf::io::CodedOutputStream;
@@ -34,6 +41,15 @@ pb::Response make_refusal() {
   pb::Response response;
   response.set_is_refused(true);
   return response;
+}
+
+void raise_age(pb::Check& check, Duration age) {
+  check.set_age_s(std::max(check.age_s(), static_cast<std::uint32_t>(std::min(age, age_max) / 1s)));
+}
+
+TimePoint get_confirmation_time(TimePoint now, const pb::Check& check) {
+  const Duration age = check.age_s() * 1s;
+  return age < age_max ? now - age : TimePoint::min();
 }
 
 std::optional<pb::Response> parse_response(std::optional<ByteView> payload) {

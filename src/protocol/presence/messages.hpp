@@ -45,6 +45,11 @@ std::vector<UserVersion> read_versions(const pb::VersionList& list);
 
 pb::Response make_refusal();
 
+/// Raises the age in `check` to at least `age`, rounded down to seconds.
+void raise_age(pb::Check& check, Duration age);
+/// Returns the time up to which `check` confirms the subscriber's state, or TimePoint::min().
+TimePoint get_confirmation_time(TimePoint now, const pb::Check& check);
+
 /// Returns nothing after a timeout or for a malformed response.
 std::optional<pb::Response> parse_response(std::optional<ByteView> payload);
 
@@ -63,13 +68,18 @@ class Subscription {
   bool is_open() const { return sequence_ > in_flight_count_; }
   bool is_request_in_flight() const { return in_flight_count_ > 0; }
   bool has_changes() const { return changed_users_.is_allocated(); }
+  /// Returns whether the provider has acknowledged the users that the subscription began with.
+  bool is_loaded() const { return is_loaded_; }
   /// Changes are pipelined; the first request and a poll are sent alone.
   bool can_send() const;
 
   /// Schedules the addition or the removal of `user`, whichever holds when the request is built.
   void mark_changed(UserId user) { changed_users_.get_mutable().push_back(user); }
   pb::Request take_request(VersionGetter get_held_version);
-  void acknowledge_request() { --in_flight_count_; }
+  void acknowledge_request() {
+    --in_flight_count_;
+    is_loaded_ |= in_flight_count_ == 0 && !has_changes();
+  }
 
   /// Returns false for a late copy of an acknowledged batch, which could undo a later update.
   bool try_accept_round(std::uint32_t round) {
@@ -91,7 +101,8 @@ class Subscription {
   StreamId id_{};
   std::uint32_t round_ = 0;
   std::uint32_t sequence_ = 0;
-  std::uint32_t in_flight_count_ = 0;
+  std::uint16_t in_flight_count_ = 0;
+  bool is_loaded_ = false;
   Lazy<std::vector<UserId>> changed_users_;
 };
 

@@ -53,7 +53,10 @@ class AttachmentHost final : public overlay::SupernodeHost {
   /// Moving clients costs uplink, so it waits while that is short.
   void pause_rebalancing(TimePoint now);
   void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
-  void set_supernode_count(std::uint32_t count) { parameters_.supernode_count = count; }
+  void set_supernode_count(std::uint32_t count) {
+    parameters_.supernode_count = count;
+    supernode_count_time_ = tick_time_;
+  }
   void set_epoch_floor(std::uint32_t floor) { parameters_.epoch_floor = floor; }
   bool is_pool_polled() const { return get_supernode_count() <= attachment::polled_pool_size_max; }
   std::uint32_t get_free_slot_count() const;
@@ -67,6 +70,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   std::vector<Address> sample_supernodes(std::size_t count) override;
   std::optional<Address> select_other_relay() override;
   std::uint32_t get_supernode_count() const override;
+  TimePoint get_supernode_count_time() const override { return supernode_count_time_; }
   bool should_defer_presence(TimePoint now) const override {
     return queue_delay_meter_.should_defer_presence(now);
   }
@@ -106,6 +110,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
   ClientTable clients_;
   std::uint32_t primary_quota_ = 0;
   TimePoint tick_time_;
+  TimePoint supernode_count_time_ = TimePoint::min();
   QueueDelayMeter queue_delay_meter_;
   WaitingMeter waiting_meter_;
   double relay_utilization_ = 0;

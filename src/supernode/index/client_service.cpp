@@ -205,7 +205,11 @@ Duration ClientService::complete_check(TimePoint now, SubscriberKey key, pb::Che
   check.set_delay_ms(static_cast<std::uint32_t>(get_delay() / 1ms));
   // A backlog alone is no reason to leave: in a storm every server has one, and a move adds to it.
   const UplinkBudget& budget = messenger_.get_budget();
-  check.set_lacks_uplink(
+  check.set_unconfirmed_ranges(unconfirmed_ranges_);
+  check.set_is_pool_split(split_detector_.get_state() != SplitDetector::State::connected);
+  raise_age(check, sessions_.is_mirror_loaded(now) ? Duration{} : Duration::max());
+  check.set_is_unsuitable(
+      split_detector_.get_state() == SplitDetector::State::minority ||
       budget.get_transfer_delay() > service_delay_max ||
       (budget.get_delay() > client_check_interval && membership_.select_delegate(now) != Lease{}));
   return client_check_interval;
@@ -231,12 +235,27 @@ void ClientService::handle_newer_ticket(TimePoint now, const Sender& sender,
   }
 }
 
+void ClientService::update_confidence(TimePoint now) {
+  const auto previous = std::pair(unconfirmed_ranges_, split_detector_.get_state());
+  unconfirmed_ranges_ = sessions_.compute_unconfirmed_ranges(now);
+  split_detector_.add_sample(now, {.view_size = membership_.get_member_count(),
+                                   .ended_count = membership_.get_ended_count(),
+                                   .directory_count = host_.get_supernode_count(),
+                                   .directory_time = host_.get_supernode_count_time()});
+  if (std::pair(unconfirmed_ranges_, split_detector_.get_state()) != previous) {
+    for (const SubscriberKey key : feed_.list_subscribers()) {
+      feed_.request_check(now, key);
+    }
+  }
+}
+
 void ClientService::run_maintenance(TimePoint now, bool is_sweep_due, Duration own_staleness) {
   sessions_.run_maintenance(now, own_staleness);
   for (const UserId user : publications_.release_reports(now)) {
     sessions_.mark_publication_queued(user);
   }
   if (is_sweep_due) {
+    update_confidence(now);
     for (const UserId user : publications_.list_users()) {
       if (host_.find_client(user) == nullptr) {
         publications_.erase_record(user);

@@ -2,6 +2,7 @@
 
 #include "base/shared_rate_limiter.hpp"
 #include "supernode/index/lookup_resolver.hpp"
+#include "supernode/index/split_detector.hpp"
 
 namespace cedarline::presence {
 
@@ -48,6 +49,8 @@ class ClientService final : private Feed::Owner {
   Duration get_delay() const;
   std::optional<pb::Response> handle_publication(TimePoint now, Client& client,
                                                  const link::SessionId& session, ByteView batch);
+  /// Finds what this supernode cannot confirm, and tells its clients of a change at once.
+  void update_confidence(TimePoint now);
   /// Closes the stream of a client that is expected to publish through another server.
   void release_client(TimePoint now, const link::SessionId& session);
 
@@ -65,6 +68,9 @@ class ClientService final : private Feed::Owner {
   /// Those that have sent a request, which most standbys have not.
   absl::btree_map<UserId, Client> clients_;
   SharedRateLimiter ticket_limiter_;
+  SplitDetector split_detector_;
+  /// As of the last sweep.
+  std::uint64_t unconfirmed_ranges_ = 0;
 };
 
 }  // namespace cedarline::presence

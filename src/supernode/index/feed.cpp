@@ -62,6 +62,10 @@ pb::Response Feed::handle_subscribe(TimePoint now, SubscriberKey key, const Send
       response.add_awaited(index);
     }
   }
+  // The owner may not have the records of added users yet.
+  if (request.added().users().empty()) {
+    subscriber->update_drain_time(now);
+  }
   write_check(now, *subscriber, *response.mutable_check());
   return response;
 }
@@ -317,6 +321,8 @@ void Feed::write_check(TimePoint now, Subscriber& subscriber, pb::Check& check) 
   check.set_next_sequence(subscriber.next_sequence);
   check.set_round(updates.get_round());
   check.set_is_incomplete(!updates.is_empty());
+  raise_age(check, subscriber.drain_time != TimePoint::min() ? now - subscriber.drain_time
+                                                             : Duration::max());
   subscriber.is_digest_due = updates.is_round_open();
   if (!subscriber.is_digest_due) {
     check.set_digest(subscriber.digest ^ updates.compute_unsent_digest(owner_));
@@ -336,6 +342,7 @@ bool Feed::send_check(TimePoint now) {
   }
   Subscriber& subscriber = subscribers_[check_times_.begin()->second];
   pb::Request request;
+  subscriber.update_drain_time(now);
   write_check(now, subscriber, *request.mutable_check());
   messenger_.send_on_link(now, subscriber.link, destination_, request);
   return true;
@@ -376,6 +383,7 @@ void Feed::handle_batch_response(TimePoint now, Subscriber& subscriber,
     return;
   }
   subscriber.updates.acknowledge_batch();
+  subscriber.update_drain_time(now);
   const bool is_round_open = subscriber.updates.is_round_open();
   if (!is_round_open && subscriber.is_digest_due) {
     schedule_check(subscriber, now);

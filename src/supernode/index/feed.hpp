@@ -98,10 +98,15 @@ class Feed {
     bool is_digest_due = false;
     TimePoint request_time;
     TimePoint check_time;
+    /// When it last had every update that the owner can send.
+    TimePoint drain_time = TimePoint::min();
     UpdateStream updates{Granularity::content};
 
     /// Returns false for a retransmission.
     bool try_accept_sequence(std::uint32_t sequence);
+    void update_drain_time(TimePoint now) {
+      drain_time = updates.get_pending_count() == 0 && !updates.is_round_open() ? now : drain_time;
+    }
   };
 
   /// Of the open streams of one account or IP address.

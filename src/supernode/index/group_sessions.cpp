@@ -24,6 +24,7 @@ Duration draw_session_lifetime(Random& random) {
 }  // namespace
 
 void GroupSessions::run_maintenance(TimePoint now, Duration own_staleness) {
+  start_time_ = sessions_.empty() ? now : start_time_;
   if (own_staleness <= service_delay_max || sessions_.empty()) {
     local_service_time_ = now;
   }
@@ -54,6 +55,14 @@ void GroupSessions::reset_sessions(TimePoint now) {
       sessions_[index].list_position = sessions_[index].group.get_first();
     }
   }
+  if (!old_sessions.empty()) {
+    const auto confirmation_time =
+        std::ranges::min_element(old_sessions, {}, &Session::confirmation_time)->confirmation_time;
+    for (Session& session : sessions_) {
+      session.confirmation_time = confirmation_time;
+    }
+  }
+  unloaded_count_ = std::ranges::count(sessions_, TimePoint::min(), &Session::confirmation_time);
   for (const Session& old_session : old_sessions) {
     close_stream(now, old_session);
     // The link to this member is open.
@@ -107,6 +116,17 @@ void GroupSessions::verify_member(TimePoint now, UserId user) {
 Lease GroupSessions::get_lookup_member(UserId user) {
   const Session& session = get_session(user);
   return membership_.is_live(session.lookup_member) ? session.lookup_member : session.member;
+}
+
+std::uint64_t GroupSessions::compute_unconfirmed_ranges(TimePoint now) const {
+  std::uint64_t ranges = 0;
+  for (const Session& session : sessions_) {
+    if (std::max(session.confirmation_time, start_time_) + unconfirmed_duration_max <= now) {
+      const std::uint64_t last_bit = get_range_bit(UserId{session.group.get_last()});
+      ranges |= last_bit | (last_bit - get_range_bit(UserId{session.group.get_first()}));
+    }
+  }
+  return ranges;
 }
 
 bool GroupSessions::is_served_locally(TimePoint now, const Session& session) const {
@@ -398,6 +418,10 @@ void GroupSessions::handle_check(TimePoint now, const Address& sender, const pb:
     if (check.digest() != watches_.compute_range_digest(range)) {
       set_member(now, session, session.member);
     }
+  }
+  if (const TimePoint time = get_confirmation_time(now, check);
+      session.subscription.is_loaded() && time > session.confirmation_time) {
+    unloaded_count_ -= std::exchange(session.confirmation_time, time) == TimePoint::min() ? 1 : 0;
   }
   if (!check.is_incomplete() && session.subscription.is_open() &&
       session.subscription.is_comparable(check)) {

@@ -32,6 +32,13 @@ class GroupSessions {
   Lease get_lookup_member(UserId user);
   void set_lookup_member(UserId user, Lease member) { get_session(user).lookup_member = member; }
 
+  /// Of the groups that no Check has confirmed for unconfirmed_duration_max, as in a Check.
+  std::uint64_t compute_unconfirmed_ranges(TimePoint now) const;
+  /// Returns whether every group has been confirmed once, or counts in the unconfirmed ranges.
+  bool is_mirror_loaded(TimePoint now) const {
+    return unloaded_count_ == 0 || now >= start_time_ + unconfirmed_duration_max;
+  }
+
   pb::Response handle_updates(TimePoint now, const Address& sender, const pb::Updates& message);
   void handle_check(TimePoint now, const Address& sender, const pb::Check& check);
 
@@ -59,6 +66,8 @@ class GroupSessions {
     TimePoint move_time_min;
     TimePoint poll_time;
     TimePoint request_time;
+    /// The mirror has every change of the group up to then.
+    TimePoint confirmation_time = TimePoint::min();
     TimePoint removal_time = TimePoint::min();
     /// The earliest at which each digest is next compared.
     TimePoint watch_comparison_time = TimePoint::min();
@@ -112,6 +121,9 @@ class GroupSessions {
   std::vector<TimePoint> due_times_;
   std::deque<std::uint32_t> queued_groups_;
   RateLimiter move_limiter_;
+  TimePoint start_time_;
+  /// The sessions without a confirmation.
+  std::size_t unloaded_count_ = 0;
   /// When the own table was last current, or else the start.
   TimePoint local_service_time_;
 };

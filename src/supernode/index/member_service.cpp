@@ -138,6 +138,7 @@ Duration MemberService::complete_check(TimePoint now, SubscriberKey key, pb::Che
   check.set_is_foreign_group(!store_.get_range().contains(position));
   check.set_is_incomplete(check.is_incomplete() || !is_settled(position) ||
                           anti_entropy_.get_staleness() > service_delay_max);
+  raise_age(check, is_settled(position) ? anti_entropy_.get_staleness() : Duration::max());
   if (const double load = compute_poller_load();
       load > poller_load_max && context_.random.draw_bernoulli(1 - poller_load_max / load)) {
     check.set_delay_ms(std::max<std::uint32_t>(check.delay_ms(), service_delay_max / 1ms + 1));

@@ -315,6 +315,7 @@ void Membership::replace_roster(TimePoint now, Group group, const std::vector<Le
   for (const Lease lease : list_differences(previous_roster, roster)) {
     if (!is_live(lease)) {
       ended_leases_.push_back(lease);
+      ++ended_count_;
     }
     if (get_own_group().contains(get_lease_position(lease))) {
       roster_changes_.emplace(roster_changes_.begin(), now, lease);

@@ -73,6 +73,8 @@ class Membership {
   bool is_member(const Address& address) const { return view_.find_lease(address) != Lease{}; }
   /// Returns false for a lease in a part of the view that has not been loaded yet.
   bool has_ended(TimePoint now, Lease lease) const;
+  /// Returns how many leases have ever left the view.
+  std::uint64_t get_ended_count() const { return ended_count_; }
   /// Returns the leases that have left the view since the last call. Some may be live again.
   std::vector<Lease> take_ended_leases() { return std::exchange(ended_leases_, {}); }
 
@@ -134,6 +136,7 @@ class Membership {
   /// The leases that last joined or left the own group, newest first.
   std::vector<std::pair<TimePoint, Lease>> roster_changes_;
   std::vector<Lease> ended_leases_;
+  std::uint64_t ended_count_ = 0;
   /// By the destination and the first position of the group.
   absl::btree_map<std::pair<Address, Position>, OpenPing> open_pings_;
   RateLimiter candidate_limiter_;

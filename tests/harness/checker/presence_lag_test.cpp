@@ -55,6 +55,19 @@ TEST_F(PresenceLag, FalseOfflineCountsFromItsStart) {
   expect_violation("presence_lag", "false_display");
 }
 
+TEST_F(PresenceLag, UnknownCountsAsAFalseDisplay) {
+  add_display(10s, Presence::unknown);
+  add_display(71s, Presence::online);
+  expect_violation("presence_lag", "false_display");
+}
+
+TEST_F(PresenceLag, UnknownDoesNotShowACrash) {
+  add_record(10s, 1, record::Stopped{});
+  add_display(55s, Presence::unknown);
+  add_display(71s, Presence::offline);
+  expect_violation("presence_lag", "offline from 10.000 s");
+}
+
 TEST_F(PresenceLag, DisplayThatIsWrongSinceTheWarmUpCounts) {
   records.back().time = 61s;
   expect_violation("presence_lag", "online from 0.000 s");

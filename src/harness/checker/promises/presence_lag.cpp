@@ -46,6 +46,8 @@ void PresenceLag::handle_record(const Device& device, const record::PresenceSeen
   }
   Watch& watch = entry->second;
   watch.shown = seen.presence;
+  unknown_display_count_ +=
+      seen.presence == Presence::unknown && state_.is_measured(state_.get_time()) ? 1 : 0;
   const Presence truth = subjects_.at(seen.user).truth;
   if (watch.shown == truth || watch.open_samples.empty()) {
     compare_display(watch, truth, Trigger::false_display);
@@ -187,6 +189,7 @@ void PresenceLag::add_findings(Findings& findings) {
   findings.counters["presence_pairs_watched"] = watches_.size();
   findings.counters["presence_samples_unfinished"] = unfinished_count_;
   findings.counters["presence_false_displays"] = false_display_count_;
+  findings.counters["presence_unknown_displays"] = unknown_display_count_;
   findings.causes["slowest_presence"] = lags_.classify_slowest();
   findings.promises.push_back(result_);
 }

@@ -10,7 +10,7 @@ namespace cedarline::harness::checker {
 /// A user's true presence is what the owner of the session has set while it is online, and offline
 /// otherwise. For each watched pair, a sample opens when the truth changes, when the watcher comes
 /// online with a wrong display, and when a right display turns wrong. It closes when the watcher
-/// shows that state or a later one.
+/// shows that state or a later one. `unknown` is never true, so it counts as a wrong display.
 class PresenceLag : public Analyzer {
  public:
   using Analyzer::Analyzer;
@@ -71,6 +71,7 @@ class PresenceLag : public Analyzer {
   double unfinished_lag_max_ = 0;
   std::uint64_t unfinished_count_ = 0;
   std::uint64_t false_display_count_ = 0;
+  std::uint64_t unknown_display_count_ = 0;
   PromiseResult result_{"presence_lag"};
 };
 
