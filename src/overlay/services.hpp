@@ -146,6 +146,11 @@ class DirectoryService {
   /// broadcast too.
   virtual void request_permit(TimePoint now, const link::SessionId& caller,
                               Callback<RingPermit> callback) = 0;
+  /// The same, but asks every replica at once, because a user waits for it.
+  virtual void request_urgent_permit(TimePoint now, const link::SessionId& caller,
+                                     Callback<RingPermit> callback) {
+    request_permit(now, caller, std::move(callback));
+  }
 
   /// Rate-limited per caller. Fails with unknown_user if there is no such account, and with
   /// `blocked` if `user` has blocked the caller.

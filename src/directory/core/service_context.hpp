@@ -14,7 +14,7 @@ struct ServiceContext {
   const ReplicatedState& state;
   const Admission& admission;
   Proposer& proposer;
-  const TakeoverNotifier& notifier;
+  TakeoverNotifier& notifier;
   ReplySender& sender;
   Random& secure_random;
   /// Cheaper than `secure_random`, for samples.

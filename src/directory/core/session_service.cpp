@@ -315,6 +315,11 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
     case Request::kChangePassword:
       return evaluate_password_change(now, pending, row);
     case Request::kValidateSession:
+      if (request.needs_notices()) {
+        for (const Bytes& notice : context_.notifier.take_offered_notices()) {
+          response.add_notices(notice.data(), notice.size());
+        }
+      }
       response.set_epoch_floor(context_.state.get_version_offsets().latest);
       if (const SessionRow* party =
               context_.state.get_sessions().find_row(UserId{request.validate_session()})) {

@@ -137,10 +137,9 @@ void UserOperations::handle_plaintext(const Operation& operation, ByteView plain
   wire::Reader reader(plaintext);
   if (const auto failure = directory::read_reply_status(reader)) {
     // An unacknowledged password sign-in of this user may have committed after the challenge.
-    const bool is_own_takeover =
-        (failure->code == ErrorCode::superseded || failure->code == ErrorCode::challenge_expired ||
-         failure->code == ErrorCode::stale_state) &&
-        operation.kind == OperationKind::password_sign_in && operation.user->epoch_uncertainty > 1;
+    const bool is_own_takeover = failure->code == ErrorCode::challenge_expired &&
+                                 operation.kind == OperationKind::password_sign_in &&
+                                 operation.user->epoch_uncertainty > 1;
     if (failure->code != ErrorCode::rate_limited && !is_own_takeover) {
       throw WrongAnswer(
           fmt::format("unexpected error {}", enum_names<ErrorCode>[to_underlying(failure->code)]));

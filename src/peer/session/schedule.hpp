@@ -39,6 +39,12 @@ inline constexpr auto urgent_schedule = std::to_array<TransmissionStep>({
     {},
 });
 
+/// For the permit that a call's first audio waits for. Renewals follow it.
+inline constexpr auto answer_schedule = std::to_array<TransmissionStep>({
+    {.delay_min = 200ms, .uses_all_replicas = true},
+    {.allows_fallback = true, .uses_all_replicas = true},
+});
+
 /// For the probes beside a password challenge.
 inline constexpr auto replica_search_schedule = std::to_array<TransmissionStep>({
     {.delay_min = 140ms, .uses_all_replicas = true},

@@ -37,6 +37,10 @@ class Session final : public overlay::Component,
   void validate_session(TimePoint now, std::optional<UserId> call_party, RequestPaths paths,
                         overlay::Callback<> callback);
 
+  /// Also fetches takeover notices that no supernode has taken.
+  void poll_notices(TimePoint now, std::optional<UserId> call_party,
+                    overlay::Callback<std::vector<std::string>> callback);
+
   /// These two require a session.
   directory::RequestKey get_request_key() const;
   std::uint32_t get_supernode_count_at_grant() const { return active_->supernode_count; }
@@ -65,7 +69,13 @@ class Session final : public overlay::Component,
   Duration draw_request_delay() override;
   void restart_session(TimePoint now) override;
   void request_permit(TimePoint now, const link::SessionId& caller,
-                      overlay::Callback<overlay::RingPermit> callback) override;
+                      overlay::Callback<overlay::RingPermit> callback) override {
+    send_permit_request(now, caller, std::move(callback), {});
+  }
+  void request_urgent_permit(TimePoint now, const link::SessionId& caller,
+                             overlay::Callback<overlay::RingPermit> callback) override {
+    send_permit_request(now, caller, std::move(callback), answer_schedule);
+  }
   void fetch_location_hint(TimePoint now, UserId user,
                            overlay::Callback<overlay::Location> callback) override;
   void fetch_supernodes(TimePoint now, const overlay::AddressList& attachments, bool needs_partners,
@@ -125,6 +135,9 @@ class Session final : public overlay::Component,
   }
   void send_request(TimePoint now, directory::proto::SessionRequest request, TimePoint deadline,
                     DirectoryResponseCallback callback, RequestPaths paths);
+  void send_permit_request(TimePoint now, const link::SessionId& caller,
+                           overlay::Callback<overlay::RingPermit> callback,
+                           TransmissionSchedule schedule);
   Result<directory::proto::Response> interpret_answer(TimePoint now, std::uint64_t session_id,
                                                       RequestKind kind,
                                                       const DirectoryAnswer& answer);

@@ -211,8 +211,9 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t s
   return std::move(*response);
 }
 
-void Session::request_permit(TimePoint now, const link::SessionId& caller,
-                             overlay::Callback<overlay::RingPermit> callback) {
+void Session::send_permit_request(TimePoint now, const link::SessionId& caller,
+                                  overlay::Callback<overlay::RingPermit> callback,
+                                  TransmissionSchedule schedule) {
   proto::SessionRequest request;
   request.mutable_get_permit()->set_caller(to_underlying(caller.user));
   request.mutable_get_permit()->set_caller_epoch(to_underlying(caller.epoch));
@@ -232,7 +233,7 @@ void Session::request_permit(TimePoint now, const link::SessionId& caller,
     return make_error(ErrorCode::superseded, "the caller's session is not current");
   };
   send_request(now, std::move(request), now + command_timeout,
-               adapt_callback(std::move(callback), convert));
+               adapt_callback(std::move(callback), convert), {schedule});
 }
 
 void Session::validate_session(TimePoint now, std::optional<UserId> call_party, RequestPaths paths,
@@ -247,6 +248,21 @@ void Session::validate_session(TimePoint now, std::optional<UserId> call_party, 
   };
   send_request(now, std::move(request), now + command_timeout,
                adapt_callback(std::move(callback), convert), std::move(paths));
+}
+
+void Session::poll_notices(TimePoint now, std::optional<UserId> call_party,
+                           overlay::Callback<std::vector<std::string>> callback) {
+  proto::SessionRequest request;
+  request.set_validate_session(to_underlying(call_party.value_or(UserId{})));
+  request.set_needs_notices(true);
+  const auto convert = [this, call_party](TimePoint now, const proto::Response& response) {
+    if (call_party) {
+      context_.broadcast.handle_session_seen(now, convert_session(*call_party, response));
+    }
+    return std::vector<std::string>(response.notices().begin(), response.notices().end());
+  };
+  send_request(now, std::move(request), now + command_timeout,
+               adapt_callback(std::move(callback), convert), {poll_schedule});
 }
 
 void Session::fetch_location_hint(TimePoint now, UserId user,

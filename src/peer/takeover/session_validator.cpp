@@ -102,12 +102,16 @@ void SessionValidator::send_poll(TimePoint now) {
     return;
   }
   poll_time_ = now + *interval;
-  session_.validate_session(now, call_party_, {poll_schedule},
-                            [this](TimePoint now, const Result<>& result) {
-                              if (!result && result.error().code == ErrorCode::overloaded) {
-                                poll_time_ = std::max(poll_time_, now + result.error().retry_after);
-                              }
-                            });
+  session_.poll_notices(now, call_party_,
+                        [this](TimePoint now, const Result<std::vector<std::string>>& notices) {
+                          if (!notices && notices.error().code == ErrorCode::overloaded) {
+                            poll_time_ = std::max(poll_time_, now + notices.error().retry_after);
+                          } else if (notices && handle_notice_) {
+                            for (const std::string& notice : *notices) {
+                              handle_notice_(now, as_byte_view(notice));
+                            }
+                          }
+                        });
 }
 
 void SessionValidator::require_validation(TimePoint deadline) {

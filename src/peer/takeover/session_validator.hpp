@@ -10,11 +10,15 @@ namespace cedarline::peer {
 /// polling while none can arrive. The session acts on the answer. No answer changes nothing.
 class SessionValidator {
  public:
+  /// Takes a notice, of any user, that a poll has brought for this client's supernode.
+  using NoticeHandler = std::function<void(TimePoint now, ByteView signed_notice)>;
+
   SessionValidator(Session& session, const overlay::AttachmentService& attachments, Random& random,
-                   bool has_liveness_pings)
+                   bool has_liveness_pings, NoticeHandler handle_notice = {})
       : session_(session),
         attachments_(attachments),
         random_(random),
+        handle_notice_(std::move(handle_notice)),
         has_liveness_pings_(has_liveness_pings) {}
 
   void handle_change(TimePoint now, overlay::Change change);
@@ -44,6 +48,7 @@ class SessionValidator {
   Session& session_;
   const overlay::AttachmentService& attachments_;
   Random& random_;
+  NoticeHandler handle_notice_;
   /// no_deadline without a session.
   TimePoint validation_time_ = no_deadline;
   /// A validation follows the repair of the route, which does not bring every missed notice.

@@ -15,8 +15,10 @@ TakeoverMonitor::TakeoverMonitor(overlay::Context& context, Session& session,
                                  overlay::LocationService& locations, ClientFinder find_client)
     : context_(context),
       session_(session),
+      attachments_(attachments),
       port_(context.links, link::Channel::takeover, *this),
-      validator_(session, attachments, context.random, context.config.policy.liveness_pings) {
+      validator_(session, attachments, context.random, context.config.policy.liveness_pings,
+                 std::bind_front(&TakeoverMonitor::forward_notice, this)) {
   if (context.config.supernode.mode != overlay::SupernodeMode::never) {
     relay_ = std::make_unique<NoticeRelay>(context, port_, locations, std::move(find_client));
   }
@@ -52,6 +54,17 @@ void TakeoverMonitor::handle_message(TimePoint now, const link::Message& message
     port_.send_response(now, *message.request, ticket.get_view());
   } else {
     handle_notice(now, *message.request, message.payload);
+  }
+}
+
+// The directory never sends to this client unasked, so its address stays out of the pool.
+void TakeoverMonitor::forward_notice(TimePoint now, ByteView signed_notice) {
+  const overlay::AddressList& supernodes = attachments_.get_attachments();
+  if (!supernodes.empty() && signed_notice.size() == directory::single_notice_size) {
+    wire::Writer request;
+    port_.send_request(now, port_.connect(now, supernodes.front()), link::Channel::takeover,
+                       request.write(lookup_prefix).write_bytes(signed_notice).get_view(),
+                       command_timeout, {});
   }
 }
 

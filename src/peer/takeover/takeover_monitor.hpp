@@ -37,11 +37,13 @@ class TakeoverMonitor final : public overlay::Component, private link::Handler {
 
  private:
   void handle_message(TimePoint now, const link::Message& message) override;
+  void forward_notice(TimePoint now, ByteView signed_notice);
   void request_proof(TimePoint now, link::LinkId link);
   void handle_notice(TimePoint now, const link::RequestHandle& request, ByteView signed_notice);
 
   overlay::Context& context_;
   const Session& session_;
+  const overlay::AttachmentService& attachments_;
   link::Port port_;
   SessionValidator validator_;
   RateLimiter notice_limiter_;

@@ -4,6 +4,7 @@
 #include "protocol/directory/evidence.hpp"
 #include "protocol/directory/password.hpp"
 #include "protocol/directory/plaintext.hpp"
+#include "protocol/directory/takeover_notice.hpp"
 #include "protocol/directory/telemetry.hpp"
 
 namespace cedarline::directory {
@@ -31,6 +32,10 @@ std::size_t get_reply_size_max(const Request& request) {
       return reply_plaintext_size_max;
     case Request::kChangeLists:
       return short_reply_size_max + access_size_max * request.change_lists().changes_size();
+    case Request::kValidateSession:
+      // Each element of the field takes a tag and a length.
+      return short_reply_size_max +
+             (request.needs_notices() ? polled_notices_max * (single_notice_size + 3) : 0);
     case Request::kGetProfile:
     case Request::kGetSupernodes:
       return medium_reply_size_max;

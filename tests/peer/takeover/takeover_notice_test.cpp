@@ -555,6 +555,14 @@ TEST_F(TakeoverNoticeTest, ExpectedFailureDeviceOfALargeCutOffPoolPollsInTime) {
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
 
+// Only bob reaches the directory. His polls fetch the notice for his supernode.
+TEST_F(TakeoverNoticeTest, AnotherClientCarriesTheNoticeIntoACutOffPool) {
+  cut_off_from_directory([this](const PeerDevice& peer) { return &peer != party; });
+  network.run_for(2min);
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
+}
+
 TEST_F(TakeoverNoticeTest, PollsStopOnceTheSupernodesReachTheDirectory) {
   cut_off_from_directory(is_supernode);
   network.run_for(30s);
