@@ -40,6 +40,8 @@ struct SeenSession : link::SessionId {
       : SeenSession(claims.user, claims.epoch, claims.login_tag) {}
 
   crypto::LoginTag login_tag;
+  /// Set if this supernode is to announce a login's notice to the presence index.
+  ByteView signed_notice;
 };
 
 /// Whether the directory's takeover notices can reach this peer through its supernodes.

@@ -28,7 +28,9 @@ def test_replaced_session_ends_although_the_new_device_dies_at_its_grant(
     new_bob.wait_for_event("signed_in", REPLY_DEADLINE)
     new_bob.stop_process(signal.SIGKILL)
 
-    ann.wait_for_event("call_ended", TAKEOVER_DEADLINE, call_id=call_id, reason="superseded")
+    # To everyone but the original, the resume of a copy is a restart.
+    reason = "remote_restarted" if is_clone else "superseded"
+    ann.wait_for_event("call_ended", TAKEOVER_DEADLINE, call_id=call_id, reason=reason)
     bob.wait_for_event("superseded", TAKEOVER_DEADLINE)
     assert not bob.try_command("set_presence", presence="away")["ok"]
 

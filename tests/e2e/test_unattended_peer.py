@@ -1,5 +1,6 @@
 """A peer with --account-file, after its session has ended."""
 
+import shutil
 import signal
 
 import pytest
@@ -57,3 +58,15 @@ def test_supernode_whose_resume_is_superseded_exits_once(cluster: Cluster) -> No
     assert start_unattended_peer(cluster).process.wait(DEFAULT_TIMEOUT) == 3
     successor.run_command("get_profile")
     start_supernode(cluster)
+
+
+def test_supernode_that_is_restored_from_a_snapshot_serves_again(cluster: Cluster) -> None:
+    state_directory, snapshot = cluster.directory / "relay", cluster.directory / "snapshot"
+    start_supernode(cluster).stop_process(signal.SIGKILL)
+    shutil.copytree(state_directory, snapshot)
+    start_supernode(cluster).stop_process(signal.SIGKILL)
+    shutil.rmtree(state_directory)
+    snapshot.rename(state_directory)
+    supernode = start_supernode(cluster)
+    supernode.wait_for_event("sign_in_refused", error="stale_state")
+    assert not supernode.list_events("superseded")

@@ -43,7 +43,11 @@ WEAKENED_RULES = [
                                         "NO_ERA_CHECK"]),
     ("takeovers", "is_attached", ["PROPOSER_ONLY", "NO_RETRANSMISSION", "NO_PARTY_NOTICE",
                                   "UNSTORED_PARTY", "UNSTORED_TAKEOVER", "NO_RETENTION"]),
+    ("takeovers", "is_attached", ["TAKEN_IS_STORED"]),
     ("takeovers", "is_replaced", ["TIMEOUT_ENDS_CALL"]),
+    ("enrollment", "is_refused", ["SINGLE_WRITE", "LATE_CANCELLATION"]),
+    ("enrollment", "is_acknowledged", ["UNAWAITED_FIRST", "UNAWAITED_SECOND"]),
+    ("answers", "is_command_stale", ["CLOCK_ONLY", "ANY_LATER_REPLY"]),
 ]
 
 

@@ -104,6 +104,7 @@ std::optional<NoticeRelay::Acceptance> NoticeRelay::accept_notice(TimePoint now,
   for (std::size_t index = 0; index < notice->sessions.size(); ++index) {
     const directory::NewSession& session = notice->sessions[index];
     const Key key{notice->recipient.value_or(session.user), session};
+    overlay::SeenSession seen{session.user, Epoch{session.epoch}, session.login_tag};
     Entry new_entry{bytes, now + directory::notice_lifetime};
     const bool is_kept = entries_.size() < entries_max || find_client_(key.first) != nullptr;
     Entry& entry = is_kept ? entries_.try_emplace(key, new_entry).first->second : new_entry;
@@ -117,10 +118,14 @@ std::optional<NoticeRelay::Acceptance> NoticeRelay::accept_notice(TimePoint now,
       }
       look_up_recipient(now, key, entry);
     }
+    // A resume's predecessor has the device secret too, so refusing its records protects nothing.
+    if (lookup_mask != 0 && notice->recipient == session.user &&
+        session.login_tag != crypto::LoginTag::resume && !std::exchange(entry.is_announced, true)) {
+      seen.signed_notice = signed_notice;
+    }
     acceptance.is_delivered &= !entry.signed_notice;
     deliver_notice(now, key, entry);
-    context_.broadcast.handle_session_seen(now,
-                                           {session.user, Epoch{session.epoch}, session.login_tag});
+    context_.broadcast.handle_session_seen(now, seen);
   }
   return acceptance;
 }

@@ -57,6 +57,8 @@ class NoticeRelay {
     std::uint8_t remaining_lookup_count = 0;
     bool is_request_open = false;
     bool is_batched = false;
+    /// To the presence index.
+    bool is_announced = false;
     /// The lookup, and then its forwards, that have no result yet.
     std::uint8_t open_count = 0;
     /// The lookups that have found no record.

@@ -28,6 +28,13 @@ std::optional<pb::Response> IndexNode::handle_supernode_request(TimePoint now, c
     case pb::Request::kNewerTicket:
       clients.handle_newer_ticket(now, sender, request.newer_ticket());
       return pb::Response{};
+    case pb::Request::kRevocation:
+      if (const auto session =
+              member.get_revocations().handle_notice(now, sender, request.revocation())) {
+        host.detach_superseded(now, *session);
+        return pb::Response{};
+      }
+      return std::nullopt;
     case pb::Request::BODY_NOT_SET:
       ++context.drops.malformed;
       return std::nullopt;

@@ -160,6 +160,10 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
   VersionListWriter newer_versions(*response.mutable_versions());
   for (const Update& update : *updates) {
     const Version& version = update.record.version;
+    if (version.is_live() &&
+        revocations_.refuse_publication(now, {update.user, version.epoch}, sender.address)) {
+      continue;
+    }
     const RecordEntry* entry = store_.find_verified_entry(update.user);
     const SharedRecord held = entry != nullptr ? entry->record : SharedRecord();
     const Version held_version = get_version(held.get());
@@ -326,8 +330,18 @@ void MemberService::run_maintenance(TimePoint now, bool is_sweep_due) {
     for (const SubscriberKey key : feed_.list_subscribers()) {
       publication_digests_[key] = 0;
     }
-    store_.sweep_records(now, is_sweep_due,
-                         [this](const Record& record) { toggle_publication_digest(record); });
+    std::vector<std::pair<UserId, Version>> revoked_records;
+    store_.sweep_records(now, is_sweep_due, [&](const Record& record) {
+      if (revocations_.check_record(now, record)) {
+        revoked_records.emplace_back(record.get_user(), record.version);
+      } else {
+        toggle_publication_digest(record);
+      }
+    });
+    for (const auto& [user, version] : revoked_records) {
+      store_.detach_record(user, version);
+      broadcasts_.mark_changed(user, version);
+    }
   }
   if (is_sweep_due) {
     std::shift_right(recent_ranges_.begin(), recent_ranges_.end(), 1);

@@ -2,6 +2,7 @@
 
 #include "supernode/index/anti_entropy.hpp"
 #include "supernode/index/broadcast_repair.hpp"
+#include "supernode/index/revocation_table.hpp"
 
 namespace cedarline::presence {
 
@@ -23,6 +24,7 @@ class MemberService final : private Feed::Owner {
   std::size_t estimate_backlog() const;
 
   Feed& get_feed() { return feed_; }
+  RevocationTable& get_revocations() { return revocations_; }
   AntiEntropy& get_anti_entropy() { return anti_entropy_; }
   const RecordTable& get_records() const override { return store_.get_records(); }
 
@@ -60,6 +62,7 @@ class MemberService final : private Feed::Owner {
   ReplicaStore store_;
   AntiEntropy anti_entropy_;
   BroadcastRepair broadcast_repair_;
+  RevocationTable revocations_{context_, messenger_, membership_};
   UpdateStream broadcasts_{Granularity::leases};
   std::deque<std::string> queued_batches_;
   pb::Request broadcast_;

@@ -16,6 +16,12 @@ void PresenceIndex::handle_change(TimePoint now, overlay::Change change) {
   }
 }
 
+void PresenceIndex::handle_session_seen(TimePoint now, const overlay::SeenSession& session) {
+  if (node_ && !session.signed_notice.empty()) {
+    node_->member.get_revocations().announce_notice(now, session.user, session.signed_notice);
+  }
+}
+
 void PresenceIndex::handle_client_attached(TimePoint now, const overlay::AttachedClient& client) {
   node_->clients.handle_client_attached(now, client);
 }

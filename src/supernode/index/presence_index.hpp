@@ -24,6 +24,7 @@ class PresenceIndex final : public overlay::SupernodeComponent {
   ~PresenceIndex() override;
 
   void handle_change(TimePoint now, overlay::Change change) override;
+  void handle_session_seen(TimePoint now, const overlay::SeenSession& session) override;
   void handle_client_attached(TimePoint now, const overlay::AttachedClient& client) override;
   void handle_client_detached(TimePoint now, const overlay::AttachedClient& client,
                               overlay::DetachReason reason) override;

@@ -146,7 +146,10 @@ TEST_F(TakeoverNoticeTest, EndsCallAndPresenceAndStopsOnceAcknowledged) {
 
 TEST_F(TakeoverNoticeTest, DeviceWithdrawsThePresenceThatItPublishedBeforeItLearned) {
   add_mutual_contacts();
-  network.filter = [&](const Packet& packet) { return packet.source != old_device->host.address; };
+  // No supernode gets the notice, or the index would refuse the record.
+  network.filter = [&](const Packet& packet) {
+    return packet.source != old_device->host.address && !parse_notice(packet);
+  };
   network.run_for(30s);
   add_signed_in_device("ann");
   network.run_for(2 * directory::notice_lifetime);
@@ -161,6 +164,57 @@ TEST_F(TakeoverNoticeTest, DeviceWithdrawsThePresenceThatItPublishedBeforeItLear
   ASSERT_TRUE(wait_for_event(*old_device, EventKind::superseded));
   // The rest of the deadline is for the device to learn of the takeover, also under loss.
   EXPECT_TRUE(wait_until_shown(Presence::offline, takeover_deadline - 2s));
+}
+
+/// The old device returns long after the takeover, and asks the directory nothing, as a modified
+/// client would. The new device publishes no record.
+class IgnoredNoticeTest : public TakeoverNoticeTest {
+ protected:
+  IgnoredNoticeTest() {
+    add_mutual_contacts();
+    network.filter = [&](const Packet& packet) {
+      return packet.source != old_device->host.address;
+    };
+    network.run_for(30s);
+    add_signed_in_device("ann");
+    network.run_for(10min);
+  }
+
+  void restart_supernodes(std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index) {
+      restart_supernode(index);
+      network.run_for(30s);
+    }
+  }
+
+  void publish_from_old_device() {
+    set_old_presence(Presence::busy);
+    network.filter = [&](const Packet& packet) {
+      const wire::Family family = wire::parse_header(packet.datagram).value().family;
+      return family != wire::Family::tunnel &&
+             (packet.source != old_device->host.address || family == wire::Family::link);
+    };
+  }
+};
+
+TEST_F(IgnoredNoticeTest, IndexRefusesThePresence) {
+  publish_from_old_device();
+  EXPECT_FALSE(wait_until_shown(Presence::busy, 3min));
+}
+
+TEST_F(IgnoredNoticeTest, OneMemberThatRemembersItWithdrawsThePresence) {
+  restart_supernodes(5);
+  publish_from_old_device();
+  if (wait_until_shown(Presence::busy, presence_lag_max)) {
+    EXPECT_TRUE(wait_until_shown(Presence::offline, 10s));
+  }
+  EXPECT_FALSE(wait_until_shown(Presence::busy, 3min));
+}
+
+TEST_F(IgnoredNoticeTest, ExpectedFailureIndexRefusesThePresenceAfterEveryMemberHasRestarted) {
+  restart_supernodes(6);
+  publish_from_old_device();
+  EXPECT_FALSE(wait_until_shown(Presence::busy, 3min));
 }
 
 // A supernode cannot tell whether a recent record precedes the takeover.

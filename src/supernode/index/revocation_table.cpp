@@ -1,0 +1,111 @@
+#include "supernode/index/revocation_table.hpp"
+
+#include "protocol/directory/takeover_notice.hpp"
+
+namespace cedarline::presence {
+namespace {
+
+/// Twice a group's share of 8 million users, in about 6 MiB. Past it, the oldest entry is dropped.
+constexpr std::size_t entries_max = 32'768;
+/// For all senders together. Each notice costs one signature verification.
+constexpr Rate verification_rate{.units_per_second = 200, .burst_units = 200};
+/// In datagrams: about 25 kbit/s. Each replica announces a notice through another member.
+constexpr Rate broadcast_rate{.units_per_second = 20, .burst_units = 400};
+constexpr Rate refusal_rate{.units_per_second = 10, .burst_units = 20};
+/// By then an honest server has detached the record, unless the new session has replaced it.
+constexpr Duration record_grace = 2 * handover_duration;
+/// The members that repeat a notice for one record, on average.
+constexpr double repeating_member_count = 3;
+
+}  // namespace
+
+void RevocationTable::announce_notice(TimePoint now, UserId user, ByteView signed_notice) {
+  const Group group = membership_.find_host_group(now, membership_.get_group(get_position(user)));
+  if (const std::vector<Lease> members = membership_.list_selectable(now, group);
+      !members.empty()) {
+    send_notice(now, get_address(members.front()), std::string(as_string_view(signed_notice)),
+                /*needs_broadcast=*/true);
+  }
+}
+
+std::optional<link::SessionId> RevocationTable::handle_notice(TimePoint now, const Sender& sender,
+                                                              const pb::Revocation& revocation) {
+  if (!sender.try_charge(now, verification_limiter_, verification_rate)) {
+    return std::nullopt;
+  }
+  const auto notice = directory::verify_notice(context_.suite, context_.config.network.ticket_keys,
+                                               as_byte_view(revocation.signed_notice()));
+  if (!notice || notice->sessions.size() != 1) {
+    ++context_.drops.unauthenticated;
+    return std::nullopt;
+  }
+  const link::SessionId session{notice->sessions[0].user, Epoch{notice->sessions[0].epoch}};
+  if (!membership_.get_hosted_range().contains(get_position(session.user))) {
+    return session;
+  }
+  const auto [entry, is_inserted] = entries_.try_emplace(session.user);
+  if (entry->second.epoch >= session.epoch) {
+    return session;
+  }
+  entry->second = {session.epoch, now, revocation.signed_notice()};
+  if (is_inserted) {
+    users_.push_back(session.user);
+  }
+  if (users_.size() > entries_max) {
+    entries_.erase(users_.front());
+    users_.pop_front();
+  }
+  if (revocation.needs_broadcast()) {
+    broadcast_notice(now, revocation.signed_notice());
+  }
+  return session;
+}
+
+const RevocationTable::Entry* RevocationTable::find_revocation(
+    const link::SessionId& session) const {
+  const auto match = entries_.find(session.user);
+  return match != entries_.end() && session.epoch < match->second.epoch ? &match->second : nullptr;
+}
+
+bool RevocationTable::refuse_publication(TimePoint now, const link::SessionId& session,
+                                         const Address& server) {
+  const Entry* entry = find_revocation(session);
+  if (entry != nullptr && membership_.is_member(server) &&
+      refusal_limiter_.try_consume(now, refusal_rate)) {
+    send_notice(now, server, entry->signed_notice, /*needs_broadcast=*/false);
+  }
+  return entry != nullptr;
+}
+
+bool RevocationTable::check_record(TimePoint now, const Record& record) {
+  const link::SessionId session{record.get_user(), record.version.epoch};
+  const Entry* entry = find_revocation(session);
+  if (entry == nullptr || now < entry->arrival_time + record_grace) {
+    return false;
+  }
+  const auto member_count = static_cast<double>(membership_.get_own_group_size());
+  if (context_.random.draw_bernoulli(std::min(1.0, repeating_member_count / member_count))) {
+    refuse_publication(now, session, get_address(record.body.leases.front()));
+    broadcast_notice(now, entry->signed_notice);
+  }
+  return true;
+}
+
+void RevocationTable::send_notice(TimePoint now, const Address& supernode,
+                                  const std::string& signed_notice, bool needs_broadcast) {
+  pb::Request request;
+  request.mutable_revocation()->set_signed_notice(signed_notice);
+  request.mutable_revocation()->set_needs_broadcast(needs_broadcast);
+  messenger_.send_to_supernode(now, supernode, std::move(request), Messenger::ignore_response);
+}
+
+void RevocationTable::broadcast_notice(TimePoint now, const std::string& signed_notice) {
+  for (const Lease member : membership_.list_selectable(now, membership_.get_own_group())) {
+    if (member != membership_.get_own_lease() &&
+        broadcast_limiter_.try_consume(now, broadcast_rate)) {
+      send_notice(now, get_address(member), signed_notice, /*needs_broadcast=*/false);
+    }
+  }
+}
+
+}  // namespace cedarline::presence
