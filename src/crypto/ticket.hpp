@@ -2,6 +2,7 @@
 // it offline. It has no expiry time: a ticket with a higher epoch replaces it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -22,8 +23,18 @@ struct SessionKeys {
 SessionKeys generate_session_keys(const Suite& suite, Random& random);
 
 /// Says what began a session. A password sign-in has its own value, which its device learns from
-/// the challenge.
-enum class LoginTag : std::uint32_t { unknown, resume };
+/// the challenge. A resume has `resume` plus the generation of the login that it continues, if that
+/// is known.
+enum class LoginTag : std::uint32_t { unknown, resume, first_password_sign_in = 1U << 31 };
+
+constexpr LoginTag make_resume_tag(std::uint32_t generation) {
+  return LoginTag{std::min(generation, to_underlying(LoginTag::first_password_sign_in) - 2) +
+                  to_underlying(LoginTag::resume)};
+}
+
+constexpr bool is_resume(LoginTag tag) {
+  return tag >= LoginTag::resume && tag < LoginTag::first_password_sign_in;
+}
 
 struct TicketClaims {
   UserId user{};

@@ -41,7 +41,7 @@ struct alignas(64) SessionRow {
   std::uint8_t previous_write_sequence = 0;
 
   crypto::LoginTag get_login_tag() const {
-    return resume_counter != 0 ? crypto::LoginTag::resume : derive_login_tag(owner_id);
+    return resume_counter != 0 ? crypto::make_resume_tag(generation) : derive_login_tag(owner_id);
   }
 
   bool operator==(const SessionRow&) const = default;

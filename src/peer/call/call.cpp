@@ -62,7 +62,7 @@ void Call::handle_session_seen(TimePoint now, const overlay::SeenSession& sessio
       session.epoch <= remote_session.epoch) {
     return;
   }
-  if (stage_ != Stage::setup && session.login_tag == crypto::LoginTag::resume) {
+  if (stage_ != Stage::setup && crypto::is_resume(session.login_tag)) {
     finish_call(now, call::EndState::SUPERSEDED, CallEndReason::remote_restarted);
   } else {
     handle_remote_end(now, call::EndState::SUPERSEDED);

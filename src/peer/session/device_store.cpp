@@ -9,7 +9,7 @@
 namespace cedarline::peer {
 namespace {
 
-constexpr std::uint8_t record_version = 3;
+constexpr std::uint8_t record_version = 4;
 constexpr Duration repeat_interval = 5s;
 
 }  // namespace
@@ -44,6 +44,9 @@ DeviceStore::DeviceStore(overlay::Context& context)
   if (version >= 3) {
     record_.epoch = reader.read<Epoch>();
   }
+  if (version >= 4) {
+    record_.login_generation = reader.read<std::uint32_t>();
+  }
   if (version == 0 || version > record_version || stored_protocol_ > Protocol::tcp ||
       !reader.is_complete()) {
     throw InputError(
@@ -72,7 +75,8 @@ wire::Writer DeviceStore::encode_record() {
   writer.write(record_version, stored_protocol_, static_cast<std::uint8_t>(record.user_name.size()))
       .write_bytes(as_byte_view(record.user_name))
       .write(record.device, record.resume_counter, record.token_nonce, record.next_token_nonce)
-      .write(replica_choice_, record.key_seed, record.key_id, record.epoch);
+      .write(replica_choice_, record.key_seed, record.key_id, record.epoch,
+             record.login_generation);
   return writer;
 }
 

@@ -27,8 +27,16 @@ struct DeviceRecord {
   std::uint32_t key_id = 0;
   /// Of the latest grant; 0 in a record of an older format.
   Epoch epoch{};
+  /// The account's ownership generation was at least this after the login; 0 in a record of an
+  /// older format.
+  std::uint32_t login_generation = 0;
 
   bool is_provisional() const { return !user_name.empty() && device.secret == crypto::Key{}; }
+  /// Whether the session with `tag` resumes an earlier login than this one. Only `restore` or
+  /// `recover` allows that, by losing this one.
+  bool is_login_lost(crypto::LoginTag tag) const {
+    return tag > crypto::LoginTag::resume && tag < crypto::make_resume_tag(login_generation);
+  }
   std::uint64_t derive_resume_token(const crypto::Suite& suite, std::uint64_t nonce) const;
 };
 

@@ -173,6 +173,11 @@ void Session::handle_superseded(TimePoint now, crypto::LoginTag login_tag) {
     end_session(now, Change::superseded);
     return;
   }
+  // No newer login exists. The refusal of the resume says so.
+  if (device_store_.get_record().is_login_lost(login_tag)) {
+    resume_lost_session(now);
+    return;
+  }
   const Event event{.kind = EventKind::superseded,
                     .user = get_user_name(),
                     .epoch = device_store_.get_record().epoch};

@@ -40,12 +40,15 @@ bool is_final(ErrorCode code) {
 /// Only a higher stored epoch proves a newer login. Without one, the device was revoked by a
 /// sign-out or a password change, or `restore` or `recover` has lost its login. An epoch of 0 is
 /// unknown.
-ErrorCode resolve_error_code(const directory::Failure& failure, Epoch granted_epoch) {
-  if (granted_epoch == Epoch{} || failure.stored_epoch == 0) {
+ErrorCode resolve_error_code(const directory::Failure& failure, const DeviceRecord& record) {
+  if (record.is_login_lost(failure.login_tag)) {
+    return ErrorCode::not_signed_in;
+  }
+  if (record.epoch == Epoch{} || failure.stored_epoch == 0) {
     return failure.code;
   }
-  return granted_epoch < Epoch{failure.stored_epoch} ? ErrorCode::superseded
-                                                     : ErrorCode::not_signed_in;
+  return record.epoch < Epoch{failure.stored_epoch} ? ErrorCode::superseded
+                                                    : ErrorCode::not_signed_in;
 }
 
 }  // namespace
@@ -418,7 +421,8 @@ std::optional<ErrorCode> SignIn::accept_grant(TimePoint now, const DirectoryAnsw
   if (!parsed) {
     return ErrorCode::unavailable;
   }
-  const Grant grant{*parsed, now - answer.round_trip};
+  const Grant grant{*parsed, now - answer.round_trip,
+                    progress_->challenge ? progress_->challenge->generation() + 1 : 0};
   if (grant.device) {
     device_store_.commit_provisional_record(
         now, progress_->user_name, progress_->timer + overlay::storage_grace,
@@ -453,6 +457,7 @@ void SignIn::store_final_grant(TimePoint now, const Grant& grant) {
   record.device = *grant.device;
   record.key_id = grant.key_id;
   record.epoch = grant.ticket.claims.epoch;
+  record.login_generation = grant.login_generation;
   progress_->final_grant = std::make_shared<Grant>(grant);
   progress_->is_committing = true;
   device_store_.commit_enrollment(
@@ -494,7 +499,7 @@ void SignIn::resume_with_next_token(TimePoint now) {
 
 void SignIn::fail_attempt(TimePoint now, const directory::Failure& failure) {
   if (is_final(failure.code)) {
-    const ErrorCode code = resolve_error_code(failure, device_store_.get_record().epoch);
+    const ErrorCode code = resolve_error_code(failure, device_store_.get_record());
     Error error = make_directory_error(code, default_retry_after).value();
     if (code == ErrorCode::not_signed_in) {
       error.message =

@@ -63,6 +63,8 @@ class SignIn {
   struct Grant : directory::SignInGrant {
     /// Of the transmission that it answers.
     TimePoint request_time;
+    /// As in DeviceRecord.
+    std::uint32_t login_generation = 0;
   };
 
   struct Progress {

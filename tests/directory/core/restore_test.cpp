@@ -92,7 +92,7 @@ TEST_F(RestoreTest, DeviceReplacedBeforeTheBackupIsSupersededAfterItsSuccessorHa
 }
 
 // The newer session is a resume of an older login.
-TEST_F(RestoreTest, ExpectedFailureLostLoginIsNotSupersededByItsPredecessor) {
+TEST_F(RestoreTest, LostLoginIsNotSupersededByItsPredecessor) {
   SessionDevice& older = add_signed_in_device("ann");
   const auto session_record = older.session_record;
   create_backup();
@@ -104,6 +104,7 @@ TEST_F(RestoreTest, ExpectedFailureLostLoginIsNotSupersededByItsPredecessor) {
   newer.restart_process();
   network.run_for(60s);
   EXPECT_EQ(newer.count_events(EventKind::superseded), 0);
+  EXPECT_EQ(newer.events.back().error.code, ErrorCode::not_signed_in);
 }
 
 TEST_F(RestoreTest, DeviceWhosePasswordChangeWasLostIsNotSuperseded) {

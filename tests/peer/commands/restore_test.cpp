@@ -177,8 +177,8 @@ TEST_F(LostSessionTest, RequestThatTheResumeOvertakesFailsAsNotSignedIn) {
   EXPECT_EQ(get_outcome(ann->replies.at(id)), ErrorCode::not_signed_in);
 }
 
-// A notice or a ticket tells it of the resume, and neither shows that its own login is the newer.
-TEST_F(RunningPeerRestoreTest, ExpectedFailureRunningLostLoginIsNotSupersededByItsPredecessor) {
+// A notice or a ticket tells it of the resume.
+TEST_F(RunningPeerRestoreTest, RunningLostLoginIsNotSupersededByItsPredecessor) {
   const auto backup = cluster.create_backup();
   ann->kill_process();
   const WholePeer& newer = add_user("ann");
@@ -188,6 +188,7 @@ TEST_F(RunningPeerRestoreTest, ExpectedFailureRunningLostLoginIsNotSupersededByI
   network.run_for(presence_lag_max);
   CEDARLINE_CHECK(ann->get_status().is_signed_in);
   EXPECT_EQ(newer.count_events(EventKind::superseded), 0);
+  EXPECT_EQ(newer.count_events(EventKind::sign_in_refused), 1);
 }
 
 TEST_F(RunningPeerRestoreTest, RefusalBeforeTheOwnGrantReportsNoOtherDevice) {
