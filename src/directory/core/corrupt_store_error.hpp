@@ -11,8 +11,8 @@ class CorruptStoreError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-/// A majority has another state digest.
-class OutvotedStoreError : public CorruptStoreError {
+/// The store is intact, but has another state digest than the log certifies.
+class UncertifiedStoreError : public CorruptStoreError {
  public:
   using CorruptStoreError::CorruptStoreError;
 };

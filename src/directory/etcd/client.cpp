@@ -27,9 +27,6 @@ constexpr const char* key_range_end = "log0";
 
 constexpr Duration request_timeout = 2s;
 constexpr Duration read_timeout = 10s;
-/// etcd 3.4 repeats a linearizable read every 500 ms, and its Raft loop blocks for 1 s on each
-/// answer after the second. A follower's read takes two round trips.
-constexpr Duration read_index_rtt_max = 400ms;
 /// etcd allows 128 operations in a transaction.
 constexpr std::uint64_t read_batch_size = 64;
 /// Bounds the memory of the appends that wait for a leader.
@@ -82,11 +79,11 @@ struct Client::State {
   explicit State(const std::shared_ptr<grpc::Channel>& channel)
       : key_values(channel), watch(channel), cluster(channel), maintenance(channel) {}
 
-  api::RangeResponse count_entries(std::uint64_t revision, bool is_serializable) {
+  api::RangeResponse count_entries(std::uint64_t revision) {
     api::RangeRequest request;
     request.set_key(entry_key);
     request.set_revision(revision);
-    request.set_serializable(is_serializable);
+    request.set_serializable(true);
     request.set_count_only(true);
     return call_member(key_values, &api::KV::Stub::Range, request, request_timeout);
   }
@@ -108,8 +105,8 @@ struct Client::State {
   }};
 };
 
-Client::Client(const std::shared_ptr<grpc::Channel>& channel, Duration rtt_max)
-    : reads_through_log_(rtt_max > read_index_rtt_max), state_(std::make_unique<State>(channel)) {}
+Client::Client(const std::shared_ptr<grpc::Channel>& channel)
+    : state_(std::make_unique<State>(channel)) {}
 
 Client::~Client() { state_->finished_appends.Shutdown(); }
 
@@ -146,24 +143,21 @@ bool Entry::raises_version_offset() const { return data.size() == loss_marker_si
 
 bool Entry::raises_minimum_version_offset() const { return data.size() == loss_marker_size - 1; }
 
-Consistency Client::prepare_read(Consistency consistency) {
-  if (consistency == Consistency::serializable || !reads_through_log_) {
-    return consistency;
-  }
-  // The comparison fails, so nothing is written. Once the member has applied this transaction, it
-  // has applied every entry that was committed before the call.
+// etcd's own linearizable read is never used: 3.4 can answer it from a stale read index after a
+// pause of its process (etcd issue 20418), and it stalls the Raft loop at long round trips.
+void Client::wait_for_committed_entries() {
+  // The transaction passes through the log. Its comparison fails, so nothing is written.
   write_configuration(std::numeric_limits<std::int64_t>::max(), {});
-  return Consistency::serializable;
 }
 
 std::uint64_t Client::read_last_revision() {
-  const bool is_serializable = prepare_read(Consistency::linearizable) == Consistency::serializable;
-  return state_->count_entries(0, is_serializable).header().revision();
+  wait_for_committed_entries();
+  return state_->count_entries(0).header().revision();
 }
 
 bool Client::is_trimmed(std::uint64_t revision) {
   try {
-    state_->count_entries(revision, true);
+    state_->count_entries(revision);
     return false;
   } catch (const rpc::RpcError& error) {
     if (error.get_code() != grpc::OUT_OF_RANGE) {
@@ -175,7 +169,7 @@ bool Client::is_trimmed(std::uint64_t revision) {
 
 std::uint64_t Client::find_trimmed_revision(std::uint64_t lower_bound) {
   // No unary method of etcd 3.4 reports the compacted revision without hashing the whole log.
-  std::uint64_t upper_bound = state_->count_entries(0, true).header().revision();
+  std::uint64_t upper_bound = state_->count_entries(0).header().revision();
   for (std::uint64_t probe = lower_bound; lower_bound < upper_bound;
        probe = std::midpoint(lower_bound, upper_bound)) {
     if (is_trimmed(probe + 1)) {
@@ -265,8 +259,11 @@ void Client::read_database(Duration timeout, const std::stop_token& stop_token,
 }
 
 ConfigurationRecord Client::read_configuration(Consistency consistency) {
+  if (consistency == Consistency::linearizable) {
+    wait_for_committed_entries();
+  }
   api::RangeRequest request;
-  request.set_serializable(prepare_read(consistency) == Consistency::serializable);
+  request.set_serializable(true);
   request.set_key(configuration_key);
   const auto response =
       call_member(state_->key_values, &api::KV::Stub::Range, request, request_timeout);

@@ -11,8 +11,7 @@ inline constexpr std::uint64_t log_size_max = quota_size / 2;
 /// The MemberClient of a real etcd.
 class Client final : public MemberClient {
  public:
-  /// `rtt_max` is the round trip to the most distant replica.
-  explicit Client(const std::shared_ptr<grpc::Channel>& channel, Duration rtt_max = {});
+  explicit Client(const std::shared_ptr<grpc::Channel>& channel);
   ~Client() override;
 
   std::optional<Status> query_status(Duration timeout) override;
@@ -42,10 +41,9 @@ class Client final : public MemberClient {
   struct State;
 
   bool is_trimmed(std::uint64_t revision);
-  /// Returns the consistency that a request then needs for a read to have `consistency`.
-  Consistency prepare_read(Consistency consistency);
+  /// Returns once the member has applied every entry that was committed before the call.
+  void wait_for_committed_entries();
 
-  const bool reads_through_log_;
   std::unique_ptr<State> state_;
 };
 

@@ -115,11 +115,11 @@ std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
                               election_timeout / heartbeats_per_election_timeout / 1ms));
   flags.emplace_back("--initial-cluster-state=existing");
   flags.push_back("--listen-peer-urls=" + format_peer_url({host.get_replica_index(), slot}));
-  return std::make_unique<MemberProcess>(host, data_directory, flags, rtt_max);
+  return std::make_unique<MemberProcess>(host, data_directory, flags);
 }
 
 MemberProcess::MemberProcess(const Host& host, const fs::path& data_directory,
-                             const std::vector<std::string>& flags, Duration rtt_max) {
+                             const std::vector<std::string>& flags) {
   const std::string client_socket_name = host.replace_client_socket();
   const std::string socket_path = host.get_socket_path(client_socket_name);
   fs::remove(socket_path);
@@ -134,7 +134,7 @@ MemberProcess::MemberProcess(const Host& host, const fs::path& data_directory,
   while (!fs::exists(socket_path) && runtime::read_boot_clock() < deadline &&
          !process_->wait_for_exit(2ms)) {
   }
-  client_ = std::make_shared<Client>(rpc::create_local_channel(socket_path), rtt_max);
+  client_ = std::make_shared<Client>(rpc::create_local_channel(socket_path));
 }
 
 void MemberProcess::pause_process() {

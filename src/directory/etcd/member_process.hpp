@@ -61,7 +61,7 @@ class MemberProcess {
       std::span<const recovery::MemberAddress> members, Duration rtt_max = {});
 
   MemberProcess(const Host& host, const std::filesystem::path& data_directory,
-                const std::vector<std::string>& flags, Duration rtt_max = {});
+                const std::vector<std::string>& flags);
 
   const std::shared_ptr<Client>& get_client() const { return client_; }
   std::optional<int> wait_for_exit(Duration timeout) { return process_->wait_for_exit(timeout); }

@@ -50,13 +50,14 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view) {
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     const auto& status = view.statuses[index];
     if (status && !view.relay_indexes.contains(index) && status->store().is_verified() &&
+        status->store().differing_replicas() == 0 &&
         !is_foreign(status->store().position().network_id(), view.network_id) &&
         can_follow_log(status->store(), *member)) {
       sources.indexes.push_back(index);
     }
   }
-  // A copy of a store that differs would give it a second vote. Digests are compared through the
-  // log.
+  // A source that can read the log first checks itself against the certificates in it. Otherwise
+  // the copy does.
   if (std::ranges::any_of(sources.indexes, [&](std::uint32_t index) {
         return view.statuses[index]->member().has_leader();
       })) {
@@ -67,20 +68,34 @@ CheckpointSources find_checkpoint_sources(const ClusterView& view) {
   return sources;
 }
 
-bool is_copy_confirmed(const ClusterView& view) {
-  const StoreStatus& store = view.get_own_status().store();
-  return store.is_confirmed() &&
-         std::ranges::none_of(list_indexes(store.differing_replicas()), [&](std::uint32_t index) {
-           const ReplicaStatus* const other = view.find_status(index);
-           return other != nullptr && other->store().is_confirmed();
-         });
+std::uint32_t count_certifying_replicas(const ClusterView& view) {
+  const std::uint32_t committed_count =
+      view.get_own_status().member().generation().configuration().replica_count();
+  return committed_count != 0 ? committed_count : view.get_replica_count();
 }
 
-bool is_undisputed_single_replica(const ClusterView& view) {
-  return view.get_own_status().member().generation().configuration().replica_count() == 1 &&
-         std::ranges::none_of(view.statuses, [](const auto& status) {
-           return status && status->store().differing_replicas() != 0;
-         });
+bool has_voting_majority(const ClusterView& view) {
+  const std::uint32_t replica_count = count_certifying_replicas(view);
+  std::uint32_t vote_count = 0;
+  for (std::uint32_t index = 0; index < replica_count; ++index) {
+    const ReplicaStatus* const status = view.find_status(index);
+    if (status != nullptr && status->member().has_leader() && status->store().is_caught_up() &&
+        !status->store().is_unconfirmed_copy()) {
+      ++vote_count;
+    }
+  }
+  return vote_count > replica_count / 2;
+}
+
+bool may_be_last_sound_store(const ClusterView& view, std::uint32_t source_index) {
+  const StoreStatus& own = view.get_own_status().store();
+  const StoreStatus& source = view.statuses[source_index]->store();
+  if (!own.has_closed_position()) {
+    return own.has_open_failed() && (source.lacks_confirmation() || !has_voting_majority(view));
+  }
+  const std::uint64_t revision = own.closed_position().revision();
+  return revision > 0 && (source.lacks_confirmation() ||
+                          (source.certified_revision() < revision && !has_voting_majority(view)));
 }
 
 }  // namespace cedarline::directory::recovery

@@ -15,13 +15,15 @@ struct CheckpointSources {
 /// one from which the next generation starts.
 CheckpointSources find_checkpoint_sources(const ClusterView& view);
 
-/// Whether a copy of the own store may report its digest at once. It may not if the store is
-/// unconfirmed, or differs from another confirmed one, because either may have changed since.
-bool is_copy_confirmed(const ClusterView& view);
+/// The replica count that a new digest request names.
+std::uint32_t count_certifying_replicas(const ClusterView& view);
 
-/// Whether the committed replica count is 1, and no reachable store differs from another. Stores
-/// that are added to a single replica are its copies, so they may be unable to confirm it.
-bool is_undisputed_single_replica(const ClusterView& view);
+/// Whether enough reachable stores are caught up, and no copies, to certify a digest.
+bool has_voting_majority(const ClusterView& view);
+
+/// Whether the own store, which is intact as far as is known, has to be kept when a checkpoint of
+/// replica `source_index` replaces it: it may be the only sound one.
+bool may_be_last_sound_store(const ClusterView& view, std::uint32_t source_index);
 
 inline bool needs_checkpoint(const ClusterView& view) {
   return !find_checkpoint_sources(view).indexes.empty();

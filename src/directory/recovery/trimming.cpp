@@ -25,18 +25,13 @@ std::uint64_t choose_trim_revision(const ClusterView& view, std::uint32_t voter_
                                    std::uint64_t retention_size) {
   const MemberStatus& own = view.get_own_status().member();
   const bool waits_for_catch_up = own.log_size() < catch_up_log_size_max;
-  // The store of an absent replica can confirm or contradict the others only by following the log.
-  if (std::ranges::any_of(view.statuses, [&](const auto& status) {
-        return status && status->store().lacks_confirmation() &&
-               can_follow_log(status->store(), own);
-      })) {
-    retention_size = catch_up_log_size_max;
-  }
+  std::uint64_t certified_revision = 0;
   std::uint64_t needed_revision = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::uint64_t> claims;
   for (const auto& status : view.statuses) {
     const StoreStatus& store = status ? status->store() : StoreStatus::default_instance();
     if (can_follow_log(store, own)) {
+      certified_revision = std::max(certified_revision, store.certified_revision());
       if (store.is_verified()) {
         claims.push_back(store.position().revision());
       }
@@ -53,6 +48,11 @@ std::uint64_t choose_trim_revision(const ClusterView& view, std::uint32_t voter_
   const std::uint32_t claim_count_min = std::clamp(voter_count, 1U, view.get_majority_size());
   if (claims.size() < claim_count_min) {
     return 0;
+  }
+  // An absent store can confirm or contradict the others only by following the log.
+  if (voter_count >= view.get_majority_size() &&
+      is_within_retention(view.get_own_status(), catch_up_log_size_max)) {
+    needed_revision = std::min(needed_revision, certified_revision);
   }
   std::ranges::sort(claims, std::greater());
   return std::min(needed_revision, claims[claim_count_min - 1]);

@@ -102,7 +102,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     const recovery::ClusterView view = state_.get_view();
     update_lag(now, view);
     update_keys(view);
-    checker_.poll_first_comparison(now, view);
+    checker_.poll_comparison(now, view);
     modify_store_status([&](auto& status) { checker_.describe_comparison(status); });
     const ReplicaConfig latest_config = service_.config.load();
     core_.admission.set_tier_capacity(latest_config.sign_in_capacity);
@@ -171,6 +171,7 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
 
   void apply_entry(const etcd::Entry& entry) {
     if (checker_.apply_digest_entry(entry)) {
+      modify_store_status([&](auto& status) { checker_.describe_comparison(status); });
       return;
     }
     const Revision revision{entry.revision};

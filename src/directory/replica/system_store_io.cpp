@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "directory/replica/client_service.hpp"
-#include "directory/supervisor/store_checker.hpp"
+#include "migration/directory/copy_mark.hpp"
 
 namespace cedarline::directory {
 
@@ -21,6 +21,7 @@ void SystemStoreIo::serve_from_store(const OpenCallback& report_open,
   const auto store =
       std::make_shared<RocksStore>(state_.data_directory.get_store_path(),
                                    std::size_t{config.cache_mib} << 20, config.thread_count);
+  migration::convert_copy_mark(state_.data_directory.get_store_path(), *store);
   state_.store.store(store);
   report_open(store->sync_position());
   redirect_loop_.reset();
@@ -48,7 +49,8 @@ void SystemStoreIo::download_store(std::uint32_t source_index, bool archives_sto
     }
     if (archives_store) {
       throw std::runtime_error(
-          "data_dir has no room for a checkpoint beside the abandoned store: free space, or stop "
+          "data_dir has no room for a checkpoint beside the store that it replaces: free space, or "
+          "stop "
           "the replica and move store/ away");
     }
     fs::remove_all(data_directory.get_store_path());
@@ -56,17 +58,14 @@ void SystemStoreIo::download_store(std::uint32_t source_index, bool archives_sto
   if (archives_store) {
     prepare_space(checkpoint_size_);  // Or each attempt would cost the source a checkpoint.
   }
-  const rpc::Manifest manifest =
-      state_.get_peer(source_index)
-          .get_client()
-          ->download_checkpoint(
-              download_path,
-              {.bytes_per_second = service_.config.load().get_transfer_bytes_per_second(),
-               .stop_token = stop_token},
-              prepare_space);
-  if (!manifest.is_confirmed()) {
-    mark_unconfirmed_copy(download_path);
-  }
+  state_.get_peer(source_index)
+      .get_client()
+      ->download_checkpoint(
+          download_path,
+          {.bytes_per_second = service_.config.load().get_transfer_bytes_per_second(),
+           .stop_token = stop_token},
+          prepare_space);
+  RocksStore(download_path).mark_as_copy();
   if (archives_store) {
     data_directory.archive_store();
   }

@@ -5,40 +5,53 @@
 namespace cedarline::directory {
 namespace {
 
-constexpr std::uint8_t version_without_digest = 2;
-constexpr std::uint8_t current_version = 3;
+// Each version adds fields before the position. RocksDB replays these records from the WAL while it
+// opens a store, so they cannot be converted beforehand.
+constexpr std::uint8_t oldest_version = 2;
+constexpr std::uint8_t version_with_digest = 3;
+constexpr std::uint8_t current_version = 4;
+
+bool parse_field(google::protobuf::MessageLite& message, ByteView bytes) {
+  return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+}
 
 }  // namespace
 
-std::string encode_commit_record(const recovery::StorePosition& position,
-                                 std::uint64_t commit_number, const StateDigest& digest,
-                                 std::size_t padding_field_count) {
+std::string encode_commit_record(const CommitRecord& record) {
+  const std::string certification = record.certification.SerializeAsString();
   wire::Writer header;
-  header.write(current_version, commit_number, digest);
-  std::string record(as_string_view(header.get_view()));
-  for (std::size_t count = 0; count < padding_field_count; ++count) {
-    record.append({recovery::StorePosition::kRevisionFieldNumber << 3, 0});
-  }
-  return record + position.SerializeAsString();
+  header.write(current_version, record.commit_number, record.digest.value(),
+               record.expected_digest.value(), static_cast<std::uint32_t>(certification.size()));
+  return std::string(as_string_view(header.get_view())) + certification +
+         record.position.SerializeAsString();
 }
 
 std::uint64_t get_commit_number(std::string_view value) {
   wire::Reader reader(as_byte_view(value));
-  return reader.read<std::uint8_t>() == current_version ? reader.read<std::uint64_t>() : 0;
+  const auto version = reader.read<std::uint8_t>();
+  return version >= version_with_digest && version <= current_version ? reader.read<std::uint64_t>()
+                                                                      : 0;
 }
 
 CommitRecord decode_commit_record(std::string_view value) {
   wire::Reader reader(as_byte_view(value));
+  const auto version = reader.read<std::uint8_t>();
+  if (version < oldest_version || version > current_version) {
+    throw InputError(fmt::format("the store has format version {}; this program reads {} to {}",
+                                 version, oldest_version, current_version));
+  }
   CommitRecord record;
-  if (const auto version = reader.read<std::uint8_t>(); version == current_version) {
+  if (version >= version_with_digest) {
     record.commit_number = reader.read<std::uint64_t>();
     record.digest = reader.read<StateDigest>();
-  } else if (version != version_without_digest) {
-    throw InputError(fmt::format("the store has format version {}; this program reads {} and {}",
-                                 version, version_without_digest, current_version));
   }
-  const std::string position(as_string_view(reader.read_remaining()));
-  check_stored_value(reader.is_valid() && record.position.ParseFromString(position),
+  ByteView certification;
+  if (version == current_version) {
+    record.expected_digest = reader.read<std::uint64_t>();
+    certification = reader.read_bytes(reader.read<std::uint32_t>());
+  }
+  check_stored_value(reader.is_valid() && parse_field(record.certification, certification) &&
+                         parse_field(record.position, reader.read_remaining()),
                      "the commit record");
   return record;
 }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "directory/recovery/status.pb.h"
+#include "directory/store/certification.pb.h"
 #include "directory/store/state_digest.hpp"
 
 namespace cedarline::directory {
@@ -15,15 +16,16 @@ struct CommitRecord {
   std::uint64_t commit_number = 0;
   /// Absent in format version 2.
   std::optional<StateDigest> digest;
+  /// What the log accounts for: the certified digest plus the changes that later entries have made.
+  /// Absent before format version 4.
+  std::optional<std::uint64_t> expected_digest;
+  Certification certification;
 };
 
-/// The padding precedes the position, and sets its revision to 0 `padding_field_count` times, with
-/// two bytes each. Every version's parser discards that, whereas it would keep an unknown field.
-std::string encode_commit_record(const recovery::StorePosition& position,
-                                 std::uint64_t commit_number, const StateDigest& digest,
-                                 std::size_t padding_field_count = 0);
+/// `record` has both digests.
+std::string encode_commit_record(const CommitRecord& record);
 
-/// Does not throw, so RocksDB may call it. Returns 0 for any format version but the current one.
+/// Does not throw, so RocksDB may call it. Returns 0 for a format version without one.
 std::uint64_t get_commit_number(std::string_view value);
 
 /// Throws InputError for an unknown format version.

@@ -9,8 +9,7 @@
 
 #include "directory/disk/media_error.hpp"
 #include "directory/store/pacing_rate_limiter.hpp"
-#include "directory/store/random_block_boundaries.hpp"
-#include "directory/store/random_padding.hpp"
+#include "directory/store/page_checksums.hpp"
 #include "directory/store/table_footer.hpp"
 #include "directory/store/wal_gap_filter.hpp"
 
@@ -52,8 +51,9 @@ void set_table_format(rocksdb::Options& options, std::shared_ptr<rocksdb::Cache>
   table_options.no_block_cache = block_cache == nullptr;
   table_options.block_cache = std::move(block_cache);
   table_options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
-  table_options.flush_block_policy_factory = create_random_block_boundaries();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
+  options.env = get_page_checksum_environment();
+  options.verify_sst_unique_id_in_manifest = true;
 }
 
 // The queue's table files do not overlap, so a compaction only moves them out of level 0, in which
@@ -91,9 +91,6 @@ void check_status(const rocksdb::Status& status) {
 rocksdb::Options make_database_options(std::size_t cache_size, std::uint32_t thread_count) {
   rocksdb::Options options;
   set_table_format(options, rocksdb::NewLRUCache(cache_size));
-  options.compaction_filter_factory = create_random_padding();
-  // With a filter, RocksDB's default is to rewrite every file after 30 days.
-  options.periodic_compaction_seconds = 0;
   // Most of the data is hashes.
   options.compression = rocksdb::kNoCompression;
   options.level_compaction_dynamic_level_bytes = true;

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <utility>
 
+#include <fmt/core.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/utilities/checkpoint.h>
 
@@ -46,6 +47,15 @@ RocksStore::RocksStore(const std::filesystem::path& directory, std::size_t cache
     const std::deque<std::uint64_t> hashes = scan_queue(ignore_entry);
     digest_ = {.table_sum = StoreVerifier(*database_->instance).compute_table_sum(),
                .queue_sum = std::reduce(hashes.begin(), hashes.end())};
+  }
+  certification_ = record.certification;
+  committed_digest_ = get_digest();
+  expected_digest_ = record.expected_digest.value_or(committed_digest_);
+  if (committed_digest_ != expected_digest_) {
+    throw UncertifiedStoreError(fmt::format(
+        "the state digest at revision {} is not the one certified at revision {} plus the changes "
+        "of the later log entries",
+        position_.revision(), certification_.certified_revision()));
   }
 }
 
@@ -159,6 +169,17 @@ void RocksStore::set_generation(recovery::StorePosition position) {
   commit_position(position);
 }
 
+void RocksStore::mark_as_copy() {
+  certification_.set_copied_revision(get_position().revision());
+  commit_position(get_position());
+}
+
+void RocksStore::accept_unlogged_changes() {
+  commit_position(get_position());
+  expected_digest_ = get_digest();
+  commit_position(get_position());
+}
+
 // The previous values are read at the commit, because it excludes no reader and delays no answer.
 void RocksStore::update_table_sum() {
   const auto hash_value = [](std::string_view key, const std::optional<Bytes>& value) {
@@ -176,8 +197,13 @@ void RocksStore::commit_position(const recovery::StorePosition& position) {
   if (!are_recent_values_committed_) {
     update_table_sum();
   }
-  check_status(uncommitted_writes_->Put(
-      commit_record_key, encode_commit_record(position, commit_number_ + 1, digest_)));
+  if (position.revision() > position_.revision()) {
+    expected_digest_ += get_digest() - committed_digest_;
+  }
+  committed_digest_ = get_digest();
+  check_status(uncommitted_writes_->Put(commit_record_key,
+                                        encode_commit_record({position, commit_number_ + 1, digest_,
+                                                              expected_digest_, certification_})));
   check_status(database_->instance->Write({}, uncommitted_writes_.get()));
   uncommitted_writes_->Clear();
   are_recent_values_committed_ = true;

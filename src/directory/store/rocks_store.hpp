@@ -11,6 +11,7 @@
 
 #include "directory/core/storage.hpp"
 #include "directory/recovery/status.pb.h"
+#include "directory/store/certification.pb.h"
 #include "directory/store/state_digest.hpp"
 #include "directory/store/store_media_error.hpp"
 
@@ -29,7 +30,8 @@ class RocksStore final : public KeyValueStore {
   static constexpr std::size_t default_cache_size = std::size_t{8} << 20;
 
   /// Opens a store that StoreBuilder or write_checkpoint made. One without a state digest is
-  /// first read in full.
+  /// first read in full. Throws UncertifiedStoreError if a commit that applied no log entry has
+  /// changed a replicated key.
   explicit RocksStore(const std::filesystem::path& directory,
                       std::size_t cache_size = default_cache_size, std::uint32_t thread_count = 1);
   ~RocksStore() override;
@@ -47,6 +49,14 @@ class RocksStore final : public KeyValueStore {
 
   /// Of the keys and values that all replicas share. Call it while no write is uncommitted.
   std::uint64_t get_digest() const { return digest_.table_sum + digest_.queue_sum; }
+  const Certification& get_certification() const { return certification_; }
+  /// Takes effect with the next commit.
+  void set_certification(Certification certification) { certification_ = std::move(certification); }
+  /// Commits that this store is a download of another replica's.
+  void mark_as_copy();
+  /// Commits, and lets the store open with the changes that were made without a log entry. Only for
+  /// a change that each replica makes at the same revision.
+  void accept_unlogged_changes();
   /// Calls verify_checksums, and compares the queue with the state digest, as its first scan does.
   bool verify_contents(const std::stop_token& stop_token = {});
 
@@ -77,6 +87,10 @@ class RocksStore final : public KeyValueStore {
   bool are_recent_values_committed_ = false;
   std::string last_erased_queue_key_;
   StateDigest digest_;
+  /// As in CommitRecord.
+  std::uint64_t expected_digest_ = 0;
+  std::uint64_t committed_digest_ = 0;
+  Certification certification_;
   /// Of the queue's entries, so that erasing one reads nothing. The first scan loads them.
   std::deque<std::uint64_t> queue_hashes_;
   bool are_queue_hashes_loaded_ = false;

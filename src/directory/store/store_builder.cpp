@@ -36,7 +36,7 @@ StoreBuilder::StoreBuilder(std::filesystem::path directory, std::uint32_t thread
 StoreBuilder::~StoreBuilder() = default;
 
 std::string StoreBuilder::write_table_file(std::span<const Run::value_type> pairs) {
-  const std::string path = directory_ / ("run-" + std::to_string(run_count_++));
+  const std::string path = directory_ / ("run-" + std::to_string(run_count_++) + ".sst");
   rocksdb::SstFileWriter writer({}, database_->instance->GetOptions());
   check_status(writer.Open(path));
   for (const auto& [key, value] : pairs) {
@@ -90,7 +90,10 @@ void StoreBuilder::finish_store(const recovery::StorePosition& position) {
   }
   const StateDigest digest{.table_sum = StoreVerifier(*database_->instance).compute_table_sum()};
   rocksdb::WriteBatch batch;
-  check_status(batch.Put(commit_record_key, encode_commit_record(position, 0, digest)));
+  check_status(batch.Put(
+      commit_record_key,
+      encode_commit_record(
+          {.position = position, .digest = digest, .expected_digest = digest.table_sum})));
   check_status(batch.Put(database_->queue.get(), to_slice(queue_bound_key), {}));
   check_status(database_->instance->Write({}, &batch));
   check_status(database_->instance->Flush(

@@ -1,5 +1,6 @@
-// A table file's footer has no checksum, and RocksDB allocates each block that it names before it
-// reads the block. A damaged size would throw std::bad_alloc, in some threads without a handler.
+// In a table file without page checksums, the footer has no checksum. RocksDB allocates each block
+// that it names before it reads the block, so a damaged size would throw std::bad_alloc, in some
+// threads without a handler.
 #pragma once
 
 #include <filesystem>

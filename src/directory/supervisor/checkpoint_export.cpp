@@ -4,7 +4,7 @@
 
 #include "crypto/secure_random.hpp"
 #include "directory/recovery/checkpoint_sources.hpp"
-#include "directory/store/digest_comparison.hpp"
+#include "directory/supervisor/store_checker.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -20,44 +20,38 @@ std::shared_ptr<RocksStore> lock_store(const std::weak_ptr<RocksStore>& weak_sto
 }
 
 /// Returns once the store holds every entry that the quorum had committed before the call, and,
-/// unless `allows_unconfirmed`, a later comparison has confirmed its digest. After the timeout, an
-/// earlier confirmation suffices, as for any copy, or at a committed count of 1 one undisputed
-/// report. The store is not kept open meanwhile, because the comparison may replace it.
+/// unless `allows_unconfirmed`, a later certificate names its digest. After the timeout, any
+/// certificate since the store was opened suffices, if no other store differs. The store is not
+/// kept open meanwhile, because the comparison may replace it.
 void wait_for_committed_entries(ReplicaState& state, const std::weak_ptr<RocksStore>& store,
                                 bool allows_unconfirmed) {
   const auto member = state.voting_member.load();
   rpc::require_condition(member != nullptr, "the replica is not a voter");
   const std::uint64_t committed_revision =
       member->generation.revision_base() + member->client->read_last_revision();
-  // As many replicas as a commit needs. Only after `recover` can that be less than a majority.
-  const int quorum_size = static_cast<int>(
-      std::ranges::count(member->client->list_members(), false, &recovery::Member::is_learner) / 2 +
-      1);
+  // Only after `recover` can there be too few voters for a certificate.
+  const bool can_certify =
+      std::ranges::count(member->client->list_members(), false, &recovery::Member::is_learner) >
+      recovery::count_certifying_replicas(state.get_view()) / 2;
   const TimePoint deadline = state.read_clock() + catch_up_timeout;
   for (TimePoint request_time = TimePoint::min();;) {
     if (state.read_clock() >= request_time) {
       // A configuration takes a revision that no store records, so an entry must follow it anyway.
-      state.append_entry(encode_digest_entry({}));
+      append_digest_request(state);
       request_time = state.read_clock() + digest_request_interval;
     }
     const recovery::StoreStatus status = state.store_status.load();
-    const auto has_agreeing_reports = [&](int report_count) {
-      return status.agreed_revisions_size() >= report_count &&
-             status.agreed_revisions(report_count - 1) > committed_revision;
-    };
     const recovery::StorePosition position = lock_store(store)->get_position();
     const bool is_caught_up = position.generation_id() == member->generation.id() &&
                               position.revision() >= committed_revision;
-    if (is_caught_up && (allows_unconfirmed || has_agreeing_reports(quorum_size))) {
+    const bool has_timed_out = state.read_clock() >= deadline;
+    const bool is_certified = !status.is_comparison_pending() &&
+                              (status.certified_revision() > committed_revision || !can_certify ||
+                               (has_timed_out && !status.lacks_confirmation()));
+    if (is_caught_up && (allows_unconfirmed || is_certified)) {
       return;
     }
-    if (state.read_clock() >= deadline) {
-      const recovery::ClusterView view = state.get_view();
-      if (is_caught_up &&
-          (recovery::is_copy_confirmed(view) ||
-           (has_agreeing_reports(1) && recovery::is_undisputed_single_replica(view)))) {
-        return;
-      }
+    if (has_timed_out) {
       throw rpc::RpcError({grpc::FAILED_PRECONDITION,
                            is_caught_up
                                ? "no majority confirms the store's state digest: start the other "
@@ -83,7 +77,6 @@ rpc::Manifest export_checkpoint(ReplicaState& state, const rpc::CheckpointReques
   store->write_checkpoint(path);
   rpc::Manifest manifest = state.exports.add_export(state.read_clock(), export_id, path);
   manifest.set_revision(revision);
-  manifest.set_is_confirmed(recovery::is_copy_confirmed(state.get_view()));
   *manifest.mutable_generation() = state.member_status.load().generation();
   return manifest;
 }

@@ -2,39 +2,35 @@
 
 #include <fmt/core.h>
 
+#include "directory/recovery/checkpoint_sources.hpp"
 #include "directory/supervisor/event_log.hpp"
-#include "runtime/files.hpp"
 
 namespace cedarline::directory {
 namespace {
 
 /// A comparison costs one log entry more than there are replicas.
 constexpr Duration digest_interval_max = 5s;
-/// Two commits, of at most two round trips each, are added to it.
-constexpr Duration first_comparison_timeout = 1s;
-constexpr int first_comparison_request_count = 4;
-/// An empty file among those of the store, which no checkpoint includes.
-constexpr const char* copy_mark_name = "unconfirmed-copy";
+/// While clients wait. A round trip is added to it.
+constexpr Duration urgent_digest_interval = 250ms;
 
-/// Whether that replica is known to have no store that reports a digest.
-bool has_no_vote(const recovery::ClusterView& view, std::uint32_t index) {
-  const auto& status = view.statuses[index];
-  return status && status->store().is_inspected() && !status->store().has_open_failed() &&
-         (status->store().is_unconfirmed_copy() ||
-          !(status->store().has_position() || status->store().has_closed_position()));
+/// The set of replicas that are known to have no store.
+std::uint32_t find_replicas_without_store(const recovery::ClusterView& view) {
+  recovery::ReplicaSet replicas;
+  for (const std::uint32_t index : recovery::list_indexes(view.get_reachable_replicas())) {
+    const recovery::StoreStatus& store = view.statuses[index]->store();
+    replicas[index] = store.is_inspected() && !store.has_open_failed() && !store.has_position() &&
+                      !store.has_closed_position();
+  }
+  return replicas.to_ulong();
 }
 
 }  // namespace
 
-void mark_unconfirmed_copy(const std::filesystem::path& store_path) {
-  runtime::write_file_atomically(store_path / copy_mark_name, "");
+void append_digest_request(const ReplicaState& state) {
+  const std::uint32_t replica_count = recovery::count_certifying_replicas(state.get_view());
+  state.append_entry(
+      encode_digest_entry({.replica_count = static_cast<std::uint8_t>(replica_count)}));
 }
-
-StoreChecker::StoreChecker(ReplicaState& state, RocksStore& store)
-    : state_(state),
-      store_(store),
-      is_unconfirmed_copy_(
-          std::filesystem::exists(state.data_directory.get_store_path() / copy_mark_name)) {}
 
 void StoreChecker::scrub_periodically(const std::stop_token& stop_token) {
   if (!state_.store_status.load().is_verified() && store_.verify_checksums(stop_token)) {
@@ -51,141 +47,113 @@ void StoreChecker::request_digests_periodically(const std::stop_token& stop_toke
   while (state_.sleep_unless_stopped(
       stop_token, std::min(digest_interval_max, state_.options.scrub_interval))) {
     if (state_.member_status.load().is_leader()) {
-      state_.append_entry(encode_digest_entry({}));
+      append_digest_request(state_);
     }
   }
 }
 
-void StoreChecker::poll_first_comparison(TimePoint now, const recovery::ClusterView& view) {
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    if (has_no_vote(view, index)) {
-      clear_replayed_mismatch(index);
-    }
-  }
+void StoreChecker::poll_comparison(TimePoint now, const recovery::ClusterView& view) {
   const recovery::ReplicaStatus& own = view.get_own_status();
+  std::unique_lock lock(mutex_);
+  const std::uint32_t ended_differences = find_replicas_without_store(view) & ~live_differences_;
+  certification_.set_differing_replicas(certification_.differing_replicas() & ~ended_differences);
   if (!own.store().is_caught_up() || !own.member().has_leader()) {
-    comparison_deadline_ = no_deadline;
-  } else if (now >= comparison_deadline_ && !has_mismatch()) {
-    has_timed_out_ = true;
-  } else if (is_comparison_pending() && now >= next_request_time_) {
-    const Duration timeout = first_comparison_timeout + 4 * view.rtt_max;
-    comparison_deadline_ = std::min(comparison_deadline_, now + timeout);
-    next_request_time_ = now + timeout / first_comparison_request_count;
-    state_.append_entry(encode_digest_entry({}));
+    return;
+  }
+  const bool is_due = is_comparison_pending() && now >= next_request_time_;
+  if (!recovery::has_voting_majority(view)) {
+    is_first_comparison_waived_ = true;
+  }
+  lock.unlock();
+  if (is_due) {
+    next_request_time_ = now + urgent_digest_interval + view.rtt_max;
+    append_digest_request(state_);
   }
 }
 
 void StoreChecker::describe_comparison(recovery::StoreStatus& status) const {
+  const std::scoped_lock lock(mutex_);
   status.set_is_comparison_pending(is_comparison_pending());
-  status.set_is_confirmed(is_confirmed_);
-  status.set_is_unconfirmed_copy(is_unconfirmed_copy_);
-  status.mutable_agreed_revisions()->Clear();
-  for (const std::uint64_t revision : agreed_revisions_) {
-    status.add_agreed_revisions(revision);
-  }
-  status.set_differing_replicas(differing_replicas_);
-  status.set_lacks_confirmation(!status.is_confirmed() || status.differing_replicas() != 0);
+  status.set_lacks_confirmation(!has_new_certificate());
+  status.set_is_unconfirmed_copy(certification_.has_copied_revision());
+  status.set_certified_revision(certification_.certified_revision());
+  status.set_differing_replicas(certification_.differing_replicas());
 }
 
 bool StoreChecker::is_comparison_pending() const {
-  return !is_confirmed_ && (!has_timed_out_ || has_mismatch());
-}
-
-void StoreChecker::record_mismatch(const DigestEntry& report) {
-  if (state_.store_status.load().is_caught_up() || report.replica_index >= peer_address_count_max) {
-    has_live_mismatch_ = true;
-  } else {
-    replayed_mismatches_ |= 1U << report.replica_index;
-  }
-}
-
-void StoreChecker::clear_replayed_mismatch(std::uint64_t replica_index) {
-  if (replica_index < peer_address_count_max) {
-    replayed_mismatches_ &= ~(1U << replica_index);
-  }
-}
-
-bool StoreChecker::is_undisputed(const recovery::ClusterView& view) const {
-  for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
-    if (index != view.own_index && !comparison_.has_agreed(index) && !has_no_vote(view, index)) {
-      return false;
-    }
-  }
-  return !has_mismatch();
-}
-
-void StoreChecker::remove_copy_mark() {
-  if (is_unconfirmed_copy_.exchange(false)) {
-    // A mark that remains is removed again after the next open.
-    std::error_code ignored;
-    std::filesystem::remove(state_.data_directory.get_store_path() / copy_mark_name, ignored);
-  }
-}
-
-void StoreChecker::track_agreement(const DigestEntry& report, DigestVerdict verdict,
-                                   std::uint32_t majority_size) {
-  const std::uint32_t agreeing_count =
-      std::min(comparison_.count_agreeing_reports(report.request_revision), peer_address_count_max);
-  for (std::uint32_t index = 0; index < agreeing_count; ++index) {
-    agreed_revisions_[index] = std::max(agreed_revisions_[index].load(), report.request_revision);
-  }
-  if (verdict == DigestVerdict::confirmed) {
-    differing_replicas_ = 0;
-  } else if (verdict == DigestVerdict::different && agreeing_count < majority_size &&
-             report.replica_index < peer_address_count_max) {
-    differing_replicas_ |= 1U << report.replica_index;
-  }
+  return certification_.differing_replicas() != 0 ||
+         !(has_new_certificate() || is_first_comparison_waived_);
 }
 
 bool StoreChecker::apply_digest_entry(const etcd::Entry& entry) {
   const auto digest_entry = decode_digest_entry(as_byte_view(entry.data));
-  if (!digest_entry) {
+  if (!digest_entry && !entry.get_loss_time()) {
     return false;
   }
-  store_.commit_revision(Revision{entry.revision});
-  if (digest_entry->is_request()) {
-    comparison_.record_own_digest(entry.revision, store_.get_digest());
-    if (is_unconfirmed_copy_ && is_undisputed(state_.get_view())) {
-      remove_copy_mark();
-    }
-    if (state_.store_status.load().is_caught_up() && !is_unconfirmed_copy_) {
-      state_.append_entry(
-          encode_digest_entry({entry.revision, store_.get_digest(), state_.options.replica_index}));
-    }
-    return true;
-  }
   const recovery::ClusterView view = state_.get_view();
-  const std::uint32_t majority_size = view.get_majority_size();
-  const std::uint32_t previous_agreeing_count =
-      comparison_.count_agreeing_reports(digest_entry->request_revision);
-  const DigestVerdict verdict = comparison_.add_report(
-      *digest_entry, majority_size,
-      view.get_own_status().member().generation().configuration().replica_count());
-  if (comparison_.count_agreeing_reports(digest_entry->request_revision) >
-      previous_agreeing_count) {
-    clear_replayed_mismatch(digest_entry->replica_index);
+  std::optional<DigestEntry> own_report;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!digest_entry) {
+      // An operator's `recover` or `restore` has chosen the stores that count.
+      certification_.clear_differing_replicas();
+      certification_.clear_rounds();
+    } else if (digest_entry->is_request()) {
+      own_report = apply_request(entry.revision, *digest_entry, view);
+    } else {
+      apply_report(*digest_entry, view.get_own_status().store().is_caught_up());
+    }
+    store_.set_certification(certification_);
   }
-  track_agreement(*digest_entry, verdict, majority_size);
-  switch (verdict) {
+  if (digest_entry) {
+    store_.commit_revision(Revision{entry.revision});
+  }
+  if (own_report) {
+    state_.append_entry(encode_digest_entry(*own_report));
+  }
+  return digest_entry.has_value();
+}
+
+std::optional<DigestEntry> StoreChecker::apply_request(std::uint64_t revision,
+                                                       const DigestEntry& request,
+                                                       const recovery::ClusterView& view) {
+  open_round(certification_, revision, store_.get_digest(),
+             request.replica_count != 0 ? request.replica_count
+                                        : recovery::count_certifying_replicas(view));
+  const recovery::ReplicaStatus& own = view.get_own_status();
+  if (!own.store().is_caught_up()) {
+    return std::nullopt;
+  }
+  const std::uint64_t trimmed_revision =
+      std::max(own.member().trimmed_revision(), own.member().generation().revision_base());
+  return DigestEntry{.request_revision = revision,
+                     .digest = store_.get_digest(),
+                     .replica_index = view.own_index,
+                     .is_abstention = !may_vote(certification_, trimmed_revision)};
+}
+
+void StoreChecker::apply_report(const DigestEntry& report, bool is_caught_up) {
+  const std::uint32_t previous_differences = certification_.differing_replicas();
+  switch (add_report(certification_, report)) {
     case DigestVerdict::undecided:
       break;
-    case DigestVerdict::confirmed:
+    case DigestVerdict::certified:
       ++state_.integrity_counters.digest_confirmation_count;
-      is_confirmed_ = true;
-      remove_copy_mark();
       break;
     case DigestVerdict::different:
       ++state_.integrity_counters.digest_mismatch_count;
-      record_mismatch(*digest_entry);
-      log_event("digest_mismatch", {{"revision", digest_entry->request_revision},
-                                    {"other_replica", digest_entry->replica_index}});
+      log_event("digest_mismatch",
+                {{"revision", report.request_revision}, {"other_replica", report.replica_index}});
       break;
     case DigestVerdict::outvoted:
-      throw OutvotedStoreError(
-          fmt::format("the state digest at revision {} differs from that of a majority",
-                      digest_entry->request_revision));
+      // The report is not committed, so each later open replays it.
+      throw UncertifiedStoreError(
+          fmt::format("the state digest at revision {} differs from the log's certificate",
+                      report.request_revision));
   }
-  return true;
+  const std::uint32_t differences = certification_.differing_replicas();
+  live_differences_ &= differences;
+  live_differences_ |= is_caught_up ? differences & ~previous_differences : 0;
 }
 
 }  // namespace cedarline::directory

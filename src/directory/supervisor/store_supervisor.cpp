@@ -39,9 +39,10 @@ void StoreSupervisor::run_store(const std::stop_token& stop_token) {
       }
     } catch (const StoreMediaError& error) {
       report_damage(error, state_.read_clock() + reopen_delay);
-    } catch (const OutvotedStoreError& error) {
+    } catch (const UncertifiedStoreError& error) {
       report_damage(error, no_deadline);
-      is_outvoted_ = true;
+      is_uncertified_ = true;
+      has_open_failed_ = false;
     } catch (const CorruptStoreError& error) {
       report_damage(error, no_deadline);
       has_open_failed_ = false;
@@ -87,13 +88,13 @@ void StoreSupervisor::replace_store(const std::stop_token& stop_token) {
   const std::uint32_t source_index = sources[(view.own_index + download_count_++) % sources.size()];
   state_.store_status.modify([](auto& status) { status.set_is_downloading(true); });
   log_event("transfer_started", {{"source_replica", source_index}});
-  // An intact store that is too old for the log cannot be compared, and may be the only sound one.
-  const bool may_be_last_sound_store = earliest_open_time_ == TimePoint::min() &&
-                                       closed_position_ && closed_position_->revision() > 0 &&
-                                       view.statuses[source_index]->store().lacks_confirmation();
-  io_.download_store(source_index, is_store_abandoned || is_outvoted_ || may_be_last_sound_store,
+  // A store that is too old for the log is intact, and a media error may have been transient.
+  const bool may_be_intact = earliest_open_time_ != no_deadline;
+  io_.download_store(source_index,
+                     is_store_abandoned || is_uncertified_ ||
+                         (may_be_intact && recovery::may_be_last_sound_store(view, source_index)),
                      stop_token);
-  is_outvoted_ = false;
+  is_uncertified_ = false;
   has_open_failed_ = false;
   closed_position_.reset();
   state_.store_status.modify([](auto& status) { status.clear_closed_position(); });

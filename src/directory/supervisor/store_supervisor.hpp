@@ -42,8 +42,8 @@ class StoreSupervisor {
   StoreIo& io_;
   /// The store was downloaded, and thus verified, and has not been opened since.
   bool is_new_checkpoint_ = false;
-  /// Such a store is kept, because the majority may consist of copies of one faulty store.
-  bool is_outvoted_ = false;
+  /// Such a store is kept, because its checksums hold and the cause is unknown.
+  bool is_uncertified_ = false;
   /// no_deadline for a corrupt or foreign store.
   TimePoint earliest_open_time_ = TimePoint::min();
   /// Of the store on the disk, when it was last open.

@@ -25,12 +25,12 @@ class EtcdMemberTest : public testing::Test {
     start_lone_member(data_directory);
   }
 
-  void start_lone_member(const fs::path& directory, Duration rtt_max = {}) {
+  void start_lone_member(const fs::path& directory) {
     std::vector<std::string> flags = make_identity_flags(address, {&address, 1});
     flags.insert(flags.end(), {"--listen-peer-urls=" + format_peer_url(address),
                                "--heartbeat-interval=2", "--election-timeout=10"});
     member.reset();
-    member = std::make_unique<MemberProcess>(host, directory, flags, rtt_max);
+    member = std::make_unique<MemberProcess>(host, directory, flags);
     ASSERT_TRUE(member->get_client()->query_status(60s));
   }
 
@@ -131,8 +131,7 @@ TEST_F(EtcdMemberTest, ReadsAndWatchesEverythingAfterTheTrimmedRevision) {
   EXPECT_EQ(watched_count, 19);
 }
 
-TEST_F(EtcdMemberTest, DistantMemberReadsThroughTheLogWithoutWriting) {
-  start_lone_member(data_directory, 850ms);
+TEST_F(EtcdMemberTest, LinearizableReadPassesThroughTheLogWithoutWriting) {
   Client& client = *member->get_client();
   EXPECT_EQ(client.read_configuration(Consistency::linearizable).revision, 0);
   append_through(4);
@@ -197,7 +196,8 @@ TEST_F(EtcdMemberTest, WrongConsistentIndexIsReportedAmongEqualEntries) {
   std::string database;
   for (std::uint64_t revision = 2; revision <= 20; ++revision) {
     member->get_client()->append_entry(as_byte_view("repeated entry"));
-    while (member->get_client()->read_last_revision() < revision) {
+    // read_last_revision would add WAL entries without an effect between these.
+    while (!member->get_client()->read_entries(revision - 1, revision)) {
     }
     database = revision == 10 ? read_database() : database;
   }

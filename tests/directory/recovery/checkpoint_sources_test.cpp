@@ -7,29 +7,32 @@
 namespace cedarline::directory::recovery {
 namespace {
 
-TEST(CheckpointSourcesTest, CopyDecidesNoDisputeOfTwoConfirmedStores) {
+TEST(CheckpointSourcesTest, DisputedStoreIsNoSourceEvenWithoutALeader) {
   ClusterView view = make_healthy_view(3);
-  EXPECT_FALSE(is_copy_confirmed(view));
-  get_store(view, 0).set_is_confirmed(true);
-  get_store(view, 0).set_differing_replicas(0b010);
-  EXPECT_TRUE(is_copy_confirmed(view));
-  get_store(view, 1).set_is_confirmed(true);
-  EXPECT_FALSE(is_copy_confirmed(view));
+  get_store(view, 0).clear_position();
+  view.statuses[0]->set_target_replica_count(3);
+  get_member(view, 1).set_has_leader(false);
+  get_store(view, 2).clear_position();
+  EXPECT_EQ(find_checkpoint_sources(view).indexes.size(), 1U);
+  get_store(view, 1).set_differing_replicas(0b100);
+  EXPECT_TRUE(find_checkpoint_sources(view).indexes.empty());
 }
 
-TEST(CheckpointSourcesTest, SingleReplicaIsDisputedByAnAddedOneThatDiffers) {
+TEST(CheckpointSourcesTest, StoreIsKeptUnlessItsReplacementIsCertified) {
   ClusterView view = make_healthy_view(3);
-  Configuration& configuration = *view.statuses[view.own_index]
-                                      ->mutable_member()
-                                      ->mutable_generation()
-                                      ->mutable_configuration();
-  configuration.set_replica_count(3);
-  EXPECT_FALSE(is_undisputed_single_replica(view));
-  configuration.set_replica_count(1);
-  view.statuses[2].reset();
-  EXPECT_TRUE(is_undisputed_single_replica(view));
-  get_store(view, 1).set_differing_replicas(0b001);
-  EXPECT_FALSE(is_undisputed_single_replica(view));
+  get_store(view, 0).Clear();
+  get_store(view, 1).set_is_caught_up(true);
+  EXPECT_FALSE(may_be_last_sound_store(view, 1)) << "it has no store";
+  get_store(view, 0).set_has_open_failed(true);
+  EXPECT_TRUE(may_be_last_sound_store(view, 1));
+  get_store(view, 0).mutable_closed_position()->set_revision(store_revision);
+  EXPECT_FALSE(may_be_last_sound_store(view, 1));
+  get_store(view, 0).mutable_closed_position()->set_revision(store_revision + 1);
+  EXPECT_TRUE(may_be_last_sound_store(view, 1));
+  get_store(view, 2).set_is_caught_up(true);
+  EXPECT_FALSE(may_be_last_sound_store(view, 1));
+  get_store(view, 2).set_is_unconfirmed_copy(true);
+  EXPECT_TRUE(may_be_last_sound_store(view, 1));
 }
 
 }  // namespace

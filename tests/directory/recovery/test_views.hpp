@@ -19,6 +19,7 @@ inline ClusterView make_healthy_view(std::uint32_t replica_count) {
   status.mutable_store()->set_is_verified(true);
   status.mutable_store()->mutable_position()->set_generation_id(generation_id);
   status.mutable_store()->mutable_position()->set_revision(store_revision);
+  status.mutable_store()->set_certified_revision(store_revision);
   return {0, {replica_count, status}};
 }
 

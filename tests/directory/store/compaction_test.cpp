@@ -42,7 +42,7 @@ TEST_F(CompactionTest, ScrubSurvivesTheReplacementOfItsFile) {
   EXPECT_FALSE(std::filesystem::exists(replaced_path));
 }
 
-TEST_F(CompactionTest, PaddingEnablesNoPeriodicRewrite) {
+TEST_F(CompactionTest, NoFileIsRewrittenPeriodically) {
   const auto database = open_database(path, make_database_options(1 << 20, 1));
   EXPECT_EQ(database->instance->GetOptions().periodic_compaction_seconds, 0);
 }
@@ -65,50 +65,51 @@ TEST_F(CompactionTest, StaleDiskBlocksGiveNoOutdatedValue) {
   EXPECT_THROW(RocksStore(path).get_value(as_byte_view(key)), CorruptStoreError);
 }
 
-TEST_F(CompactionTest, StaleDiskBlocksOfASmallFileGiveNoOutdatedValue) {
-  constexpr std::size_t disk_block_size = 4096;
-  constexpr int trial_count = 8;
-  int outdated_count = 0;
-  for (int trial = 0; trial < trial_count; ++trial) {
-    const std::filesystem::path copy_path = directory.get_path() / fmt::format("copy{}", trial);
-    std::filesystem::copy(path, copy_path);
-    auto database = open_database(copy_path, make_database_options(1 << 20, 1));
-    check_status(database->instance->Put({}, "key", "old value"));
-    std::string old_contents = runtime::read_file(compact_table(*database->instance)).value();
-    check_status(database->instance->Put({}, "key", "new value"));
-    const std::filesystem::path table_path = compact_table(*database->instance);
-    database.reset();
+/// The parameter is the number of keys. Without page checksums, both files have the same block
+/// boundaries.
+struct StalePageTest : CompactionTest, testing::WithParamInterface<int> {};
 
-    // The stale range covers the value's table block, and ends before the file's properties.
-    const std::size_t end = runtime::read_file(table_path)->find("new value") + 64;
-    const std::size_t begin = end - std::min(end, disk_block_size);
-    old_contents.resize(end);
-    std::fstream(table_path).seekp(static_cast<std::streamoff>(begin))
-        << old_contents.substr(begin);
-    try {
-      EXPECT_EQ(RocksStore(copy_path).get_value(as_byte_view("key")), make_bytes("old value"));
-      ++outdated_count;
-    } catch (const CorruptStoreError&) {
-      continue;
+TEST_P(StalePageTest, NoStaleRangeGivesAnOutdatedValue) {
+  constexpr std::size_t sector_size = 512;
+  const std::string key = fmt::format("key{:06}", GetParam() / 2);
+  auto database = open_database(path, make_database_options(1 << 20, 1));
+  put_values(*database->instance, GetParam(), "old value");
+  compact_table(*database->instance);
+  const std::string old_contents = runtime::read_file(compact_table(*database->instance)).value();
+  check_status(database->instance->Put({}, key, "new value"));
+  const std::filesystem::path table_path = compact_table(*database->instance);
+  database.reset();
+  const std::string new_contents = runtime::read_file(table_path).value();
+  const std::size_t value_offset = new_contents.find("new value");
+
+  // Each range covers the value, up to the whole file.
+  for (std::size_t begin = 0; begin <= value_offset; begin += 4 * sector_size) {
+    for (std::size_t end = (value_offset + 16) / sector_size * sector_size + sector_size;
+         end < new_contents.size() + sector_size; end += sector_size) {
+      std::string contents = new_contents;
+      old_contents.copy(&contents[begin], std::min(end, contents.size()) - begin, begin);
+      std::ofstream(table_path) << contents;
+      EXPECT_THROW(RocksStore(path).get_value(as_byte_view(key)), CorruptStoreError)
+          << "bytes " << begin << " to " << end;
     }
   }
-  // Two files have the same padding once in 16,384 trials.
-  EXPECT_LE(outdated_count, 1);
+  std::ofstream(table_path) << new_contents;
+  EXPECT_EQ(RocksStore(path).get_value(as_byte_view(key)), make_bytes("new value"));
 }
 
-TEST_F(CompactionTest, PaddingOfTheCommitRecordNeitherAccumulatesNorChangesThePosition) {
-  std::string position;
-  {
-    RocksStore store(path);
-    commit_value(store, "key", "value");
-    position = store.get_position().SerializeAsString();
-  }
+INSTANTIATE_TEST_SUITE_P(KeyCounts, StalePageTest, testing::Values(1, 400));
+
+TEST_F(CompactionTest, FileWithoutPageChecksumsOpensAndIsConvertedByACompaction) {
   auto database = open_database(path, make_database_options(1 << 20, 1));
-  for (int count = 0; count < 10; ++count) {
-    EXPECT_LT(std::filesystem::file_size(compact_table(*database->instance)), 36 << 10);
-  }
+  const std::filesystem::path table_path = compact_table(*database->instance);
+  std::uint64_t contents_size = 0;
+  check_status(database->instance->GetEnv()->GetFileSize(table_path, &contents_size));
   database.reset();
-  EXPECT_EQ(RocksStore(path).get_position().SerializeAsString(), position);
+  ASSERT_LT(contents_size, std::filesystem::file_size(table_path));
+  std::filesystem::resize_file(table_path, contents_size);
+  EXPECT_TRUE(RocksStore(path).verify_contents());
+  database = open_database(path, make_database_options(1 << 20, 1));
+  EXPECT_TRUE(runtime::read_file(compact_table(*database->instance))->ends_with("CdlPage1"));
 }
 
 }  // namespace

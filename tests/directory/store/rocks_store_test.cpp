@@ -143,6 +143,9 @@ TEST_F(RocksStoreTest, ScanReportsTheDamagedFirstBlockOfALaterTableFile) {
   {
     RocksStore store(path);
     fill_queue(store);
+    // Opening a file verifies its last pages.
+    commit_value(store, "q4", "value-q4" + std::string(70'000, '.'));
+    store.write_checkpoint(directory.get_path() / "q4");
   }
   {
     // Only a scan of a level above 0 passes from one file to the next.
@@ -151,10 +154,10 @@ TEST_F(RocksStoreTest, ScanReportsTheDamagedFirstBlockOfALaterTableFile) {
       database->instance->GetProperty(database->queue.get(), "rocksdb.num-files-at-level0", &count);
     }
   }
-  corrupt_text(".sst", "value-q3");
+  corrupt_text(".sst", "value-q4");
   RocksStore store(path);
   EXPECT_THAT([&] { format_entries(store, "q"); },
-              testing::ThrowsMessage<CorruptStoreError>(testing::HasSubstr("block checksum")));
+              testing::ThrowsMessage<CorruptStoreError>(testing::HasSubstr("checksum mismatch")));
 }
 
 TEST_F(RocksStoreTest, CompactionReportsTheDamagedFirstBlockOfALaterTableFile) {
@@ -176,7 +179,7 @@ TEST_F(RocksStoreTest, CompactionReportsTheDamagedFirstBlockOfALaterTableFile) {
   rocksdb::CompactRangeOptions compaction;
   compaction.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
   EXPECT_THAT(instance.CompactRange(compaction, nullptr, nullptr).ToString(),
-              testing::HasSubstr("block checksum"));
+              testing::HasSubstr("checksum mismatch"));
 }
 
 TEST_F(RocksStoreTest, DetectsACorruptValue) {

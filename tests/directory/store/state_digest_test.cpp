@@ -1,6 +1,6 @@
 #include "directory/store/database.hpp"
-#include "directory/store/digest_comparison.hpp"
 #include "directory/store/store_fixture.hpp"
+#include "wire/codec.hpp"
 
 namespace cedarline::directory {
 namespace {
@@ -75,62 +75,40 @@ TEST_F(StateDigestTest, DetectsAMissingQueueEntryWhenTheQueueIsLoaded) {
   EXPECT_THROW(format_entries(store, "q"), CorruptStoreError);
 }
 
-TEST(DigestComparisonTest, OnlyAMajorityWithOneDigestOutvotesAReplica) {
-  using enum DigestVerdict;
-  DigestComparison comparison;
-  comparison.record_own_digest(10, 0xA);
-  EXPECT_EQ(comparison.add_report({9, 0xB, 1}, 3), undecided) << "an unknown request";
-  EXPECT_EQ(comparison.add_report({10, 0xB, 1}, 3), different);
-  EXPECT_EQ(comparison.add_report({10, 0xB, 2}, 3), different);
-  EXPECT_EQ(comparison.add_report({10, 0xB, 2}, 3), undecided) << "a duplicate";
-  EXPECT_EQ(comparison.add_report({10, 0xC, 3}, 3), different);
-  EXPECT_EQ(comparison.add_report({10, 0xB, 4}, 3), outvoted);
+TEST_F(StateDigestTest, StoreOfFormatVersion3OpensWithItsOwnDigest) {
+  const std::uint64_t expected_digest = write_entries();
+  {
+    const auto database = open_raw_database();
+    const CommitRecord record = read_commit_record(*database->instance);
+    wire::Writer header;
+    header.write(std::uint8_t{3}, record.commit_number, record.digest.value());
+    // Version 0.2 padded the position with fields that set its revision to 0.
+    const std::string padding{recovery::StorePosition::kRevisionFieldNumber << 3, 0};
+    check_status(database->instance->Put({}, "",
+                                         std::string(as_string_view(header.get_view())) + padding +
+                                             record.position.SerializeAsString()));
+  }
+  RocksStore(path).commit_revision(Revision{5});
+  EXPECT_EQ(RocksStore(path).get_digest(), expected_digest);
 }
 
-TEST(DigestComparisonTest, MajorityIsConfirmedOncePerRequest) {
-  using enum DigestVerdict;
-  DigestComparison comparison;
-  comparison.record_own_digest(10, 0xA);
-  EXPECT_EQ(comparison.add_report({10, 0xA, 0}, 2), undecided);
-  EXPECT_EQ(comparison.add_report({10, 0xA, 1}, 2), confirmed);
-  EXPECT_EQ(comparison.add_report({10, 0xA, 2}, 2), undecided);
+TEST_F(StateDigestTest, ChangeWithoutALogEntryKeepsTheStoreFromOpening) {
+  {
+    RocksStore store(path);
+    store.erase_value(make_bytes("a"));
+    store.commit_revision(store.get_revision());
+    commit_value(store, "ab", "a later entry does not hide it");
+  }
+  EXPECT_THROW(RocksStore{path}, UncertifiedStoreError);
 }
 
-TEST(DigestComparisonTest, MajorityOfCommittedCountConfirmsButDoesNotOutvote) {
-  using enum DigestVerdict;
-  DigestComparison comparison;
-  comparison.record_own_digest(10, 0xA);
-  EXPECT_EQ(comparison.add_report({10, 0xA, 0}, 3, 3), undecided);
-  EXPECT_EQ(comparison.add_report({10, 0xA, 1}, 3, 3), confirmed);
-  EXPECT_EQ(comparison.add_report({10, 0xA, 3}, 3, 3), undecided) << "once per request";
-  comparison.record_own_digest(20, 0xA);
-  EXPECT_EQ(comparison.add_report({20, 0xB, 0}, 3, 3), different);
-  EXPECT_EQ(comparison.add_report({20, 0xB, 1}, 3, 3), different);
-}
-
-TEST(DigestComparisonTest, AddedReplicaCountsOnlyTowardTheLargerMajority) {
-  using enum DigestVerdict;
-  DigestComparison comparison;
-  comparison.record_own_digest(10, 0xA);
-  EXPECT_EQ(comparison.add_report({10, 0xA, 0}, 3, 3), undecided);
-  EXPECT_EQ(comparison.add_report({10, 0xA, 3}, 3, 3), undecided);
-  EXPECT_EQ(comparison.add_report({10, 0xA, 4}, 3, 3), confirmed);
-}
-
-TEST(DigestComparisonTest, SingleStoreDoesNotConfirmItselfDuringAnAddition) {
-  using enum DigestVerdict;
-  DigestComparison comparison;
-  comparison.record_own_digest(10, 0xA);
-  EXPECT_EQ(comparison.add_report({10, 0xA, 0}, 2, 1), undecided);
-  EXPECT_EQ(comparison.add_report({10, 0xB, 1}, 2, 1), different);
-}
-
-TEST(DigestComparisonTest, DecodesOnlyItsOwnEntries) {
-  Bytes bytes = encode_digest_entry({10, 0xA, 2});
-  EXPECT_EQ(decode_digest_entry(bytes).value_or(DigestEntry()).digest, 0xA);
-  EXPECT_FALSE(decode_digest_entry(ByteView(bytes).first(4))) << "a loss marker";
-  bytes[0] = 1;
-  EXPECT_FALSE(decode_digest_entry(bytes));
+TEST_F(StateDigestTest, AcceptedChangeWithoutALogEntryOpens) {
+  {
+    RocksStore store(path);
+    store.erase_value(make_bytes("a"));
+    store.accept_unlogged_changes();
+  }
+  EXPECT_EQ(RocksStore(path).get_value(make_bytes("a")), std::nullopt);
 }
 
 }  // namespace

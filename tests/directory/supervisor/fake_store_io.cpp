@@ -89,8 +89,10 @@ class FakeStoreIo final : public StoreIo, private LogFollower::Sink {
 
   void sync_periodically(const std::stop_token& stop_token) {
     while (get_state().sleep_unless_stopped(stop_token, sync_interval)) {
-      get_state().store_status.modify(
-          [&](auto& status) { *status.mutable_position() = sync_position(); });
+      get_state().store_status.modify([&](auto& status) {
+        *status.mutable_position() = sync_position();
+        status.set_certified_revision(status.position().revision());
+      });
     }
   }
 

@@ -6,10 +6,20 @@
 namespace cedarline::directory {
 namespace {
 
-/// The own store is that of replica 0. Replica 2 never reports, so no digest has a majority.
+/// The own store is that of replica 0.
 class StoreCheckerTest : public RocksStoreTest {
  protected:
   static constexpr std::uint32_t other_index = 1;
+
+  StoreCheckerTest() { open_store(path); }
+
+  void open_store(const std::filesystem::path& store_path) {
+    set_caught_up(false);
+    checker.reset();
+    store.emplace(store_path);
+    checker.emplace(state, *store);
+    revision = store->get_position().revision();
+  }
 
   void set_caught_up(bool is_caught_up) {
     state.store_status.modify([&](auto& status) { status.set_is_caught_up(is_caught_up); });
@@ -18,7 +28,7 @@ class StoreCheckerTest : public RocksStoreTest {
 
   void apply_entry(const DigestEntry& entry) {
     const Bytes data = encode_digest_entry(entry);
-    EXPECT_TRUE(checker.apply_digest_entry({++revision, std::string(as_string_view(data))}));
+    EXPECT_TRUE(checker->apply_digest_entry({++revision, std::string(as_string_view(data))}));
   }
 
   /// Applies a request, and the report of `other_index` on it.
@@ -32,13 +42,12 @@ class StoreCheckerTest : public RocksStoreTest {
     get_store(view, other_index).set_is_inspected(true);
   }
 
-  /// Returns whether clients still wait after the timeout of the first comparison.
-  bool is_pending_after_timeout() {
+  /// Returns whether clients wait once the store has caught up.
+  bool is_comparison_pending() {
     set_caught_up(true);
-    checker.poll_first_comparison(now, view);
-    checker.poll_first_comparison(now += 1min, view);
+    checker->poll_comparison(now += 1min, view);
     recovery::StoreStatus status;
-    checker.describe_comparison(status);
+    checker->describe_comparison(status);
     return status.is_comparison_pending();
   }
 
@@ -46,64 +55,93 @@ class StoreCheckerTest : public RocksStoreTest {
   ReplicaState state{{.data_directory = directory.get_path(),
                       .runtime_directory = directory.get_path(),
                       .peer_addresses = std::vector<Address>(3)}};
-  RocksStore store{path};
-  StoreChecker checker{state, store};
+  std::optional<RocksStore> store;
+  std::optional<StoreChecker> checker;
   recovery::ClusterView view = recovery::make_healthy_view(3);
   std::uint64_t revision = 0;
   TimePoint now;
 };
 
 TEST_F(StoreCheckerTest, ReplayedMismatchEndsWhenItsStoreIsRemoved) {
-  apply_report(store.get_digest() + 1);
-  EXPECT_TRUE(is_pending_after_timeout());
+  apply_report(store->get_digest() + 1);
+  EXPECT_TRUE(is_comparison_pending());
   remove_other_store();
-  EXPECT_FALSE(is_pending_after_timeout());
+  EXPECT_FALSE(is_comparison_pending());
 }
 
 TEST_F(StoreCheckerTest, ReplayedMismatchEndsWhenItsReplicaAgrees) {
-  apply_report(store.get_digest() + 1);
-  apply_report(store.get_digest());
-  EXPECT_FALSE(is_pending_after_timeout());
+  apply_report(store->get_digest() + 1);
+  apply_report(store->get_digest());
+  EXPECT_FALSE(is_comparison_pending());
 }
 
 TEST_F(StoreCheckerTest, ReplayedMismatchOfAnAbsentReplicaLasts) {
-  apply_report(store.get_digest() + 1);
+  apply_report(store->get_digest() + 1);
   view.statuses[other_index].reset();
-  EXPECT_TRUE(is_pending_after_timeout());
+  EXPECT_TRUE(is_comparison_pending());
 }
 
 TEST_F(StoreCheckerTest, ReplayedMismatchOfAStoreThatFailedToOpenLasts) {
-  apply_report(store.get_digest() + 1);
+  apply_report(store->get_digest() + 1);
   remove_other_store();
   get_store(view, other_index).set_has_open_failed(true);
-  EXPECT_TRUE(is_pending_after_timeout());
+  EXPECT_TRUE(is_comparison_pending());
   get_store(view, other_index).set_has_open_failed(false);
-  EXPECT_FALSE(is_pending_after_timeout());
+  EXPECT_FALSE(is_comparison_pending());
 }
 
 TEST_F(StoreCheckerTest, MismatchAfterTheCatchUpOutlastsItsStore) {
   set_caught_up(true);
-  apply_report(store.get_digest() + 1);
+  apply_report(store->get_digest() + 1);
   remove_other_store();
-  EXPECT_TRUE(is_pending_after_timeout());
+  EXPECT_TRUE(is_comparison_pending());
 }
 
-TEST_F(StoreCheckerTest, ExpectedFailureCopyOfADisputedStoreDoesNotServe) {
-  std::filesystem::create_directories(state.data_directory.get_store_path());
-  mark_unconfirmed_copy(state.data_directory.get_store_path());
-  StoreChecker copy_checker(state, store);
-  // The source has applied a differing report of replica 2, whose store then failed to open.
-  get_store(view, other_index).set_is_comparison_pending(true);
-  get_store(view, other_index).set_differing_replicas(1U << 2U);
-  get_store(view, 2).clear_position();
-  get_store(view, 2).set_has_open_failed(true);
-  set_caught_up(true);
-  copy_checker.poll_first_comparison(now, view);
-  copy_checker.poll_first_comparison(now + 1min, view);
-  recovery::StoreStatus status;
-  copy_checker.describe_comparison(status);
-  ASSERT_TRUE(status.is_unconfirmed_copy());
-  EXPECT_TRUE(status.is_comparison_pending());
+TEST_F(StoreCheckerTest, CopyOfADisputedStoreDoesNotServe) {
+  apply_report(store->get_digest() + 1);
+  store->write_checkpoint(directory.get_path() / "copy");
+  RocksStore(directory.get_path() / "copy").mark_as_copy();
+  open_store(directory.get_path() / "copy");
+  remove_other_store();
+  get_store(view, other_index).set_has_open_failed(true);
+  EXPECT_TRUE(is_comparison_pending());
+}
+
+TEST_F(StoreCheckerTest, CertifiedStoreStopsServingWhenAnotherDiffers) {
+  apply_report(store->get_digest());
+  apply_entry({revision - 1, store->get_digest(), 0});
+  EXPECT_FALSE(is_comparison_pending());
+  apply_report(store->get_digest() + 1);
+  EXPECT_TRUE(is_comparison_pending());
+  apply_entry({revision - 1, store->get_digest(), 0});
+  apply_entry({revision - 2, store->get_digest(), 2});
+  EXPECT_FALSE(is_comparison_pending());
+}
+
+TEST_F(StoreCheckerTest, OpenedStoreAwaitsAComparisonOnlyIfAMajorityCanVote) {
+  get_store(view, other_index).set_is_caught_up(true);
+  EXPECT_TRUE(is_comparison_pending());
+  get_store(view, other_index).set_is_unconfirmed_copy(true);
+  EXPECT_FALSE(is_comparison_pending());
+}
+
+TEST_F(StoreCheckerTest, NoRestartEvadesACertificate) {
+  const std::uint64_t other_digest = store->get_digest() + 1;
+  apply_report(other_digest);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    open_store(path);
+    EXPECT_EQ(revision, 2);
+    EXPECT_THROW(apply_entry({1, other_digest, 2}), UncertifiedStoreError);
+  }
+}
+
+TEST_F(StoreCheckerTest, LossMarkerEndsADisputeWithAnExcludedReplica) {
+  apply_report(store->get_digest() + 1);
+  view.statuses[other_index].reset();
+  EXPECT_FALSE(checker->apply_digest_entry({++revision, std::string(6, '\1')}));
+  store->commit_revision(Revision{revision});
+  open_store(path);
+  EXPECT_FALSE(is_comparison_pending());
 }
 
 }  // namespace

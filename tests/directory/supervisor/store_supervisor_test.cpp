@@ -33,7 +33,7 @@ TEST_F(StoreOpenFailureTest, IsReportedUntilTheStoreIsReplaced) {
   EXPECT_FALSE(machine.supervisor->store_status.load().has_open_failed());
 }
 
-TEST_F(StoreOpenFailureTest, ExpectedFailureStoreThatAnUnconfirmedOneReplacesIsArchived) {
+TEST_F(StoreOpenFailureTest, StoreThatAnUnconfirmedOneReplacesIsArchived) {
   ASSERT_TRUE(tier.run_until_serving(1min));
   EXPECT_EQ(machine.archived_stores.size(), 1U);
 }
