@@ -25,6 +25,15 @@ std::uint64_t choose_trim_revision(const ClusterView& view, std::uint32_t voter_
                                    std::uint64_t retention_size) {
   const MemberStatus& own = view.get_own_status().member();
   const bool waits_for_catch_up = own.log_size() < catch_up_log_size_max;
+  // The store of an absent replica can confirm or contradict the others only by following the log.
+  if (std::ranges::any_of(view.statuses, [&](const auto& status) {
+        return status &&
+               (status->store().lacks_confirmation() ||
+                status->store().differing_replicas() != 0) &&
+               can_follow_log(status->store(), own);
+      })) {
+    retention_size = catch_up_log_size_max;
+  }
   std::uint64_t certified_revision = 0;
   std::uint64_t needed_revision = std::numeric_limits<std::uint64_t>::max();
   std::vector<std::uint64_t> claims;
@@ -49,7 +58,7 @@ std::uint64_t choose_trim_revision(const ClusterView& view, std::uint32_t voter_
   if (claims.size() < claim_count_min) {
     return 0;
   }
-  // An absent store can confirm or contradict the others only by following the log.
+  // Trimming past the newest certificate gives each copy a vote (see may_vote).
   if (voter_count >= view.get_majority_size() &&
       is_within_retention(view.get_own_status(), catch_up_log_size_max)) {
     needed_revision = std::min(needed_revision, certified_revision);

@@ -9,7 +9,8 @@ inline constexpr std::uint64_t catch_up_log_size_max = std::uint64_t{2} << 30;
 
 /// Returns the revision up to which the own member's log may be discarded, or 0. The log is kept
 /// for absent replicas while it is smaller than `retention_size` bytes, up to a number of entries.
-/// The entries after the newest certificate are kept likewise, up to catch_up_log_size_max.
+/// That size is catch_up_log_size_max while a store lacks confirmation or is disputed, and always
+/// for the entries after the newest certificate.
 std::uint64_t choose_trim_revision(const ClusterView& view, std::uint32_t voter_count,
                                    std::uint64_t retention_size);
 

@@ -51,6 +51,13 @@ TEST_F(TrimmingTest, RetainsALimitedEntryCountForAnAbsentReplica) {
   EXPECT_EQ(choose_at_size(retention_size - 1), revision);
 }
 
+TEST_F(TrimmingTest, RetainsMoreForAnAbsentReplicaWhileAStoreLacksConfirmation) {
+  view.statuses[2].reset();
+  get_store(view, 1).set_lacks_confirmation(true);
+  EXPECT_EQ(choose_at_size(catch_up_log_size_max - 1), 0);
+  EXPECT_EQ(choose_at_size(catch_up_log_size_max), store_revision);
+}
+
 TEST_F(TrimmingTest, RetainsTheEntriesAfterTheNewestCertificateUpToALimit) {
   view.statuses[2].reset();
   get_store(view, 0).set_certified_revision(30);
