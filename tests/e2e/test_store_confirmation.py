@@ -214,12 +214,13 @@ def test_last_store_answers_no_client_if_it_is_uncertified(cluster: Cluster) -> 
 
 
 @pytest.mark.xfail(strict=True, reason="no other store has applied that entry")
-def test_last_store_answers_no_client_if_it_applied_its_last_entry_wrongly(cluster: Cluster) -> None:
+def test_last_store_answers_no_client_after_a_wrongly_applied_entry(cluster: Cluster) -> None:
     keep_only_differing_store(cluster, as_entry=True)
     for replica in cluster.replicas:
         replica.start_process()
     faulty = cluster.replicas[0]
-    wait_until(lambda: faulty.count_events("store_corrupt") or faulty.get_health().get("is_serving"))
+    wait_until(lambda: faulty.count_events("store_corrupt")
+               or faulty.get_health().get("is_serving"))
     assert faulty.count_events("store_corrupt")
 
 
