@@ -71,7 +71,8 @@ struct RoleReport {
 };
 
 /// Encrypts one user's presence. Only that user, and mutual contacts that the user does not block,
-/// can obtain it. Its version advances when the user removes or blocks a contact.
+/// can obtain it. Its version advances when the user removes or blocks a contact. An addition or
+/// an unblock keeps the version, and applies crypto::advance_key.
 struct PresenceKey {
   std::uint32_t version = 0;
   crypto::ShortKey key{};
@@ -79,10 +80,19 @@ struct PresenceKey {
 
 /// A key as its owner passes it to a contact.
 struct OwnerKey {
-  PresenceKey key;
+  /// The requested key and its successor, whose record may overtake the reply.
+  std::array<PresenceKey, 2> keys;
   std::uint32_t epoch_floor = 0;
-  /// The owner's, at which the contact has access; 0 from an earlier version.
+  /// The owner's, at which the contact has access.
   std::uint32_t list_version = 0;
+};
+
+/// What a watcher tells the owner of a record that it cannot decrypt.
+struct KeyQuery {
+  /// Of the key that the watcher holds; 0 without one.
+  std::uint64_t key_proof = 0;
+  /// That of the record.
+  std::uint32_t key_version = 0;
 };
 
 /// What the signed-in user may know about one contact.
@@ -170,7 +180,8 @@ class DirectoryService {
   virtual void fetch_contact_list_in_background(TimePoint now, Callback<ContactList> callback) {
     fetch_contact_list(now, std::move(callback));
   }
-  /// The key has `key_version` if the contact has had that one, and is otherwise the current one.
+  /// The key has `key_version` if the contact has had that one since its latest addition or
+  /// unblock, and is otherwise the current one.
   virtual void fetch_contact_access(TimePoint now, UserId contact, std::uint32_t key_version,
                                     Callback<ContactAccess> callback) = 0;
 
@@ -208,9 +219,11 @@ class ContactService {
   /// Returns false only if the device holds the current block list, and `user` is not in it.
   virtual bool may_be_blocked(UserId user) const = 0;
 
-  /// Returns this user's key if `watcher` is the latest known session of a contact that is not
+  virtual KeyQuery build_key_query(UserId contact) const = 0;
+  /// Returns a key of this user if `watcher` is the latest known session of a contact that is not
   /// blocked.
-  virtual std::optional<OwnerKey> get_key_for(const link::SessionId& watcher) const = 0;
+  virtual std::optional<OwnerKey> answer_key_query(TimePoint now, const link::SessionId& watcher,
+                                                   const KeyQuery& query) = 0;
   /// `key` is not authenticated. It counts only if it decrypts the contact's signed record.
   virtual void handle_contact_key(TimePoint now, UserId contact, const OwnerKey& key) = 0;
 };

@@ -321,7 +321,11 @@ struct CallClient final : CallNode,
 
   // Calls use none of these.
   void restart_session(TimePoint) override {}
-  std::optional<overlay::OwnerKey> get_key_for(const link::SessionId&) const override { return {}; }
+  overlay::KeyQuery build_key_query(UserId) const override { return {}; }
+  std::optional<overlay::OwnerKey> answer_key_query(TimePoint, const link::SessionId&,
+                                                    const overlay::KeyQuery&) override {
+    return {};
+  }
   void handle_contact_key(TimePoint, UserId, const overlay::OwnerKey&) override {}
   void report_role(TimePoint, const overlay::RoleReport&,
                    overlay::Callback<overlay::PoolSample>) override {}

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
+#include "crypto/key_chain.hpp"
 #include "crypto/user_name.hpp"
 #include "directory/core/contact_table.hpp"
 #include "directory/core/store_format.hpp"
@@ -58,6 +59,16 @@ Account decode_account(ByteView value) {
 
 static_assert(user_name_size_max <= UINT8_MAX && display_name_size_max <= UINT8_MAX);
 static_assert(std::max(contacts_max, blocked_users_max) <= UINT16_MAX);
+
+void Account::advance_presence_key(std::uint32_t offset) {
+  const std::uint32_t step = attributes.grant_key_version() == offset + presence_key_version
+                                 ? attributes.grant_key_step()
+                                 : 0;
+  const bool is_chain_exhausted = step == crypto::key_chain_steps_max;
+  presence_key_version += is_chain_exhausted ? 1 : 0;
+  attributes.set_grant_key_version(offset + presence_key_version);
+  attributes.set_grant_key_step(is_chain_exhausted ? 0 : step + 1);
+}
 
 Bytes encode_account(const Account& account) {
   wire::Writer header;

@@ -26,6 +26,9 @@ struct AccountSummary {
   bool grants_access = false;
   std::uint64_t presence_salt = 0;
   std::uint32_t version_offset = 0;
+  /// See AccountAttributes.
+  std::uint32_t grant_key_version = 0;
+  std::uint32_t grant_key_step = 0;
 
   bool operator==(const AccountSummary&) const = default;
 };
@@ -91,14 +94,15 @@ struct Account {
 
   bool has_contact(UserId user) const { return std::ranges::binary_search(contacts, user); }
   bool has_blocked(UserId user) const { return std::ranges::binary_search(blocked, user); }
+  bool grants_access(UserId user) const { return has_contact(user) && !has_blocked(user); }
   AccountSummary summarize_for(UserId reader) const {
-    return {name,
-            list_version,
-            presence_key_version,
-            has_contact(reader) && !has_blocked(reader),
-            presence_salt,
-            version_offset};
+    return {
+        name,          list_version,   presence_key_version,           grants_access(reader),
+        presence_salt, version_offset, attributes.grant_key_version(), attributes.grant_key_step()};
   }
+  /// Replaces the presence key with one from which no earlier key can be derived. `offset` is
+  /// what replies add to the key's version.
+  void advance_presence_key(std::uint32_t offset);
 };
 
 Bytes encode_account(const Account& account);

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "crypto/key_chain.hpp"
 #include "crypto/user_name.hpp"
 
 namespace cedarline::directory {
@@ -20,12 +21,16 @@ proto::Access ContactQueries::evaluate_access(UserId other_user, const AccountSu
   access.set_list_version(offset + summary.list_version);
   if (other_user == user_ || (is_contact && summary.grants_access)) {
     const std::uint32_t current_version = offset + summary.presence_key_version;
+    // Versions before the latest grant may be from before the reader's access.
+    const std::uint32_t grant_version = summary.grant_key_version;
     // The keys of a lost history are below the latest offset, and all future keys above it.
     const std::uint32_t version =
-        key_version != 0 ? std::min(key_version, std::max(current_version, offsets_.latest))
-                         : current_version;
-    const crypto::ShortKey key =
-        authority_.derive_presence_key(other_user, version, summary.presence_salt);
+        key_version != 0 && key_version >= grant_version
+            ? std::min(key_version, std::max(current_version, offsets_.latest))
+            : current_version;
+    const crypto::ShortKey key = crypto::advance_key(
+        authority_.derive_presence_key(other_user, version, summary.presence_salt),
+        version == grant_version ? summary.grant_key_step : 0);
     access.set_presence_key_version(version);
     access.set_presence_key(key.data(), key.size());
   }

@@ -24,7 +24,9 @@ struct [[gnu::packed]] RecordHeader {
   std::uint32_t presence_key_version;
   std::uint16_t contact_count;
   std::uint16_t blocked_count;
-  std::uint32_t name_size;
+  std::uint32_t grant_key_version;
+  std::uint8_t grant_key_step;
+  std::uint8_t name_size;
 
   std::size_t get_list_offset() const {
     return (sizeof(RecordHeader) + name_size + sizeof(Word) - 1) / sizeof(Word);
@@ -66,7 +68,9 @@ class RecordView {
             .grants_access = contains_row(get_contacts(), reader, reader_index) &&
                              !contains_row(get_blocked(), reader, reader_index),
             .presence_salt = header_.presence_salt,
-            .version_offset = header_.version_offset};
+            .version_offset = header_.version_offset,
+            .grant_key_version = header_.grant_key_version,
+            .grant_key_step = header_.grant_key_step};
   }
 
  private:
@@ -95,13 +99,16 @@ void ContactTable::store_account(UserId user, const Account& account, bool repla
 }
 
 ContactTable::Record ContactTable::encode_record(const Account& account) {
-  const RecordHeader header{.presence_salt = account.presence_salt,
-                            .version_offset = account.version_offset,
-                            .list_version = account.list_version,
-                            .presence_key_version = account.presence_key_version,
-                            .contact_count = static_cast<std::uint16_t>(account.contacts.size()),
-                            .blocked_count = static_cast<std::uint16_t>(account.blocked.size()),
-                            .name_size = static_cast<std::uint32_t>(account.name.size())};
+  const RecordHeader header{
+      .presence_salt = account.presence_salt,
+      .version_offset = account.version_offset,
+      .list_version = account.list_version,
+      .presence_key_version = account.presence_key_version,
+      .contact_count = static_cast<std::uint16_t>(account.contacts.size()),
+      .blocked_count = static_cast<std::uint16_t>(account.blocked.size()),
+      .grant_key_version = account.attributes.grant_key_version(),
+      .grant_key_step = static_cast<std::uint8_t>(account.attributes.grant_key_step()),
+      .name_size = static_cast<std::uint8_t>(account.name.size())};
   Record record(new Word[header.count_words()]);
   std::memcpy(record.get(), &header, sizeof(header));
   std::ranges::copy(account.name, reinterpret_cast<char*>(record.get()) + sizeof(header));

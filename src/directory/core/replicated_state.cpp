@@ -329,9 +329,17 @@ void ReplicatedState::apply_write(SessionRow& row, const proto::Command& command
   Account& account = *stored;
   const std::uint32_t old_list_version = account.list_version;
   bool is_changed = false;
+  bool has_grant = false;
   for (const proto::ListChange& change : command.change_lists().changes()) {
+    const UserId target = crypto::derive_user_id(change.user_name());
+    const bool had_access = account.grants_access(target);
     // A client takes its presence key only from the result of a change that has succeeded.
     is_changed |= apply_list_change(account, change) && raise_account_offset(account);
+    has_grant |= !had_access && account.grants_access(target);
+  }
+  // One step for the whole write, which an owner that misses the reply can then follow.
+  if (has_grant) {
+    account.advance_presence_key(std::max(account.version_offset, version_offsets_.minimum));
   }
   is_changed |= account.list_version != old_list_version;
   if (command.has_update_profile() && account.display_name != command.update_profile()) {

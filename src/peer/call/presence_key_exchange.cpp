@@ -6,12 +6,11 @@ namespace {
 constexpr std::size_t requests_max = 8;
 constexpr Duration request_interval = 1s;
 
-/// Reads each field separately, because an earlier version omits the last.
-overlay::OwnerKey parse_owner_key(ByteView plaintext) {
-  wire::Reader reader(plaintext);
-  return {.key = reader.read<overlay::PresenceKey>(),
-          .epoch_floor = reader.read<std::uint32_t>(),
-          .list_version = reader.read<std::uint32_t>()};
+Bytes sign_request(const CallContext& context, UserId owner, const crypto::PublicKey& reply_key) {
+  const overlay::KeyQuery query = context.contacts.build_key_query(owner);
+  return call::sign_key_request(context.peer.suite, context.peer.keys.signing,
+                                {context.directory.get_session()->ticket, owner, reply_key,
+                                 query.key_proof, query.key_version});
 }
 
 }  // namespace
@@ -22,9 +21,7 @@ PresenceKeyExchange::Request::Request(CallContext& context, TimePoint now, UserI
       start_time(now),
       signals(context, owner),
       ephemeral_keys(context.generate_ephemeral_keys()),
-      payload(call::sign_key_request(
-          context.peer.suite, context.peer.keys.signing,
-          {context.directory.get_session()->ticket, owner, ephemeral_keys.public_key})) {
+      payload(sign_request(context, owner, ephemeral_keys.public_key)) {
   signals.set_address_hidden(true);
   signals.set_reported_supernodes(context.locations.get_cached_attachments(owner));
 }
@@ -52,7 +49,8 @@ void PresenceKeyExchange::handle_request(TimePoint now, ByteView payload,
     return;
   }
   const crypto::TicketClaims& claims = request->ticket.claims;
-  const auto key = context_.contacts.get_key_for({claims.user, claims.epoch});
+  const auto key = context_.contacts.answer_key_query(now, {claims.user, claims.epoch},
+                                                      {request->key_proof, request->key_version});
   if (!key) {
     return;
   }
@@ -74,7 +72,8 @@ bool PresenceKeyExchange::handle_datagram(TimePoint now, const Endpoint& source,
   request->signals.handle_notice(source, datagram);
   if (const auto plaintext =
           call::decrypt_key_reply(context_.peer.suite, request->ephemeral_keys, datagram.payload)) {
-    context_.contacts.handle_contact_key(now, request->owner, parse_owner_key(*plaintext));
+    context_.contacts.handle_contact_key(now, request->owner,
+                                         wire::Reader(*plaintext).read<overlay::OwnerKey>());
     requests_.erase(request);
   }
   return true;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "crypto/key_chain.hpp"
 #include "crypto/user_name.hpp"
+#include "peer/presence/own_record.hpp"
 #include "protocol/presence/constants.hpp"
 
 namespace cedarline::presence {
@@ -24,9 +26,6 @@ constexpr Duration ask_interval = 5s;
 /// How long a presence stays shown after a record that cannot be decrypted. It bridges a change of
 /// the key, and the first list read of a new device.
 constexpr Duration undecrypted_duration_max = presence_lag_max / 2;
-/// Outlasts the record of an owner that has lost its supernodes. The wait must end, because an
-/// owner may not know its list version, after a lost reply or a restore.
-constexpr Duration record_wait_duration_max = presence_lag_max / 2;
 
 /// In one history of the directory a list version never falls, and has one key.
 bool is_history_lost(const RecordContent& previous, const RecordContent& next) {
@@ -43,8 +42,7 @@ ContactBook::AccessWait ContactBook::get_wait(UserId user) const {
 }
 
 void ContactBook::set_wait(UserId user, const AccessWait& wait) {
-  if (std::min({wait.read_time, wait.ask_time, wait.hide_time, wait.record_wait.end_time}) !=
-      no_deadline) {
+  if (std::min({wait.read_time, wait.ask_time, wait.hide_time}) != no_deadline) {
     waits_.get_mutable()[user] = wait;
   } else if (waits_.is_allocated()) {
     waits_.get_mutable().erase(user);
@@ -54,9 +52,7 @@ void ContactBook::set_wait(UserId user, const AccessWait& wait) {
 
 void ContactBook::cancel_access_read(UserId user) {
   if (const AccessWait wait = get_wait(user); wait.read_id != 0) {
-    set_wait(
-        user,
-        {.ask_time = wait.ask_time, .hide_time = wait.hide_time, .record_wait = wait.record_wait});
+    set_wait(user, {.ask_time = wait.ask_time, .hide_time = wait.hide_time});
   }
 }
 
@@ -119,9 +115,10 @@ void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
       contact.access = old_contact->access;
     }
     // The owner may still use a key of a lost history, whose salt the directory may have lost too.
+    // Of two keys of one version, the earlier decrypts more.
     if (auto& key = contact.access.presence_key;
         key && old_contact && old_contact->access.presence_key &&
-        old_contact->access.presence_key->version > key->version) {
+        old_contact->access.presence_key->version + (is_same_history ? 1 : 0) > key->version) {
       key = old_contact->access.presence_key;
     }
   }
@@ -151,7 +148,7 @@ void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
 }
 
 void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::string& user_name,
-                               const overlay::ListChangeResult& result) {
+                               const overlay::ListChangeResult& result, bool is_order_known) {
   using enum CommandKind;
   const UserId user = crypto::derive_user_id(user_name);
   const bool is_block_change = kind == block_user || kind == unblock_user;
@@ -161,7 +158,7 @@ void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::strin
                               : get_contacts().find_contact(user).has_value() != is_addition;
   ContactTable::Header header =
       advance_header(get_header().list_version + (has_effect ? 1 : 0), result.own_presence_key);
-  if (has_effect) {
+  if (has_effect && is_order_known) {
     header.change_tags[0] = compute_change_tag(owner_, header.list_version, user);
   }
   if (result.access.epoch_floor != header.epoch_floor) {
@@ -333,53 +330,56 @@ void ContactBook::apply_access(TimePoint now, const AccessRead& read,
   update_contact(get_header(), user, contact);
   Observation& observation = *find_observation(user);
   observation.is_access_read = observation.record->version == read.record.version;
-  AccessWait wait{.hide_time = get_wait(user).hide_time, .record_wait = get_wait(user).record_wait};
+  AccessWait wait{.ask_time = get_wait(user).ask_time, .hide_time = get_wait(user).hide_time};
   // While the contact's key changes faster than a read, the held record is always newer than it.
   if (const auto presence = decrypt_record(read.record, access.presence_key);
       presence && !decrypt_record(*observation.record, access.presence_key)) {
-    wait = {.record_wait =
-                show_decrypted_presence(now, contact, observation, read.record.content, *presence)};
+    show_presence(now, contact.user_name, observation, *presence);
+    wait = {};
   }
   set_wait(user, wait);
   evaluate_contact(now, std::move(contact), observation);
 }
 
+overlay::KeyQuery ContactBook::build_key_query(UserId user) const {
+  const Observation* observation = find_observation(user);
+  if (observation == nullptr) {
+    return {};
+  }
+  const auto key = get_contacts().find_contact(user)->access.presence_key;
+  return {key ? compute_key_proof(*key, owner_) : 0, observation->record->content.key_version};
+}
+
 void ContactBook::apply_contact_key(TimePoint now, UserId user, const overlay::OwnerKey& key) {
   Observation* observation = find_observation(user);
-  if (observation == nullptr || !decrypt_record(*observation->record, key.key)) {
+  const auto match = std::ranges::find_if(key.keys, [&](const overlay::PresenceKey& candidate) {
+    return observation != nullptr && decrypt_record(*observation->record, candidate);
+  });
+  if (match == key.keys.end()) {
     return;
   }
-  // The held record may be from before the access.
   const std::uint32_t list_version =
       std::max(observation->record->content.list_version, key.list_version);
   overlay::ContactEntry contact{get_contacts().find_contact(user)->user_name,
-                                {user, list_version, key.key}};
+                                {user, list_version, *match}};
   update_contact(get_header(), user, contact);
   evaluate_contact(now, std::move(contact), *observation);
 }
 
 std::optional<Presence> ContactBook::decrypt_record(
     const VerifiedRecord& record, const std::optional<overlay::PresenceKey>& key) const {
-  return key ? decrypt_presence(context_.suite, *key, record.version, record.content)
-             : std::nullopt;
-}
-
-ContactBook::RecordWait ContactBook::show_decrypted_presence(TimePoint now,
-                                                             const overlay::ContactEntry& contact,
-                                                             Observation& observation,
-                                                             const RecordContent& content,
-                                                             Presence presence) {
-  RecordWait wait = get_wait(contact.access.user).record_wait;
-  // Later reads do not raise the version, or a list that keeps changing would prolong the wait.
-  if (wait.end_time == no_deadline) {
-    wait = {now + record_wait_duration_max, contact.access.list_version};
+  if (!key || key->version != record.content.key_version) {
+    return std::nullopt;
   }
-  if (observation.shown_presence == Presence::offline && presence != Presence::offline &&
-      content.list_version < wait.list_version && now < wait.end_time) {
-    return wait;
+  overlay::PresenceKey candidate = *key;
+  for (std::uint32_t step = 0; step <= crypto::key_chain_steps_max; ++step) {
+    if (const auto presence =
+            decrypt_presence(context_.suite, candidate, record.version, record.content)) {
+      return presence;
+    }
+    candidate.key = crypto::advance_key(candidate.key);
   }
-  show_presence(now, contact.user_name, observation, presence);
-  return {};
+  return std::nullopt;
 }
 
 void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
@@ -395,15 +395,16 @@ void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
   }
   if (const auto presence =
           observation.is_detached ? Presence::offline : decrypt_record(*observation.record, key)) {
-    const RecordWait record_wait =
-        show_decrypted_presence(now, contact, observation, content, *presence);
-    set_wait(user, {.record_wait = record_wait});
-    timeout_ = std::min(timeout_, record_wait.end_time);
+    show_presence(now, contact.user_name, observation, *presence);
+    set_wait(user, {});
     return;
   }
   AccessWait wait = get_wait(user);
   if (!read_delay_max || observation.is_access_read) {
-    wait = {.hide_time = wait.hide_time, .record_wait = wait.record_wait};
+    // The directory has no key from before the owner's latest grant, but the owner may give one.
+    const bool needs_owner = read_delay_max && key;
+    const TimePoint ask_time = wait.ask_time != no_deadline ? wait.ask_time : now + ask_delay;
+    wait = {.ask_time = needs_owner ? ask_time : no_deadline, .hide_time = wait.hide_time};
   } else if (wait.read_time == no_deadline) {
     wait.read_time = now + context_.random.draw_duration(1ms, *read_delay_max);
   }
@@ -411,9 +412,6 @@ void ContactBook::evaluate_contact(TimePoint now, overlay::ContactEntry contact,
   if (wait.read_time != no_deadline && wait.ask_time == no_deadline &&
       read_delay_max != untagged_read_delay_max) {
     wait.ask_time = std::min(wait.read_time, now + *read_delay_max) + ask_delay;
-  }
-  if (!key) {
-    wait.record_wait = {};
   }
   if (!key || wait.hide_time <= now) {
     show_presence(now, contact.user_name, observation, Presence::offline);

@@ -35,9 +35,10 @@ class ContactBook {
 
   void replace_list(TimePoint now, overlay::ContactList list);
   /// Advances the list version by one if the change alters the lists that are held. So that version
-  /// equals the directory's only if no change is missing.
+  /// equals the directory's only if no change is missing. `is_order_known` says that none can
+  /// be, so that the change can be tagged with its version.
   void apply_change(TimePoint now, CommandKind kind, const std::string& user_name,
-                    const overlay::ListChangeResult& result);
+                    const overlay::ListChangeResult& result, bool is_order_known);
   /// Returns whether that changes the table.
   bool set_owner_invisible(bool is_invisible);
   /// Does nothing if a list is held, or if the cache is missing, damaged or another user's.
@@ -62,6 +63,7 @@ class ContactBook {
   AccessRead start_access_read(UserId user, TimePoint retry_time);
   /// Ignores a read that a change, a list or a decrypted record has overtaken.
   void apply_access(TimePoint now, const AccessRead& read, const overlay::ContactAccess& access);
+  overlay::KeyQuery build_key_query(UserId user) const;
   /// Ignores a key that does not decrypt the contact's record.
   void apply_contact_key(TimePoint now, UserId user, const overlay::OwnerKey& key);
 
@@ -99,14 +101,6 @@ class ContactBook {
   };
   static_assert(sizeof(Observation) == 8);
 
-  /// Keeps a contact `offline` until a record has `list_version`, at which access was granted. The
-  /// key also decrypts older records, whose presence the owner may never have meant this user to
-  /// see.
-  struct RecordWait {
-    TimePoint end_time = no_deadline;
-    std::uint32_t list_version = 0;
-  };
-
   /// The timers of a contact whose record the held access does not explain.
   struct AccessWait {
     TimePoint read_time = no_deadline;
@@ -115,7 +109,6 @@ class ContactBook {
     TimePoint hide_time = no_deadline;
     /// Of the open read; otherwise 0.
     std::uint32_t read_id = 0;
-    RecordWait record_wait;
   };
 
   static std::uint16_t compute_prefix(UserId user) {
@@ -139,14 +132,11 @@ class ContactBook {
   ContactTable::Header advance_header(std::uint32_t list_version,
                                       const overlay::PresenceKey& own_key) const;
   void apply_block_change(const ContactTable::Header& header, UserId user, bool is_blocked);
+  /// Tries `key` and each later key of its chain.
   std::optional<Presence> decrypt_record(const VerifiedRecord& record,
                                          const std::optional<overlay::PresenceKey>& key) const;
   /// Verifies `update`, and returns null if it is forged.
   Observation* accept_record(Update update, Observation* held);
-  /// Shows `presence`, decrypted from `content`, or returns the wait that prevents that.
-  RecordWait show_decrypted_presence(TimePoint now, const overlay::ContactEntry& contact,
-                                     Observation& observation, const RecordContent& content,
-                                     Presence presence);
   /// Brings the shown presence and the timers into line with the record and the access.
   void evaluate_contact(TimePoint now, overlay::ContactEntry contact, Observation& observation);
   /// For a record that `access` does not decrypt. Returns the longest delay before the access is

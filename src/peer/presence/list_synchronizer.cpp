@@ -48,12 +48,13 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
   cache_.flush_changes(now);
   book_.reset_contacts(now, user);
   book_.load_cache();
-  own_access_.reset();
-  if (const ContactTable::Header& header = book_.get_header();
-      book_.has_list() && header.list_version == session.list_version) {
-    own_access_ = {header.epoch_floor, header.list_version, header.own_key};
-  }
-  if (!is_book_current()) {
+  const ContactTable::Header& header = book_.get_header();
+  own_record_.start_session(
+      book_.has_list() && header.list_version == session.list_version
+          ? std::optional(OwnAccess{header.epoch_floor, header.list_version, header.own_key})
+          : std::nullopt);
+  may_lack_change_ = !is_book_current();
+  if (may_lack_change_) {
     schedule_list_read(now);
   }
 }
@@ -61,7 +62,7 @@ void ListSynchronizer::start_session(TimePoint now, const overlay::SessionInfo& 
 void ListSynchronizer::end_session(TimePoint now) {
   cache_.flush_changes(now);
   book_.reset_contacts(now, {});
-  own_access_.reset();
+  own_record_.start_session(std::nullopt);
   ++generation_;
   read_failure_count_ = 0;
   is_reading_list_ = false;
@@ -77,9 +78,10 @@ void ListSynchronizer::schedule_key_check(TimePoint now) {
 }
 
 bool ListSynchronizer::is_book_current() const {
-  return own_access_ && book_.has_block_list() &&
-         book_.get_header().epoch_floor == own_access_->epoch_floor &&
-         book_.get_header().list_version == own_access_->list_version;
+  const std::optional<OwnAccess>& access = own_record_.get_latest_access();
+  return access && book_.has_block_list() &&
+         book_.get_header().epoch_floor == access->epoch_floor &&
+         book_.get_header().list_version == access->list_version;
 }
 
 std::shared_ptr<ListSynchronizer::CachedList> ListSynchronizer::share_cached_list(UserId owner) {
@@ -183,6 +185,7 @@ void ListSynchronizer::change_list(TimePoint now, CommandId id, CommandKind kind
         }
         // The read runs once the outcome is settled.
         if (generation == generation_ && result.error().code == ErrorCode::outcome_unknown) {
+          may_lack_change_ = true;
           schedule_list_read(time + context_.random.draw_duration({}, read_backoff_base));
         }
         context_.fail_command(id, result.error());
@@ -193,23 +196,29 @@ void ListSynchronizer::handle_change_result(TimePoint now, CommandKind kind,
                                             const std::string& user_name,
                                             const overlay::ListChangeResult& result) {
   set_own_access(now, {result.access.epoch_floor, result.list_version, result.own_presence_key});
+  if (may_lack_change_) {
+    own_record_.record_unknown_grants();
+  } else if (kind == CommandKind::add_contact || kind == CommandKind::unblock_user) {
+    own_record_.record_grant(crypto::derive_user_id(user_name));
+  }
   if (book_.has_list()) {
-    book_.apply_change(now, kind, user_name, result);
+    book_.apply_change(now, kind, user_name, result, !may_lack_change_);
     connection_.mark_subscription_changed(now, crypto::derive_user_id(user_name));
   }
   check_time_ = now;
 }
 
 void ListSynchronizer::set_own_access(TimePoint now, const OwnAccess& access) {
-  if (!own_access_ || own_access_->list_version != access.list_version ||
-      own_access_->key.key != access.key.key) {
+  if (own_record_.set_access(now, access)) {
     connection_.mark_record_changed(now);
   }
-  own_access_ = access;
 }
 
 void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
   set_own_access(now, {list.epoch_floor, list.list_version, list.own_presence_key});
+  if (std::exchange(may_lack_change_, false) || !is_book_current()) {
+    own_record_.record_unknown_grants();
+  }
   if (list.epoch_floor != book_.get_header().epoch_floor) {
     loss_read_time_ = no_deadline;
   }
@@ -241,6 +250,7 @@ void ListSynchronizer::handle_timeout(TimePoint now) {
     }
   }
   if (std::exchange(check_time_, no_deadline) != no_deadline && !is_book_current()) {
+    may_lack_change_ = true;
     schedule_list_read(open_change_count_ > 0 ? now + read_delay_during_changes : now);
   }
   if (now >= key_check_time_) {

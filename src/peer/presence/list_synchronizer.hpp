@@ -3,6 +3,7 @@
 #include "base/rate_limiter.hpp"
 #include "peer/presence/contact_cache.hpp"
 #include "peer/presence/index_connection.hpp"
+#include "peer/presence/own_record.hpp"
 
 namespace cedarline::presence {
 
@@ -10,19 +11,15 @@ namespace cedarline::presence {
 /// state. It reads the directory only when a command, a sign-in or a record shows a difference.
 class ListSynchronizer {
  public:
-  struct OwnAccess {
-    std::uint32_t epoch_floor = 0;
-    std::uint32_t list_version = 0;
-    overlay::PresenceKey key;
-  };
-
   ListSynchronizer(overlay::Context& context, overlay::DirectoryService& directory,
-                   ContactBook& book, ContactCache& cache, IndexConnection& connection)
+                   ContactBook& book, ContactCache& cache, IndexConnection& connection,
+                   OwnRecord& own_record)
       : context_(context),
         directory_(directory),
         book_(book),
         cache_(cache),
-        connection_(connection) {}
+        connection_(connection),
+        own_record_(own_record) {}
 
   void start_session(TimePoint now, const overlay::SessionInfo& session);
   void end_session(TimePoint now);
@@ -36,9 +33,7 @@ class ListSynchronizer {
   /// Reads the lists, after a delay, if they are of another floor. The claim may be false.
   void handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor);
 
-  /// Returns the latest that the directory has reported, or nothing before the first.
-  const std::optional<OwnAccess>& get_own_access() const { return own_access_; }
-  /// Returns whether the book holds the lists of get_own_access.
+  /// Returns whether the book holds the lists that the directory has reported last.
   bool is_book_current() const;
   /// Returns whether the directory may hold a change that the book lacks.
   bool has_unread_changes() const {
@@ -73,7 +68,7 @@ class ListSynchronizer {
   ContactBook& book_;
   ContactCache& cache_;
   IndexConnection& connection_;
-  std::optional<OwnAccess> own_access_;
+  OwnRecord& own_record_;
   /// Advances when a session ends, which voids the results that are still due to it.
   std::uint32_t generation_ = 0;
   std::uint32_t open_change_count_ = 0;
@@ -81,8 +76,10 @@ class ListSynchronizer {
   std::uint32_t listed_contact_count_ = 0;
   std::uint8_t read_failure_count_ = 0;
   bool is_reading_list_ = false;
+  /// The directory may hold a change that the book lacks, even if their list versions are equal.
+  bool may_lack_change_ = false;
   TimePoint list_read_time_ = no_deadline;
-  /// When the book is compared with own_access_: after all results of a batch.
+  /// When the book is compared with the directory's list version: after all results of a batch.
   TimePoint check_time_ = no_deadline;
   TimePoint key_check_time_ = no_deadline;
   /// Set from a claim of another floor until such a list has been read, or its read is due.

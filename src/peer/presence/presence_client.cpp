@@ -20,7 +20,7 @@ PresenceClient::PresenceClient(overlay::Context& context, overlay::DirectoryServ
       book_(context),
       cache_(context, book_),
       connection_(context, directory, attachments, port_, *this),
-      synchronizer_(context, directory, book_, cache_, connection_),
+      synchronizer_(context, directory, book_, cache_, connection_, own_record_),
       chosen_presence_(context, [this](TimePoint now) { handle_presence_changed(now); }) {}
 
 void PresenceClient::handle_command(TimePoint now, CommandId id, const Command& command) {
@@ -51,7 +51,9 @@ void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence
 }
 
 void PresenceClient::handle_presence_changed(TimePoint now) {
-  connection_.mark_record_changed(now);
+  if (own_record_.set_presence(chosen_presence_.get_presence())) {
+    connection_.mark_record_changed(now);
+  }
   if (book_.set_owner_invisible(chosen_presence_.get_presence() == Presence::invisible)) {
     cache_.schedule_store(now);
   }
@@ -62,14 +64,25 @@ bool PresenceClient::may_be_blocked(UserId user) const {
 }
 
 // A contact's replaced session has no record, or an outdated one, once its successor has published.
-std::optional<overlay::OwnerKey> PresenceClient::get_key_for(const link::SessionId& watcher) const {
-  const bool has_access =
-      synchronizer_.is_book_current() && !book_.is_blocked(watcher.user) &&
-      book_.get_held_version(watcher.user).value_or(presence::Version{}).epoch == watcher.epoch;
-  const auto& own = synchronizer_.get_own_access();
-  return has_access
-             ? std::optional(overlay::OwnerKey{own->key, own->epoch_floor, own->list_version})
-             : std::nullopt;
+std::optional<overlay::OwnerKey> PresenceClient::answer_key_query(TimePoint now,
+                                                                  const link::SessionId& watcher,
+                                                                  const overlay::KeyQuery& query) {
+  if (!synchronizer_.is_book_current()) {
+    return std::nullopt;
+  }
+  const auto held_version = book_.get_held_version(watcher.user);
+  if (!held_version || book_.is_blocked(watcher.user)) {
+    if (own_record_.accept_key_proof(now, watcher.user, query.key_proof)) {
+      connection_.mark_record_changed(now);
+    }
+    return std::nullopt;
+  }
+  if (held_version->epoch != watcher.epoch) {
+    return std::nullopt;
+  }
+  const presence::OwnAccess& own = *own_record_.get_latest_access();
+  return overlay::OwnerKey{own_record_.select_keys(watcher.user, query.key_version),
+                           own.epoch_floor, own.list_version};
 }
 
 void PresenceClient::handle_contact_key(TimePoint now, UserId contact,
@@ -147,6 +160,9 @@ void PresenceClient::handle_timeout(TimePoint now) {
     }
   }
   synchronizer_.handle_timeout(now);
+  if (own_record_.poll_timeout() <= now && own_record_.handle_timeout(now)) {
+    connection_.mark_record_changed(now);
+  }
   if (cache_.poll_timeout() <= now) {
     cache_.flush_changes(now);
   }
@@ -156,9 +172,9 @@ void PresenceClient::handle_timeout(TimePoint now) {
 }
 
 TimePoint PresenceClient::poll_timeout() const {
-  TimePoint timeout =
-      std::min({synchronizer_.poll_timeout(), connection_.poll_timeout(), call_party_time_,
-                cache_.poll_timeout(), chosen_presence_.poll_timeout()});
+  TimePoint timeout = std::min({synchronizer_.poll_timeout(), connection_.poll_timeout(),
+                                call_party_time_, cache_.poll_timeout(),
+                                chosen_presence_.poll_timeout(), own_record_.poll_timeout()});
   for (const auto& lookup : lookups_) {
     timeout = std::min(timeout, lookup->poll_timeout());
   }
@@ -223,23 +239,15 @@ std::vector<overlay::SeenSession> PresenceClient::handle_updates(
   return seen_sessions;
 }
 
-bool PresenceClient::has_presence_key() const { return synchronizer_.get_own_access().has_value(); }
+bool PresenceClient::has_presence_key() const {
+  return own_record_.get_latest_access().has_value();
+}
 
 void PresenceClient::fill_record_body(const presence::Version& version,
                                       presence::RecordBody& body) const {
-  const auto& access = synchronizer_.get_own_access();
-  body.list_version = access ? access->list_version : book_.get_header().list_version;
-  if (body.list_version == book_.get_header().list_version) {
-    body.change_tags = book_.get_header().change_tags;
-  }
-  // Until the list has been read the record only locates the user: the key is missing, or a removed
-  // contact may hold it.
-  if (access) {
-    presence::encrypt_presence(context_.suite, access->key, version,
-                               chosen_presence_.get_presence(), body);
-  } else {
-    body.key_version = presence::no_key_version;
-  }
+  const presence::ContactTable::Header& header = book_.get_header();
+  own_record_.fill_record_body(context_.suite, version, header.list_version, header.change_tags,
+                               body);
 }
 
 std::vector<UserId> PresenceClient::list_watched_users() const {

@@ -34,7 +34,11 @@ class PresenceClient final : public overlay::Component,
   void set_call_party(TimePoint now, std::optional<UserId> user) override;
 
   bool may_be_blocked(UserId user) const override;
-  std::optional<overlay::OwnerKey> get_key_for(const link::SessionId& watcher) const override;
+  overlay::KeyQuery build_key_query(UserId contact) const override {
+    return book_.build_key_query(contact);
+  }
+  std::optional<overlay::OwnerKey> answer_key_query(TimePoint now, const link::SessionId& watcher,
+                                                    const overlay::KeyQuery& query) override;
   void handle_contact_key(TimePoint now, UserId contact, const overlay::OwnerKey& key) override;
 
   void handle_change(TimePoint now, overlay::Change change) override;
@@ -66,6 +70,7 @@ class PresenceClient final : public overlay::Component,
   presence::ContactBook book_;
   presence::ContactCache cache_;
   presence::IndexConnection connection_;
+  presence::OwnRecord own_record_;
   presence::ListSynchronizer synchronizer_;
   presence::ChosenPresence chosen_presence_;
   std::optional<UserId> call_party_;

@@ -163,7 +163,9 @@ Bytes sign_key_request(const crypto::Suite& suite, const crypto::SigningKeyPair&
                        const KeyRequest& request) {
   wire::Writer body;
   crypto::write_ticket(body.write(SignalType::key_request), request.ticket);
-  return append_signature(suite, keys, {}, body.write(request.owner, request.ephemeral_key));
+  return append_signature(
+      suite, keys, {},
+      body.write(request.owner, request.ephemeral_key, request.key_proof, request.key_version));
 }
 
 std::optional<KeyRequest> verify_key_request(const crypto::Suite& suite,
@@ -174,7 +176,8 @@ std::optional<KeyRequest> verify_key_request(const crypto::Suite& suite,
     return std::nullopt;
   }
   wire::Reader& fields = signal->fields;
-  const KeyRequest request{signal->ticket, fields.read<UserId>(), fields.read<crypto::PublicKey>()};
+  const KeyRequest request{signal->ticket, fields.read<UserId>(), fields.read<crypto::PublicKey>(),
+                           fields.read<std::uint64_t>(), fields.read<std::uint32_t>()};
   return fields.is_complete() ? std::optional(request) : std::nullopt;
 }
 

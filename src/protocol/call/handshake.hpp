@@ -16,7 +16,7 @@ enum class SignalType : std::uint8_t {
   invite,
   invite_reply,
   packet,       ///< token, packet
-  key_request,  ///< ticket, owner, ephemeral key, signature
+  key_request,  ///< KeyRequest, signature
   key_reply,    ///< ephemeral key, encrypted overlay::OwnerKey
 };
 
@@ -63,6 +63,9 @@ struct KeyRequest {
   crypto::Ticket ticket;
   UserId owner{};
   crypto::PublicKey ephemeral_key{};
+  /// See overlay::KeyQuery.
+  std::uint64_t key_proof = 0;
+  std::uint32_t key_version = 0;
 };
 
 struct CallKeys {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "crypto/key_chain.hpp"
 #include "harness/engine/model_suite.hpp"
 #include "support/directory_world.hpp"
 
@@ -10,10 +11,11 @@ class ContactListTest : public testing::Test, public DirectoryWorld {
  protected:
   ContactListTest() : DirectoryWorld(3, harness::get_model_suite()) {}
 
-  static std::optional<overlay::PresenceKey> fetch_key(SessionDevice& device, const char* user) {
+  static std::optional<overlay::PresenceKey> fetch_key(SessionDevice& device, const char* user,
+                                                       std::uint32_t version = 0) {
     return device
         .run_request<overlay::ContactAccess>(&peer::Session::fetch_contact_access,
-                                             crypto::derive_user_id(user), 0U)
+                                             crypto::derive_user_id(user), version)
         .value()
         .presence_key;
   }
@@ -29,6 +31,28 @@ class ContactListTest : public testing::Test, public DirectoryWorld {
   }
 };
 
+TEST_F(ContactListTest, NewContactGetsNoKeyFromBeforeItsAccess) {
+  SessionDevice& ann = add_signed_in_device("ann");
+  SessionDevice& bob = add_signed_in_device("bob");
+  ASSERT_TRUE(change_list(bob, CommandKind::add_contact, "ann"));
+  // The additions exhaust one chain, and the removal starts a third.
+  std::vector earlier_keys{fetch_list(ann).value().own_presence_key};
+  const auto names = import_accounts(crypto::key_chain_steps_max + 2);
+  for (const std::string& name : names) {
+    earlier_keys.push_back(
+        change_list(ann, CommandKind::add_contact, name).value().own_presence_key);
+    network.run_for(1s);
+  }
+  EXPECT_EQ(earlier_keys.back().version, earlier_keys.front().version + 1);
+  earlier_keys.push_back(
+      change_list(ann, CommandKind::remove_contact, names[0]).value().own_presence_key);
+  const auto current = change_list(ann, CommandKind::add_contact, "bob").value().own_presence_key;
+  for (const overlay::PresenceKey& earlier : earlier_keys) {
+    EXPECT_NE(earlier.key, current.key);
+    EXPECT_EQ(fetch_key(bob, "ann", earlier.version).value().key, current.key);
+  }
+}
+
 TEST_F(ContactListTest, OnlyMutualUnblockedContactsGetThePresenceKey) {
   SessionDevice& ann = add_signed_in_device("ann");
   SessionDevice& bob = add_signed_in_device("bob");
@@ -41,8 +65,9 @@ TEST_F(ContactListTest, OnlyMutualUnblockedContactsGetThePresenceKey) {
   const auto blocked = change_list(ann, CommandKind::block_user, "bob").value();
   EXPECT_NE(blocked.own_presence_key.key, added.own_presence_key.key);
   EXPECT_FALSE(fetch_key(bob, "ann"));
-  ASSERT_TRUE(change_list(ann, CommandKind::unblock_user, "bob"));
-  EXPECT_EQ(fetch_key(bob, "ann").value().key, blocked.own_presence_key.key);
+  const auto unblocked = change_list(ann, CommandKind::unblock_user, "bob").value();
+  EXPECT_EQ(fetch_key(bob, "ann").value().key, unblocked.own_presence_key.key);
+  EXPECT_EQ(unblocked.own_presence_key.key, crypto::advance_key(blocked.own_presence_key.key));
 
   const auto removed = change_list(ann, CommandKind::remove_contact, "bob").value();
   EXPECT_GT(removed.own_presence_key.version, blocked.own_presence_key.version);

@@ -1,4 +1,4 @@
-// A new contact gets the key of records that were published before it had access.
+// A watcher must not see a presence that was published while it had no access.
 #include "peer/presence/whole_peer_fixture.hpp"
 #include "protocol/presence/record.hpp"
 
@@ -139,15 +139,15 @@ TEST_F(AddedContactTest, KeyFromItsOwnerDoesNotShowThePresenceFromBeforeInvisibl
   }
 }
 
-/// Bob still shows ann as online when a block ends, because he has not been refused her key.
 TEST_F(AddedContactTest, ContactWithoutTheDirectoryFollowsOneKeyChangeASecond) {
   check_bob_follows_ann_during_removals(1s);
 }
 
-TEST_F(AddedContactTest, ExpectedFailureContactWithoutTheDirectoryFollowsFasterKeyChanges) {
+TEST_F(AddedContactTest, ContactWithoutTheDirectoryFollowsFasterKeyChanges) {
   check_bob_follows_ann_during_removals(100ms);
 }
 
+/// Bob still shows ann as online when a block ends, because he has not been refused her key.
 struct ShortBlockTest : WholePeerTest {
   enum class Cut : std::uint8_t { none, from_directory, from_supernodes };
 
@@ -194,24 +194,24 @@ struct ShortBlockTest : WholePeerTest {
   bool is_ann_published = true;
 };
 
-TEST_F(ShortBlockTest, ExpectedFailureHeldRecordOfTheBlockIsNotShown) {
+TEST_F(ShortBlockTest, HeldRecordOfTheBlockIsNotShown) {
   choose_busy_during_block(Cut::from_directory);
   expect_only_away();
 }
 
-TEST_F(ShortBlockTest, ExpectedFailureRecordOfTheBlockThatArrivesAfterTheKeyIsNotShown) {
+TEST_F(ShortBlockTest, RecordOfTheBlockThatArrivesAfterTheKeyIsNotShown) {
   choose_busy_during_block(Cut::from_supernodes);
   expect_only_away();
 }
 
-TEST_F(ShortBlockTest, ExpectedFailureRecordOfASecondBlockDoesNotEndTheWait) {
+TEST_F(ShortBlockTest, RecordOfASecondBlockDoesNotEndTheWait) {
   choose_busy_during_block(Cut::from_directory);
   choose_busy_during_block(Cut::from_directory);
   expect_only_away();
 }
 
 // The further changes displace the second block's tag from ann's record.
-TEST_F(ShortBlockTest, ExpectedFailureRecordOfAnUntaggedSecondBlockDoesNotEndTheWait) {
+TEST_F(ShortBlockTest, RecordOfAnUntaggedSecondBlockDoesNotEndTheWait) {
   choose_busy_during_block(Cut::from_directory);
   EXPECT_FALSE(ann->run_command({block_user, "bob"}).error);
   for (std::size_t index = 0; index < sizeof(presence::ChangeTags); ++index) {

@@ -204,8 +204,9 @@ TEST_P(RestoredDirectoryTest, ClientLearnsOfItFromAKeyThatTheOwnerSupplies) {
   bob->directory.error_code = ErrorCode::unavailable;
   ann->run_command({list_contacts});
   network.run_for(5s);
-  bob->client.handle_contact_key(network.now, ann->ticket.claims.user,
-                                 ann->client.get_key_for(bob->get_session_id()).value());
+  bob->client.handle_contact_key(
+      network.now, ann->ticket.claims.user,
+      ann->client.answer_key_query(network.now, bob->get_session_id(), {}).value());
   bob->directory.error_code.reset();
   choose_presence(*bob, away);
   EXPECT_TRUE(ann->wait_until_shown("bob", away, presence_lag_max));
