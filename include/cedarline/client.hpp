@@ -49,6 +49,10 @@ struct ClientOptions {
   /// and calls send_audio_frame. `sequence` counts them from 0; they may be lost or reordered.
   std::function<void(CallId, std::uint32_t sequence, std::span<const std::uint8_t> frame)>
       on_audio_frame;
+
+  /// "host:port", at which clients reach this supernode. Needed only if the replicas see its
+  /// requests come from another address.
+  std::string advertised_address;
   /// With on_audio_frame: from now on, frames of this call should have at most `frame_size_max`
   /// bytes. Each call starts at 400. It falls to 20 (8 kbit/s) while a link or relay is short of
   /// bandwidth. Larger frames stay valid, but those that do not fit are then dropped.

@@ -20,6 +20,7 @@ NetworkWatcher::NetworkWatcher(runtime::EventLoop& loop, runtime::SocketTranspor
       route_monitor_(loop, [this](TimePoint now) { handle_route_change(now); }),
       replica_resolver_(loop, AF_INET, [this] { schedule_update(); }),
       nat64_resolver_(loop, AF_INET6, [this] { schedule_update(); }),
+      address_selector_(loop, transport, replica_resolver_, [this] { schedule_update(); }),
       update_timer_(loop, [this](TimePoint now) { update_peer(now); }) {
   handle_network_config();
   update_transport();
@@ -32,6 +33,7 @@ void NetworkWatcher::handle_network_config() {
 void NetworkWatcher::handle_silent_directory() {
   replica_resolver_.handle_silent_server();
   nat64_resolver_.handle_silent_server();
+  address_selector_.start_round(runtime::read_boot_clock(), peer_.get_network(), false);
 }
 
 void NetworkWatcher::handle_route_change(TimePoint now) {
@@ -53,6 +55,7 @@ void NetworkWatcher::update_peer(TimePoint now) {
     }
   }
   update_transport();
+  address_selector_.start_round(now, peer_.get_network(), true);
   peer_.handle_route_change(now);
   driver_.update_timer();
 }

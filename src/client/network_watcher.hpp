@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/address_selector.hpp"
 #include "peer/peer.hpp"
 #include "runtime/host_resolver.hpp"
 #include "runtime/node_driver.hpp"
@@ -18,6 +19,11 @@ class NetworkWatcher {
   void handle_network_config();
   void handle_silent_directory();
 
+  /// Returns whether `datagram` was for this object, and not for the peer.
+  bool handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+    return address_selector_.handle_datagram(now, source, datagram);
+  }
+
   /// Returns why this machine can send to no replica, or "" if it can.
   std::string describe_failure() const;
 
@@ -35,6 +41,7 @@ class NetworkWatcher {
   runtime::HostResolver replica_resolver_;
   /// It has a host only while there is no IPv4 route to the directory.
   runtime::HostResolver nat64_resolver_;
+  AddressSelector address_selector_;
   runtime::Timer update_timer_;
 };
 

@@ -7,6 +7,7 @@
 #include "base/retry_after.hpp"
 #include "client/listen_port.hpp"
 #include "config/network_file.hpp"
+#include "config/values.hpp"
 
 namespace cedarline {
 namespace {
@@ -38,6 +39,24 @@ void check_range(std::string_view name, std::uint32_t value, std::uint32_t min, 
   }
 }
 
+Address resolve_advertised_address(const ClientOptions& options) {
+  if (options.advertised_address.empty()) {
+    return {};
+  }
+  if (options.supernode.mode == SupernodeMode::never || !options.allows_direct_media) {
+    throw InputError("only a peer that may be a supernode has an advertised address");
+  }
+  const Result<Address> address = config::resolve_address(options.advertised_address);
+  if (!address) {
+    throw InputError("the advertised address is invalid: " + address.error().message);
+  }
+  if (address->ip == 0 || address->port == 0) {
+    throw InputError(fmt::format("the advertised address {} must name one host and one port",
+                                 to_string(*address)));
+  }
+  return *address;
+}
+
 overlay::PeerConfig make_peer_config(const ClientOptions& options) {
   if (options.network_file.empty() || options.state_directory.empty()) {
     throw InputError("the network file and the state directory must not be empty paths");
@@ -54,7 +73,8 @@ overlay::PeerConfig make_peer_config(const ClientOptions& options) {
   return {.network = config::load_unresolved_network_file(options.network_file),
           .supernode = supernode,
           .allows_direct_media = options.allows_direct_media,
-          .sends_telemetry = options.sends_telemetry};
+          .sends_telemetry = options.sends_telemetry,
+          .advertised_address = resolve_advertised_address(options)};
 }
 
 }  // namespace
@@ -80,6 +100,9 @@ Client::Runner::Runner(ClientOptions options)
                                       std::bind_front(&Runner::report_warning, this)});
   }
   transport_->set_receiver([this](TimePoint now, const runtime::ReceivedDatagram& datagram) {
+    if (network_watcher_.handle_datagram(now, datagram.source, datagram.bytes)) {
+      return;
+    }
     if (datagram.source.protocol == Protocol::udp) {
       peer_.set_queue_delay(now, now - datagram.arrival_time);
     }

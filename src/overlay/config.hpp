@@ -68,6 +68,8 @@ struct PeerConfig {
   /// Off: calls use relays only, and the other party never learns this address.
   bool allows_direct_media = true;
   bool sends_telemetry = true;
+  /// If set, the directory lists this peer here, and not at the source of its requests.
+  Address advertised_address;
 };
 
 }  // namespace cedarline::overlay

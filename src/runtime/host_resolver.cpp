@@ -21,6 +21,8 @@ constexpr int no_dns_backoff_divisor = 200;
 constexpr int missing_host_backoff_divisor = 2;
 /// A lookup at three silent servers takes about 28 s, and another starts every retry_interval_min.
 constexpr std::size_t open_lookups_max = 80;
+/// Of one host. Further ones are ignored.
+constexpr std::size_t addresses_max = 16;
 
 std::uint32_t to_ip(ByteView address) {
   std::uint32_t ip = 0;
@@ -167,10 +169,18 @@ void HostResolver::handle_result(const std::string& host, bool is_sample,
     return;
   }
   // A server that rotates its records has changed nothing.
-  if (!entry.addresses.empty() && std::ranges::count(*result, entry.addresses.front()) > 0) {
+  std::vector<Bytes> addresses = entry.addresses;
+  std::erase_if(addresses,
+                [&](const Bytes& address) { return std::ranges::count(*result, address) == 0; });
+  for (const Bytes& address : *result) {
+    if (addresses.size() < addresses_max && std::ranges::count(addresses, address) == 0) {
+      addresses.push_back(address);
+    }
+  }
+  if (addresses == entry.addresses) {
     return;
   }
-  entry.addresses = std::move(*result);
+  entry.addresses = std::move(addresses);
   if (is_sample && count_resolved_hosts() < entries_.size()) {
     round_count_ = 0;
   }
@@ -186,6 +196,26 @@ std::span<const Bytes> HostResolver::get_addresses(std::string_view host) const 
 std::uint32_t HostResolver::get_ip(std::string_view host) const {
   const auto addresses = get_addresses(host);
   return addresses.empty() ? 0 : to_ip(addresses.front());
+}
+
+std::vector<std::uint32_t> HostResolver::get_ips(std::string_view host) const {
+  std::vector<std::uint32_t> ips;
+  std::ranges::transform(get_addresses(host), std::back_inserter(ips), to_ip);
+  return ips;
+}
+
+bool HostResolver::prefer_ip(std::string_view host, std::uint32_t ip) {
+  const auto entry = entries_.find(host);
+  if (entry == entries_.end()) {
+    return false;
+  }
+  std::vector<Bytes>& addresses = entry->second.addresses;
+  const auto position = std::ranges::find(addresses, ip, to_ip);
+  if (position == addresses.begin() || position == addresses.end()) {
+    return false;
+  }
+  std::ranges::rotate(addresses, position);
+  return true;
 }
 
 std::string HostResolver::describe_failure(std::string_view host) const {

@@ -19,7 +19,7 @@ Result<std::uint32_t> look_up_ip(const std::string& host);
 /// Keeps host names resolved, without blocking its loop. A failure leaves the last result in force.
 class HostResolver {
  public:
-  /// `on_change` is called when the first address of a host has changed.
+  /// `on_change` is called when the addresses of a host have changed.
   HostResolver(EventLoop& loop, int family, std::function<void()> on_change);
   ~HostResolver();
 
@@ -33,6 +33,10 @@ class HostResolver {
   std::span<const Bytes> get_addresses(std::string_view host) const;
   /// Requires AF_INET. Returns 0 until `host` is resolved.
   std::uint32_t get_ip(std::string_view host) const;
+  /// Requires AF_INET. The first is get_ip, and the order stays while the host keeps them.
+  std::vector<std::uint32_t> get_ips(std::string_view host) const;
+  /// Makes `ip` the first address, by a rotation. Returns false if it is the first or not listed.
+  bool prefer_ip(std::string_view host, std::uint32_t ip);
   /// Returns why `host` is not resolved.
   std::string describe_failure(std::string_view host) const;
 

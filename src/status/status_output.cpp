@@ -111,6 +111,23 @@ std::string format_recovery_text(const std::optional<directory::RecoveryAdvice>&
       advice->describe_cause(), advice->format_command(), advice->describe_loss_condition());
 }
 
+std::string format_exclusion_text(const directory::ReplicaStatus& totals) {
+  std::string text;
+  if (totals.unreachable_supernode_count > 0) {
+    text += fmt::format(
+        "           {} more are listed at addresses that clients cannot reach: check their "
+        "firewalls, or start them with --advertise HOST:PORT\n",
+        totals.unreachable_supernode_count);
+  }
+  if (totals.evicted_supernode_count > 0) {
+    text += fmt::format(
+        "           {} more are evicted: other supernodes found that they forward "
+        "nothing, or cannot be reached\n",
+        totals.evicted_supernode_count);
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string format_status_json(const NetworkStatus& status) {
@@ -131,6 +148,8 @@ std::string format_status_json(const NetworkStatus& status) {
   const directory::ReplicaStatus& totals = status.totals;
   const Json pool{{"supernodes", totals.supernode_count},
                   {"candidates", totals.candidate_count},
+                  {"unreachable_supernodes", totals.unreachable_supernode_count},
+                  {"evicted_supernodes", totals.evicted_supernode_count},
                   {"primary_clients", totals.primary_client_count},
                   {"free_slots", totals.free_slot_count},
                   {"load_mean", get_mean_load(totals)}};
@@ -162,13 +181,13 @@ std::string format_status_text(const NetworkStatus& status) {
   }
   return text + format_telemetry_text(totals.telemetry) +
          fmt::format(
-             "Pool:      {} supernodes, {} candidates{}\n"
+             "Pool:      {} supernodes, {} candidates{}\n{}"
              "Load:      {} primary clients, {:.1f} per supernode, {} free slots\n"
              "Admission: {}, up to {} sign-ins/s, backlog {} ms",
              totals.supernode_count, totals.candidate_count,
-             status.can_carry_calls() ? "" : ": new calls fail", totals.primary_client_count,
-             get_mean_load(totals), totals.free_slot_count, get_admission_state(totals),
-             totals.admission_rate, totals.backlog_ms);
+             status.can_carry_calls() ? "" : ": new calls fail", format_exclusion_text(totals),
+             totals.primary_client_count, get_mean_load(totals), totals.free_slot_count,
+             get_admission_state(totals), totals.admission_rate, totals.backlog_ms);
 }
 
 }  // namespace cedarline::status

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/address_scope.hpp"
 #include "crypto/secure_random.hpp"
 #include "runtime/host_resolver.hpp"
 #include "runtime/socket_transport.hpp"
@@ -28,8 +29,15 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
   NetworkStatus summary{.replicas = std::move(reports)};
   std::vector<directory::ReplicaStatus> statuses;
   for (const ReplicaReport& report : summary.replicas) {
-    if (report.status) {
-      statuses.push_back(*report.status);
+    if (!report.status) {
+      continue;
+    }
+    directory::ReplicaStatus& status = statuses.emplace_back(*report.status);
+    // No client that reaches the replica as this query does can reach its loopback addresses.
+    if (!is_loopback(report.address)) {
+      const std::uint32_t count = std::min(status.loopback_supernode_count, status.supernode_count);
+      status.supernode_count -= count;
+      status.unreachable_supernode_count += count;
     }
   }
   if (statuses.empty()) {
@@ -99,17 +107,32 @@ class StatusQuery {
       if (report.address.ip == 0) {
         continue;
       }
-      if (!transport_.has_route(report.address)) {
-        nat64_resolver_.set_hosts(std::array{std::string(runtime::nat64_discovery_host)});
+      for (const Address& address : list_addresses(report)) {
+        if (!transport_.has_route(address)) {
+          nat64_resolver_.set_hosts(std::array{std::string(runtime::nat64_discovery_host)});
+        }
+        transport_.send({address, protocol}, directory::encode_status_request(nonce_));
       }
-      transport_.send({report.address, protocol}, directory::encode_status_request(nonce_));
     }
   }
 
+  std::vector<Address> list_addresses(const ReplicaReport& report) const {
+    if (report.host.empty()) {
+      return {report.address};
+    }
+    std::vector<Address> addresses;
+    for (const std::uint32_t ip : resolver_.get_ips(report.host)) {
+      addresses.push_back({ip, report.address.port});
+    }
+    return addresses;
+  }
+
   void handle_reply(const runtime::ReceivedDatagram& datagram) {
-    const auto report =
-        std::ranges::find(reports_, datagram.source.address, &ReplicaReport::address);
+    const auto report = std::ranges::find_if(reports_, [&](const ReplicaReport& entry) {
+      return std::ranges::count(list_addresses(entry), datagram.source.address) > 0;
+    });
     if (report != reports_.end() && !report->status) {
+      report->address = datagram.source.address;
       report->status = directory::parse_status_reply(datagram.bytes, nonce_);
     }
     if (std::ranges::all_of(reports_,

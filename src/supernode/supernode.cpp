@@ -117,6 +117,10 @@ bool Supernode::admit_link_datagram(TimePoint now, std::uint8_t type) const {
 void Supernode::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   const auto header = wire::parse_header(datagram);
   if (header && header->family == wire::Family::reachability) {
+    if (const auto token = directory::parse_address_challenge(datagram)) {
+      address_token_ = is_address_pending() ? *token : address_token_;
+      return;
+    }
     const bool was_reachable = reachability_.is_reachable();
     reachability_.handle_datagram(source, datagram);
     tick_time_ = reachability_.is_reachable() == was_reachable ? tick_time_ : now;
@@ -138,6 +142,9 @@ void Supernode::handle_datagram(TimePoint now, const Endpoint& source, ByteView 
 
 void Supernode::handle_message(TimePoint now, const link::Message& message) {
   const auto body = wire::parse_message<attachment::ServerMessage>(message.payload);
+  if (body && auditor_.handle_message(now, message, *body)) {
+    return;
+  }
   if (!body || !message.request || !message.session) {
     ++context_.drops.malformed;
   } else if (service_) {
@@ -208,6 +215,10 @@ void Supernode::handle_tick(TimePoint now) {
   waiting_meter_.update_average(elapsed);
   election_.get_uptime_tracker().store_if_due(now);
   reachability_.handle_tick(now);
+  auditor_.handle_tick(now);
+  if (eviction_end_time_ && now >= *eviction_end_time_) {
+    eviction_end_time_.reset();
+  }
   fallback_.handle_tick(now, may_serve());
   if (reachability_.is_reachable()) {
     election_.get_uptime_tracker().set_reachable_address(
@@ -235,7 +246,7 @@ void Supernode::handle_tick(TimePoint now) {
     return;
   }
   const bool is_urgent =
-      may_serve() && !reachability_.is_unreachable() &&
+      (may_serve() || is_address_pending()) && !reachability_.is_unreachable() &&
       (!reachability_.is_reachable() || gossip_.get_unanswered_count() > 0 ||
        election_.get_deficit() > urgent_deficit || gossip_.get_view().count_live_entries() == 0);
   const Duration interval = is_urgent ? tick_interval : idle_tick_interval;
@@ -330,7 +341,8 @@ void Supernode::update_service(TimePoint now) {
              (is_isolated() && !is_operator_run() && service_->is_ready_to_exit())) {
     reachability_.reset_verdict(now, false);
     drain_deadline_ = now;
-  } else if (is_shutting_down_ || !(may_serve() || directory_.is_signing_in())) {
+  } else if (is_shutting_down_ || eviction_end_time_ ||
+             !(may_serve() || directory_.is_signing_in())) {
     start_draining(now, handover_timeout);
   } else if (reachability_.is_unreachable() || (may_serve() && is_untested_and_unused(now))) {
     start_draining(now, unreachable_drain_timeout);
@@ -369,7 +381,7 @@ void Supernode::exchange_gossip(TimePoint now) {
   if (const auto unconfirmed = gossip_.get_filter().take_unconfirmed_address()) {
     start_exchange({&*unconfirmed, 1});
   }
-  const auto known = gossip_.get_view().sample_addresses(context_.random, 1);
+  const std::vector<Address> known = gossip_.sample_partner(now);
   const std::vector<Address>& listed = reporter_.get_sample().supernodes;
   if (known.empty() || gossip_.get_unanswered_count() > 0) {
     start_exchange(known.empty() ? attachments_.sample_supernodes(1) : known);
@@ -387,17 +399,54 @@ void Supernode::report_role(TimePoint now) {
       (reachability_.is_unreachable() && !reporter_.has_reported() && !is_round_due)) {
     return;
   }
-  overlay::RoleReport report{.role = role_, .primary_client_count = get_primary_client_count()};
-  if (service_ && !is_isolated()) {
-    report.free_slot_count = service_->get_host().get_free_slot_count();
-  }
   const bool is_searching =
-      !service_ && gossip_.get_view().count_live_entries() == 0 &&
+      !service_ && !eviction_end_time_ && gossip_.get_view().count_live_entries() == 0 &&
       (reachability_.is_reachable() ||
        (reachability_.is_untestable() && attachments_.get_attachments().empty()));
   const bool is_polled = service_ && service_->get_host().is_pool_polled();
-  reporter_.report_if_due(
-      now, report, is_searching || is_polled || now < mass_failure_deadline_ || is_round_due);
+  const auto& audit = auditor_.get_result();
+  const bool has_failed_audit =
+      service_ && audit && audit->outcome != directory::AuditOutcome::forwards;
+  // A detached peer learns that its eviction is suspended only from the directory.
+  const bool is_evicted_and_detached = eviction_end_time_ && attachments_.get_attachments().empty();
+  if (reporter_.is_report_due(now, role_,
+                              is_searching || is_polled || now < mass_failure_deadline_ ||
+                                  is_round_due || has_failed_audit || is_evicted_and_detached ||
+                                  is_address_pending())) {
+    reporter_.send_report(now, build_report(now));
+    auditor_.clear_result();
+  }
+}
+
+// Other supernodes may share a private network with this one, so theirs prove no reachability.
+std::uint32_t Supernode::count_ordinary_clients() const {
+  const ClientTable& clients = service_->get_host().get_clients();
+  // With more clients than the view has entries twice over, the difference does not matter.
+  if (clients.get_client_count() > 2 * PoolView::entries_max) {
+    return static_cast<std::uint32_t>(clients.get_client_count());
+  }
+  const UserId own_user = directory_.get_session()->ticket.claims.user;
+  const auto is_ordinary = [&](const ClientTable::Entry& entry) {
+    return entry.client.session.user != own_user &&
+           !gossip_.get_view().contains_address(entry.client.address);
+  };
+  return static_cast<std::uint32_t>(clients.select_clients(is_ordinary).size());
+}
+
+overlay::RoleReport Supernode::build_report(TimePoint now) const {
+  overlay::RoleReport report{.role = role_,
+                             .advertised_address = context_.config.advertised_address,
+                             .address_token = address_token_};
+  if (!service_) {
+    return report;
+  }
+  const AttachmentHost& host = service_->get_host();
+  report.primary_client_count = get_primary_client_count();
+  report.free_slot_count = is_isolated() ? 0 : host.get_free_slot_count();
+  report.client_count = count_ordinary_clients();
+  report.audit_result = auditor_.get_result();
+  report.listing_queries = gossip_.select_listing_queries(now);
+  return report;
 }
 
 void Supernode::handle_address_change(TimePoint now, const Address& address) {
@@ -446,6 +495,12 @@ void Supernode::handle_sample(TimePoint now) {
   if (gossip_.get_own_address() != sample.observed_address) {
     handle_address_change(now, sample.observed_address);
   }
+  if (!sample.is_evicted) {
+    eviction_end_time_.reset();
+  } else if (!eviction_end_time_) {
+    eviction_end_time_ = now + directory::eviction_duration;
+    tick_time_ = now;
+  }
   if (sample.supernodes.empty()) {
     gossip_.reset_unanswered_count();
   }
@@ -456,6 +511,10 @@ void Supernode::handle_sample(TimePoint now) {
     service_->set_recovery_reserve(recovery_reserve_.update_share(
         now, sample, gossip_.get_view().compute_largest_uplink_share(gossip_.get_own_load())));
     gossip_.get_filter().set_directory_sample(now, sample.supernode_count, sample.supernodes);
+    gossip_.add_listings(now, reporter_.get_listing_queries(), sample.listings);
+    if (sample.audit_order && context_.config.policy.forwarding_checks) {
+      auditor_.start_audit(now, *sample.audit_order);
+    }
   }
   if (!is_operator_run() && reachability_.is_round_due(now)) {
     reachability_.start_round(now, list_dial_back_partners(now));
@@ -556,7 +615,13 @@ bool Supernode::is_operator_run() const {
 }
 
 bool Supernode::may_serve() const {
-  return !is_shutting_down_ && directory_.get_session() != nullptr;
+  return !is_shutting_down_ && directory_.get_session() != nullptr && !eviction_end_time_ &&
+         !is_address_pending();
+}
+
+bool Supernode::is_address_pending() const {
+  const Address& advertised = context_.config.advertised_address;
+  return advertised != Address{} && advertised != gossip_.get_own_address();
 }
 
 bool Supernode::is_isolated() const {

@@ -10,6 +10,7 @@
 #include "supernode/election/role_reporter.hpp"
 #include "supernode/fallback_policy.hpp"
 #include "supernode/host/waiting_meter.hpp"
+#include "supernode/pool/auditor.hpp"
 #include "supernode/pool/pool_gossip.hpp"
 #include "supernode/pool/recovery_reserve.hpp"
 #include "supernode/tunnel/directory_tunnel.hpp"
@@ -65,6 +66,9 @@ class Supernode final : public overlay::Component, private link::Handler {
   bool is_gossip_due(TimePoint now) const;
   void exchange_gossip(TimePoint now);
   void report_role(TimePoint now);
+  /// Both require a session.
+  std::uint32_t count_ordinary_clients() const;
+  overlay::RoleReport build_report(TimePoint now) const;
 
   void start_serving(TimePoint now);
   void start_draining(TimePoint now, Duration timeout);
@@ -73,6 +77,8 @@ class Supernode final : public overlay::Component, private link::Handler {
 
   bool is_operator_run() const;
   bool may_serve() const;
+  /// Returns whether the directory has yet to accept PeerConfig::advertised_address.
+  bool is_address_pending() const;
   /// Call only while this peer serves and has a session.
   bool is_untested_and_unused(TimePoint now) const;
   bool is_isolated() const;
@@ -92,6 +98,7 @@ class Supernode final : public overlay::Component, private link::Handler {
   Election election_;
   Reachability reachability_;
   PoolGossip gossip_;
+  Auditor auditor_{context_, attachment_port_};
   RoleReporter reporter_;
   FallbackPolicy fallback_;
   RecoveryReserve recovery_reserve_;
@@ -110,6 +117,9 @@ class Supernode final : public overlay::Component, private link::Handler {
   TimePoint mass_failure_deadline_ = TimePoint::min();
   TimePoint drain_deadline_ = no_deadline;
   TimePoint sufficient_uplink_time_;
+  /// Set from the directory's last answer. It ends by itself, in case no other arrives.
+  std::optional<TimePoint> eviction_end_time_;
+  std::uint64_t address_token_ = 0;
   Role role_ = Role::client;
   bool is_shutting_down_ = false;
 };

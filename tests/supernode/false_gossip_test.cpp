@@ -73,8 +73,26 @@ struct FalseSupernodeTest : testing::Test, test::AttachmentNetwork {
   bool claims_role = true;
 };
 
-TEST_F(FalseSupernodeTest, ExpectedFailureLargePoolPassesNoFalseAddressOn) {
+TEST_F(FalseSupernodeTest, LargePoolPassesNoFalseAddressOn) {
   EXPECT_EQ(run_false_gossip({add_supernodes(60).front()})->false_count, 0);
+}
+
+// The directory's check of the addresses takes one role report, at each supernode that has them.
+TEST_F(FalseSupernodeTest, ListedAccountGetsItsFalseAddressesIntoAViewOnlyOnce) {
+  const Machine& target = *add_supernodes(60).front();
+  Machine& machine = *add_clients(1).front();
+  former_supernodes.insert(machine.host.address);
+  FalseGossiper gossiper(machine, true);
+  const auto count_false_entries = [&](Duration duration) {
+    for (const TimePoint end = network.now + duration; network.now < end; network.run_for(250ms)) {
+      gossiper.send_exchange(network.now, target.host.address);
+    }
+    return std::exchange(gossiper.false_count, 0);
+  };
+  network.run_for(1s);
+  count_false_entries(90s);
+  const int false_count = count_false_entries(5min);
+  EXPECT_LT(false_count, gossiper.real_count / 50);
 }
 
 /// The parameter says whether the account also claims to be a supernode.

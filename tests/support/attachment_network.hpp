@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "harness/engine/model_suite.hpp"
 #include "link/link_table.hpp"
@@ -20,7 +21,7 @@ struct PoolRegistry {
   overlay::PoolSample sample_pool() {
     overlay::PoolSample sample;
     for (const auto& [address, report] : reports) {
-      if (network.now - report.time > 90s) {
+      if (network.now - report.time > 90s || evicted_addresses.contains(address)) {
         continue;
       }
       if (report.role != Role::supernode) {
@@ -38,6 +39,23 @@ struct PoolRegistry {
     return sample;
   }
 
+  /// Adds what only the reply to a role report has.
+  void add_evidence(const Address& reporter, const overlay::RoleReport& report,
+                    overlay::PoolSample& sample) {
+    sample.is_evicted = evicted_addresses.contains(reporter);
+    if (const auto target = audit_targets.extract(reporter)) {
+      sample.audit_order = {target.mapped()};
+    }
+    if (report.audit_result) {
+      audit_outcomes.push_back(report.audit_result->outcome);
+    }
+    for (const Address& address : report.listing_queries) {
+      using enum directory::Listing;
+      const auto listing = former_supernodes.contains(address) ? listed : unknown;
+      sample.listings.push_back(evicted_addresses.contains(address) ? evicted : listing);
+    }
+  }
+
   struct Report {
     Role role{};
     TimePoint time;
@@ -48,6 +66,12 @@ struct PoolRegistry {
   const crypto::Suite& suite = harness::get_model_suite();
   crypto::SigningKeyPair directory_keys = suite.derive_signing_keys({1});
   std::map<Address, Report> reports;
+  /// The present ones too.
+  std::set<Address> former_supernodes;
+  std::set<Address> evicted_addresses;
+  /// By auditor. Each is ordered once.
+  std::map<Address, Address> audit_targets;
+  std::vector<directory::AuditOutcome> audit_outcomes;
   std::map<UserId, std::uint64_t> epochs;
   /// Peers whose directory requests fail.
   std::function<bool(const Address&)> is_cut_off = [](const Address&) { return false; };
@@ -178,8 +202,18 @@ struct AttachmentPeer final : Node,
                    overlay::Callback<overlay::PoolSample> callback) override {
     if (!registry.is_cut_off(host.address)) {
       registry.reports[host.address] = {report.role, now};
+      if (report.role == Role::supernode) {
+        registry.former_supernodes.insert(host.address);
+      }
     }
-    reply_with_sample(now, true, std::move(callback));
+    reply_with_sample(now, true,
+                      [this, report, callback = std::move(callback)](
+                          TimePoint now, Result<overlay::PoolSample> sample) {
+                        if (sample) {
+                          registry.add_evidence(host.address, report, *sample);
+                        }
+                        callback(now, std::move(sample));
+                      });
   }
   void reply_with_sample(TimePoint now, bool has_partners,
                          overlay::Callback<overlay::PoolSample> callback) {

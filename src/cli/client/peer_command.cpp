@@ -83,6 +83,8 @@ void add_peer_command(CLI::App& app) {
                    "Read requests and write replies and events as JSON lines");
   command.add_option("--listen", options.listen_address,
                      "host:port [every interface, on the previous or a free port]");
+  command.add_option("--advertise", options.advertised_address,
+                     "host:port at which clients reach this supernode [as the replicas see it]");
   command
       .add_option("--supernode", arguments->supernode_mode,
                   "Whether this machine serves as a supernode")

@@ -25,7 +25,8 @@ struct DirectoryCore {
         authority(suite, config.keys),
         admission(authority, state),
         proposer(now, config, proposer_id, state, log),
-        notifier(suite, authority, state, replica_index, proposer_id) {
+        notifier(suite, authority, state, replica_index, proposer_id),
+        guess_limiter(proposer_id) {
     notifier.repeat_stored_takeovers(now, state.take_takeovers());
     admission.set_tier_capacity(config.sign_in_capacity);
   }

@@ -45,7 +45,8 @@ std::optional<Duration> GuessLimiter::find_retry_after(TimePoint now, UserId use
   if (per_account_and_source_.is_exhausted(now, hash_integers(user, ip))) {
     return per_account_and_source_.get_refill_interval();
   }
-  if (per_account_.is_exhausted(now, to_underlying(user))) {
+  if (per_account_.is_exhausted(now, to_underlying(user)) &&
+      !known_sources_.contains_source(user, ip)) {
     return per_account_.get_refill_interval();
   }
   if (per_account_and_exhausted_source_.is_exhausted(now, hash_integers(user, ip))) {

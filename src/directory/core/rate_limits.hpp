@@ -7,6 +7,7 @@
 
 #include "base/ids.hpp"
 #include "base/rate_limiter.hpp"
+#include "directory/core/known_sources.hpp"
 #include "protocol/directory/telemetry.hpp"
 
 namespace cedarline::directory {
@@ -35,14 +36,20 @@ class KeyedRateLimiter {
 };
 
 /// Limits wrong passwords at one replica. Resumes are not subject to it, so guessing never locks
-/// out an enrolled device, and one source alone cannot exhaust an account's limit.
+/// out an enrolled device, and one source alone cannot exhaust an account's limit. Nor does that
+/// limit apply to an IP from which the account has signed in.
 class GuessLimiter {
  public:
+  /// `seed` is secret.
+  explicit GuessLimiter(std::uint64_t seed = 0) : known_sources_(seed) {}
+
+  void add_sign_in(UserId user, std::uint32_t ip) { known_sources_.add_source(user, ip); }
   /// Returns the time to wait if a limit is exhausted.
   std::optional<Duration> find_retry_after(TimePoint now, UserId user, std::uint32_t ip) const;
   void count_wrong_guess(TimePoint now, UserId user, std::uint32_t ip);
 
  private:
+  KnownSources known_sources_;
   KeyedRateLimiter per_account_and_source_{{.units_per_second = 1.0 / 30, .burst_units = 10}};
   KeyedRateLimiter per_account_{{.units_per_second = 1.0 / 10, .burst_units = 50}};
   /// Many users may share one address, so its exhaustion refuses nobody by itself. It only brings

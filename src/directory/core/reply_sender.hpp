@@ -5,6 +5,7 @@
 #include "base/node.hpp"
 #include "directory/core/keys.hpp"
 #include "directory/core/statistics.hpp"
+#include "protocol/directory/evidence.hpp"
 #include "protocol/directory/messages.pb.h"
 #include "protocol/directory/plaintext.hpp"
 #include "protocol/directory/tunnel.hpp"
@@ -40,6 +41,11 @@ class ReplySender {
   void send_cookie(const Requester& requester, std::uint64_t cookie);
   void send_refusal(const Requester& requester, Duration retry_after, const AdmissionToken& token);
   void send_rejection(const Requester& requester, DatagramType type, std::uint32_t network_serial);
+
+  /// It is smaller than the role report that causes it.
+  void send_address_challenge(const Address& address, std::uint64_t token) {
+    transport_.send({address}, encode_address_challenge(token).get_view());
+  }
 
  private:
   void send_reply(const Requester& requester, ByteView plaintext);

@@ -66,6 +66,11 @@ void RoleReportService::complete_reply(TimePoint now, UserId user, const Address
                                        const proto::RoleReport& report, proto::Pool& reply) const {
   const SupernodePool& pool = context_.state.get_pool();
   const Address address = select_address(user, source, report);
+  if (const Address advertised = wire::to_address(report.advertised_address());
+      advertised != Address{} && advertised != address) {
+    context_.sender.send_address_challenge(advertised,
+                                           compute_tag(Purpose::address_proof, user, advertised));
+  }
   reply.set_observed_address(address.to_integer());
   reply.set_is_evicted(pool.get_listing(address) == Listing::evicted);
   for (const std::uint64_t query : report.listing_queries()) {

@@ -338,6 +338,10 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
     ++(grant.device ? context_.statistics.password_sign_in_count
                     : context_.statistics.resume_count);
     context_.sender.send_grant(sign_in->requester, grant);
+    // A supernode that tunnels the request could otherwise guess without the account's limit.
+    if (!sign_in->requester.tunnel_route) {
+      guess_limiter_.add_sign_in(row.user, sign_in->requester.source.address.ip);
+    }
   }
 }
 

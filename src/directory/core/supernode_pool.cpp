@@ -261,6 +261,9 @@ std::uint32_t SupernodePool::get_supernode_count() const {
 
 void SupernodePool::fill_status(ReplicaStatus& status) const {
   status.supernode_count = static_cast<std::uint32_t>(supernodes_.size()) - unreachable_count_;
+  status.unreachable_supernode_count = unreachable_count_;
+  status.loopback_supernode_count = loopback_count_;
+  status.evicted_supernode_count = standings_.get_eviction_count();
   status.candidate_count = get_candidate_count();
   status.primary_client_count = primary_client_count_;
   status.free_slot_count = free_slot_count_;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration first_report_delay = 2s;
 constexpr Duration report_interval = 1min;
+/// Covers a TLS handshake and the first status over the longest supported round trip.
+constexpr Duration address_timeout = 5s;
 
 }  // namespace
 
@@ -43,11 +45,20 @@ void PeerResolver::resolve_addresses() {
   const TimePoint now = runtime::read_boot_clock();
   const bool is_report_due = now >= report_time_;
   report_time_ = is_report_due ? now + report_interval : report_time_;
+  const auto is_host_silent = [&](const std::string& host) {
+    for (std::uint32_t index = 0; index < hosts.size(); ++index) {
+      if (hosts[index] == host && state_.get_peer(index).get_status()) {
+        return false;
+      }
+    }
+    return true;
+  };
   for (std::uint32_t index = 0; index < addresses_.size(); ++index) {
     config::NamedAddress& address = addresses_[index];
     if (address.host.empty()) {
       continue;
     }
+    rotate_addresses(now, address.host, is_host_silent(address.host));
     if (const std::uint32_t ip = resolver_.get_ip(address.host); ip != 0 && ip != address.ip) {
       address.ip = ip;
       log_event("host_resolved", {{"host", address.host}, {"address", to_string(address)}});
@@ -58,6 +69,15 @@ void PeerResolver::resolve_addresses() {
     if (!state_.get_peer(index).get_status()) {
       resolver_.handle_silent_server();
     }
+  }
+}
+
+void PeerResolver::rotate_addresses(TimePoint now, const std::string& host, bool is_silent) {
+  TimePoint& start_time = silence_start_times_.try_emplace(host, now).first->second;
+  const std::vector<std::uint32_t> ips = resolver_.get_ips(host);
+  if (!is_silent || ips.size() < 2 ||
+      (now - start_time >= address_timeout && resolver_.prefer_ip(host, ips[1]))) {
+    start_time = now;
   }
 }
 

@@ -24,6 +24,8 @@ class PeerResolver {
   void resolve_addresses();
 
  private:
+  /// Moves a host on to its next address once the present one has been silent for long enough.
+  void rotate_addresses(TimePoint now, const std::string& host, bool is_silent);
   void apply_addresses();
 
   ReplicaState& state_;
@@ -31,6 +33,8 @@ class PeerResolver {
   runtime::HostResolver resolver_;
   std::mutex mutex_;
   std::vector<config::NamedAddress> addresses_;
+  /// By host: when its replica last answered, or its address was last replaced.
+  std::map<std::string, TimePoint> silence_start_times_;
   /// Unresolved names are logged at this time.
   TimePoint report_time_;
 };

@@ -42,6 +42,8 @@ Bytes encode_status_reply(std::uint64_t nonce, const ReplicaStatus& status) {
                status.network_serial.value_or(0),
                static_cast<std::uint8_t>(status.is_network_file_damaged));
   writer.write(status.history_number, status.resize_count, status.replica_count);
+  writer.write(status.unreachable_supernode_count, status.evicted_supernode_count,
+               status.loopback_supernode_count);
   return to_bytes(writer.get_view());
 }
 
@@ -86,6 +88,9 @@ std::optional<ReplicaStatus> parse_status_reply(ByteView datagram, std::uint64_t
   status.history_number = extension.read<std::uint32_t>();
   status.resize_count = extension.read<std::uint32_t>();
   status.replica_count = extension.read<std::uint8_t>();
+  status.unreachable_supernode_count = extension.read<std::uint32_t>();
+  status.evicted_supernode_count = extension.read<std::uint32_t>();
+  status.loopback_supernode_count = extension.read<std::uint32_t>();
   return reader.is_valid() && nonce == expected_nonce ? std::optional(status) : std::nullopt;
 }
 

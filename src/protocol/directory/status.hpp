@@ -40,6 +40,12 @@ struct ReplicaStatus {
   /// The pool of the whole network: every replica sees every role report.
   std::uint32_t supernode_count = 0;
   std::uint32_t candidate_count = 0;
+  /// Not in supernode_count: those that clients report they cannot reach, and those that have
+  /// failed their audits within eviction_duration.
+  std::uint32_t unreachable_supernode_count = 0;
+  std::uint32_t evicted_supernode_count = 0;
+  /// In supernode_count, but listed at an address that only their own host reaches.
+  std::uint32_t loopback_supernode_count = 0;
   std::uint64_t primary_client_count = 0;
   std::uint64_t free_slot_count = 0;
 

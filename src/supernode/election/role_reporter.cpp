@@ -26,14 +26,15 @@ Duration get_report_interval(Role role) {
 
 }  // namespace
 
-void RoleReporter::report_if_due(TimePoint now, const overlay::RoleReport& report,
-                                 bool needs_sample) {
-  const Duration interval = needs_sample ? sample_interval : get_report_interval(report.role);
-  const bool is_due = reported_role_ != report.role || failure_count_ > 0 ||
+bool RoleReporter::is_report_due(TimePoint now, Role role, bool needs_sample) const {
+  const Duration interval = needs_sample ? sample_interval : get_report_interval(role);
+  const bool is_due = reported_role_ != role || failure_count_ > 0 ||
                       now - report_time_ >= interval * interval_factor_;
-  if (!is_due || is_request_open_ || now < retry_time_) {
-    return;
-  }
+  return is_due && !is_request_open_ && now >= retry_time_;
+}
+
+void RoleReporter::send_report(TimePoint now, const overlay::RoleReport& report) {
+  listing_queries_ = report.listing_queries;
   is_request_open_ = true;
   report_time_ = now;
   unanswered_since_ = std::min(unanswered_since_, now);

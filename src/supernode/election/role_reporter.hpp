@@ -14,10 +14,13 @@ class RoleReporter {
   RoleReporter(overlay::DirectoryService& directory, Random& random, SampleHandler handle_sample)
       : directory_(directory), random_(random), handle_sample_(std::move(handle_sample)) {}
 
-  /// Sends `report` if its role is new or its interval has passed. `needs_sample` shortens that.
-  void report_if_due(TimePoint now, const overlay::RoleReport& report, bool needs_sample);
+  /// Returns whether `role` is new or its interval has passed. `needs_sample` shortens that.
+  bool is_report_due(TimePoint now, Role role, bool needs_sample) const;
+  void send_report(TimePoint now, const overlay::RoleReport& report);
 
   const overlay::PoolSample& get_sample() const { return sample_; }
+  /// Returns what the sample's `listings` answer.
+  const std::vector<Address>& get_listing_queries() const { return listing_queries_; }
   /// Returns whether the last report was answered.
   bool is_directory_reachable() const { return reported_role_ && failure_count_ == 0; }
   /// Returns whether a report has had no answer, not even a refusal, after three transmissions.
@@ -39,6 +42,7 @@ class RoleReporter {
   Random& random_;
   SampleHandler handle_sample_;
   overlay::PoolSample sample_;
+  std::vector<Address> listing_queries_;
   std::uint32_t previous_supernode_count_ = 0;
   std::optional<Role> reported_role_;
   TimePoint report_time_;

@@ -58,6 +58,16 @@ Bytes encode_keepalive_request(const Address& target) {
   return wire::serialize_message(message);
 }
 
+void return_audit_probe(TimePoint now, const overlay::Context& context, link::Port& port,
+                        link::LinkId link, std::uint64_t nonce) {
+  if (!context.drops_forwarded_traffic) {
+    attachment::ServerMessage message;
+    message.set_audit_nonce(nonce);
+    port.send_request(now, link, link::Channel::attachment_server, wire::serialize_message(message),
+                      attachment::notice_timeout, {});
+  }
+}
+
 }  // namespace
 
 attachment::AttachResponse build_refusal(Random& random, const PoolView& view) {
@@ -93,7 +103,11 @@ void AttachmentHost::handle_request(TimePoint now, const link::Message& message,
     ++context_.drops.malformed;
   } else if (!is_uplink_congested() && probe_limiter_.try_consume(now, probe_rate)) {
     port_.send_response(now, *message.request, {});
-    forward_probe(now, message.session->user, body.probe());
+    if (body.probe().is_audit()) {
+      return_audit_probe(now, context_, port_, message.link, body.probe().nonce());
+    } else {
+      forward_probe(now, message.session->user, body.probe());
+    }
   }
 }
 

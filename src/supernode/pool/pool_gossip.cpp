@@ -19,6 +19,10 @@ constexpr std::uint32_t uplink_kbps_max = 16'000;
 constexpr double target_count_max = 200;
 constexpr double waiting_load_max = 200;
 constexpr Duration candidate_interval_max = 30s;
+/// With a third of the view listed, one of these is listed in 96% of the draws.
+constexpr std::size_t partner_draw_count = 8;
+/// An honest introducer passes on a few that are new, or cut off from the directory.
+constexpr int unknown_address_count_max = 3;
 /// About 1 Mbit/s. Only the first supernodes of a cold start are asked this often.
 constexpr Rate response_rate{.units_per_second = 200, .burst_units = 200};
 
@@ -77,6 +81,45 @@ void PoolGossip::suspect_supernode(TimePoint now, const Address& supernode) {
   }
 }
 
+std::vector<Address> PoolGossip::sample_partner(TimePoint now) const {
+  std::vector<Address> addresses = view_.sample_addresses(
+      context_.random, filter_.checks_introducers(now) ? partner_draw_count : 1);
+  std::ranges::stable_partition(
+      addresses, [&](const Address& address) { return filter_.admit_introducer(now, address); });
+  addresses.resize(std::min<std::size_t>(addresses.size(), 1));
+  return addresses;
+}
+
+std::vector<Address> PoolGossip::select_listing_queries(TimePoint now) const {
+  std::vector<Address> queries;
+  for (const PoolView::Entry& entry : view_.get_entries()) {
+    if (entry.load && filter_.needs_listing(now, entry.address)) {
+      queries.push_back(entry.address);
+    }
+  }
+  std::ranges::copy(filter_.list_stale_evictions(now), std::back_inserter(queries));
+  queries.resize(std::min(queries.size(), directory::listing_queries_max));
+  return queries;
+}
+
+void PoolGossip::add_listings(TimePoint now, std::span<const Address> queries,
+                              std::span<const directory::Listing> listings) {
+  absl::btree_map<Address, int> unknown_counts;
+  for (std::size_t index = 0; index < std::min(queries.size(), listings.size()); ++index) {
+    filter_.set_listing(now, queries[index], listings[index]);
+    const auto entry =
+        std::ranges::find(view_.get_entries(), queries[index], &PoolView::Entry::address);
+    if (listings[index] == directory::Listing::unknown && entry != view_.get_entries().end() &&
+        entry->introducer != Address{} &&
+        ++unknown_counts[entry->introducer] > unknown_address_count_max) {
+      filter_.distrust_introducer(now, entry->introducer);
+    }
+  }
+  view_.erase_entries([&](const PoolView::Entry& entry) {
+    return filter_.is_disproved(entry.address, entry.introducer);
+  });
+}
+
 void PoolGossip::start_exchange(TimePoint now, const Address& partner, bool is_candidate) {
   if (partner == own_address_) {
     return;
@@ -101,9 +144,9 @@ void PoolGossip::handle_response(TimePoint now, const Address& partner,
     return;
   }
   unanswered_count_ = 0;
-  merge_entries(now, *response);
+  merge_entries(now, partner, *response);
   merge_sender(now, partner, *response);
-  if (response->has_load()) {
+  if (response->has_load() && !filter_.is_evicted(partner)) {
     handle_observation_(
         now, {compute_mean_load(), from_permille(response->waiting_permille(), waiting_load_max),
               std::min<Duration>(response->candidate_interval_us() * 1us, candidate_interval_max)});
@@ -164,7 +207,7 @@ void PoolGossip::merge_request(TimePoint now, const link::Message& message,
       return;
     }
     if (verdict == GossipFilter::Verdict::all_entries) {
-      merge_entries(now, request);
+      merge_entries(now, sender, request);
     }
   }
   merge_sender(now, sender, request);
@@ -172,7 +215,7 @@ void PoolGossip::merge_request(TimePoint now, const link::Message& message,
 
 void PoolGossip::merge_sender(TimePoint now, const Address& sender,
                               const pool::Exchange& exchange) {
-  if (exchange.has_load() && sender != own_address_) {
+  if (exchange.has_load() && sender != own_address_ && !filter_.is_evicted(sender)) {
     filter_.confirm_address(now, sender);
     view_.merge_entry({sender, now, decode_load(exchange.load())});
   } else {
@@ -180,12 +223,17 @@ void PoolGossip::merge_sender(TimePoint now, const Address& sender,
   }
 }
 
-void PoolGossip::merge_entries(TimePoint now, const pool::Exchange& exchange) {
+void PoolGossip::merge_entries(TimePoint now, const Address& sender,
+                               const pool::Exchange& exchange) {
+  if (!filter_.admit_introducer(now, sender)) {
+    return;
+  }
   for (int index = 0; index < std::min(exchange.entries_size(), exchange_entries_max); ++index) {
     const pool::Entry& entry = exchange.entries(index);
     const Address address = wire::to_address(entry.address());
     if (address != own_address_ && filter_.admit_address(address)) {
-      view_.merge_entry({address, now - hop_age - entry.age_ms() * 1ms, decode_load(entry.load())});
+      view_.merge_entry(
+          {address, now - hop_age - entry.age_ms() * 1ms, decode_load(entry.load()), sender});
     }
   }
   view_.erase_expired_entries(now);

@@ -41,6 +41,15 @@ class PoolGossip final : private link::Handler {
   void erase_expired_entries(TimePoint now);
   void start_exchange(TimePoint now, const Address& partner, bool is_candidate);
 
+  /// Returns at most one live supernode, preferably one whose entries the filter admits.
+  std::vector<Address> sample_partner(TimePoint now) const;
+
+  /// Returns addresses of the view whose Listing is not known.
+  std::vector<Address> select_listing_queries(TimePoint now) const;
+  /// Takes the directory's answers, and erases the entries that they disprove.
+  void add_listings(TimePoint now, std::span<const Address> queries,
+                    std::span<const directory::Listing> listings);
+
   /// Stops recommending `supernode` until there is newer news of it.
   void suspect_supernode(TimePoint now, const Address& supernode);
 
@@ -58,7 +67,7 @@ class PoolGossip final : private link::Handler {
   pool::Exchange build_exchange(TimePoint now) const;
   void merge_request(TimePoint now, const link::Message& message, const pool::Exchange& request);
   void merge_sender(TimePoint now, const Address& sender, const pool::Exchange& exchange);
-  void merge_entries(TimePoint now, const pool::Exchange& exchange);
+  void merge_entries(TimePoint now, const Address& sender, const pool::Exchange& exchange);
 
   overlay::Context& context_;
   link::Port port_;

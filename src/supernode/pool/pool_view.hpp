@@ -33,11 +33,17 @@ class PoolView {
     TimePoint update_time;
     /// Absent if the supernode was found dead. The entry then suppresses older news of it.
     std::optional<PoolLoad> load;
+    /// The peer that passed this entry on. Empty if the supernode itself stated the load.
+    Address introducer;
   };
 
   /// Ignores `entry` unless it is newer than what is known of its address.
   void merge_entry(const Entry& entry);
   void erase_expired_entries(TimePoint now);
+  template <typename Predicate>
+  void erase_entries(Predicate predicate) {
+    std::erase_if(entries_, predicate);
+  }
   bool contains_address(const Address& address) const;
 
   /// The newest first.

@@ -162,12 +162,6 @@ TEST_F(SupernodePoolTest, OneAccountAddsAtMostTheDefaultCapacityToTheFreeSlots) 
             SupernodeConfig{}.capacity);
 }
 
-// The directory has no evidence that tells an operator's supernode from any other account.
-TEST_F(SupernodePoolTest, ExpectedFailureNewAccountIsNotHandedOutAsASupernodeAtOnce) {
-  add_supernodes(1);
-  EXPECT_THAT(add_signed_in_device("ann").granted_supernodes, testing::IsEmpty());
-}
-
 TEST_F(SupernodePoolTest, DrainingAndSilentSupernodesLeaveThePool) {
   add_supernodes(2);
   ASSERT_TRUE(report_role(devices[0], Role::draining));

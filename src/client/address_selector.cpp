@@ -1,0 +1,75 @@
+#include "client/address_selector.hpp"
+
+#include "crypto/secure_random.hpp"
+#include "protocol/directory/status.hpp"
+
+namespace cedarline::client {
+namespace {
+
+constexpr Duration round_interval = 2s;
+/// How much later than another the address in use may answer. RFC 8305 recommends this delay.
+constexpr Duration decision_delay = 250ms;
+
+}  // namespace
+
+AddressSelector::AddressSelector(runtime::EventLoop& loop, Transport& transport,
+                                 runtime::HostResolver& resolver, std::function<void()> on_change)
+    : transport_(transport),
+      resolver_(resolver),
+      on_change_(std::move(on_change)),
+      decision_timer_(loop, [this](TimePoint) { apply_answers(); }),
+      nonce_(crypto::SecureRandom()()) {}
+
+void AddressSelector::start_round(TimePoint now, const overlay::NetworkConfig& network,
+                                  bool is_urgent) {
+  if (!is_urgent && now < round_time_ + round_interval) {
+    return;
+  }
+  round_time_ = now;
+  candidates_.clear();
+  answering_ips_.clear();
+  for (std::size_t index = 0; index < network.replica_hosts.size(); ++index) {
+    const std::string& host = network.replica_hosts[index];
+    const std::vector<std::uint32_t> ips = resolver_.get_ips(host);
+    for (const std::uint32_t ip : std::span(ips).first(ips.size() > 1 ? ips.size() : 0)) {
+      const Address address{ip, network.replicas[index].port};
+      candidates_.push_back({host, address, index});
+      transport_.send({address}, directory::encode_status_request(nonce_));
+      // Only a silent directory justifies connections, which a network without UDP needs.
+      if (!is_urgent) {
+        transport_.send({address, Protocol::tcp}, directory::encode_status_request(nonce_));
+      }
+    }
+  }
+}
+
+bool AddressSelector::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
+  const auto status =
+      candidates_.empty() ? std::nullopt : directory::parse_status_reply(datagram, nonce_);
+  if (!status) {
+    return false;
+  }
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.address != source.address || candidate.replica_index != status->replica_index) {
+      continue;
+    }
+    if (candidate.address.ip == resolver_.get_ip(candidate.host)) {
+      answering_ips_[candidate.host] = candidate.address.ip;
+    } else if (answering_ips_.try_emplace(candidate.host, candidate.address.ip).second) {
+      decision_timer_.set_deadline(std::min(decision_timer_.get_deadline(), now + decision_delay));
+    }
+  }
+  return true;
+}
+
+void AddressSelector::apply_answers() {
+  bool has_changed = false;
+  for (const auto& [host, ip] : answering_ips_) {
+    has_changed |= resolver_.prefer_ip(host, ip);
+  }
+  if (has_changed) {
+    on_change_();
+  }
+}
+
+}  // namespace cedarline::client

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "overlay/config.hpp"
+#include "runtime/host_resolver.hpp"
+#include "runtime/socket_transport.hpp"
+
+namespace cedarline::client {
+
+/// Selects an address that answers for each replica whose host name has several. A round asks all
+/// of them for their status at once, as in RFC 8305. The address in use stays if it answers too.
+class AddressSelector {
+ public:
+  /// `on_change` is called when the resolver's first address of a host has been replaced.
+  AddressSelector(runtime::EventLoop& loop, Transport& transport, runtime::HostResolver& resolver,
+                  std::function<void()> on_change);
+
+  /// Does nothing within round_interval of the last round, unless `is_urgent`.
+  void start_round(TimePoint now, const overlay::NetworkConfig& network, bool is_urgent);
+  /// Returns whether `datagram` was an answer.
+  bool handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram);
+
+ private:
+  struct Candidate {
+    std::string host;
+    Address address;
+    std::size_t replica_index = 0;
+  };
+
+  void apply_answers();
+
+  Transport& transport_;
+  runtime::HostResolver& resolver_;
+  std::function<void()> on_change_;
+  runtime::Timer decision_timer_;
+  std::uint64_t nonce_;
+  TimePoint round_time_ = TimePoint::min();
+  std::vector<Candidate> candidates_;
+  /// By host: the IP in use if that has answered in this round, and otherwise the first that has.
+  std::map<std::string, std::uint32_t> answering_ips_;
+};
+
+}  // namespace cedarline::client
