@@ -41,13 +41,7 @@ void CallManager::update_calls(TimePoint now) {
   }
   key_exchange_.update_requests(schedule);
   context_.update_time = std::min(context_.update_time, schedule.get_next_deadline());
-  std::size_t call_count = calls_.size();
-  std::erase_if(calls_, [&](const auto& call) {
-    const bool is_erased =
-        call->is_closed() || (call_count > calls_max && call->get_stage() == Call::Stage::ended);
-    call_count -= is_erased ? 1 : 0;
-    return is_erased;
-  });
+  erase_ended_calls(now);
   const Call* active = context_.active_call;
   const auto party = active != nullptr && active->get_stage() != Call::Stage::setup
                          ? std::optional(active->get_remote_user())
@@ -56,6 +50,25 @@ void CallManager::update_calls(TimePoint now) {
     context_.locations.set_call_party(now, party);
     context_.peer.broadcast.handle_call_party_changed(now, party);
   }
+}
+
+void CallManager::erase_ended_calls(TimePoint now) {
+  std::size_t call_count = calls_.size();
+  std::erase_if(calls_, [&](const auto& call) {
+    auto* incoming = call->is_incoming() ? static_cast<IncomingCall*>(call.get()) : nullptr;
+    if (incoming != nullptr) {
+      incoming->fail_open_answer();
+    }
+    if (!call->is_closed() &&
+        (call_count <= calls_max || call->get_stage() != Call::Stage::ended)) {
+      return false;
+    }
+    --call_count;
+    if (const auto outcome = incoming != nullptr ? incoming->get_ring_outcome() : std::nullopt) {
+      ring_outcomes_.get_mutable().add_outcome(now, *outcome);
+    }
+    return true;
+  });
 }
 
 void CallManager::handle_command(TimePoint now, CommandId id, const Command& command) {
@@ -117,12 +130,17 @@ void CallManager::control_call(TimePoint now, CommandId id, const Command& comma
         id, {ErrorCode::invalid_argument, subject + " is not ringing on this device"});
     return;
   }
-  context_.peer.observer.handle_reply(id, {});
   if (command.kind == CommandKind::answer) {
-    active->connect_call(now);
+    static_cast<IncomingCall*>(active)->answer_call(id);
+    return;
+  }
+  context_.peer.observer.handle_reply(id, {});
+  const EndCause cause =
+      command.kind == CommandKind::reject ? call::EndState::REJECTED : call::EndState::HUNG_UP;
+  if (active->is_incoming()) {
+    static_cast<IncomingCall*>(active)->end_ring(now, cause);
   } else {
-    active->end_call(now, command.kind == CommandKind::reject ? call::EndState::REJECTED
-                                                              : call::EndState::HUNG_UP);
+    active->end_call(now, cause);
   }
 }
 
@@ -228,7 +246,8 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
   IncomingCall* incoming =
       find_incoming_call([&](const IncomingCall& call) { return call.has_same_dial(*invite); });
   const link::SessionId caller{invite->ticket.claims.user, invite->ticket.claims.epoch};
-  if (incoming == nullptr && is_busy_for(context_, caller) &&
+  const auto end_cause = ring_outcomes_->find_cause(caller.user, invite->ephemeral_key);
+  if (incoming == nullptr && !end_cause && is_busy_for(context_, caller) &&
       !context_.contacts.may_be_blocked(caller.user)) {
     context_.send_reply(now, route,
                         context_.sign_invite_reply(invite->ephemeral_key, {.is_busy = true}));
@@ -237,6 +256,9 @@ IncomingCall* CallManager::accept_invite(TimePoint now, ByteView payload,
     auto call = std::make_unique<IncomingCall>(context_, now, *invite, is_new, route);
     incoming = call.get();
     calls_.push_back(std::move(call));
+    if (end_cause) {
+      incoming->repeat_ring_outcome(now, *end_cause);
+    }
   }
   if (incoming != nullptr) {
     incoming->set_invite(*invite, payload);

@@ -10,6 +10,7 @@
 #include "peer/call/call_context.hpp"
 #include "peer/call/invite_filter.hpp"
 #include "peer/call/presence_key_exchange.hpp"
+#include "peer/call/ring_outcomes.hpp"
 
 namespace cedarline::peer {
 
@@ -60,6 +61,7 @@ class CallManager final : public overlay::Component, private link::Handler {
   /// Precedes each input, so that none is handled under a permit that expired during a suspend.
   void run_due_timers(TimePoint now);
   void update_calls(TimePoint now);
+  void erase_ended_calls(TimePoint now);
 
   link::Port port_;
   CallContext context_;
@@ -70,6 +72,8 @@ class CallManager final : public overlay::Component, private link::Handler {
   /// Indexed by the attachment that delivers; the last is for every other supernode.
   Lazy<std::array<RateLimiter, attachments_max + 1>> invite_limiters_;
   Lazy<InviteFilter> invite_filter_;
+  /// Of the calls that have left `calls_`.
+  Lazy<RingOutcomes> ring_outcomes_;
   bool is_shutting_down_ = false;
 };
 

@@ -74,6 +74,44 @@ void IncomingCall::handle_invite(TimePoint now, Duration age, const ReturnRoute&
   }
 }
 
+void IncomingCall::answer_call(CommandId id) {
+  if (get_stage() == Stage::connected) {
+    context.peer.observer.handle_reply(id, {});
+    return;
+  }
+  answer_command_ = id;
+  permits_.require_fresh_permit();
+  // The caller's first frames then arrive with the permit. Neither user is heard before it.
+  connection->set_answered();
+}
+
+void IncomingCall::fail_open_answer() {
+  if (get_stage() == Stage::ended && answer_command_) {
+    context.peer.fail_command(
+        *std::exchange(answer_command_, std::nullopt),
+        {ErrorCode::unknown_call, "call_id " + std::to_string(to_underlying(get_id())) +
+                                      " ended before the directory had confirmed the answer"});
+  }
+}
+
+void IncomingCall::end_ring(TimePoint now, EndCause cause) {
+  ring_end_cause_ = cause;
+  end_call(now, cause);
+}
+
+std::optional<RingOutcome> IncomingCall::get_ring_outcome() const {
+  return ring_end_cause_
+             ? std::optional(RingOutcome{remote_session.user, caller_key_, *ring_end_cause_})
+             : std::nullopt;
+}
+
+void IncomingCall::repeat_ring_outcome(TimePoint now, EndCause cause) {
+  if (get_stage() == Stage::setup) {
+    connection->start_ringing(now);
+    end_call(now, cause);
+  }
+}
+
 void IncomingCall::update_stage(Schedule& schedule) {
   const TimePoint now = schedule.now;
   if ((get_stage() == Stage::setup || !connection->is_confirmed()) &&
@@ -91,7 +129,12 @@ void IncomingCall::update_stage(Schedule& schedule) {
     update_setup(schedule);
   }
   if (schedule.is_due(get_ring_expiry())) {
-    end_call(now, call::EndState::PERMIT_EXPIRED);
+    end_ring(now, call::EndState::PERMIT_EXPIRED);
+  }
+  if (get_stage() == Stage::ringing && answer_command_ && permits_.has_fresh_permit()) {
+    context.peer.observer.handle_reply(*std::exchange(answer_command_, std::nullopt), {});
+    connect_call(now);
+    return;
   }
   // A replayed invite costs the directory one request.
   if (get_stage() != Stage::ended &&
@@ -105,7 +148,9 @@ void IncomingCall::update_stage(Schedule& schedule) {
 void IncomingCall::update_setup(Schedule& schedule) {
   const TimePoint now = schedule.now;
   OutgoingCall* dial = find_dial(context, remote_session.user);
-  has_crossed_dial_ = has_crossed_dial_ || dial != nullptr;
+  if (dial != nullptr && !std::exchange(has_crossed_dial_, true)) {
+    permits_.require_fresh_permit();
+  }
   if (has_crossed_dial_ ? context.active_call != dial : is_busy_for(context, remote_session)) {
     // A blocked caller must not learn that the user is in a call.
     if (permits_.has_permit() || !context.contacts.may_be_blocked(remote_session.user)) {
@@ -118,7 +163,8 @@ void IncomingCall::update_setup(Schedule& schedule) {
   }
   if (context.active_call == nullptr && is_ring_due(schedule)) {
     announce_ring(now);
-  } else if (dial != nullptr && connection->is_confirmed() && is_ring_due(schedule) &&
+  } else if (dial != nullptr && connection->is_confirmed() && permits_.has_fresh_permit() &&
+             is_ring_due(schedule) &&
              remote_session.user < context.directory.get_session()->ticket.claims.user) {
     merged_dial_id_ = dial->get_id();
     dial->merge_into(now, get_id());

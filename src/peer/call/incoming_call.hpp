@@ -2,10 +2,12 @@
 
 #include "peer/call/call.hpp"
 #include "peer/call/permit_renewer.hpp"
+#include "peer/call/ring_outcomes.hpp"
 
 namespace cedarline::peer {
 
-/// Rings once the invite is proven fresh, and only while it holds a ring permit.
+/// Rings once the invite is proven fresh, and only while it holds a ring permit. Connects only with
+/// a permit that was requested after the answer (models/answers.pml).
 class IncomingCall final : public Call {
  public:
   /// `is_new` says that no invite of this dial has reached this process before.
@@ -21,7 +23,22 @@ class IncomingCall final : public Call {
   /// Replies to a copy of the invite that the caller sent `age` after its dial.
   void handle_invite(TimePoint now, Duration age, const ReturnRoute& route);
 
-  bool is_answerable() const override { return get_stage() == Stage::ringing || merged_dial_id_; }
+  /// Requires is_answerable. The call connects, and the reply follows, once the directory has
+  /// confirmed both sessions.
+  void answer_call(CommandId id);
+  /// Fails an `answer` that still waits when the call has ended.
+  void fail_open_answer();
+
+  /// Ends a call that has rung, by a decision of this end that its caller may miss.
+  void end_ring(TimePoint now, EndCause cause);
+  /// Returns nothing unless end_ring has ended the call.
+  std::optional<RingOutcome> get_ring_outcome() const;
+  /// Ends a new call without a ring, and tells its caller how the earlier ring of its dial ended.
+  void repeat_ring_outcome(TimePoint now, EndCause cause);
+
+  bool is_answerable() const override {
+    return (get_stage() == Stage::ringing && !answer_command_) || merged_dial_id_;
+  }
   bool has_id(CallId id) const override { return Call::has_id(id) || id == merged_dial_id_; }
   bool is_incoming() const override { return true; }
   TimePoint get_ring_expiry() const override {
@@ -49,6 +66,9 @@ class IncomingCall final : public Call {
   bool is_new_;
   /// This user has dialled the caller during the setup.
   bool has_crossed_dial_ = false;
+  std::optional<EndCause> ring_end_cause_;
+  /// Waits for a fresh permit.
+  std::optional<CommandId> answer_command_;
   /// The log time in an invite that was dated for this session.
   std::optional<Duration> invite_log_time_;
   /// Estimates, which a supernode can shift. It could as well drop the invite.

@@ -24,19 +24,24 @@ bool PermitRenewer::can_start_ring(TimePoint now) const {
 }
 
 void PermitRenewer::renew_permit(Schedule& schedule) {
-  if (!schedule.is_due(request_time_ + get_interval())) {
+  if (request_count_ >= first_fresh_number_ && !schedule.is_due(request_time_ + get_interval())) {
     return;
   }
   request_time_ = schedule.now;
   schedule.add_deadline(request_time_ + get_interval());
-  context_.directory.request_permit(
-      schedule.now, caller_,
-      callbacks_.wrap_callback(std::bind_front(&PermitRenewer::handle_permit, this,
-                                               context_.peer.observer.read_wall_clock_offset())));
+  auto callback = callbacks_.wrap_callback(
+      std::bind_front(&PermitRenewer::handle_permit, this, ++request_count_,
+                      context_.peer.observer.read_wall_clock_offset()));
+  if (request_count_ == first_fresh_number_) {
+    context_.directory.request_urgent_permit(schedule.now, caller_, std::move(callback));
+  } else {
+    context_.directory.request_permit(schedule.now, caller_, std::move(callback));
+  }
 }
 
-void PermitRenewer::handle_permit(Duration wall_clock_offset, TimePoint now,
+void PermitRenewer::handle_permit(std::uint32_t number, Duration wall_clock_offset, TimePoint now,
                                   const Result<overlay::RingPermit>& permit) {
+  granted_number_ = permit ? std::max(granted_number_, number) : granted_number_;
   if (permit && permit->expiry > permit_.expiry) {
     rtt_.add_sample(now + permit_lifetime - permit->expiry);
     permit_ = *permit;

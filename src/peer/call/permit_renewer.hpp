@@ -14,6 +14,11 @@ class PermitRenewer {
   /// Sends the first request at once, and the later ones when they are due.
   void renew_permit(Schedule& schedule);
 
+  /// Asks for a permit whose request follows this call. No clock is needed to trust that one, so a
+  /// pause of the machine cannot hide an earlier takeover.
+  void require_fresh_permit() { first_fresh_number_ = request_count_ + 1; }
+  bool has_fresh_permit() const { return granted_number_ >= first_fresh_number_; }
+
   bool has_requested() const { return request_time_ != never; }
   /// Returns the permit that expires last; its expiry is `never` before the first.
   const overlay::RingPermit& get_permit() const { return permit_; }
@@ -27,7 +32,7 @@ class PermitRenewer {
 
  private:
   Duration get_interval() const;
-  void handle_permit(Duration wall_clock_offset, TimePoint now,
+  void handle_permit(std::uint32_t number, Duration wall_clock_offset, TimePoint now,
                      const Result<overlay::RingPermit>& permit);
 
   CallContext& context_;
@@ -36,6 +41,10 @@ class PermitRenewer {
   /// From a request to its permit, which includes the directory's commit.
   RttEstimator rtt_;
   TimePoint request_time_ = never;
+  /// Requests are numbered from 1.
+  std::uint32_t request_count_ = 0;
+  std::uint32_t granted_number_ = 0;
+  std::uint32_t first_fresh_number_ = 0;
   overlay::RingPermit permit_{never};
   /// When permit_ was requested.
   Duration wall_clock_offset_{};

@@ -191,11 +191,49 @@ TEST_F(PausedMachineTest, WallClockThatStepsBackExtendsNoPermit) {
 }
 
 // No time passes on any clock of the callee, so it has nothing to observe.
-TEST_F(PausedMachineTest, ExpectedFailureReplacedSessionCannotAnswerAfterAllItsClocksStopped) {
+TEST_F(PausedMachineTest, ReplacedSessionCannotAnswerAfterAllItsClocksStopped) {
   start_ringing();
   CallClient new_device(world, {3, 1}, "bob");
   new_device.sign_in(list_supernodes(0));
   EXPECT_EQ(run_command(callee, CommandKind::answer), ErrorCode::unknown_call);
+  stream_audio(1s);
+  EXPECT_EQ(callee.find_event(EventKind::call_connected), nullptr);
+  EXPECT_TRUE(callee.audio_frames.empty() && caller.audio_frames.empty());
+}
+
+TEST_F(PausedMachineTest, PermitThatIsInTransitDuringThePauseConfirmsNoAnswer) {
+  start_ringing();
+  callee.service_rtt = 600ms;
+  network.run_for(1s);
+  CallClient new_device(world, {3, 1}, "bob");
+  new_device.sign_in(list_supernodes(0));
+  EXPECT_EQ(run_command(callee, CommandKind::answer), ErrorCode::unknown_call);
+}
+
+using AnswerTest = CallTest;
+
+TEST_F(AnswerTest, PermitAndCallersFirstAudioTakeOneRoundTripTogether) {
+  start_ringing();
+  const TimePoint answer_time = network.now;
+  ASSERT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
+  EXPECT_EQ(network.now - answer_time, 2 * network.one_way_delay);
+  EXPECT_TRUE(wait_for_event(caller, EventKind::call_connected, 1ms));
+}
+
+TEST_F(AnswerTest, FailsInTimeWithoutTheDirectory) {
+  start_ringing();
+  world.is_directory_up = false;
+  EXPECT_EQ(run_command(callee, CommandKind::answer), ErrorCode::unknown_call);
+  EXPECT_EQ(wait_for_end(callee, 0s), CallEndReason::permit_expired);
+}
+
+TEST_F(AnswerTest, IsAnsweredOnceIfAHangUpOvertakesItsPermit) {
+  start_ringing();
+  const CommandId answer = callee.send_command({.kind = CommandKind::answer, .call_id = call_id});
+  EXPECT_EQ(run_command(callee, CommandKind::reject), ErrorCode::invalid_argument);
+  EXPECT_EQ(run_command(callee, CommandKind::hang_up), std::nullopt);
+  EXPECT_EQ(wait_for_reply(callee, answer), ErrorCode::unknown_call);
+  EXPECT_EQ(wait_for_end(caller), CallEndReason::remote_hung_up);
 }
 
 }  // namespace

@@ -84,7 +84,10 @@ struct CallTest : testing::Test {
 
   void connect_call() {
     start_ringing();
+    // The answer's permit takes no time, so the audio starts with the answer.
+    const auto service_rtt = std::exchange(callee.service_rtt, 0s);
     ASSERT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
+    callee.service_rtt = service_rtt;
     stream_audio(2s);
     ASSERT_FALSE(caller.audio_frames.empty());
     ASSERT_FALSE(callee.audio_frames.empty());

@@ -83,7 +83,7 @@ TEST_F(DatedInviteTest, DialWhoseRingTheCallerMissedRingsTheNextSessionWithTheSa
   EXPECT_TRUE(wait_for_event(caller, EventKind::call_connected, command_timeout));
 }
 
-TEST_F(DatedInviteTest, DialWhoseRejectionTheCallerMissedRingsAgainWithTheSameId) {
+TEST_F(DatedInviteTest, DialWhoseRejectionTheCallerMissedIsRejectedWithoutASecondRing) {
   capture_invite();
   filter = [this](const Packet& packet) {
     return packet.destination.address != caller.host.address;
@@ -93,9 +93,10 @@ TEST_F(DatedInviteTest, DialWhoseRejectionTheCallerMissedRingsAgainWithTheSameId
   network.run_for(2s);
   callee.events.clear();
   filter = nullptr;
-  ASSERT_TRUE(wait_for_event(callee, EventKind::ringing, command_timeout));
-  EXPECT_EQ(run_command(callee, CommandKind::reject), std::nullopt);
-  EXPECT_EQ(wait_for_end(caller), CallEndReason::rejected);
+  EXPECT_EQ(wait_for_end(caller, command_timeout), CallEndReason::rejected);
+  EXPECT_FALSE(wait_for_event(callee, EventKind::ringing, command_timeout));
+  EXPECT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
+  EXPECT_NE(callee.find_event(EventKind::ringing), nullptr) << "a new dial may reuse the call_id";
 }
 
 TEST_F(DatedInviteTest, DoesNotRingAfterItWasWithheld) {
