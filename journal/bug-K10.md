@@ -16,3 +16,7 @@ continue without a quorum. Tickets that expire would bound the time, and end eve
 **On real processes** (one replica, four supernodes, `nft`; one run each) both cases are as simulated. Behind the partition, the replaced
 device saw a contact turn `busy` 30 s after the takeover. Its call failed without a ring, and its write with `outcome_unknown`. It reported
 `superseded` 0.1 s after the repair. Cut off alone, it reported that at the grant.
+
+**Outcome.** A limit. For any design, the side without the directory has equal inputs in both runs, and presence must go on in one of them. Withholding
+the new login's acknowledgement instead would make every takeover from a dead device wait for a lease, which an outage would also end.
+`ReplacedSessionBehindAPartitionCannotWriteAndEndsAtTheRepair` replaces the expected failure, and tests what holds.

@@ -1,4 +1,4 @@
-# The checker excused late ends of replaced sessions (partly open)
+# The checker excused late ends of replaced sessions
 
 **Found by** a model, in the [audit](audit.md). The 5 s rule excused an end for 30 s after any regained path, and any end
 whose primary was cut off from the directory.
@@ -66,3 +66,22 @@ fields. Simulated at 2,500 clients, seeds 1 to 3; no call was dropped.
 | `directory-outage` | 1.45, 1.33, 1.39 | 1.45, 1.34, 1.38 | 7.6, 0.5, 7.7 | 7.8, 1.1, 8.5 |
 
 That metric counts sign-ins and requests for supernodes, not polls or reports.
+
+## Outcome for large pools
+
+The first remainder assumed that each client must fetch its own notice. Any client can fetch anyone's. The polls, at 1,000 a second, already
+exist; their replies now hold up to four notices that no supernode has taken after three transmissions, and the client passes them to its supernode for the usual lookup.
+So a larger network delivers sooner, and the directory gets no more requests. A feed that each supernode polls through chosen clients, at 20,000 requests a second, was not needed.
+A notice is offered again after each transmission, because its client may drop it. The directory never sends to that client unasked.
+
+The interval of the polls assumed 200 clients for each supernode. It now uses the primary's real count, which keeps the sum at 1,000 a second and is
+3 s in any network of up to 3,000 clients. Supernodes of such a network also report at every tick.
+
+`DeviceOfALargeCutOffPoolPollsInTime` was the expected failure. `AnotherClientCarriesTheNoticeIntoACutOffPool` is new.
+
+**Limit.** If only the replaced device reaches the directory, the news can only answer a request of its own. It sees the same as in an outage of the
+directory, in which all clients poll, so its interval is at least the population divided by the polls that the directory can afford. For any finite directory some population exceeds 5 s.
+The budget of 1,000 a second is a choice.
+
+**Cost.** A poll is padded by 364 bytes, since no reply is larger than its request. Any client can see who has signed in while no supernode takes that notice, and can
+delay the delivery by polling for notices and dropping them.

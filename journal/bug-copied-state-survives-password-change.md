@@ -29,3 +29,12 @@ at the reply. So either both can resume, or neither, or the change is [always re
 copy from just before the retry that gets `ok` again equals the disk.
 
 Renaming a fresh nonce into place without a sync would survive a kill on a disk that delays only syncs. It was not built: a power loss could then leave no valid record, which is "neither" again.
+
+## Outcome
+
+"Neither" is now the rule, because its only defect was the false `superseded`. A refused resume carries the stored epoch, and one that is not higher than the
+device's own proves that no newer login exists, so the device reports `not_signed_in`. The retry first waits for the earlier write, which stores that epoch.
+It then draws a fresh nonce, gives the disk a third of the remaining time, and sends the change. The rotation in the background is deleted.
+
+`RetriedChangeOnASlowDiskRevokesACopyDespiteAKill` was the expected failure. `RetriedChangeOnARecoveredDiskKeepsTheDeviceDespiteAKill` covers a disk that is fast again.
+The remainder is a limit, by the proof above: a device whose disk equals a revoked copy needs the password.

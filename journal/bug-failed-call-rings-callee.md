@@ -33,3 +33,12 @@ confirmed and that one may have happened, as does `cancelled`. The code stays `u
 inviting until its deadline, so that a takeover does not fail the call. Each ring has its own permit and proof of freshness, so no promise is broken, and
 [the manual](../docs/calls.md#commands) now says so. The same session rings again if the caller also misses its `reject` for two loss timeouts.
 The two `DatedInviteTest.DialWhose*` tests show both cases, and that the second ring reaches the caller.
+
+## Outcome
+
+The second ring at one session is fixed. The callee remembers for 60 s how it ended a ring, and answers a later invite of that dial with a call that has already
+rung and ended, so the caller gets `ok` and `call_ended` with `rejected`. The key is the caller's ephemeral key, not the `call_id`, which an application may reuse.
+`DialWhoseRejectionTheCallerMissedIsRejectedWithoutASecondRing` replaces the test that required the second ring.
+
+The first ring is a limit, by the proof above. So is a ring at a newer session, which has received nothing that differs from a first invite.
+`ErrorDoesNotDenyTheRingAndTheRingEnds` tests what holds in that run, and the expected failure beside it is deleted.

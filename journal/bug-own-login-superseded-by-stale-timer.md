@@ -12,3 +12,5 @@
 
 **Limit.** If the grant is lost for over 3.1 s, the event is still emitted. It is then true, since a newer login has ended that epoch, but the
 notice does not say whose. A longer wait would delay the report of another device's login beyond 5 s.
+
+**Outcome.** That limit is gone: the notice now [says whose login it is](login-tags.md), and the timer is deleted. `LostGrantTest.ReportsNoOtherDeviceHoweverLongItTakes` covers it.

@@ -32,3 +32,11 @@ before the thread's write, a power loss before the next sync, or a disk that sta
 In one run it is confirmed in time, the reply is `ok`, and the peer is killed. In another it takes effect but its confirmation is late,
 the sign-in is cancelled, and the peer is killed. Disk and directory are then equal in both runs, and the first must resume. So does the second.
 A further confirming write only becomes that last change. That leaves a read-only disk, one that stalls unlinks too, and a power loss.
+
+## Outcome
+
+Fixed by [storing a sign-in in two steps](two-step-enrollment.md). `IsNotResumedAlthoughTheNetworkWasDownToo` was the expected failure, and passes.
+The proof above still holds, and chooses between two errors: either the cancelled run resumes, or the acknowledged one does not. The second is now taken, and is a limit:
+`KillAfterASignInThatOutranItsDiskDoesNotResumeThePreviousUser`.
+
+`SignOutFailsWhileTheDiskMayHoldItsRecord` required `storage_failure` because that record could resume. `SignOutSurvivesAnImmediateKill` replaces it.

@@ -50,3 +50,17 @@ send the notice to others, which adds load in a storm. The batched notices of re
 | `directory_amplification` | 3.68, 3.05, 3.02 | 2.99, 2.57, 2.87 | 1.13, 1.13, 1.15 | 1.14, 1.12, 1.21 |
 | `directory_attempts_per_second_max` | 752, 646, 640 | 585, 443, 616 | 91, 101, 98 | 107, 97, 113 |
 | `directory_datagrams_per_second` | 491, 462, 475 | 471, 449, 476 | 329, 329, 332 | 328, 332, 331 |
+
+## Outcome
+
+Fixed with two acknowledgements. The rejected attempt was slow because one acknowledgement both released the grant and ended the repetition, and costly because
+each repetition went to another supernode. Now *taken* releases the grant, as before. The replica then asks the same supernode again after 1.5 s, which starts no
+second lookup, until the answer is *stored*. Only silence moves the lookup elsewhere, also that of a batched resume.
+
+A notice is stored once its recipient has it, or every supernode of the recipient: the client already validates when all of those lose their state. Two members of
+the index would not do, since they do not deliver it. An absent record counts only at the third lookup, because a member may be loading.
+
+The supernode does not report unasked, which would need it to remember each replica's nonce. That costs one more notice and signature for each lookup.
+
+`DeviceLearnsOfItAlthoughThoseSupernodesRestart` was the expected failure. `DeviceLearnsOfItAlthoughThoseSupernodesDie` and
+`ResumeIsAnnouncedAlthoughTheSupernodeOfItsLookupIsSilent` are new, as is the variant `TAKEN_IS_STORED` of `models/takeovers.pml`.

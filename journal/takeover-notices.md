@@ -56,3 +56,24 @@ resumes a second and 40,000 supernodes is one core on each replica.
 
 The index does not store a notice. A modified client that ignores one can attach to a supernode that has not heard
 it, and publish presence until the new session does. It can still neither ring, dial nor write.
+
+## The index keeps a login's notice
+
+That is built now. The supernode with the lookup sends a login's notice to one member of the user's group, which broadcasts it. Members refuse
+records of lower epochs, and tell the server, which detaches the client.
+
+| Option | Verdict |
+|---|---|
+| The notice replaces the old record | Watchers would see `offline` during each handover, and an invisible user's sign-in |
+| A member asks the directory about each session that enters the index | Complete, but one more request for each sign-in, and anyone who has seen a ticket learns when that user signs in again |
+| A separate table, with digests | Members evict at different times, so digests would differ for good; the index's traffic is at its budget |
+| A separate table, repaired on demand (chosen) | No traffic between takeovers |
+
+Only the last was built. A member that lacks the notice accepts the record; every other member finds it in its next sweep, detaches it, and about three send the notice again.
+Resumes are left out: their predecessor has the device secret, and could resume itself.
+
+`IgnoredNoticeTest` covers it. `DeviceWithdrawsThePresenceThatItPublishedBeforeItLearned` needs that record to be shown, and now drops the notices.
+
+**Open.** The table is in memory, and a new member does not load it. Once every member that held a notice has left, the replaced session can publish again until the new one does:
+`ExpectedFailureIndexRefusesThePresenceAfterEveryMemberHasRestarted`. A session that had signed out before the login causes no notice at all. Both need
+a durable table of each account's lowest valid epoch.

@@ -51,14 +51,6 @@ TEST(LateRingTest, StrangerRingsOnlyIfTheCallSucceedsWhenOneEndIsDistant) {
 using LostNoticeTest = CallTest;
 
 // The last message before a ring can always be lost, whichever end sends it.
-TEST_F(LostNoticeTest, ExpectedFailureCalleeRingsOnlyIfTheCallSucceeds) {
-  sign_in_both();
-  const CommandId dial = dial_callee(caller);
-  ASSERT_TRUE(wait_for_event(callee, EventKind::ringing, 1s));
-  filter = [&](const Packet& packet) { return packet.destination.address != caller.host.address; };
-  EXPECT_EQ(wait_for_reply(caller, dial), std::nullopt);
-}
-
 TEST_F(LostNoticeTest, ErrorDoesNotDenyTheRingAndTheRingEnds) {
   sign_in_both();
   const CommandId dial = dial_callee(caller);

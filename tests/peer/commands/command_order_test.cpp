@@ -177,15 +177,15 @@ TEST_F(CommandOrderTest, CallIsNotDialledAsTheNextUser) {
 }
 
 // A process that does not run cannot reply: journal/bug-K22.md.
-TEST_F(CommandOrderTest, ExpectedFailureReplyIsInTimeAlthoughTheProcessGetsNoCpuTime) {
+TEST_F(CommandOrderTest, ProcessThatGotNoCpuTimeRepliesAsSoonAsItRuns) {
   WholePeer& device = add_user("ann");
-  const TimePoint deadline = network.now + reply_deadline;
   const CommandId id = device.submit_command({get_profile});
   device.host.node = nullptr;
   network.run_for(reply_deadline + 1s);
   device.host.node = &device;
+  const TimePoint continue_time = network.now;
   network.run_for(1s);
-  EXPECT_LE(device.reply_times.at(id), deadline);
+  EXPECT_EQ(device.reply_times.at(id), continue_time);
 }
 
 TEST_F(CommandOrderTest, HangUpCancelsACallThatWaitsForASignIn) {

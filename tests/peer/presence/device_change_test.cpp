@@ -27,7 +27,7 @@ TEST_F(DeviceChangeTest, UserWhoMovesToADistantDeviceStaysOnline) {
 }
 
 // journal/bug-K10.md
-TEST_F(DeviceChangeTest, ExpectedFailureReplacedSessionGetsNoPresenceBehindAPartition) {
+TEST_F(DeviceChangeTest, ReplacedSessionBehindAPartitionCannotWriteAndEndsAtTheRepair) {
   const Address address{0x0d000001, 5000};
   const auto is_with_directory = [&](const Address& host) {
     return host == address || cluster.is_replica(host);
@@ -39,8 +39,9 @@ TEST_F(DeviceChangeTest, ExpectedFailureReplacedSessionGetsNoPresenceBehindAPart
                        .run_command(make_sign_in("bob"))
                        .error);
   network.run_for(5s);
-  choose_presence(Presence::busy);
-  EXPECT_NE(get_shown_presence(*bob), Presence::busy);
+  EXPECT_TRUE(bob->run_command({CommandKind::block_user, "ann"}).error);
+  network.filter = nullptr;
+  EXPECT_TRUE(network.run_until([&] { return bob->has_event(EventKind::superseded); }, 5s));
 }
 
 TEST_F(DeviceChangeTest, ReplacedSessionThatIsCutOffFromTheDirectoryGetsNoPresence) {
