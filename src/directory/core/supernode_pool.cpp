@@ -57,6 +57,7 @@ void SupernodePool::add_report(UserId user, const proto::PoolMember& report) {
     loopback_count_ += !member.is_unreachable && is_loopback(member.address) ? 1 : 0;
     if (member.free_slot_count > 0) {
       free_slot_report_times_[member.address.to_integer()] = time_;
+      latest_supernode_ = member.address;
     }
   }
   if (member.role == Role::supernode || member.role == Role::draining) {
@@ -233,6 +234,13 @@ AddressSample SupernodePool::sample_supernodes(Random& random,
       }
     }
     extend_sample(sample, addresses);
+  }
+  // Just after a mass failure, every draw may be a dead supernode that is not yet overdue. A client
+  // tries the last entry only if the others fail, so frequent reports attract no clients.
+  if (is_available(latest_supernode_) &&
+      std::ranges::find(sample, latest_supernode_) == sample.end()) {
+    sample.resize(std::min(sample.size(), sample_size_max - 1));
+    sample.push_back(latest_supernode_);
   }
   return sample;
 }

@@ -80,6 +80,8 @@ class SupernodePool {
   absl::flat_hash_map<std::uint64_t, Duration> free_slot_report_times_;
   /// The same for all that may hold clients.
   absl::flat_hash_map<std::uint64_t, Duration> report_times_;
+  /// The last to report free slots.
+  Address latest_supernode_;
   absl::flat_hash_map<UserId, Duration> candidate_report_times_;
   /// The last clients and candidates to report, oldest first.
   std::deque<Member> partners_;

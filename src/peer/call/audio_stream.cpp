@@ -59,6 +59,9 @@ void AudioStream::send_frame(TimePoint now, ByteView payload, const Conditions& 
     send_packet(now, encode_frame(frame).get_view());
     return;
   }
+  if (rate_limit_start_ <= now - call::rate_limit_grace) {
+    has_fixed_rate_ = payload.size() > call::low_rate_frame_size;
+  }
   bundler_.add_frame(now, frame);
   // A frame after a long pause may have no successor to wait for.
   if (!bundler_.has_room_for(payload.size()) ||
@@ -119,7 +122,10 @@ void AudioStream::send_copies(TimePoint now, ByteView frame, std::span<Path* con
   rotation_count_ += targets.size() > 1 ? 1 : 0;
   for (std::size_t index = 0; index < std::min(targets.size(), count_max); ++index) {
     Path& path = *targets[(rotation_count_ + index) % targets.size()];
-    paths_.send_frame(now, path, path.remote, frame, state_.get_relay_type(path));
+    const call::RelayType type = state_.get_relay_type(path);
+    paths_.send_frame(
+        now, path, path.remote, frame,
+        type == call::RelayType::data && has_fixed_rate_ ? call::RelayType::fixed_rate_data : type);
   }
 }
 

@@ -78,6 +78,8 @@ class AudioStream {
   BacklogDetector backlog_detector_;
   Conditions conditions_;
   bool is_low_rate_ = false;
+  /// The application has kept its large frames during a relay's latest demand.
+  bool has_fixed_rate_ = false;
   UplinkLimiter uplink_limiter_;
   AudioBundler bundler_;
   RateLimiter byte_limiter_;

@@ -24,6 +24,7 @@ CallConnection::CallConnection(CallContext& context, TimePoint now, UserId remot
       audio_(paths_, state_, std::move(audio_callback)),
       sender_(context, paths_, state_, audio_, now),
       router_(context, remote_user, paths_, state_, sender_),
+      rendezvous_(context, paths_, sender_),
       selector_(paths_, now),
       reserver_(context, paths_, std::bind_front(&CallConnection::set_observed_address, this)),
       puncher_(paths_),
@@ -99,6 +100,10 @@ bool CallConnection::handle_datagram(TimePoint now, const Endpoint& source,
     return datagram.type != call::MediaType::signal_reply ||
            handle_routed_packet(now, datagram.payload, nullptr);
   }
+  if (rendezvous_.handle_notice(source, datagram)) {
+    reserver_.handle_serving_supernode(now, source.address);
+    return true;
+  }
   Path* path = paths_.find_path(datagram.token);
   if (path == nullptr || path->id == PathId::router ||
       (path->is_relay() ? source.address != path->remote.address
@@ -107,6 +112,8 @@ bool CallConnection::handle_datagram(TimePoint now, const Endpoint& source,
   }
   if (datagram.type == call::MediaType::packet) {
     handle_packet(now, *path, source, datagram.payload);
+  } else if (datagram.type == call::MediaType::rendezvous) {
+    handle_routed_packet(now, datagram.payload, nullptr);
   } else if (path->is_relay()) {
     handle_relay_notice(now, *path, source, datagram);
   }
@@ -306,6 +313,8 @@ void CallConnection::send_due_states(Schedule& schedule) {
   if (state_.is_closing()) {
     return;
   }
+  // The other end may run any supernode that the search reaches, and would learn this address.
+  rendezvous_.update_search(schedule, selector_.is_isolated() && allows_direct_path());
   if (allows_direct_path()) {
     const bool has_audio = audio_.is_streaming(schedule.now) || selector_.is_remote_streaming();
     for (const Address& target : puncher_.poll_targets(schedule, has_audio)) {

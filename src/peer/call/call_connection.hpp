@@ -5,6 +5,7 @@
 #include "peer/call/hole_puncher.hpp"
 #include "peer/call/path_selector.hpp"
 #include "peer/call/relay_reserver.hpp"
+#include "peer/call/rendezvous.hpp"
 #include "peer/call/state_router.hpp"
 
 namespace cedarline::peer {
@@ -115,6 +116,7 @@ class CallConnection {
   AudioStream audio_;
   StateSender sender_;
   StateRouter router_;
+  RendezvousSearch rendezvous_;
   PathSelector selector_;
   RelayReserver reserver_;
   HolePuncher puncher_;

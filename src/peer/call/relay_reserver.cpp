@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "peer/call/rendezvous.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::peer {
@@ -21,15 +22,16 @@ constexpr Duration fallback_timeout_min = 1500ms;
 /// A call at the low rate is audible, and each request loads a pool that is short of uplink.
 constexpr Duration full_rate_attempt_interval = 1s;
 constexpr Duration spare_retry_interval = 1s;
+constexpr Rate serving_request_rate{.units_per_second = 1, .burst_units = 2};
 constexpr int parallel_request_count = 3;
 constexpr std::size_t retried_spares_max =
     offers_per_end_max - relays_per_end_max - parallel_request_count;
 constexpr std::size_t sample_size = 32;
 constexpr std::size_t tried_supernodes_max = 24;
 
-/// Includes one replacement.
+/// Includes one replacement. Without a path, a call also keeps one relay for the rendezvous.
 std::size_t get_relay_count_max(const RelayReserver::Demand& demand) {
-  return relays_per_end_max + demand.relay_count - 1;
+  return relays_per_end_max + demand.relay_count - (demand.is_isolated ? 0 : 1);
 }
 
 /// Pacing keeps a pool that is short of uplink from being flooded with requests.
@@ -40,10 +42,13 @@ Duration compute_attempt_interval(call::Reservation::Purpose purpose, int attemp
   return paced_count < 0 ? Duration{} : backoff.get_limit(paced_count / 2);
 }
 
+/// A call that has no path gives a `rendezvous_token`. If it is in progress, it accepts the low
+/// rate.
 Bytes encode_reservation(const Path& path, call::Reservation::Purpose purpose = {},
-                         bool accepts_rate_limit = false) {
+                         std::optional<call::Token> rendezvous_token = {}) {
   call::Reservation reservation;
-  reservation.set_accepts_rate_limit(accepts_rate_limit);
+  reservation.set_accepts_rate_limit(rendezvous_token && purpose == call::Reservation::RECOVERY);
+  reservation.set_rendezvous_token(to_underlying(rendezvous_token.value_or(call::Token{})));
   reservation.set_purpose(purpose);
   reservation.set_secret(path.secret.data(), path.secret.size());
   return wire::serialize_message(reservation);
@@ -111,10 +116,28 @@ void RelayReserver::request_reservation(TimePoint now, Path& path) {
                            2 * rtt.get_retransmit_timeout() + get_hedge_interval(rtt);
   context_.port.send_request(
       now, link, link::Channel::relay_server,
-      encode_reservation(path, purpose_, is_isolated_ && purpose_ == call::Reservation::RECOVERY),
+      encode_reservation(path, purpose_,
+                         is_isolated() ? std::optional(derive_rendezvous_token(
+                                             paths_, path.remote.address, paths_.is_caller()))
+                                       : std::nullopt),
       std::max(
           {timeout, get_timeout_min(now), is_udp_suspected ? fallback_timeout_min : Duration{}}),
       callbacks_.wrap_callback(std::bind_front(&RelayReserver::handle_result, this, path.id)));
+}
+
+void RelayReserver::handle_serving_supernode(TimePoint now, const Address& supernode) {
+  const PathList own_paths = list_own_paths(false);
+  const auto makes_request_useless = [&](const Path* path) {
+    return path->creation_time >= isolation_time_ && !path->is_revoked &&
+           (path->has_relay_answered || path->remote.address == supernode);
+  };
+  if (!is_isolated() || !context_.peer.config.policy.dual_relays ||
+      std::ranges::any_of(own_paths, makes_request_useless) ||
+      own_paths.size() + list_own_paths(true).size() == offers_per_end_max ||
+      !serving_request_limiter_.try_consume(now, serving_request_rate)) {
+    return;
+  }
+  reserve_relay(now, supernode);
 }
 
 void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteView> response) {
@@ -134,7 +157,7 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
     path->remote.protocol = result->observed_address() != 0 ? Protocol::udp : Protocol::tcp;
   } else if (path->receive_time == never) {
     // Signals may not get through to name another relay, so two spares wait for room.
-    if (result && is_isolated_ && std::exchange(path->was_spare, false) &&
+    if (result && is_isolated() && std::exchange(path->was_spare, false) &&
         list_own_paths(true).size() < retried_spares_max) {
       path->is_spare = path->is_dormant = true;
       path->spare_retry_time = now + spare_retry_interval;
@@ -292,7 +315,7 @@ void RelayReserver::update_reservations(Schedule& schedule, const Demand& demand
   if (std::exchange(purpose_, demand.purpose) < demand.purpose) {
     attempt_count_ = 0;
   }
-  is_isolated_ = demand.is_isolated;
+  isolation_time_ = demand.is_isolated ? std::min(isolation_time_, schedule.now) : no_deadline;
   update_spares(schedule, demand);
   const PathList own_paths = list_own_paths(false);
   PathList working_paths;

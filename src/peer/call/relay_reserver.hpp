@@ -38,6 +38,8 @@ class RelayReserver {
   /// Adds a path that the invite reply reserves.
   void add_provisional_relay(TimePoint now, const Address& supernode);
   void request_reservation(TimePoint now, Path& path);
+  /// A call without a path reserves there at once, since requests to dead supernodes take seconds.
+  void handle_serving_supernode(TimePoint now, const Address& supernode);
   void release_relays(TimePoint now);
   void update_reservations(Schedule& schedule, const Demand& demand);
   /// Returns whether a pool that cannot grow has refused a reservation.
@@ -50,6 +52,7 @@ class RelayReserver {
   void record_attempt(TimePoint now, const Address& supernode);
   PathList list_own_paths(bool is_spare);
   void erase_spares();
+  bool is_isolated() const { return isolation_time_ != no_deadline; }
   void release_draining_relays(TimePoint now);
   void update_spares(Schedule& schedule, const Demand& demand);
   Duration get_timeout_min(TimePoint now) const;
@@ -78,7 +81,10 @@ class RelayReserver {
   int attempt_count_ = 0;
   bool has_had_relay_ = false;
   bool is_pool_full_ = false;
-  bool is_isolated_ = false;
+  /// Since when the call has had no path.
+  TimePoint isolation_time_ = no_deadline;
+  /// The requests of handle_serving_supernode.
+  RateLimiter serving_request_limiter_;
   call::Reservation::Purpose purpose_ = call::Reservation::FIRST_PATH;
   TimePoint attempt_time_ = never;
   /// When there was last no supernode left to try.

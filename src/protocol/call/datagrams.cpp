@@ -49,7 +49,7 @@ std::optional<RelayDatagram> parse_relay_datagram(ByteView bytes) {
   datagram.payload = reader.read_remaining();
   const std::size_t size_max =
       datagram.type == RelayType::signal ? signal_payload_size_max : packet_size_max;
-  if (datagram.type > RelayType::closing_data || datagram.payload.size() < packet_size_min ||
+  if (datagram.type > RelayType::rendezvous || datagram.payload.size() < packet_size_min ||
       datagram.payload.size() > size_max) {
     return std::nullopt;
   }
@@ -65,7 +65,7 @@ std::optional<MediaDatagram> parse_media_datagram(ByteView bytes) {
     datagram.observed_address = reader.read_address();
   }
   datagram.payload = reader.read_remaining();
-  if (!reader.is_valid() || datagram.type > MediaType::signal_reply) {
+  if (!reader.is_valid() || datagram.type > MediaType::rendezvous) {
     return std::nullopt;
   }
   return datagram;

@@ -18,12 +18,14 @@ enum class Cookie : std::uint64_t {};
 
 /// The types of wire::Family::relay.
 enum class RelayType : std::uint8_t {
-  data,          ///< token, packet; the path carries the call's audio
-  standby_data,  ///< token, packet
-  bind,          ///< token, cookie, tag, packet
-  signal,        ///< token, cookie, user, payload
-  closing_data,  ///< token, packet; from the owner, it releases the reservation after
-                 ///< closing_linger
+  data,             ///< token, packet; the path carries the call's audio
+  standby_data,     ///< token, packet
+  bind,             ///< token, cookie, tag, packet
+  signal,           ///< token, cookie, user, payload
+  closing_data,     ///< token, packet; from the owner, it releases the reservation after
+                    ///< closing_linger
+  fixed_rate_data,  ///< As `data`, from an end whose application loses frames at the low rate.
+  rendezvous,  ///< A rendezvous token, and a state for the owner of the reservation that has it.
 };
 
 /// The types of wire::Family::media. All but `packet` are notices: token, cookie, observed address.
@@ -34,6 +36,7 @@ enum class MediaType : std::uint8_t {
   draining,  ///< rate_limit_payload may follow.
   not_attached,
   signal_reply,  ///< The payload follows.
+  rendezvous,    ///< The payload of a RelayType::rendezvous follows.
 };
 
 inline constexpr std::size_t prefix_size = wire::header_size + sizeof(Token);

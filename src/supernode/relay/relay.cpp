@@ -62,6 +62,10 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
     ++context_.drops.malformed;
     return;
   }
+  if (parsed->type == call::RelayType::rendezvous) {
+    forward_rendezvous(now, source, *parsed);
+    return;
+  }
   Reservation* reservation = find_reservation(parsed->token);
   if (reservation == nullptr) {
     ++context_.drops.unauthenticated;
@@ -88,7 +92,10 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
   }
   const Side other_side = side == Side::owner ? Side::guest : Side::owner;
   const End& receiver = reservation->ends[to_underlying(other_side)];
-  if (parsed->type == call::RelayType::data && !try_activate(now, *reservation)) {
+  const bool has_fixed_rate = parsed->type == call::RelayType::fixed_rate_data;
+  reservation->has_fixed_rate = reservation->has_fixed_rate || has_fixed_rate;
+  if ((parsed->type == call::RelayType::data || has_fixed_rate) &&
+      !try_activate(now, *reservation)) {
     // Standbys are overbooked. Both ends learn from their next packet that this one is void.
     erase_reservation(reservation->token);
     validator_.send_notice(now, source, call::MediaType::unknown_reservation, parsed->token,
@@ -109,6 +116,33 @@ void Relay::handle_datagram(TimePoint now, const Endpoint& source, ByteView data
                                       .payload = parsed->payload};
   context_.transport.send_in_class(*receiver.endpoint, call::encode_datagram(forwarded).get_view(),
                                    *traffic_class);
+}
+
+void Relay::forward_rendezvous(TimePoint now, const Endpoint& source,
+                               const call::RelayDatagram& datagram) {
+  const auto entry = token_by_rendezvous_.find(datagram.token);
+  if (entry == token_by_rendezvous_.end()) {
+    validator_.send_notice(now, source, call::MediaType::unknown_reservation, datagram.token,
+                           TrafficClass::call_setup);
+    return;
+  }
+  // The source is not validated, so it gets no more than a standby's probes do.
+  Reservation& reservation = *find_reservation(entry->second);
+  End& guest = reservation.ends[to_underlying(Side::guest)];
+  const std::size_t size = ip_udp_header_size + call::notice_size + datagram.payload.size();
+  if (!context_.drops_forwarded_traffic && try_admit_probe(now, guest, size)) {
+    guest.byte_count += size;
+    validator_.send_notice(now, *reservation.ends[to_underlying(Side::owner)].endpoint,
+                           call::MediaType::rendezvous, reservation.token,
+                           TrafficClass::relay_setup, datagram.payload);
+  }
+}
+
+bool Relay::try_admit_probe(TimePoint now, const End& sender, std::size_t size) {
+  return sender.byte_count < standby_allowance_bytes &&
+         standby_limiter_.try_consume(
+             now, to_byte_rate(standby_uplink_share * context_.get_uplink_kbps()),
+             static_cast<double>(size));
 }
 
 bool Relay::try_activate(TimePoint now, Reservation& reservation) {
@@ -134,9 +168,6 @@ bool Relay::try_activate(TimePoint now, Reservation& reservation) {
 
 std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation& reservation,
                                                 End& sender, std::size_t size) {
-  const auto try_consume = [&](RateLimiter& limiter, double kbps) {
-    return limiter.try_consume(now, to_byte_rate(kbps), static_cast<double>(size));
-  };
   const bool has_full_rate = reservation.holds_full_rate() || now < reservation.grace_expiry;
   const bool has_low_rate = reservation.active_expiry && reservation.guarantee == Guarantee::low;
   if ((has_full_rate && sender.byte_count < active_allowance_bytes) ||
@@ -145,14 +176,15 @@ std::optional<TrafficClass> Relay::admit_packet(TimePoint now, const Reservation
     sender.full_rate_byte_count += has_full_rate ? size : 0;
     return TrafficClass::relayed_audio;
   }
-  if (sender.byte_count < standby_allowance_bytes &&
-      try_consume(standby_limiter_, standby_uplink_share * context_.get_uplink_kbps())) {
+  if (try_admit_probe(now, sender, size)) {
     return TrafficClass::relay_setup;
   }
   const bool has_spare_uplink =
       sender.byte_count < end_bytes_per_period_max &&
       (context_.uplink == nullptr || reservation.holds_full_rate() || context_.uplink->is_idle()) &&
-      try_consume(spare_limiter_, get_budget().admission_kbps - active_count_ * active_charge_kbps);
+      spare_limiter_.try_consume(
+          now, to_byte_rate(get_budget().admission_kbps - active_count_ * active_charge_kbps),
+          static_cast<double>(size));
   return has_spare_uplink ? std::optional(TrafficClass::relayed_audio) : std::nullopt;
 }
 
@@ -193,7 +225,11 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
         (has_uplink_for(request->purpose()) ||
          (request->accepts_rate_limit() && has_uplink_for_rate_limited_call()));
     if (is_admitted) {
-      add_reservation(now, message, *secret, false);
+      Reservation& reservation = add_reservation(now, message, *secret, false);
+      if (const call::Token token{request->rendezvous_token()}; token != call::Token{}) {
+        reservation.rendezvous_token = token;
+        token_by_rendezvous_[token] = reservation.token;
+      }
     }
     call::ReservationResult result;
     result.set_is_granted(is_admitted || is_owner);
@@ -237,11 +273,6 @@ bool Relay::has_uplink_for_rate_limited_call() const {
 bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
   const double load_kbps = purpose == call::Reservation::STANDBY ? load_kbps_ : active_load_kbps_;
   const RelayBudget budget = get_budget();
-  // The slowest uplinks carry one call, and a reserve would leave them none.
-  if (purpose == call::Reservation::FIRST_PATH && active_count_ > 0 &&
-      load_kbps + active_charge_kbps > (1 - recovery_reserve_share_) * budget.ceiling_kbps) {
-    return false;
-  }
   return load_kbps + active_charge_kbps <=
          (purpose == call::Reservation::RECOVERY || (purpose == call::Reservation::FIRST_PATH &&
                                                      pool_utilization_ >= full_pool_utilization)
@@ -304,6 +335,10 @@ void Relay::erase_reservation(call::Token token) {
   if (tokens.empty()) {
     tokens_by_owner_.erase(reservation.owner);
   }
+  if (const auto entry = token_by_rendezvous_.find(reservation.rendezvous_token);
+      entry != token_by_rendezvous_.end() && entry->second == token) {
+    token_by_rendezvous_.erase(entry);
+  }
   reservation = reservations_.back();
   index_by_token_[reservation.token] = index;
   index_by_token_.erase(token);
@@ -364,7 +399,9 @@ void Relay::assign_guarantees(TimePoint now) {
     }
   }
   // Few calls change their rate if each keeps its rank.
-  std::ranges::stable_sort(calls, {}, &Reservation::guarantee);
+  std::ranges::stable_sort(calls, {}, [](const Reservation* call) {
+    return std::tuple(call->guarantee == Guarantee::none, !call->has_fixed_rate, call->guarantee);
+  });
   double free_kbps = get_budget().ceiling_kbps;
   double upgrade_kbps = free_kbps - static_cast<double>(calls.size()) * low_rate_charge_kbps;
   for (Reservation* reservation : calls) {

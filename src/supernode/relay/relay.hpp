@@ -68,10 +68,13 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
     TimePoint grace_expiry = TimePoint::min();
     /// Set while the reservation is provisional. A later packet of the owner ends that.
     std::optional<TimePoint> provisional_expiry;
-    call::Token token{};  ///< The owner's.
+    call::Token token{};             ///< The owner's.
+    call::Token rendezvous_token{};  ///< 0 if it has none.
     crypto::ShortKey secret{};
     UserId owner{};
     double charge_kbps = 0;
+    /// The low rate would cost its call frames, and costs others only quality.
+    bool has_fixed_rate = false;
   };
 
   void handle_message(TimePoint now, const link::Message& message) override;
@@ -84,9 +87,12 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   Reservation* find_reservation(call::Token token);
   /// Returns nothing while `owner` is below reservations_per_user_max.
   const Reservation* find_reservation_to_replace(UserId owner);
+  void forward_rendezvous(TimePoint now, const Endpoint& source,
+                          const call::RelayDatagram& datagram);
   bool try_bind(TimePoint now, const Endpoint& source, const call::RelayDatagram& datagram,
                 Reservation& reservation);
   void send_draining_notices(TimePoint now, const Reservation& reservation);
+  bool try_admit_probe(TimePoint now, const End& sender, std::size_t size);
   bool try_activate(TimePoint now, Reservation& reservation);
   /// Returns nothing if the packet must be dropped.
   std::optional<TrafficClass> admit_packet(TimePoint now, const Reservation& reservation,
@@ -107,6 +113,8 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   AddressValidator validator_;
   std::vector<Reservation> reservations_;
   absl::flat_hash_map<call::Token, std::size_t> index_by_token_;
+  /// Names the newest reservation that has asked for each rendezvous token.
+  absl::flat_hash_map<call::Token, call::Token> token_by_rendezvous_;
   absl::flat_hash_map<UserId, absl::InlinedVector<call::Token, 2>> tokens_by_owner_;
   TimePoint period_start_;
   /// At the last assign_guarantees.

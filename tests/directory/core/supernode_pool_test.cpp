@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "directory/core/supernode_pool.hpp"
 #include "harness/engine/model_suite.hpp"
 #include "support/directory_world.hpp"
 
@@ -41,6 +42,30 @@ TEST_F(SupernodePoolTest, SignInSampleSpansFailureDomainsAndIsTheLocationHint) {
   EXPECT_EQ(domains.size(), attachments_max);
   EXPECT_THAT(fetch_location(devices[0], "ann").value().supernodes,
               ElementsAreArray(supernodes.data(), attachments_max));
+}
+
+TEST(SupernodeSampleTest, NamesTheFirstSupernodeOfANewPoolAmongTheDeadOnes) {
+  directory::SupernodePool pool;
+  const auto add_supernode = [&](std::uint32_t index) {
+    directory::proto::PoolMember member;
+    member.set_address(Address{index << 16, 1}.to_integer());
+    member.mutable_report()->set_role(to_underlying(Role::supernode));
+    member.mutable_report()->set_free_slot_count(100);
+    pool.add_report(UserId{index}, member);
+  };
+  for (std::uint32_t index = 1; index <= 200; ++index) {
+    add_supernode(index);
+  }
+  pool.advance_time(2s);
+  add_supernode(201);
+  SeededRandom random(1);
+  int first_count = 0;
+  for (int index = 0; index < 100; ++index) {
+    const auto sample = pool.sample_supernodes(random);
+    EXPECT_THAT(sample, testing::Contains(Address{201 << 16, 1}));
+    first_count += sample.front() == Address{201 << 16, 1} ? 1 : 0;
+  }
+  EXPECT_LT(first_count, 5);
 }
 
 TEST_F(SupernodePoolTest, PasswordSignInOpensLinksToItsHintBeforeTheGrant) {

@@ -52,7 +52,9 @@ struct FullPoolTest : CallTest {
     for (const TimePoint end = network.now + duration; network.now < end;) {
       for (CallClient& client : clients) {
         if (connected_ends.contains(&client)) {
-          send_frame(client, as_byte_view(audio_text), connected_ends.at(&client));
+          const CallId id = connected_ends.at(&client);
+          follows_rate = id != fixed_rate_call;
+          send_frame(client, as_byte_view(audio_text), id);
         }
       }
       network.run_for(audio_frame_interval);
@@ -61,6 +63,8 @@ struct FullPoolTest : CallTest {
 
   std::list<CallClient> clients;
   std::map<const CallClient*, CallId> connected_ends;
+  /// Its applications ignore the rate event.
+  CallId fixed_rate_call{};
 };
 
 TEST_F(FullPoolTest, EveryAdmittedCallSurvivesTheLossOfAQuarterOfTheRelays) {
@@ -71,6 +75,35 @@ TEST_F(FullPoolTest, EveryAdmittedCallSurvivesTheLossOfAQuarterOfTheRelays) {
   for (const auto& [client, id] : connected_ends) {
     EXPECT_LT(client->get_audio_gap_max(), 10s) << client->name;
   }
+}
+
+TEST_F(FullPoolTest, EveryCallKeepsItsSpeechAfterTheLossOfFiveOfEightRelays) {
+  EXPECT_GE(connected_ends.size(), 2 * 22U);
+  for (const std::uint32_t index : {0, 1, 3, 4, 6}) {
+    supernodes.erase(get_supernode_address(index));
+  }
+  stream_all_calls(15s);
+  for (CallClient& client : clients) {
+    client.audio_frames.clear();
+  }
+  stream_all_calls(20s);
+  for (const auto& [client, id] : connected_ends) {
+    EXPECT_LT(to_seconds(client->get_audio_gap_max()), 5) << client->name;
+    EXPECT_GT(client->audio_frames.size(), 950U) << client->name;
+  }
+}
+
+TEST_F(FullPoolTest, CallThatIgnoresTheRateEventKeepsItsFramesAfterTheLossOfAQuarter) {
+  CallClient& client = clients.front();
+  fixed_rate_call = connected_ends.at(&client);
+  const std::vector<Address> relays(client.path.relays.begin(), client.path.relays.end());
+  for (const Address& relay : relays) {
+    supernodes.erase(relay);
+  }
+  stream_all_calls(15s);
+  client.audio_frames.clear();
+  stream_all_calls(20s);
+  EXPECT_GT(client.audio_frames.size(), 990U);
 }
 
 struct OverbookedPoolTest : FullPoolTest {
@@ -88,8 +121,7 @@ TEST_F(OverbookedPoolTest, CallsThatRangTogetherSurviveTheLossOfAQuarter) {
   }
 }
 
-// Each end retries two spares. If the ends meet at none, only a signal can name another relay.
-TEST_F(OverbookedPoolTest, ExpectedFailureCallsSurviveTheLossOfHalfWithoutSignals) {
+TEST_F(OverbookedPoolTest, CallsSurviveTheLossOfHalfWithoutSignals) {
   stream_all_calls(5s);
   for (const std::uint32_t index : {0, 2, 4, 6}) {
     supernodes.erase(get_supernode_address(index));
@@ -152,6 +184,20 @@ TEST_F(SaturatedPoolTest, EndsMeetAtASpareAndGetItsGuarantee) {
   fail_relays(1000);
   stream_audio(1500ms);
   EXPECT_GE(count_frames(2s), 99U);
+}
+
+// The ends learn of the new pool, but attach to none of it, so no signal reaches either.
+TEST_F(CallTest, EndsMeetInANewPoolWithoutASignal) {
+  connect_call();
+  stream_audio(3s);
+  supernodes.clear();
+  stream_audio(3s);
+  for (std::uint32_t index = 20; index < 28; ++index) {
+    world.supernode_addresses.push_back(get_supernode_address(index));
+    supernodes.try_emplace(get_supernode_address(index), world, get_supernode_address(index));
+  }
+  stream_audio(20s);
+  expect_gaps_below(4500ms);
 }
 
 TEST_F(SaturatedPoolTest, CallKeepsEveryFrameAtTheLowRate) {

@@ -31,8 +31,10 @@ struct RelayTest : testing::Test {
   }
 
   bool reserve_relay(CallClient& client, const crypto::ShortKey& key,
-                     call::Reservation::Purpose purpose = call::Reservation::STANDBY) {
+                     call::Reservation::Purpose purpose = call::Reservation::STANDBY,
+                     call::Token rendezvous_token = {}) {
     call::Reservation request;
+    request.set_rendezvous_token(to_underlying(rendezvous_token));
     request.set_purpose(purpose);
     request.set_secret(key.data(), key.size());
     std::optional<bool> is_granted;
@@ -123,6 +125,23 @@ TEST_F(RelayTest, TokenWithoutTheSecretCannotMoveAnEnd) {
   EXPECT_TRUE(received[third_party_address].empty());
 }
 
+TEST_F(RelayTest, RendezvousReachesOnlyTheOwnerAtABoundedRateWhileItsReservationLasts) {
+  constexpr call::Token token{77};
+  ASSERT_TRUE(reserve_relay(owner, secret, call::Reservation::RECOVERY, token));
+  for (int index = 0; index < 100; ++index) {
+    send_datagram(third_party_address, {RelayType::rendezvous, token});
+  }
+  EXPECT_EQ(count_received(owner.host.address, MediaType::rendezvous), 5);
+  EXPECT_TRUE(received[third_party_address].empty());
+  network.run_for(call::reservation_idle_timeout + 1s);
+  received.clear();
+  for (const call::Token unknown_token : {token, call::Token{}}) {
+    send_datagram(third_party_address, {RelayType::rendezvous, unknown_token});
+  }
+  EXPECT_TRUE(received[owner.host.address].empty());
+  EXPECT_EQ(count_received(third_party_address, MediaType::unknown_reservation), 2);
+}
+
 TEST_F(RelayTest, RefusesAClientWithoutATicket) {
   CallClient anonymous(world, guest_address, "eve");
   EXPECT_FALSE(reserve_relay(anonymous, secret));
@@ -185,14 +204,29 @@ TEST_F(RelayTest, CallsMayUseTheUplinkThatControlTrafficLeaves) {
   EXPECT_FALSE(reserve_relay(owner, {5}, call::Reservation::RECOVERY));
 }
 
-TEST_F(RelayTest, NewCallsLeaveTheRecoveryReserveToTheCallsOfLostRelays) {
-  world.config.supernode.uplink_kbps = 1000;
-  supernode.relay.set_recovery_reserve(1.0 / 3);
-  for (std::uint8_t index = 0; index < 5; ++index) {
-    ASSERT_EQ(reserve_relay(owner, {index}, call::Reservation::FIRST_PATH), index < 3);
-    ASSERT_TRUE(reserve_relay(owner, {index}, call::Reservation::RECOVERY));
+TEST_F(RelayTest, CallThatCannotLowerItsRateRegainsTheFullRateFromOneThatCan) {
+  for (std::uint8_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(reserve_relay(owner, {index}));
     start_call(index);
   }
+  world.config.supernode.uplink_kbps = 390;
+  const auto expect_limited_call = [&](std::uint8_t expected_index) {
+    received.clear();
+    network.run_for(1s);
+    ASSERT_EQ(count_received(guest_address, MediaType::draining), 1);
+    EXPECT_EQ(call::parse_media_datagram(received[guest_address].back())->token,
+              call::derive_token({expected_index}, Side::guest));
+  };
+  const auto send_frames = [&](RelayType last_type) {
+    send_data(owner.host.address, Side::owner, {0});
+    send_data(owner.host.address, Side::owner, {1});
+    send_datagram(owner.host.address, {last_type, call::derive_token({2}, Side::owner)});
+    network.run_for(1s);
+  };
+  send_frames(RelayType::data);
+  expect_limited_call(2);
+  send_frames(RelayType::fixed_rate_data);
+  expect_limited_call(1);
 }
 
 TEST_F(RelayTest, SmallerUplinkDemandsTheLowRateOfAsFewCallsAsPossible) {

@@ -1,0 +1,98 @@
+#include "peer/call/rendezvous.hpp"
+
+namespace cedarline::peer {
+namespace {
+
+/// The ends normally meet at a spare within this time.
+constexpr Duration search_delay = 700ms;
+/// The rounds then send about 25 kbit/s, less than the audio that has no path meanwhile.
+constexpr Duration round_interval = 250ms;
+constexpr std::size_t targets_per_round_max = 4;
+/// For a full uplink, and for a call whose other end has most likely gone.
+constexpr Duration slow_round_interval = 2s;
+constexpr Duration fast_search_duration = 10s;
+/// The other end can reserve at a serving supernode at any moment.
+constexpr Duration answered_target_interval = 500ms;
+constexpr Duration silent_target_interval = 2s;
+constexpr std::size_t targets_max = 48;
+
+}  // namespace
+
+call::Token derive_rendezvous_token(PathSet& paths, const Address& supernode,
+                                    bool is_owner_caller) {
+  wire::Writer input;
+  return call::Token{
+      crypto::compute_short_tag(paths.find_path(PathId::router)->secret,
+                                input.write(supernode, std::uint8_t{is_owner_caller}).get_view())};
+}
+
+TimePoint RendezvousSearch::Target::get_due_time() const {
+  return send_time + (has_answered ? answered_target_interval : silent_target_interval);
+}
+
+// Only this peer's own knowledge names a target, so the other end cannot aim the search.
+void RendezvousSearch::update_targets() {
+  std::vector<Address> addresses = context_.attachments.sample_supernodes(targets_max);
+  std::ranges::copy(context_.attachments.get_attachments(), std::back_inserter(addresses));
+  for (const Address& address : addresses) {
+    if (std::ranges::find(targets_, address, &Target::address) != targets_.end()) {
+      continue;
+    }
+    if (targets_.size() == targets_max) {
+      targets_.erase(std::ranges::min_element(targets_, {}, &Target::has_answered));
+    }
+    targets_.push_back({address});
+  }
+}
+
+void RendezvousSearch::update_search(Schedule& schedule, bool is_isolated) {
+  if (!is_isolated) {
+    isolation_time_ = no_deadline;
+    targets_.clear();
+    return;
+  }
+  const TimePoint now = schedule.now;
+  isolation_time_ = std::min(isolation_time_, now);
+  const Duration interval = paths_.is_paced(now) || now > isolation_time_ + fast_search_duration
+                                ? slow_round_interval
+                                : round_interval;
+  if (!schedule.is_due(std::max(isolation_time_ + search_delay, round_time_ + interval))) {
+    return;
+  }
+  round_time_ = now;
+  schedule.add_deadline(now + interval);
+  update_targets();
+  if (now >= isolation_time_ + 2 * search_delay &&
+      std::ranges::none_of(targets_, &Target::has_answered)) {
+    context_.attachments.report_missing_relay(now);
+  }
+  for (std::size_t count = 0; count < std::min(targets_per_round_max, targets_.size()); ++count) {
+    // Among new targets, the newest is the most likely to serve.
+    Target& target =
+        *std::ranges::min_element(targets_.rbegin(), targets_.rend(), {}, &Target::get_due_time);
+    if (target.get_due_time() > now) {
+      break;
+    }
+    target.send_time = now;
+    const Bytes state = sender_.encode_routed_state(now, false);
+    const call::RelayDatagram datagram{
+        .type = call::RelayType::rendezvous,
+        .token = derive_rendezvous_token(paths_, target.address, !paths_.is_caller()),
+        .payload = state};
+    context_.send_to_supernode(now, link::ServerKind::relay,
+                               {target.address, context_.peer.links.get_preferred_protocol()},
+                               call::encode_datagram(datagram).get_view(), {});
+  }
+}
+
+bool RendezvousSearch::handle_notice(const Endpoint& source, const call::MediaDatagram& notice) {
+  const auto target = std::ranges::find(targets_, source.address, &Target::address);
+  if (target == targets_.end() ||
+      notice.token != derive_rendezvous_token(paths_, source.address, !paths_.is_caller())) {
+    return false;
+  }
+  target->has_answered = true;
+  return true;
+}
+
+}  // namespace cedarline::peer
