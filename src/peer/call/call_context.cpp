@@ -1,9 +1,17 @@
 #include "peer/call/call_context.hpp"
 
+#include "base/address_scope.hpp"
 #include "protocol/call/messages.pb.h"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::peer {
+
+bool CallContext::may_probe(const Address& address) const {
+  const auto is_in_scope = [&](const Address& server) { return is_in_scope_of(address, server); };
+  return get_scope(address) == AddressScope::global ||
+         std::ranges::any_of(peer.config.network.replicas, is_in_scope) ||
+         std::ranges::any_of(attachments.get_attachments(), is_in_scope);
+}
 
 void CallContext::update_attachment_rtt(TimePoint now) {
   absl::InlinedVector<RttEstimator, attachments_max> estimators;

@@ -71,6 +71,9 @@ struct CallContext {
   const RttEstimator& get_typical_rtt() const {
     return attachment_rtt.has_sample() ? attachment_rtt : peer.links.get_typical_rtt();
   }
+  /// Returns whether to send to an address that the other end, or a supernode, has named. One of
+  /// this machine or its LAN qualifies only if the peer's replicas or supernodes are there too.
+  bool may_probe(const Address& address) const;
   void update_attachment_rtt(TimePoint now);
   bool uses_tcp() const { return peer.links.get_preferred_protocol() != Protocol::udp; }
 

@@ -24,7 +24,8 @@ TimePoint get_retry_time(TimePoint start_time, TimePoint probe_time) {
 }  // namespace
 
 void HolePuncher::set_advertised_address(TimePoint now, const Address& address) {
-  if (std::exchange(advertised_address_, address) != address) {
+  const Address target = paths_.may_probe(address) ? address : Address{};
+  if (std::exchange(advertised_address_, target) != target) {
     start_punch(now);
   }
 }

@@ -11,7 +11,9 @@ class HolePuncher {
   using TargetList = absl::InlinedVector<Address, 2>;
 
   explicit HolePuncher(PathSet& paths)
-      : path_(*paths.find_path(PathId::direct)), relayed_rtt_(paths.get_typical_rtt()) {}
+      : paths_(paths),
+        path_(*paths.find_path(PathId::direct)),
+        relayed_rtt_(paths.get_typical_rtt()) {}
 
   /// Probes for a short time, or until a probe is answered.
   void start_punch(TimePoint now) { start_time_ = now; }
@@ -27,6 +29,7 @@ class HolePuncher {
   TargetList poll_targets(Schedule& schedule, bool has_audio);
 
  private:
+  const PathSet& paths_;
   Path& path_;
   const RttEstimator& relayed_rtt_;
   Address advertised_address_;

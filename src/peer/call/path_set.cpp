@@ -73,7 +73,7 @@ RelayOffers PathSet::list_own_offers() const {
 void PathSet::apply_remote_offers(TimePoint now, const RelayOffers& offers) {
   for (const RelayOffer& offer : offers) {
     // A path id that came back would reuse nonces.
-    if (offer.id > highest_remote_relay_ && !is_own_relay(offer.id)) {
+    if (offer.id > highest_remote_relay_ && !is_own_relay(offer.id) && may_probe(offer.address)) {
       highest_remote_relay_ = offer.id;
       add_path(now, offer.id, offer.address).is_dormant = offer.is_spare;
     }

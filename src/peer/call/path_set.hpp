@@ -112,6 +112,8 @@ class PathSet {
   /// `remote_rtt` is the other end's typical round trip to a supernode.
   PathSet(CallContext& context, const call::CallKeys& keys, TimePoint now, Duration remote_rtt);
 
+  bool may_probe(const Address& address) const { return context_.may_probe(address); }
+
   auto begin() { return paths_.begin(); }
   auto end() { return paths_.end(); }
   auto begin() const { return paths_.begin(); }

@@ -57,7 +57,8 @@ void SignalSender::update_routes(TimePoint now) {
     for (std::size_t index = 0; index < std::min(list->size(), attachments_max); ++index) {
       const Address& address = (*list)[index];
       const bool is_standby = index > 0 && list != &hinted;  // A hint names no primary.
-      if (std::ranges::find(routes_, address, get_address) == routes_.end()) {
+      if (std::ranges::find(routes_, address, get_address) == routes_.end() &&
+          context_.may_probe(address)) {
         routes_.push_back({.endpoint = {address, context_.peer.links.get_preferred_protocol()},
                            .start_time = is_standby ? now + standby_delay : now});
       }

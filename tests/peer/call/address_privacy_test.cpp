@@ -65,8 +65,33 @@ struct ThirdPartyTest : CallTest {
     return datagram_count;
   }
 
-  static constexpr std::uint32_t third_party_ip = 500;
+  std::uint32_t third_party_ip = 500;
 };
+
+struct LocalThirdPartyTest : ThirdPartyTest, testing::WithParamInterface<const char*> {
+  LocalThirdPartyTest() { third_party_ip = parse_address(GetParam()).value().ip; }
+};
+
+TEST_P(LocalThirdPartyTest, ReceivesNoSignal) { EXPECT_EQ(count_reflected_signals(5s), 0); }
+
+// The caller advertises the address at which its supernodes see it.
+TEST_P(LocalThirdPartyTest, ReceivesNoProbeOfTheDirectPath) {
+  caller.host.address.ip = third_party_ip;
+  int probe_count = 0;
+  filter = [&](const Packet& packet) {
+    const bool is_to_caller = packet.destination.address == caller.host.address;
+    probe_count += packet.source == callee.host.address && is_to_caller ? 1 : 0;
+    return packet.source != caller.host.address ||
+           packet.destination.address != callee.host.address;
+  };
+  connect_call();
+  stream_audio(5s);
+  EXPECT_EQ(probe_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scopes, LocalThirdPartyTest,
+                         testing::Values("127.0.0.1:1", "192.168.1.1:1", "169.254.1.1:1",
+                                         "224.0.0.1:1"));
 
 TEST_F(ThirdPartyTest, ReceivesFewSignalsHoweverManyStatesNameIt) {
   EXPECT_LT(count_reflected_signals(15s), 250);
