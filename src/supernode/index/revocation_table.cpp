@@ -64,7 +64,11 @@ std::optional<link::SessionId> RevocationTable::handle_notice(TimePoint now, con
 const RevocationTable::Entry* RevocationTable::find_revocation(
     const link::SessionId& session) const {
   const auto match = entries_.find(session.user);
-  return match != entries_.end() && session.epoch < match->second.epoch ? &match->second : nullptr;
+  // `restore` and `recover` may have lost a login of an earlier history.
+  const Epoch history_start{context_.config.network.history.number};
+  return match != entries_.end() && match->second.epoch > std::max(session.epoch, history_start)
+             ? &match->second
+             : nullptr;
 }
 
 bool RevocationTable::refuse_publication(TimePoint now, const link::SessionId& session,
