@@ -69,10 +69,12 @@ records of lower epochs, and tell the server, which detaches the client.
 | A separate table, with digests | Members evict at different times, so digests would differ for good; the index's traffic is at its budget |
 | A separate table, repaired on demand (chosen) | No traffic between takeovers |
 
-Only the last was built. A member that lacks the notice accepts the record; every other member finds it in its next sweep, detaches it, and about three send the notice again.
+Only the last was built. A member that lacks the notice accepts the record; the first other member to sweep detaches it, and sends the notice again.
+At first only a random three did so, which let the record return when one member alone held the notice. At first, too, each member detached that client from itself, which could
+drop the link before the client's own notice arrived. A notice of an earlier history is ignored, since `restore` may have lost its login.
 Resumes are left out: their predecessor has the device secret, and could resume itself.
 
-`IgnoredNoticeTest` covers it. `DeviceWithdrawsThePresenceThatItPublishedBeforeItLearned` needs that record to be shown, and now drops the notices.
+`RevocationTest` and `IgnoredNoticeTest` cover it. `DeviceWithdrawsThePresenceThatItPublishedBeforeItLearned` needs that record to be shown, and now drops the notices.
 
 **Open.** The table is in memory, and a new member does not load it. Once every member that held a notice has left, the replaced session can publish again until the new one does:
 `ExpectedFailureIndexRefusesThePresenceAfterEveryMemberHasRestarted`. A session that had signed out before the login causes no notice at all. Both need

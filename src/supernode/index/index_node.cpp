@@ -31,7 +31,9 @@ std::optional<pb::Response> IndexNode::handle_supernode_request(TimePoint now, c
     case pb::Request::kRevocation:
       if (const auto session =
               member.get_revocations().handle_notice(now, sender, request.revocation())) {
-        host.detach_superseded(now, *session);
+        if (request.revocation().purpose() == pb::Revocation::REFUSAL) {
+          host.detach_superseded(now, *session);
+        }
         return pb::Response{};
       }
       return std::nullopt;

@@ -14,8 +14,6 @@ constexpr Rate broadcast_rate{.units_per_second = 20, .burst_units = 400};
 constexpr Rate refusal_rate{.units_per_second = 10, .burst_units = 20};
 /// By then an honest server has detached the record, unless the new session has replaced it.
 constexpr Duration record_grace = 2 * handover_duration;
-/// The members that repeat a notice for one record, on average.
-constexpr double repeating_member_count = 3;
 
 }  // namespace
 
@@ -24,7 +22,7 @@ void RevocationTable::announce_notice(TimePoint now, UserId user, ByteView signe
   if (const std::vector<Lease> members = membership_.list_selectable(now, group);
       !members.empty()) {
     send_notice(now, get_address(members.front()), std::string(as_string_view(signed_notice)),
-                /*needs_broadcast=*/true);
+                pb::Revocation::ANNOUNCEMENT);
   }
 }
 
@@ -55,7 +53,7 @@ std::optional<link::SessionId> RevocationTable::handle_notice(TimePoint now, con
     entries_.erase(users_.front());
     users_.pop_front();
   }
-  if (revocation.needs_broadcast()) {
+  if (revocation.purpose() == pb::Revocation::ANNOUNCEMENT) {
     broadcast_notice(now, revocation.signed_notice());
   }
   return session;
@@ -76,7 +74,7 @@ bool RevocationTable::refuse_publication(TimePoint now, const link::SessionId& s
   const Entry* entry = find_revocation(session);
   if (entry != nullptr && membership_.is_member(server) &&
       refusal_limiter_.try_consume(now, refusal_rate)) {
-    send_notice(now, server, entry->signed_notice, /*needs_broadcast=*/false);
+    send_notice(now, server, entry->signed_notice, pb::Revocation::REFUSAL);
   }
   return entry != nullptr;
 }
@@ -87,19 +85,18 @@ bool RevocationTable::check_record(TimePoint now, const Record& record) {
   if (entry == nullptr || now < entry->arrival_time + record_grace) {
     return false;
   }
-  const auto member_count = static_cast<double>(membership_.get_own_group_size());
-  if (context_.random.draw_bernoulli(std::min(1.0, repeating_member_count / member_count))) {
-    refuse_publication(now, session, get_address(record.body.leases.front()));
-    broadcast_notice(now, entry->signed_notice);
-  }
+  // Sweeps are not synchronized, so the first member's detachment spares most others this.
+  refuse_publication(now, session, get_address(record.body.leases.front()));
+  broadcast_notice(now, entry->signed_notice);
   return true;
 }
 
 void RevocationTable::send_notice(TimePoint now, const Address& supernode,
-                                  const std::string& signed_notice, bool needs_broadcast) {
+                                  const std::string& signed_notice,
+                                  pb::Revocation::Purpose purpose) {
   pb::Request request;
   request.mutable_revocation()->set_signed_notice(signed_notice);
-  request.mutable_revocation()->set_needs_broadcast(needs_broadcast);
+  request.mutable_revocation()->set_purpose(purpose);
   messenger_.send_to_supernode(now, supernode, std::move(request), Messenger::ignore_response);
 }
 
@@ -107,7 +104,7 @@ void RevocationTable::broadcast_notice(TimePoint now, const std::string& signed_
   for (const Lease member : membership_.list_selectable(now, membership_.get_own_group())) {
     if (member != membership_.get_own_lease() &&
         broadcast_limiter_.try_consume(now, broadcast_rate)) {
-      send_notice(now, get_address(member), signed_notice, /*needs_broadcast=*/false);
+      send_notice(now, get_address(member), signed_notice, pb::Revocation::BROADCAST);
     }
   }
 }

@@ -38,7 +38,7 @@ class RevocationTable {
   /// Returns null unless `session` has been replaced.
   const Entry* find_revocation(const link::SessionId& session) const;
   void send_notice(TimePoint now, const Address& supernode, const std::string& signed_notice,
-                   bool needs_broadcast);
+                   pb::Revocation::Purpose purpose);
   void broadcast_notice(TimePoint now, const std::string& signed_notice);
 
   overlay::Context& context_;

@@ -619,6 +619,18 @@ TEST_F(TakeoverNoticeTest, AnotherClientCarriesTheNoticeIntoACutOffPool) {
   EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded));
 }
 
+// The index hears of the login before the lookup ends, and must not cut the notice's route.
+TEST_F(TakeoverNoticeTest, DeviceThatCannotValidateLearnsThroughTheLookup) {
+  drop_notices_to_attachments(*old_device);
+  network.filter = [this, is_delivered = network.filter](Packet& packet) {
+    const wire::Family family = wire::parse_header(packet.datagram).value().family;
+    return is_delivered(packet) && family != wire::Family::tunnel &&
+           (packet.source != old_device->host.address || family == wire::Family::link);
+  };
+  add_signed_in_device("ann");
+  EXPECT_TRUE(wait_for_event(*old_device, EventKind::superseded, 1s));
+}
+
 TEST_F(TakeoverNoticeTest, PollsStopOnceTheSupernodesReachTheDirectory) {
   cut_off_from_directory(is_supernode);
   network.run_for(30s);
