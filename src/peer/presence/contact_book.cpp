@@ -65,6 +65,7 @@ void ContactBook::reset_contacts(TimePoint now, UserId owner) {
   waits_.reset();
   is_owner_invisible_ = false;
   contacts_ = {};
+  unknown_contacts_.erase_removed_contacts(now, context_, get_contacts());
   owner_ = owner;
   timeout_ = no_deadline;
 }
@@ -145,6 +146,7 @@ void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
   std::erase_if(observations_, [this](const Observation& observation) {
     return !get_contacts().find_contact(observation.get_user());
   });
+  unknown_contacts_.erase_removed_contacts(now, context_, get_contacts());
 }
 
 void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::string& user_name,
@@ -185,6 +187,7 @@ void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::strin
       set_wait(user, {});
       observations_.erase(observations_.begin() + (observation - observations_.data()));
     }
+    unknown_contacts_.erase_removed_contacts(now, context_, get_contacts());
   }
 }
 
@@ -263,11 +266,9 @@ bool ContactBook::handle_update(TimePoint now, const Update& update) {
   return true;
 }
 
-void ContactBook::detach_contacts(TimePoint now) {
-  for (Observation& observation : observations_) {
-    observation.is_detached = true;
-    evaluate_contact(now, *get_contacts().find_contact(observation.get_user()), observation);
-  }
+void ContactBook::apply_uncertainty(TimePoint now, const Uncertainty& uncertainty) {
+  unknown_contacts_.apply_uncertainty(now, context_, get_contacts(), uncertainty,
+                                      [this](UserId user) { return get_held_presence(user); });
 }
 
 ContactBook::Observation* ContactBook::accept_record(Update update, Observation* held) {
@@ -450,6 +451,7 @@ void ContactBook::show_presence(TimePoint now, const std::string& user_name,
                                 Observation& observation, Presence presence) {
   if (observation.shown_presence != presence) {
     observation.shown_presence = presence;
+    unknown_contacts_.erase_contact(observation.get_user());
     context_.emit_event(
         now, {.kind = EventKind::presence_changed, .user = user_name, .presence = presence});
   }
@@ -469,6 +471,10 @@ overlay::AddressList ContactBook::get_attachments(UserId user) const {
 }
 
 Presence ContactBook::get_shown_presence(UserId user) const {
+  return unknown_contacts_.contains(user) ? Presence::unknown : get_held_presence(user);
+}
+
+Presence ContactBook::get_held_presence(UserId user) const {
   const Observation* observation = find_observation(user);
   return observation != nullptr ? observation->shown_presence : Presence::offline;
 }

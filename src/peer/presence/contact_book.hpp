@@ -8,6 +8,7 @@
 
 #include "base/lazy.hpp"
 #include "peer/presence/contact_table.hpp"
+#include "peer/presence/unknown_contacts.hpp"
 #include "protocol/presence/record_pool.hpp"
 #include "protocol/presence/update.hpp"
 
@@ -52,8 +53,8 @@ class ContactBook {
   Digest compute_subscription_digest() const;
   /// Returns false if the subscription of `update.user` must be sent again.
   bool handle_update(TimePoint now, const Update& update);
-  /// Shows every contact as offline until an update says otherwise.
-  void detach_contacts(TimePoint now);
+  /// Shows the contacts that `uncertainty` covers as unknown, each until its presence changes.
+  void apply_uncertainty(TimePoint now, const Uncertainty& uncertainty);
 
   DueContacts handle_timeout(TimePoint now);
   TimePoint poll_timeout() const { return timeout_; }
@@ -122,6 +123,7 @@ class ContactBook {
   const ContactTable& get_contacts() const;
   void update_contact(const ContactTable::Header& header, UserId user,
                       const std::optional<overlay::ContactEntry>& contact);
+  Presence get_held_presence(UserId user) const;
   const Observation* find_observation(UserId user) const;
   Observation* find_observation(UserId user);
   /// Returns the first observation whose user is not below `user`.
@@ -153,6 +155,7 @@ class ContactBook {
   /// Sorted by user. Only contacts have one, and most offline contacts have none.
   std::vector<Observation> observations_;
   Lazy<absl::btree_map<UserId, AccessWait>> waits_;
+  UnknownContacts unknown_contacts_;
   TimePoint timeout_ = no_deadline;
   std::uint32_t access_read_count_ = 0;
   bool is_owner_invisible_ = false;

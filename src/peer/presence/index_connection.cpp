@@ -13,15 +13,16 @@ constexpr Duration incomplete_record_delay = 1s;
 constexpr Backoff failover_backoff{500ms, 4s};
 /// After a refusal for a quota. Each retry may send the whole contact list.
 constexpr Backoff quota_backoff{500ms, 30s};
-/// How long a presence stays shown after such a refusal. An eviction is noticed at the next poll.
-constexpr Duration refused_duration_max = presence_lag_max / 2;
-static_assert(client_check_interval + check_delay_max + refused_duration_max < presence_lag_max);
+/// A new server confirms nothing in its first Check, and its second could come after the expiry.
+constexpr Duration early_poll_interval = 3s;
+constexpr int early_polls_max = client_check_interval / early_poll_interval - 1;
 constexpr int incomplete_servers_max = 2;
 
 }  // namespace
 
 void IndexConnection::start_session(TimePoint now) {
-  state_ = {.version = {directory_.get_session()->ticket.claims.epoch}};
+  state_ = {.version = {directory_.get_session()->ticket.claims.epoch},
+            .expiry_time = now + unconfirmed_duration_max};
   schedule_send(now);
 }
 
@@ -102,8 +103,26 @@ void IndexConnection::handle_check(TimePoint now, const Address& supernode,
   if (!is_subscription_suspended() && state_.subscription.is_comparable(check) &&
       check.digest() != owner_.compute_subscription_digest()) {
     open_stream(now);
+  } else if (!is_subscription_suspended() && state_.subscription.is_loaded()) {
+    confirm_versions(now, check);
   }
   state_.subscription.limit_round(check);
+}
+
+void IndexConnection::confirm_versions(TimePoint now, const pb::Check& check) {
+  const TimePoint expiry_time = get_confirmation_time(now, check) + unconfirmed_duration_max;
+  // One that would not last until the next Check would make the display alternate.
+  if (expiry_time > state_.poll_time) {
+    state_.expiry_time = std::exchange(state_.is_expired, false)
+                             ? expiry_time
+                             : std::max(state_.expiry_time, expiry_time);
+    state_.early_poll_count = 0;
+    owner_.handle_uncertainty(now, {check.unconfirmed_ranges(), check.is_pool_split()});
+  } else if ((state_.is_expired || state_.expiry_time <= state_.poll_time) &&
+             state_.early_poll_count < early_polls_max) {
+    ++state_.early_poll_count;
+    state_.poll_time = now + early_poll_interval;
+  }
 }
 
 void IndexConnection::handle_stream_closed(TimePoint now, const Address& supernode,
@@ -116,8 +135,10 @@ void IndexConnection::handle_stream_closed(TimePoint now, const Address& superno
 void IndexConnection::handle_timeout(TimePoint now) {
   state_.send_time = no_deadline;
   if (now >= state_.expiry_time) {
-    state_.expiry_time = no_deadline;
-    owner_.expire_held_versions(now);
+    // A change that arrives meanwhile is shown, until the next expiry.
+    state_.expiry_time = now + unconfirmed_duration_max;
+    state_.is_expired = true;
+    owner_.handle_uncertainty(now, {.unconfirmed_ranges = Uncertainty::all_ranges});
   }
   if (now >= state_.resume_time) {
     resume_subscription(now);
@@ -170,6 +191,7 @@ void IndexConnection::open_stream(TimePoint now) {
                                                         ? std::vector<UserId>()
                                                         : owner_.list_watched_users()};
   state_.publications_in_flight_count = 0;
+  state_.early_poll_count = 0;
   state_.poll_time = now;
 }
 
@@ -177,7 +199,6 @@ void IndexConnection::suspend_subscription(TimePoint now) {
   state_.resume_time =
       now + quota_backoff.draw_delay(context_.random, state_.quota_refusal_count, 0.5);
   state_.quota_refusal_count = std::min(state_.quota_refusal_count + 1, UINT8_MAX);
-  state_.expiry_time = std::min(state_.expiry_time, now + refused_duration_max);
   open_stream(now);
 }
 
@@ -279,7 +300,6 @@ void IndexConnection::handle_response(TimePoint now, bool is_subscription,
     if (!is_subscription_suspended() && !state_.subscription.has_changes() &&
         !state_.subscription.is_request_in_flight()) {
       state_.quota_refusal_count = 0;
-      state_.expiry_time = no_deadline;
     }
     schedule_send(state_.subscription.has_changes() ? now : no_deadline);
     state_.poll_time = now + client_check_interval + check_delay_max;

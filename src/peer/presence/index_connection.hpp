@@ -1,12 +1,13 @@
 #pragma once
 
+#include "peer/presence/unknown_contacts.hpp"
 #include "protocol/presence/messages.hpp"
 
 namespace cedarline::presence {
 
 /// A client's use of the index, through one of its attachments: it keeps its own record published
 /// and its subscription in place, and compares both with each Check of the server. The server is
-/// the primary or, if that does not answer or lacks uplink, the next attachment.
+/// the primary or, if that does not answer or is unsuitable, the next attachment.
 class IndexConnection {
  public:
   class Owner {
@@ -20,8 +21,8 @@ class IndexConnection {
     virtual std::optional<Version> get_held_version(UserId user) const = 0;
     /// Of the watched users and of their held versions.
     virtual Digest compute_subscription_digest() const = 0;
-    /// No server has room for the subscription, so the held versions may be outdated.
-    virtual void expire_held_versions(TimePoint now) = 0;
+    /// Called with each Check that confirms the held versions, and when none has for too long.
+    virtual void handle_uncertainty(TimePoint now, const Uncertainty& uncertainty) = 0;
   };
 
   IndexConnection(overlay::Context& context, overlay::DirectoryService& directory,
@@ -74,6 +75,10 @@ class IndexConnection {
     std::uint8_t quota_refusal_count = 0;
     /// The servers since the last complete Check.
     std::uint8_t incomplete_server_count = 0;
+    /// The polls of this stream that an approaching or past expiry has caused.
+    std::uint8_t early_poll_count = 0;
+    /// No Check has confirmed the held versions since the last expiry.
+    bool is_expired = false;
     /// While set, changes that can wait cause neither a record nor a new subscription.
     bool is_index_backlogged = false;
     bool has_unpublished_standby = false;
@@ -84,12 +89,14 @@ class IndexConnection {
     TimePoint send_time = no_deadline;
     /// While set, the stream watches nobody and serves only to publish the record.
     TimePoint resume_time = no_deadline;
-    /// When the held versions expire, unless a server accepts the whole subscription first.
+    /// When every contact is shown as unknown, unless a Check confirms the held versions first.
     TimePoint expiry_time = no_deadline;
   };
 
   void schedule_send(TimePoint time) { state_.send_time = std::min(state_.send_time, time); }
   void mark_changed(TimePoint now, Granularity change);
+  /// Postpones the expiry as far as `check` allows, and polls early if that is not far enough.
+  void confirm_versions(TimePoint now, const pb::Check& check);
   void select_server(TimePoint now);
   void open_stream(TimePoint now);
   bool is_subscription_suspended() const { return state_.resume_time != no_deadline; }

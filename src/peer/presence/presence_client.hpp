@@ -54,7 +54,9 @@ class PresenceClient final : public overlay::Component,
   std::vector<UserId> list_watched_users() const override;
   std::optional<presence::Version> get_held_version(UserId user) const override;
   presence::Digest compute_subscription_digest() const override;
-  void expire_held_versions(TimePoint now) override { book_.detach_contacts(now); }
+  void handle_uncertainty(TimePoint now, const presence::Uncertainty& uncertainty) override {
+    book_.apply_uncertainty(now, uncertainty);
+  }
 
   /// Returns whether the subscription includes a call party that is not a contact.
   bool is_call_party_watched() const;

@@ -23,6 +23,14 @@ constexpr std::size_t local_users_max = 280'000;
 /// For all senders together. Each ticket costs one signature verification.
 constexpr Rate ticket_rate{.units_per_second = 200, .burst_units = 200};
 
+/// A refused client tries its other attachments in this time. If it returns, they are no better.
+constexpr Duration refusal_duration_max = 3s;
+/// Past it, clients that have been admitted are asked to move.
+constexpr Duration shedding_delay = 2 * service_delay_max;
+
+/// A client's timeout allows for a shorter pause of this process.
+constexpr Duration pause_duration_min = attachment::request_timeout;
+
 /// A sign-out may come from a replaced session, and must not overtake its successor's first record.
 /// That follows the grant, a handshake, an attachment and a subscription.
 constexpr Duration sign_out_report_delay = 5 * bound::round_trip;
@@ -65,6 +73,7 @@ void ClientService::handle_client_detached(TimePoint now, const overlay::Attache
                                            overlay::DetachReason reason) {
   const link::SessionId& session = client.session;
   Duration report_delay = sign_out_report_delay;
+  const bool has_record = publications_.get_version(session.user).is_live();
   if (const auto entry = clients_.find(session.user);
       entry != clients_.end() && entry->second.epoch == session.epoch) {
     if (now < entry->second.publication_time + fresh_record_age_max) {
@@ -85,9 +94,12 @@ void ClientService::handle_client_detached(TimePoint now, const overlay::Attache
     release_client(now, session);
     clients_.erase(entry);
   }
-  if (reason == overlay::DetachReason::timed_out || reason == overlay::DetachReason::signed_out) {
-    publications_.withdraw_record(
-        session, reason == overlay::DetachReason::signed_out ? now + report_delay : now);
+  if (reason == overlay::DetachReason::signed_out) {
+    publications_.withdraw_record(session, now + report_delay);
+  } else if (reason == overlay::DetachReason::timed_out &&
+             (now >= timeout_report_time_min_ || !has_record)) {
+    // Otherwise the report of release_client stands, which the client's next record voids.
+    publications_.withdraw_record(session, std::max(now, timeout_report_time_min_));
   }
 }
 
@@ -122,6 +134,12 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
           std::max(client.newest_stream, StreamId{request.subscribe().stream_id()});
       if (client.newest_stream == StreamId{request.subscribe().stream_id()} &&
           client.subscription_limiter.try_consume(now, subscription_rate)) {
+        if (!try_admit_subscriber(now, client, session.user, request.subscribe())) {
+          feed_.close_stream(make_key(session.user));
+          pb::Response refusal = make_refusal();
+          refusal.set_is_over_quota(true);
+          return refusal;
+        }
         return feed_.handle_subscribe(now, make_key(session.user),
                                       {message.source.address, message.link, session.user},
                                       request.subscribe());
@@ -142,6 +160,30 @@ std::optional<pb::Response> ClientService::handle_request(TimePoint now,
       ++context_.drops.malformed;
   }
   return std::nullopt;
+}
+
+bool ClientService::try_admit_subscriber(TimePoint now, Client& client, UserId user,
+                                         const pb::Subscribe& request) {
+  const StreamId stream = feed_.get_stream(make_key(user));
+  const bool is_newcomer = stream == StreamId{} || client.refusal_time != TimePoint::min();
+  if (request.sequence() != 0 || request.added().users().empty() || !is_newcomer) {
+    return true;
+  }
+  if (now >= client.refusal_time + client_check_interval + refusal_duration_max) {
+    client.refusal_time = now;
+  }
+  if (now < client.refusal_time + refusal_duration_max && is_overloaded(now, service_delay_max)) {
+    return false;
+  }
+  client.refusal_time = TimePoint::min();
+  return true;
+}
+
+// A backlog alone is no reason to send a client away: in a storm every server may have one, and a
+// move adds to it.
+bool ClientService::is_overloaded(TimePoint now, Duration delay_max) const {
+  const Duration delay = messenger_.get_budget().get_delay();
+  return delay > delay_max && membership_.select_partner(now).delay < delay / 2;
 }
 
 // The link has authenticated the session, and the group verifies the signatures.
@@ -203,15 +245,16 @@ Duration ClientService::complete_check(TimePoint now, SubscriberKey key, pb::Che
   check.set_incarnation(get_incarnation(membership_.get_own_lease()));
   check.set_published_revision(publications_.get_version(UserId{to_underlying(key)}).revision);
   check.set_delay_ms(static_cast<std::uint32_t>(get_delay() / 1ms));
-  // A backlog alone is no reason to leave: in a storm every server has one, and a move adds to it.
   const UplinkBudget& budget = messenger_.get_budget();
+  // Only the clients go that the uplink cannot carry, or the next server would be overloaded.
+  const bool should_shed = is_overloaded(now, shedding_delay) &&
+                           context_.random.draw_bernoulli(1 - to_seconds(service_delay_max) /
+                                                                  to_seconds(budget.get_delay()));
   check.set_unconfirmed_ranges(unconfirmed_ranges_);
   check.set_is_pool_split(split_detector_.get_state() != SplitDetector::State::connected);
   raise_age(check, sessions_.is_mirror_loaded(now) ? Duration{} : Duration::max());
-  check.set_is_unsuitable(
-      split_detector_.get_state() == SplitDetector::State::minority ||
-      budget.get_transfer_delay() > service_delay_max ||
-      (budget.get_delay() > client_check_interval && membership_.select_delegate(now) != Lease{}));
+  check.set_is_unsuitable(split_detector_.get_state() == SplitDetector::State::minority ||
+                          budget.get_transfer_delay() > service_delay_max || should_shed);
   return client_check_interval;
 }
 
@@ -250,6 +293,9 @@ void ClientService::update_confidence(TimePoint now) {
 }
 
 void ClientService::run_maintenance(TimePoint now, bool is_sweep_due, Duration own_staleness) {
+  if (std::exchange(maintenance_time_, now) < now - pause_duration_min) {
+    timeout_report_time_min_ = now + handover_duration;
+  }
   sessions_.run_maintenance(now, own_staleness);
   for (const UserId user : publications_.release_reports(now)) {
     sessions_.mark_publication_queued(user);

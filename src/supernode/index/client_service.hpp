@@ -33,6 +33,8 @@ class ClientService final : private Feed::Owner {
     Epoch epoch{};
     StreamId newest_stream{};
     TimePoint publication_time = TimePoint::min();
+    /// Of the first refusal since its last subscription was admitted.
+    TimePoint refusal_time = TimePoint::min();
     RateLimiter publication_limiter;
     RateLimiter subscription_limiter;
     RateLimiter lookup_limiter;
@@ -49,6 +51,12 @@ class ClientService final : private Feed::Owner {
   Duration get_delay() const;
   std::optional<pb::Response> handle_publication(TimePoint now, Client& client,
                                                  const link::SessionId& session, ByteView batch);
+  /// Returns false for a new subscription whose records would wait for the uplink. The client
+  /// still publishes here until it has another server.
+  bool try_admit_subscriber(TimePoint now, Client& client, UserId user,
+                            const pb::Subscribe& request);
+  /// Returns whether the backlog exceeds `delay_max`, and twice that of another supernode.
+  bool is_overloaded(TimePoint now, Duration delay_max) const;
   /// Finds what this supernode cannot confirm, and tells its clients of a change at once.
   void update_confidence(TimePoint now);
   /// Closes the stream of a client that is expected to publish through another server.
@@ -69,6 +77,10 @@ class ClientService final : private Feed::Owner {
   absl::btree_map<UserId, Client> clients_;
   SharedRateLimiter ticket_limiter_;
   SplitDetector split_detector_;
+  TimePoint maintenance_time_ = no_deadline;
+  /// After a pause of this process, a timeout says nothing of a client until it could have
+  /// returned.
+  TimePoint timeout_report_time_min_ = TimePoint::min();
   /// As of the last sweep.
   std::uint64_t unconfirmed_ranges_ = 0;
 };

@@ -119,9 +119,11 @@ Lease GroupSessions::get_lookup_member(UserId user) {
 }
 
 std::uint64_t GroupSessions::compute_unconfirmed_ranges(TimePoint now) const {
+  // The members of a new pool confirm nothing until their clients could have published.
+  const TimePoint first_time = start_time_ + handover_duration;
   std::uint64_t ranges = 0;
   for (const Session& session : sessions_) {
-    if (std::max(session.confirmation_time, start_time_) + unconfirmed_duration_max <= now) {
+    if (std::max(session.confirmation_time, first_time) + unconfirmed_duration_max <= now) {
       const std::uint64_t last_bit = get_range_bit(UserId{session.group.get_last()});
       ranges |= last_bit | (last_bit - get_range_bit(UserId{session.group.get_first()}));
     }

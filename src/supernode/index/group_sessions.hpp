@@ -34,7 +34,7 @@ class GroupSessions {
 
   /// Of the groups that no Check has confirmed for unconfirmed_duration_max, as in a Check.
   std::uint64_t compute_unconfirmed_ranges(TimePoint now) const;
-  /// Returns whether every group has been confirmed once, or counts in the unconfirmed ranges.
+  /// Returns whether every group has been confirmed once, or the unconfirmed ranges take over.
   bool is_mirror_loaded(TimePoint now) const {
     return unloaded_count_ == 0 || now >= start_time_ + unconfirmed_duration_max;
   }

@@ -8,6 +8,8 @@ constexpr Rate scan_rate{.units_per_second = 2e6, .burst_units = 4e6};
 /// In even shares of the pollers: a member sheds those beyond it, and discourages new ones from
 /// three quarters of it.
 constexpr double poller_load_max = 2;
+/// Keeps a whole backlog from going to a delegate before its first refusal arrives.
+constexpr std::size_t open_delegations_max = 16;
 
 SubscriberKey make_key(const Address& poller, std::uint32_t group_index) {
   return SubscriberKey{(poller.to_integer() << depth_max) | group_index};
@@ -278,7 +280,7 @@ bool MemberService::send_broadcast(TimePoint now) {
     std::erase(recipients_, membership_.get_own_lease());
     return true;
   }
-  if (!broadcasts_.can_send()) {
+  if (!broadcasts_.can_send() || open_delegation_count_ >= open_delegations_max) {
     return false;
   }
   if (const Bytes batch = broadcasts_.take_batch(*this); !batch.empty()) {
@@ -304,13 +306,26 @@ void MemberService::queue_or_delegate_batch(TimePoint now, std::string batch) {
   pb::Request request;
   request.set_delay_ms(membership_.get_own_delay_ms());
   request.set_delegation(batch);
+  ++open_delegation_count_;
   messenger_.send_to_supernode(
       now, get_address(delegate), std::move(request),
-      [this, batch = std::move(batch)](TimePoint, const pb::Response* response) {
+      [this, delegate, batch = std::move(batch)](TimePoint, const pb::Response* response) {
+        --open_delegation_count_;
         if (response == nullptr || response->is_refused()) {
-          queued_batches_.push_back(batch);
+          membership_.mark_backlogged(delegate);
+          requeue_users(as_byte_view(batch));
         }
       });
+}
+
+// Queued batches would neither coalesce nor find another delegate, and fresh changes would wait.
+void MemberService::requeue_users(ByteView batch) {
+  for (const Update& update : parse_updates(batch).value_or(std::vector<Update>())) {
+    if (get_records().find_entry(update.user) != nullptr) {
+      broadcasts_.erase_user(update.user);
+      broadcasts_.mark_changed(update.user, awaited_version);
+    }
+  }
 }
 
 std::size_t MemberService::estimate_backlog() const {

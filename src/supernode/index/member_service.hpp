@@ -51,6 +51,8 @@ class MemberService final : private Feed::Owner {
   bool is_backlogged() const;
   /// A member with a backlog sends one copy to a member without, which broadcasts it.
   void queue_or_delegate_batch(TimePoint now, std::string batch);
+  /// Queues the whole records of the users in `batch` for another broadcast.
+  void requeue_users(ByteView batch);
   std::size_t count_hosted_groups() const;
   /// Returns the number of pollers as a multiple of an even share.
   double compute_poller_load() const;
@@ -65,6 +67,7 @@ class MemberService final : private Feed::Owner {
   RevocationTable revocations_{context_, messenger_, membership_};
   UpdateStream broadcasts_{Granularity::leases};
   std::deque<std::string> queued_batches_;
+  std::size_t open_delegation_count_ = 0;
   pb::Request broadcast_;
   TimePoint heartbeat_time_ = TimePoint::min();
   /// The members that broadcast_ has yet to be sent to.

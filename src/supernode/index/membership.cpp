@@ -371,6 +371,12 @@ void Membership::report_failure(TimePoint now, Lease member) {
   }
 }
 
+void Membership::mark_backlogged(Lease member) {
+  if (const auto peer = peers_.find(member); peer != peers_.end()) {
+    peer->second.is_backlogged = true;
+  }
+}
+
 void Membership::verify_member(TimePoint now, const Address& address) {
   if (is_member(address)) {
     ping_candidate(now, address);

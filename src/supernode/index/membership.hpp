@@ -49,6 +49,8 @@ class Membership {
                           const ProbeCallback& callback);
   /// Excludes `member` from selection for a while, and pings it.
   void report_failure(TimePoint now, Lease member);
+  /// Keeps `member` from being a delegate until its next message.
+  void mark_backlogged(Lease member);
   /// Pings `address` if it is in the view.
   void verify_member(TimePoint now, const Address& address);
 

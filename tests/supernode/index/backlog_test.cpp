@@ -8,6 +8,22 @@
 namespace cedarline::test {
 namespace {
 
+void link_all_users(PresenceNetwork& world, std::size_t user_count) {
+  for (std::size_t index = 0; index < user_count; ++index) {
+    for (std::size_t other = index + 1; other < user_count; ++other) {
+      world.link_accounts("user" + std::to_string(index), "user" + std::to_string(other));
+    }
+  }
+}
+
+std::size_t count_displays(const PresenceNetwork& world, Presence presence) {
+  std::size_t count = 0;
+  for (const PresenceDevice& device : world.devices) {
+    count += std::ranges::count(device.shown_presence | std::views::values, presence);
+  }
+  return count;
+}
+
 struct PresenceBacklogTest : testing::Test, PresenceNetwork {};
 
 TEST_F(PresenceBacklogTest, BusyMemberSendsAFreshChangeToALoadingOne) {
@@ -83,37 +99,52 @@ TEST_F(PresenceBacklogTest, LongSubscriptionLoadsOverASlowPath) {
   EXPECT_EQ(ann.shown_presence.size(), devices.size() - 1);
 }
 
-/// Returns how many contacts are not shown online 60 s after 120 mutual contacts have attached to
-/// one supernode.
-std::size_t count_late_contacts(std::uint32_t uplink_kbps) {
+// Only the first supernode is slow, and every client has it as its primary.
+TEST_F(PresenceBacklogTest, ClientsThatASlowUplinkCannotCarrySubscribeElsewhere) {
   constexpr std::size_t user_count = 120;
-  PresenceNetwork world;
-  world.config.supernode.uplink_kbps = uplink_kbps;
-  world.add_supernodes(1);
-  world.network.run_for(20s);
+  config.supernode.uplink_kbps = 1000;
+  add_supernodes(3);
+  supernodes[0].config.supernode.uplink_kbps = 256;
+  network.run_for(20s);
+  link_all_users(*this, user_count);
   for (std::size_t index = 0; index < user_count; ++index) {
-    for (std::size_t other = index + 1; other < user_count; ++other) {
-      world.link_accounts("user" + std::to_string(index), "user" + std::to_string(other));
-    }
-    world.add_device("user" + std::to_string(index));
+    add_device("user" + std::to_string(index), {0, 1 + index % 2});
+    network.run_for(200ms);
   }
-  world.network.run_for(presence_lag_max);
-  std::size_t late_count = user_count * (user_count - 1);
-  for (const PresenceDevice& device : world.devices) {
-    for (const auto& [contact, presence] : device.shown_presence) {
-      late_count -= presence == Presence::online ? 1 : 0;
-    }
-  }
-  return late_count;
+  network.run_for(presence::client_check_interval);
+  EXPECT_EQ(count_displays(*this, Presence::online), user_count * (user_count - 1));
 }
 
-TEST(PresenceUplinkTest, OneMegabitShowsArrivingClientsInTime) {
-  EXPECT_EQ(count_late_contacts(1000), 0);
+/// 120 mutual contacts attach to the only supernode.
+struct PresenceUplinkTest : testing::Test, PresenceNetwork {
+  static constexpr std::size_t user_count = 120;
+  static constexpr std::size_t pair_count = user_count * (user_count - 1);
+
+  void attach_users(std::uint32_t uplink_kbps) {
+    config.supernode.uplink_kbps = uplink_kbps;
+    add_supernodes(1);
+    network.run_for(20s);
+    link_all_users(*this, user_count);
+    for (std::size_t index = 0; index < user_count; ++index) {
+      add_device("user" + std::to_string(index));
+    }
+  }
+};
+
+TEST_F(PresenceUplinkTest, OneMegabitShowsArrivingClientsInTime) {
+  attach_users(1000);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(count_displays(*this, Presence::online), pair_count);
 }
 
-// journal/bug-K16.md
-TEST(PresenceUplinkTest, ExpectedFailureQuarterMegabitShowsArrivingClientsInTime) {
-  EXPECT_EQ(count_late_contacts(256), 0);
+// The records do not fit into presence_lag_max: journal/bug-K16.md
+TEST_F(PresenceUplinkTest, QuarterMegabitShowsTheLateOnesAsUnknown) {
+  attach_users(256);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(count_displays(*this, Presence::online) + count_displays(*this, Presence::unknown),
+            pair_count);
+  network.run_for(4min);
+  EXPECT_EQ(count_displays(*this, Presence::online), pair_count);
 }
 
 }  // namespace

@@ -222,7 +222,7 @@ TEST_F(PresenceQuotaTest, RefusedClientBacksOffPublishesAndShowsNoStalePresence)
   bob.run_command({.kind = CommandKind::set_presence, .presence = Presence::busy});
   ann.run_command({.kind = CommandKind::set_presence, .presence = Presence::away});
   network.run_for(presence_lag_max);
-  EXPECT_EQ(ann.shown_presence["bob"], Presence::offline);
+  EXPECT_EQ(ann.shown_presence["bob"], Presence::unknown);
   EXPECT_EQ(bob.shown_presence["ann"], Presence::away);
 
   int datagram_count = 0;

@@ -87,15 +87,32 @@ TEST_P(CutPathTest, NobodyGoesOfflineAfterAOneWayCutAtLongRoundTrips) {
   expect_everyone_stayed_online();
 }
 
-// journal/bug-pool-partition-breaks-presence.md
-TEST_P(CutPathTest, ExpectedFailureNobodyGoesOfflineWhenThePoolSplitsInTwo) {
+// No record can cross the split: journal/bug-pool-partition-breaks-presence.md
+TEST_P(CutPathTest, ContactsInTheOtherPartOfASplitPoolAreUnknownUntilItHeals) {
   network.filter = [this](const Packet& packet) {
     const Address& destination = packet.destination.address;
     return std::ranges::count(pool, packet.source) == 0 ||
            std::ranges::count(pool, destination) == 0 || packet.source.ip % 2 == destination.ip % 2;
   };
-  network.run_for(2min);
-  expect_everyone_stayed_online();
+  const auto expect_displays = [this](Presence across_split) {
+    for (std::size_t watcher = 0; watcher < devices.size(); ++watcher) {
+      for (std::size_t contact = 0; contact < devices.size(); ++contact) {
+        if (watcher != contact) {
+          ASSERT_EQ(devices[watcher].shown_presence[devices[contact].name],
+                    watcher % 2 == contact % 2 ? Presence::online : across_split)
+              << watcher << ", " << contact;
+        }
+      }
+    }
+  };
+  network.run_for(presence_lag_max);
+  for (int second_count = 0; second_count < 120 && !HasFailure(); ++second_count) {
+    expect_displays(Presence::unknown);
+    network.run_for(1s);
+  }
+  network.filter = {};
+  network.run_for(presence_lag_max);
+  expect_displays(Presence::online);
 }
 
 TEST_P(CutPathTest, CrashBehindTheCutIsShownWithinTheBound) {
@@ -207,9 +224,9 @@ TEST_P(RepeatedRestartTest, StoppedUserGoesOfflineWhileTheWholePoolKeepsRestarti
   EXPECT_EQ(restart_pool_repeatedly(10s), Presence::offline);
 }
 
-// journal/bug-restarting-pool-shows-dead-users-online.md
-TEST_P(RepeatedRestartTest, ExpectedFailureStoppedUserGoesOfflineWithRestartsEvery4Seconds) {
-  EXPECT_EQ(restart_pool_repeatedly(4s), Presence::offline);
+// No member lives long enough to know: journal/bug-restarting-pool-shows-dead-users-online.md
+TEST_P(RepeatedRestartTest, StoppedUserIsUnknownWithRestartsEvery4Seconds) {
+  EXPECT_EQ(restart_pool_repeatedly(4s), Presence::unknown);
 }
 
 /// One group at the bound's round-trip time, with a watcher at each member.

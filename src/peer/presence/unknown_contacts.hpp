@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include "base/lazy.hpp"
+#include "peer/presence/contact_table.hpp"
+
+namespace cedarline::presence {
+
+/// What the index cannot confirm to a client. The default is nothing.
+struct Uncertainty {
+  static constexpr std::uint64_t all_ranges = UINT64_MAX;
+
+  /// As in a Check.
+  std::uint64_t unconfirmed_ranges = 0;
+  bool is_pool_split = false;
+
+  bool operator==(const Uncertainty&) const = default;
+};
+
+/// The contacts that are shown as `unknown` in place of the presence that the client holds. Only
+/// that presence decides, so the display reveals neither an invisible user nor a block.
+class UnknownContacts {
+ public:
+  using PresenceGetter = absl::FunctionRef<Presence(UserId)>;
+
+  bool contains(UserId user) const { return names_->contains(user); }
+
+  /// Shows exactly those of `contacts` as unknown that `uncertainty` covers.
+  void apply_uncertainty(TimePoint now, overlay::Context& context, const ContactTable& contacts,
+                         const Uncertainty& uncertainty, PresenceGetter get_held_presence);
+  /// For a contact whose held presence has changed. The caller emits the event.
+  void erase_contact(UserId user);
+  /// Shows those that are not in `contacts` as offline.
+  void erase_removed_contacts(TimePoint now, overlay::Context& context,
+                              const ContactTable& contacts);
+
+ private:
+  Lazy<absl::btree_map<UserId, std::string>> names_;
+};
+
+}  // namespace cedarline::presence

@@ -1,0 +1,110 @@
+// A client that cannot know a contact's presence says so, and only then.
+#include <gtest/gtest.h>
+
+#include "protocol/presence/lag_bound.hpp"
+#include "support/presence_network.hpp"
+
+namespace cedarline::test {
+namespace {
+
+struct UnknownPresenceTest : testing::Test, PresenceNetwork {
+  UnknownPresenceTest() {
+    add_supernodes(6);
+    network.run_for(1min);
+    link_accounts("ann", "bob");
+    link_accounts("ann", "cat");  // Never signs in.
+    ann = &add_device("ann", {0, 1, 2});
+    bob = &add_device("bob", {3, 4});
+    network.run_for(1min);
+  }
+
+  void isolate_ann() {
+    network.filter = [address = ann->host.address](const Packet& packet) {
+      return packet.source != address && packet.destination.address != address;
+    };
+    network.run_for(network.one_way_delay);  // A Check may be in transit.
+  }
+
+  /// Cuts the paths between the first `count` supernodes and the rest.
+  void split_pool(std::uint32_t count) {
+    network.filter = [this, count](const Packet& packet) {
+      const Address& destination = packet.destination.address;
+      return std::ranges::count(pool, packet.source) == 0 ||
+             std::ranges::count(pool, destination) == 0 ||
+             (packet.source.ip <= count) == (destination.ip <= count);
+    };
+  }
+
+  std::vector<Presence> list_presences() {
+    std::vector<Presence> presences;
+    for (const Contact& contact : ann->run_command({.kind = CommandKind::list_contacts}).contacts) {
+      presences.push_back(contact.presence);
+    }
+    return presences;
+  }
+
+  PresenceDevice* ann = nullptr;
+  PresenceDevice* bob = nullptr;
+};
+
+TEST_F(UnknownPresenceTest, IsolatedClientShowsUnknownUntilItReturns) {
+  isolate_ann();
+  network.run_for(presence::unconfirmed_duration_max);
+  EXPECT_EQ(ann->shown_presence["bob"], Presence::unknown);
+  EXPECT_EQ(ann->shown_presence["cat"], Presence::unknown);
+  EXPECT_EQ(list_presences(), std::vector(2, Presence::unknown));
+  network.run_for(3min);
+  network.filter = {};
+  EXPECT_TRUE(ann->wait_until_shown("bob", Presence::online, 15s));
+  EXPECT_EQ(ann->shown_presence["cat"], Presence::offline);
+  EXPECT_EQ(ann->event_counts["bob"], 3);
+}
+
+TEST_F(UnknownPresenceTest, RemovalAndSignOutEndTheUnknownDisplay) {
+  isolate_ann();
+  network.run_for(presence::unconfirmed_duration_max);
+  ASSERT_FALSE(ann->run_command({.kind = CommandKind::remove_contact, .user = "cat"}).error);
+  EXPECT_EQ(ann->shown_presence["cat"], Presence::offline);
+  ASSERT_EQ(ann->shown_presence["bob"], Presence::unknown);
+  ann->directory.session.reset();
+  ann->client.handle_change(network.now, overlay::Change::signed_out);
+  EXPECT_EQ(ann->shown_presence["bob"], Presence::offline);
+}
+
+TEST_F(UnknownPresenceTest, SuccessiveCrashesOfTheServerShowNothingUnknown) {
+  network.one_way_delay = presence::bound::round_trip / 2;
+  for (std::size_t index = 0; index < 2; ++index) {
+    network.run_for(1min + index * 7s);
+    supernodes[index].crash_process();
+  }
+  network.run_for(2min);
+  EXPECT_EQ(ann->event_counts["bob"], 1);
+  EXPECT_EQ(ann->event_counts["cat"], 0);
+}
+
+TEST_F(UnknownPresenceTest, CrashOfHalfThePoolIsNoSplitWhileTheDirectoryStillCountsIt) {
+  for (std::size_t index = 3; index < 6; ++index) {
+    supernodes[index].host.node = nullptr;
+  }
+  bob->host.node = nullptr;
+  network.run_for(15s);
+  pool.resize(3);
+  EXPECT_TRUE(ann->wait_until_shown("bob", Presence::offline, presence::bound::lapse));
+  network.run_for(2min);
+  EXPECT_EQ(ann->event_counts["bob"], 2);
+  EXPECT_EQ(ann->event_counts["cat"], 0);
+}
+
+TEST_F(UnknownPresenceTest, ClientsLeaveTheSmallerPartOfASplitPool) {
+  split_pool(2);
+  network.run_for(2min);
+  for (int second_count = 0; second_count < 120; ++second_count) {
+    ASSERT_EQ(ann->shown_presence["bob"], Presence::online);
+    ASSERT_EQ(bob->shown_presence["ann"], Presence::online);
+    ASSERT_EQ(ann->shown_presence["cat"], Presence::offline);
+    network.run_for(1s);
+  }
+}
+
+}  // namespace
+}  // namespace cedarline::test
