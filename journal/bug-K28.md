@@ -20,3 +20,12 @@ promote themselves. No safety promise trusts a supernode.
 `ExpectedFailureNewAccountIsNotHandedOutAsASupernodeAtOnce` shows what remains.
 
 **Cost.** `status` understates a supernode with a larger `--supernode-capacity`, so the alert can fire early.
+
+## Outcome
+
+[Standing](supernode-standing.md) now comes from evidence. A new account gets at most one of a sign-in's three supernodes while established ones have room, however many
+accounts its owner has, and one that forwards nothing or is silent is evicted.
+`StandingTest.NewAccountsGetAtMostOneAttachmentWhileEstablishedSupernodesHaveRoom` replaces the expected failure, which demanded that a network's only supernode be withheld.
+
+**The remainder holds for any design.** Take two runs in which a stranger's machine runs the unmodified program until some time, and in one of them lies afterwards.
+Every observer has the same input in both until then. So it gives the machine the same standing in both, and none in both means that users' machines never serve.

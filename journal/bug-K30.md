@@ -14,3 +14,14 @@ address without a wrong guess of its own gives a botnet a guess for each address
 first remedy fails `WrongPasswordsOfOthersAtOneAddressRefuseNoUser`. Enrolled devices resume regardless.
 
 **Test.** The two expected failures of `PasswordGuessingTest`.
+
+## Outcome
+
+The account's limit no longer applies to an IP from which that account has signed in or resumed at this replica (`KnownSources`). That IP keeps its own limit.
+Guesses from elsewhere so delay only a sign-in from a new network, or at a replica that has not seen the account since its start. `PasswordGuessingTest` replaces the two expected failures.
+
+**Rejected, by reasoning: a proof-of-work puzzle past the limit.** A guess already costs its sender an Argon2id hash. A puzzle that a replica can verify cheaply is solved about a thousand times
+faster on a graphics card than on a user's machine. At a difficulty that users can pay, it lifts the account's bound on guesses; at a higher one it is a refusal.
+
+**The remainder holds for any design with passwords alone.** Before the password is checked, a guess and a user's first sign-in from the same IP are the same message, so a replica treats them alike.
+If it checks all of them, guesses have no bound. If it refuses some, an attacker who sends those first makes it refuse the user. That holds for an account's limit and for an address's.

@@ -22,3 +22,11 @@ for a callee.
 **Test.** `ThirdPartyTest`; `ExpectedFailureReceivesNothing` shows what remains.
 
 **Cost.** None for honest calls.
+
+## Local addresses
+
+The worst targets were those that only this peer can reach: its own machine, its LAN, link-local and multicast addresses. A call now sends nothing to one,
+as a direct address, relay or router, unless the peer's replicas or supernodes are in the same scope (`CallContext::may_probe`, `LocalThirdPartyTest`).
+
+Public addresses stay open. The directory could vouch for the other end's IP and for relays, which would leave only other ports of that IP. That was not built: it needs
+an address in each session row, and a call could not move to a new network or relay while the directory is down.

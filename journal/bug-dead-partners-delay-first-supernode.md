@@ -18,3 +18,6 @@ a sample does not show the network's size, so every untested peer of a large net
 `FirewallTest.FewReachablePeersAreElectedWithoutAnyOperatorRunSupernode` over 20 of 144 firewalled peers served too, and some peers had no primary after 45 s.
 
 **Test.** `DeadPartnersTest.ExpectedFailureOnlyEligiblePeerServesWithin1Minute`.
+
+**Outcome.** [A replica's dial-back](bug-small-pool-stays-small.md#outcome-a-replica-dials-back) needs no partner. The expected failure passes as `OnlyEligiblePeerServesWithin1Minute`.
+A peer that accepts no TCP still waits, which the older test now covers.

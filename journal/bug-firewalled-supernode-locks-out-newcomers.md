@@ -35,3 +35,6 @@ the first clients attached after 41, 50, 363 and 839 s. An upgraded partner that
 More frequent reports were not tried: they would change the dial-back partners of tested pools too.
 
 **Test.** `FirewallTest.ExpectedFailureReachablePeerWithUndeliveredDialBacksServesNewClients`.
+
+**Outcome.** [A replica's dial-back](bug-small-pool-stays-small.md#outcome-a-replica-dials-back) gives the public peer its verdict, so it serves or reports as a candidate.
+The expected failure passes as `ReachablePeerWithUndeliveredDialBacksServesNewClients`.

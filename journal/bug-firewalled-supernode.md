@@ -24,3 +24,6 @@ knows nothing of its previous run. It can pass, until its next test 5 to 15 minu
 **Attempt.** Such a peer cannot tell its start from a first one, so every first start was made to wait 5 minutes for its test. The case then
 passed, but at least 14 tests of the election failed: a new network had no tested peer for that time. It was not kept. A dial-back from a
 new port would need no wait, but a peer has one UDP socket, and a firewall that filters by IP alone would admit it.
+
+**Shortened.** If such a peer promotes itself, [auditors](supernode-standing.md) that it has not contacted get no answer, and it is evicted unless it has 8 clients.
+A replica's dial-back over TCP cannot refute reachability, because a router may forward only UDP. The expected failure stays.

@@ -23,3 +23,11 @@ in a large pool, and by peers that do not serve. The test bounds the false share
 **Attempt.** With the small pool's rule in every pool, no false address was passed on. But a supernode then refers clients only to the few that it has
 lately heard from. In `pool-loss` at 12,000 clients, `orphan_recovery_p99` was 10.4 and 3.6 s on seeds 1 and 2, against 3.8 and 3.1 s, and the first run
 failed. It was not kept.
+
+## Large pools
+
+A supernode now merges others' entries only from an introducer that the directory lists, and [asks the directory](supernode-standing.md) about the addresses with its next role report.
+Hearsay still enters the view at once, which is what the attempt above had lost. The expected failure passes as `LargePoolPassesNoFalseAddressOn`.
+
+An account that really serves can still pass false addresses to each supernode once in 10 minutes, or three at a time more often. They stay for about one report
+(`ListedAccountGetsItsFalseAddressesIntoAViewOnlyOnce`). Without the directory, the earlier limits apply.

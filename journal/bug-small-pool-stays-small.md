@@ -46,3 +46,13 @@ wait 8 to 15 s, on purpose.
 A test needs a stranger. Ordinary clients could dial back, which would be a new protocol.
 
 **Test.** `ElectionTest.ExpectedFailureUntestablePeerReplacesTheOnlySupernodeWithin10Seconds`.
+
+## Outcome: a replica dials back
+
+A replica is always a stranger on a new TCP connection, whose source port the peer has never contacted. After an undelivered round, a peer's role report asks for
+that dial-back, and its arrival is the verdict. A second UDP socket would have tested the right protocol, but a firewall that filters by IP admits it, and every transport would need one.
+
+The expected failure passes as `PeerWithoutPartnersReplacesTheOnlySupernodeWithin10Seconds`. A peer whose router forwards only UDP behaves as before. One whose router forwards only TCP passes wrongly,
+until audits or its next test find it.
+
+**Cost.** At most two connections a second from each thread of a replica.
