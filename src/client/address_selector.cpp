@@ -18,6 +18,7 @@ AddressSelector::AddressSelector(runtime::EventLoop& loop, Transport& transport,
       resolver_(resolver),
       on_change_(std::move(on_change)),
       decision_timer_(loop, [this](TimePoint) { apply_answers(); }),
+      tcp_timer_(loop, [this](TimePoint) { send_tcp_requests(); }),
       nonce_(crypto::SecureRandom()()) {}
 
 void AddressSelector::start_round(TimePoint now, const overlay::NetworkConfig& network,
@@ -35,10 +36,15 @@ void AddressSelector::start_round(TimePoint now, const overlay::NetworkConfig& n
       const Address address{ip, network.replicas[index].port};
       candidates_.push_back({host, address, index});
       transport_.send({address}, directory::encode_status_request(nonce_));
-      // Only a silent directory justifies connections, which a network without UDP needs.
-      if (!is_urgent) {
-        transport_.send({address, Protocol::tcp}, directory::encode_status_request(nonce_));
-      }
+    }
+  }
+  tcp_timer_.set_deadline(candidates_.empty() ? no_deadline : now + decision_delay);
+}
+
+void AddressSelector::send_tcp_requests() {
+  for (const Candidate& candidate : candidates_) {
+    if (!answering_ips_.contains(candidate.host)) {
+      transport_.send({candidate.address, Protocol::tcp}, directory::encode_status_request(nonce_));
     }
   }
 }

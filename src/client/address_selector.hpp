@@ -29,12 +29,15 @@ class AddressSelector {
     std::size_t replica_index = 0;
   };
 
+  /// For the hosts that have not answered over UDP.
+  void send_tcp_requests();
   void apply_answers();
 
   Transport& transport_;
   runtime::HostResolver& resolver_;
   std::function<void()> on_change_;
   runtime::Timer decision_timer_;
+  runtime::Timer tcp_timer_;
   std::uint64_t nonce_;
   TimePoint round_time_ = TimePoint::min();
   std::vector<Candidate> candidates_;
