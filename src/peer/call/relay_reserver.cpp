@@ -22,7 +22,8 @@ constexpr Duration fallback_timeout_min = 1500ms;
 /// A call at the low rate is audible, and each request loads a pool that is short of uplink.
 constexpr Duration full_rate_attempt_interval = 1s;
 constexpr Duration spare_retry_interval = 1s;
-constexpr Rate serving_request_rate{.units_per_second = 1, .burst_units = 2};
+/// A mass failure takes some time, so a relay may fail just after its grant.
+constexpr Duration serving_timeout = 1200ms;
 constexpr int parallel_request_count = 3;
 constexpr std::size_t retried_spares_max =
     offers_per_end_max - relays_per_end_max - parallel_request_count;
@@ -126,17 +127,25 @@ void RelayReserver::request_reservation(TimePoint now, Path& path) {
 }
 
 void RelayReserver::handle_serving_supernode(TimePoint now, const Address& supernode) {
-  const PathList own_paths = list_own_paths(false);
-  const auto makes_request_useless = [&](const Path* path) {
-    return path->creation_time >= isolation_time_ && !path->is_revoked &&
-           (path->has_relay_answered || path->remote.address == supernode);
-  };
-  if (!is_isolated() || !context_.peer.config.policy.dual_relays ||
-      std::ranges::any_of(own_paths, makes_request_useless) ||
-      own_paths.size() + list_own_paths(true).size() == offers_per_end_max ||
-      !serving_request_limiter_.try_consume(now, serving_request_rate)) {
+  if (!is_isolated() || !context_.peer.config.policy.dual_relays) {
     return;
   }
+  const PathList own_paths = list_own_paths(false);
+  // Only a request during the isolation has carried a rendezvous token.
+  const auto is_rendezvous = [&](const Path* path) {
+    return path->remote.address == supernode && path->creation_time >= isolation_time_ &&
+           !path->is_revoked;
+  };
+  serving_time_ = std::ranges::any_of(own_paths, is_rendezvous) ? now : serving_time_;
+  const auto* pending = std::ranges::find(own_paths, false, &Path::has_relay_answered);
+  const bool is_full = own_paths.size() + list_own_paths(true).size() == offers_per_end_max;
+  if (now < serving_time_ + serving_timeout || (is_full && pending == own_paths.end())) {
+    return;
+  }
+  if (is_full) {
+    release_relay(now, **pending);
+  }
+  serving_time_ = now;
   reserve_relay(now, supernode);
 }
 
@@ -154,6 +163,7 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
   if (result && result->is_granted()) {
     path->has_relay_answered = true;
     path->is_revoked = false;
+    serving_time_ = path->creation_time >= isolation_time_ ? now : serving_time_;
     path->remote.protocol = result->observed_address() != 0 ? Protocol::udp : Protocol::tcp;
   } else if (path->receive_time == never) {
     // Signals may not get through to name another relay, so two spares wait for room.

@@ -83,8 +83,8 @@ class RelayReserver {
   bool is_pool_full_ = false;
   /// Since when the call has had no path.
   TimePoint isolation_time_ = no_deadline;
-  /// The requests of handle_serving_supernode.
-  RateLimiter serving_request_limiter_;
+  /// When a supernode at which the other end can find this one was last known to serve.
+  TimePoint serving_time_ = never;
   call::Reservation::Purpose purpose_ = call::Reservation::FIRST_PATH;
   TimePoint attempt_time_ = never;
   /// When there was last no supernode left to try.
