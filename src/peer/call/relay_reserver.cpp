@@ -14,7 +14,10 @@ static_assert(spare_lifetime < link_idle_timeout);
 /// The pause after every known supernode has been tried.
 constexpr Duration exhaustion_pause = 1s;
 /// While an uplink is full, every relay seems degraded or unresponsive, and its successor will too.
-constexpr Duration paced_attempt_interval = 8s;
+/// A replacement costs a handshake and several states, which take seconds on the slowest links.
+constexpr Duration paced_attempt_interval = 40s;
+/// The same if the relay itself has asked the call to move.
+constexpr Duration paced_move_interval = 8s;
 /// The round trips of links were measured before the queue formed.
 constexpr Duration paced_timeout_min = 3s;
 /// Covers two unanswered hellos, and then the handshakes over TCP.
@@ -379,8 +382,12 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
                    attempt_time_ + compute_attempt_interval(purpose_, attempt_count_)))) {
     return false;
   }
+  const bool must_move = std::ranges::any_of(paths_, [](const Path& path) {
+    return path.is_own && (path.is_draining || path.is_revoked);
+  });
   if (paths_.is_paced(schedule.now) && !demand.is_isolated &&
-      !schedule.is_due(attempt_time_ + paced_attempt_interval)) {
+      !schedule.is_due(attempt_time_ +
+                       (must_move ? paced_move_interval : paced_attempt_interval))) {
     return false;
   }
   const bool seeks_full_rate = demand.is_rate_limited && !demand.is_isolated;

@@ -66,7 +66,8 @@ void RendezvousSearch::update_search(Schedule& schedule, bool is_isolated) {
       std::ranges::none_of(targets_, &Target::has_answered)) {
     context_.attachments.report_missing_relay(now);
   }
-  for (std::size_t count = 0; count < std::min(targets_per_round_max, targets_.size()); ++count) {
+  const std::size_t count_max = paths_.is_paced(now) ? 1 : targets_per_round_max;
+  for (std::size_t count = 0; count < std::min(count_max, targets_.size()); ++count) {
     // Among new targets, the newest is the most likely to serve.
     Target& target =
         *std::ranges::min_element(targets_.rbegin(), targets_.rend(), {}, &Target::get_due_time);

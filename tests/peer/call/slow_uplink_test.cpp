@@ -88,6 +88,15 @@ TEST_P(SlowUplinkTest, RandomLossOnALongerRouteLimitsNoFramesForLong) {
   EXPECT_GT(measure_delivery(30s), 0.5);
 }
 
+TEST_P(SlowUplinkTest, LinksBelowTheLowRateAreNeverSilentFor10Seconds) {
+  follows_rate = true;
+  start_voice();
+  caller_uplink->set_free_rate(8);
+  callee_uplink->set_free_rate(8);
+  stream_voice(10min);
+  expect_gaps_below(10s);
+}
+
 INSTANTIATE_TEST_SUITE_P(Links, SlowUplinkTest,
                          testing::Combine(testing::Values(15, 90), testing::Values(191, 1000)));
 
