@@ -35,7 +35,9 @@ void Service::set_pool_utilization(double utilization) {
   components_->relay.set_pool_utilization(utilization);
 }
 
-void Service::set_recovery_reserve(double share) { components_->relay.set_recovery_reserve(share); }
+void Service::set_pool_exhausted(bool is_exhausted) {
+  components_->relay.set_recovery_reserve(is_exhausted ? 1 : 0);
+}
 
 void Service::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   if (CallRouter::is_signal(datagram)) {

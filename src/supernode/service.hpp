@@ -17,7 +17,7 @@ class Service final : public overlay::Component, private AttachmentHost::Listene
   AttachmentHost& get_host() { return host_; }
   void start_draining(TimePoint now);
   void set_pool_utilization(double utilization);
-  void set_recovery_reserve(double share);
+  void set_pool_exhausted(bool is_exhausted);
   /// See Peer::prefetch_state.
   void prefetch_state(int depth, std::optional<UserId> sender, PrefetchBatch& batch) const;
 

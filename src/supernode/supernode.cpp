@@ -508,8 +508,9 @@ void Supernode::handle_sample(TimePoint now) {
     service_->get_host().set_supernode_count(sample.supernode_count);
     service_->get_host().set_directory_silent(now, false);
     service_->get_host().set_epoch_floor(sample.epoch_floor);
-    service_->set_recovery_reserve(recovery_reserve_.update_share(
-        now, sample, gossip_.get_view().compute_largest_uplink_share(gossip_.get_own_load())));
+    // The only supernode has no other whose calls it would have to take.
+    service_->set_pool_exhausted(sample.supernode_count > 1 &&
+                                 sample.candidate_count < sample.supernode_count);
     gossip_.get_filter().set_directory_sample(now, sample.supernode_count, sample.supernodes);
     gossip_.add_listings(now, reporter_.get_listing_queries(), sample.listings);
     if (sample.audit_order && context_.config.policy.forwarding_checks) {

@@ -12,7 +12,6 @@
 #include "supernode/host/waiting_meter.hpp"
 #include "supernode/pool/auditor.hpp"
 #include "supernode/pool/pool_gossip.hpp"
-#include "supernode/pool/recovery_reserve.hpp"
 #include "supernode/tunnel/directory_tunnel.hpp"
 #include "supernode/uplink/estimator.hpp"
 
@@ -101,7 +100,6 @@ class Supernode final : public overlay::Component, private link::Handler {
   Auditor auditor_{context_, attachment_port_};
   RoleReporter reporter_;
   FallbackPolicy fallback_;
-  RecoveryReserve recovery_reserve_;
   /// Absent without Context::uplink.
   std::optional<uplink::Estimator> estimator_;
   /// Of the clients that ask while this peer does not serve.

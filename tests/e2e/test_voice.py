@@ -1,15 +1,17 @@
-"""Speaks a WAV file through a relayed call and checks what the other end records."""
+"""The built-in voice: what the other end of a call records, and faults of the sound device."""
 
 import array
 import cmath
 import itertools
 import math
+import os
 import wave
+from collections.abc import Sequence
 from pathlib import Path
 
 import psutil
 
-from driver import Network, connect_call, wait_for_audio
+from driver import Network, connect_call, wait_for_audio, wait_until
 
 # Each tone has a whole number of periods in a frame, so the tones are orthogonal there.
 FREQUENCIES = range(300, 1300, 100)
@@ -19,11 +21,11 @@ AMPLITUDE = 10_000
 AUDIO_GAP_MAX = 0.5
 
 
-def write_tones(path: Path) -> None:
+def write_tones(path: Path, frequencies: Sequence[int] = FREQUENCIES) -> None:
     sample_rate = 16_000
     samples = array.array("h", (
         round(AMPLITUDE * math.sin(2 * math.pi * frequency * index / sample_rate))
-        for frequency in FREQUENCIES
+        for frequency in frequencies
         for index in range(round(FRAMES_PER_TONE * FRAME_SECONDS * sample_rate))))
     with wave.open(str(path), "wb") as output:
         output.setparams((1, 2, sample_rate, 0, "NONE", ""))
@@ -85,3 +87,48 @@ def test_call_survives_the_file_size_limit_of_its_recording(network: Network,
     assert not bob.list_events("call_ended")
     assert bob.stop_process() == 0
     assert FREQUENCIES[0] in detect_tones(recording)
+
+
+def test_speech_passes_a_relay_that_another_call_has_filled(tmp_path: Path) -> None:
+    # At the low rate, Opus keeps only a tone that a voice could have as its pitch.
+    write_tones(tmp_path / "spoken.wav", [400] * 16)
+    with Network(tmp_path, "--replicas", 1, "--supernodes", 0) as network:
+        network.start_user("sam", "--supernode", "always", "--supernode-uplink-kbps", 256)
+        options = ("--relay-only", "--supernode", "never")
+        ann = network.start_user("ann", *options, "--audio-input", tmp_path / "spoken.wav")
+        bob = network.start_user("bob", "--supernode", "never",
+                                 "--audio-output", tmp_path / "received.wav")
+        cat = network.start_user("cat", *options)
+        dan = network.start_user("dan", "--supernode", "never")
+        wait_until(lambda: all(peer.get_status()["callable"] for peer in (ann, bob, cat, dan)), 60)
+        connect_call(cat, dan)
+        wait_for_audio(dan)
+        connect_call(ann, bob)
+        wait_until(lambda: ann.get_status()["audio_frames_sent"] > 18 * FRAMES_PER_TONE)
+        assert bob.stop_process() == 0
+
+    assert detect_tones(tmp_path / "received.wav").count(400) > 10 * FRAMES_PER_TONE
+
+
+def test_sound_device_is_opened_again_after_a_failure(network: Network, tmp_path: Path) -> None:
+    played_file = tmp_path / "device/played.raw"
+    write_tones(tmp_path / "spoken.wav")
+    ann = network.start_user("ann")
+    bob = network.start_user("bob", "--audio-input", tmp_path / "spoken.wav",
+                             "--sound-device", f"file:'{played_file}',raw")
+    connect_call(ann, bob)
+    wait_for_audio(bob, 2 * FRAMES_PER_TONE)
+    played_file.parent.mkdir()
+    wait_until(lambda: played_file.exists() and played_file.stat().st_size > 0)
+
+
+def test_hung_sound_device_blocks_neither_the_call_nor_the_exit(network: Network,
+                                                                tmp_path: Path) -> None:
+    os.mkfifo(tmp_path / "unread")
+    write_tones(tmp_path / "spoken.wav")
+    ann = network.start_user("ann")
+    bob = network.start_user("bob", "--audio-input", tmp_path / "spoken.wav",
+                             "--sound-device", f"file:'{tmp_path / 'unread'}',raw")
+    connect_call(ann, bob)
+    wait_for_audio(ann, 4 * FRAMES_PER_TONE)
+    assert bob.stop_process() == 0

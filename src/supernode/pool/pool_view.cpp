@@ -64,18 +64,6 @@ PoolLoad PoolView::compute_mean_load(const std::optional<PoolLoad>& own_load) co
           .shortage_slot_load = shortage_count / target_count};
 }
 
-double PoolView::compute_largest_uplink_share(const std::optional<PoolLoad>& own_load) const {
-  double largest_kbps = own_load.value_or(PoolLoad{}).uplink_kbps;
-  double total_kbps = largest_kbps;
-  for (const Entry& entry : entries_) {
-    if (entry.load) {
-      largest_kbps = std::max<double>(largest_kbps, entry.load->uplink_kbps);
-      total_kbps += entry.load->uplink_kbps;
-    }
-  }
-  return largest_kbps / total_kbps;
-}
-
 std::optional<Address> PoolView::select_relay(Random& random) const {
   std::optional<Address> selected;
   double weight_sum = 0;

@@ -52,8 +52,6 @@ class PoolView {
 
   /// Returns the weighted mean over the live entries and `own_load`, or zeros if there is none.
   PoolLoad compute_mean_load(const std::optional<PoolLoad>& own_load) const;
-  /// Returns the largest uplink among the same, over their sum.
-  double compute_largest_uplink_share(const std::optional<PoolLoad>& own_load) const;
 
   /// Returns up to `count` live entries at random.
   std::vector<Entry> sample_entries(Random& random, std::size_t count) const;
