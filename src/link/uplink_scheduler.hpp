@@ -59,6 +59,10 @@ class UplinkScheduler final : public Transport {
   std::uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   const SentRates& get_sent_rates() const { return sent_rates_; }
 
+  /// The rate that would clear a lasting backlog of presence, or 0. The relay leaves it free.
+  void set_presence_demand_kbps(double kbps) { presence_demand_kbps_ = kbps; }
+  double get_presence_demand_kbps() const { return presence_demand_kbps_; }
+
   bool is_idle() const { return queued_count_ == 0; }
   bool has_backlog(TrafficClass traffic_class) const;
   /// Returns the age of the oldest queued datagram of the class, or 0.
@@ -96,6 +100,7 @@ class UplinkScheduler final : public Transport {
   bool is_pacing_ = true;
   std::uint64_t sent_byte_count_ = 0;
   SentRates sent_rates_;
+  double presence_demand_kbps_ = 0;
   TimePoint rate_decay_time_;
   TimePoint now_;
   /// When the uplink will have transmitted everything sent so far.

@@ -17,6 +17,7 @@ constexpr double reserved_kbps = 30;
 constexpr Duration burst_delay_max = 10ms;
 /// About the bytes of one subscription in a small pool, or of one broadcast in a large pool.
 constexpr double transfer_size = 48'000;
+constexpr Duration clearing_time = presence_lag_max / 4;
 
 constexpr double to_bytes_per_second(double kbps) { return kbps * 1000 / 8; }
 
@@ -36,6 +37,10 @@ void UplinkBudget::update_rate(TimePoint now, std::uint32_t uplink_kbps, std::si
   // Little's law. The achieved rate means little until the backlog has lasted.
   idle_time_ = std::min(idle_time_, now);
   queue_delay_ = std::min(now - idle_time_, from_seconds(backlog / std::max(sent_rate_, 1.0)));
+  // The slow decay keeps calls from changing their rate with each burst.
+  demand_ = std::max(
+      demand_ * (1 - to_seconds(maintenance_interval) / to_seconds(clearing_time)),
+      queue_delay_ > service_delay_max ? sent_rate_ + backlog / to_seconds(clearing_time) : 0);
 }
 
 void UplinkBudget::charge_at_rate(TimePoint now, std::size_t payload_size, double rate) {

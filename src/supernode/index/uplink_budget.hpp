@@ -22,6 +22,9 @@ class UplinkBudget {
   /// The same without the backlog.
   Duration get_transfer_delay() const { return transfer_delay_; }
 
+  /// Returns the rate that clears a lasting backlog within a quarter of presence_lag_max, or 0.
+  double get_demand_kbps() const { return demand_ * 8 / 1000; }
+
   void charge_datagram(TimePoint now, std::size_t payload_size) {
     charge_at_rate(now, payload_size, rate_);
   }
@@ -43,6 +46,7 @@ class UplinkBudget {
   double rate_max_ = 1;
   double rate_ = 1;
   double sent_rate_ = 0;
+  double demand_ = 0;
   Duration burst_duration_{};
   Duration queue_delay_{};
   Duration transfer_delay_{};

@@ -273,10 +273,12 @@ bool Relay::has_uplink_for_rate_limited_call() const {
 bool Relay::has_uplink_for(call::Reservation::Purpose purpose) const {
   const double load_kbps = purpose == call::Reservation::STANDBY ? load_kbps_ : active_load_kbps_;
   const RelayBudget budget = get_budget();
+  if (purpose == call::Reservation::RECOVERY) {
+    return load_kbps + active_charge_kbps <= budget.ceiling_kbps;
+  }
   return load_kbps + active_charge_kbps <=
-         (purpose == call::Reservation::RECOVERY || (purpose == call::Reservation::FIRST_PATH &&
-                                                     pool_utilization_ >= full_pool_utilization)
-              ? budget.ceiling_kbps
+         (purpose == call::Reservation::FIRST_PATH && pool_utilization_ >= full_pool_utilization
+              ? budget.full_rate_kbps
               : budget.admission_kbps);
 }
 
@@ -402,14 +404,18 @@ void Relay::assign_guarantees(TimePoint now) {
   std::ranges::stable_sort(calls, {}, [](const Reservation* call) {
     return std::tuple(call->guarantee == Guarantee::none, !call->has_fixed_rate, call->guarantee);
   });
-  double free_kbps = get_budget().ceiling_kbps;
+  const RelayBudget budget = get_budget();
+  double free_kbps = budget.ceiling_kbps;
   double upgrade_kbps = free_kbps - static_cast<double>(calls.size()) * low_rate_charge_kbps;
   for (Reservation* reservation : calls) {
     free_kbps -= low_rate_charge_kbps;
     upgrade_kbps -= active_charge_kbps - low_rate_charge_kbps;
-    const Guarantee guarantee = upgrade_kbps >= 0 ? Guarantee::full
-                                : free_kbps >= 0  ? Guarantee::low
-                                                  : Guarantee::none;
+    // A call of a fixed rate would lose frames, so it does not yield to presence.
+    const double presence_kbps =
+        reservation->has_fixed_rate ? 0 : budget.ceiling_kbps - budget.full_rate_kbps;
+    const Guarantee guarantee = upgrade_kbps >= presence_kbps ? Guarantee::full
+                                : free_kbps >= 0              ? Guarantee::low
+                                                              : Guarantee::none;
     if (std::exchange(reservation->guarantee, guarantee) == Guarantee::full &&
         guarantee != Guarantee::full) {
       reservation->grace_expiry = now + call::rate_limit_grace;

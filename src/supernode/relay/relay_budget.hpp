@@ -11,7 +11,9 @@ namespace cedarline::supernode {
 struct RelayBudget {
   /// For calls in progress, which displace all control traffic but call setup and keepalives.
   double ceiling_kbps = 0;
-  /// For new calls and standbys, which displace only a backlog of presence.
+  /// For calls at the full rate. The rest take the low one, so that presence clears its backlog.
+  double full_rate_kbps = 0;
+  /// For new calls and standbys, which displace only a short backlog of presence.
   double admission_kbps = 0;
 };
 
@@ -30,8 +32,13 @@ inline RelayBudget compute_relay_budget(const overlay::Context& context, double 
                               std::min(sent.presence_kbps, presence_share_max * paced_kbps);
   const double storm_reserve_kbps =
       (1 - pool_utilization) * std::min(storm_control_kbps, paced_kbps / 2);
-  return {ceiling_kbps,
-          std::min(ceiling_kbps, paced_kbps - std::max(control_kbps, storm_reserve_kbps))};
+  const double demand_kbps =
+      context.uplink != nullptr ? context.uplink->get_presence_demand_kbps() : 0;
+  // Without a backlog, signalling alone lowers no call's rate.
+  const double full_rate_kbps = std::clamp(
+      paced_kbps - demand_kbps - std::min(sent.signalling_kbps, demand_kbps), 0.0, ceiling_kbps);
+  return {ceiling_kbps, full_rate_kbps,
+          std::min(full_rate_kbps, paced_kbps - std::max(control_kbps, storm_reserve_kbps))};
 }
 
 }  // namespace cedarline::supernode

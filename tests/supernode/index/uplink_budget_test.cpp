@@ -34,6 +34,17 @@ TEST_F(UplinkBudgetTest, RateIsTheBacklogOverItsDeadlineWithinTheUplink) {
   EXPECT_GT(budget.get_delay(), service_delay_max);
 }
 
+TEST_F(UplinkBudgetTest, OnlyALastingBacklogDemandsUplinkOfTheRelay) {
+  measure_rate(5000, 500'000);
+  EXPECT_EQ(budget.get_demand_kbps(), 0);
+  measure_rate(1000, 1'500'000);
+  EXPECT_NEAR(budget.get_demand_kbps(), 770 + 1'500 * 8 / 15.0, 120);
+  for (int count = 0; count < 3; ++count) {
+    measure_rate(1000, 0);
+  }
+  EXPECT_LT(budget.get_demand_kbps(), 50);
+}
+
 TEST_F(UplinkBudgetTest, IdleSupernodeWithAlmostNoUplinkReportsALongDelay) {
   budget.update_rate(now, 40, 0);
   EXPECT_GT(budget.get_transfer_delay(), service_delay_max);

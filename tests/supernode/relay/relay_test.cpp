@@ -183,6 +183,20 @@ TEST_F(RelayTest, ShortUplinkGoesToCallsInProgressThenToNewCallsThenToStandbys) 
   EXPECT_GT(count_received(owner.host.address, MediaType::draining), 0);
 }
 
+TEST_F(RelayTest, BacklogOfPresenceHasTheUplinkBeforeNewCallsButEndsNone) {
+  link::UplinkScheduler uplink(network.add_host({9, 1}), 1000);
+  supernode.context.uplink = &uplink;
+  supernode.relay.set_pool_utilization(1);
+  ASSERT_TRUE(reserve_relay(owner, {0}, call::Reservation::FIRST_PATH));
+  uplink.set_presence_demand_kbps(900);
+  EXPECT_FALSE(reserve_relay(owner, {1}, call::Reservation::FIRST_PATH));
+  EXPECT_TRUE(reserve_relay(owner, {1}, call::Reservation::RECOVERY));
+  start_call(0);
+  EXPECT_EQ(count_received(guest_address, MediaType::packet), 1);
+  uplink.set_presence_demand_kbps(0);
+  EXPECT_TRUE(reserve_relay(owner, {2}, call::Reservation::FIRST_PATH));
+}
+
 TEST_F(RelayTest, RevokesAStandbyThatWouldExceedTheCeilingAtTheLowRate) {
   for (std::uint8_t index = 0; index < 4; ++index) {
     ASSERT_TRUE(reserve_relay(owner, {index}));
