@@ -139,6 +139,11 @@ void IndexConnection::handle_timeout(TimePoint now) {
     state_.expiry_time = now + unconfirmed_duration_max;
     state_.is_expired = true;
     owner_.handle_uncertainty(now, {.unconfirmed_ranges = Uncertainty::all_ranges});
+    // This server has had two Checks to confirm the versions. Another may be able to.
+    if (state_.server != Address{} && now >= state_.selection_time + 2 * client_check_interval &&
+        attachments_.get_attachments().size() > 1) {
+      leave_server(now);
+    }
   }
   if (now >= state_.resume_time) {
     resume_subscription(now);

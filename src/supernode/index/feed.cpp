@@ -356,6 +356,11 @@ bool Feed::send_updates(TimePoint now) {
   released_subscribers_.pop_front();
   Subscriber& subscriber = subscribers_[index];
   subscriber.is_queued = false;
+  // In a storm the queue may never be empty, although no update waits for long.
+  if (subscriber.updates.can_send() && subscriber.updates.is_pass_start()) {
+    subscriber.drain_time =
+        std::max(subscriber.drain_time, std::exchange(subscriber.pass_time, now));
+  }
   if (const Bytes batch =
           subscriber.updates.can_send() ? subscriber.updates.take_batch(owner_) : Bytes{};
       !batch.empty()) {

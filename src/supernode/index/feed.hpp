@@ -98,8 +98,10 @@ class Feed {
     bool is_digest_due = false;
     TimePoint request_time;
     TimePoint check_time;
-    /// When it last had every update that the owner can send.
+    /// It has acknowledged every update that was queued then.
     TimePoint drain_time = TimePoint::min();
+    /// When the current pass over the queued users began.
+    TimePoint pass_time = TimePoint::min();
     UpdateStream updates{Granularity::content};
 
     /// Returns false for a retransmission.

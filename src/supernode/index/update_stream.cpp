@@ -34,6 +34,11 @@ bool UpdateStream::can_send() const {
          (!is_round_open() || queues_->pending.rbegin()->first > last_sent_user_);
 }
 
+bool UpdateStream::is_pass_start() const {
+  return !is_round_open() &&
+         (last_sent_user_ == UserId{} || queues_->pending.rbegin()->first <= last_sent_user_);
+}
+
 Bytes UpdateStream::take_batch(const RecordSource& source) {
   auto& pending = queues_.get_mutable().pending;
   // Resuming after the last user serves every user in turn.

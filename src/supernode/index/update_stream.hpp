@@ -32,6 +32,8 @@ class UpdateStream {
   bool is_empty() const { return !queues_.is_allocated(); }
   bool is_round_open() const { return in_flight_count_ > 0; }
   bool can_send() const;
+  /// Returns whether the next batch begins a pass over all queued users. Requires can_send.
+  bool is_pass_start() const;
 
   /// Returns the next batch, which must be acknowledged unless it is empty. Requires can_send.
   Bytes take_batch(const RecordSource& source);

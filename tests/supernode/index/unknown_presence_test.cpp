@@ -82,6 +82,26 @@ TEST_F(UnknownPresenceTest, SuccessiveCrashesOfTheServerShowNothingUnknown) {
   EXPECT_EQ(ann->event_counts["cat"], 0);
 }
 
+TEST_F(UnknownPresenceTest, QueueThatIsShortButNeverEmptyShowsNothingUnknown) {
+  constexpr int contact_count = 20;
+  std::vector<PresenceDevice*> contacts;
+  for (int index = 0; index < contact_count; ++index) {
+    link_accounts("dan", "user" + std::to_string(index));
+    contacts.push_back(&add_device("user" + std::to_string(index)));
+  }
+  link_accounts("dan", "cat");
+  PresenceDevice& dan = add_device("dan", {0});
+  network.one_way_delay = presence::bound::round_trip / 2;
+  for (int step = 0; step < 1500; ++step) {
+    const Presence presence = step / contact_count % 2 == 0 ? Presence::away : Presence::busy;
+    contacts[step % contact_count]->client.handle_command(
+        network.now, {}, {.kind = CommandKind::set_presence, .presence = presence});
+    network.run_for(70ms);
+  }
+  EXPECT_GT(dan.event_counts["user0"], 10);  // Changes coalesce.
+  EXPECT_EQ(dan.event_counts["cat"], 0);
+}
+
 TEST_F(UnknownPresenceTest, CrashOfHalfThePoolIsNoSplitWhileTheDirectoryStillCountsIt) {
   for (std::size_t index = 3; index < 6; ++index) {
     supernodes[index].host.node = nullptr;
