@@ -93,3 +93,12 @@ With real processes behind `tc tbf`, one run of 90 s each, the longest silence a
 
 **Open.** Below about 30 kbit/s over real TCP, or 25 over UDP, a call can be silent for 10 s or end.
 `VerySlowUplinkTest.ExpectedFailureLinkOfFiveFramesASecondIsNeverSilentFor10Seconds` shows it at 8 kbit/s.
+
+## The low rate
+
+[The low rate](low-rate.md) replaces skipped frames, and that entry has the sweep. From 20 kbit/s, about 90% of the frames arrive. An application that follows the rate event was never
+silent for 10 s from 8 kbit/s over UDP, or from 15 over TCP (`SlowUplinkTest.LowRateCarriesTheSpeechOfTwoSlowEnds`, `LowRateCarriesTheSpeechOfATcpEnd`,
+`LinksBelowTheLowRateAreNeverSilentFor10Seconds`).
+
+**Still open.** Below that over TCP, and below 20 kbit/s for an application that ignores the event, a call can be silent for 10 s or end; the expected failure stays.
+Real TCP behind a slow link was not measured again. It now has a sixth of the segments to acknowledge.

@@ -49,3 +49,11 @@ One promoted client with a slow link would likewise cap a network with one large
 A relay always admits one call, so uplinks below about 350 kbit/s have no reserve. Calls that ring at
 the same time, direct calls that later need a relay, and callees of commit ff51f76 can take from the reserve.
 Calls beyond the reserve now [skip frames](bug-calls-drop-in-saturated-pool.md), and that entry has the causes of the drops above.
+
+## The reserve is gone
+
+At [the low rate](low-rate.md) a relay carries 4.5 times as many calls, so a full pool survives the loss of over 70% of its uplink without a reserve. The proof above assumed 133 kbit/s for each call.
+With the low rate and the reserve, `relay-capacity` failed 1.9, 1.1 and 0% of its calls on seeds 3, 4 and 5; without the reserve, none. The tester's script connects all 18 calls and loses none.
+
+`FullPoolTest.EveryCallKeepsItsSpeechAfterTheLossOfFiveOfEightRelays` replaces the tests of the reserve. A pool without candidates still says so in its refusals, so that a refused call does not ring and then
+force the low rate on others.

@@ -57,3 +57,9 @@ None of the changes was kept. The two limits are [what keeps a call alive on a s
 An unprivileged process can by default choose only Reno or the system's algorithm, and Reno gained little.
 
 `SharedQueueTest.ExpectedFailureDeepQueueOfAnUploadCostsNoFrame` shows the first cause: 16% of a minute's frames over TCP, and 12% over UDP. The emulator has no congestion window.
+
+## The low rate
+
+The trial now uses [the low rate](low-rate.md), and a queue that loses nothing never limits a call below it. So the trial costs quality, and no frame:
+`SharedQueueTest.DeepQueueOfAnUploadCostsNoFrame` was the expected failure, and passes with an application that follows the rate event.
+One that ignores it lost 7% of that minute's frames, against 12 to 16%. The kernel's window and the stalls of real TCP were not measured again.

@@ -1,0 +1,33 @@
+# A call was silent for 10 s after the loss of the whole pool
+
+**Found by** a model, with `simulate scenarios/cases/pool-loss-drops-call.toml --media-sample 0.1`.
+
+**Causes,** from traces of each call that had no path.
+
+1. Every relay and spare was dead. Each end had a new relay after 3 to 5 s, but could name it only by a signal. That needs the other end to attach and update its
+   location hint, and this end to fetch that hint, at intervals that had grown to 4 s.
+2. The directory lists a dead supernode as on time for 7 s, so a sample of eight could have no live one. The next came 2 s later.
+3. An end released its only live relay to try another address.
+4. A spare could grant a reservation and then die, within the second that the failure took.
+
+## Options
+
+| Option | Result, on seeds 827032 and 1 to 5 |
+|---|---|
+| Version 0.2 | One drop. Silences of running calls: median 4.8 s, p90 6.2 s, longest 12.8 s |
+| The low rate alone | Two drops |
+| One ordered list of relays that both ends derive | Not built. A list agreed during the call dies with the pool, as the spares do. Afterwards the ends have independent caches of 16, so no common order exists, and trying all is cheap. |
+| Signals to random known supernodes, and lookups that restart on a new attachment | Two drops. Both need the other end to have attached, and most draws were dead. |
+| The rendezvous, and the fix of cause 3 | Median 4.7 s, p90 5.7 s, longest 10.3 s |
+| And the last reporter in each sample | No drop. Median 4.4 s, p90 5.6 s, longest 9.9 s |
+
+The rendezvous keeps the aim of the list, a meeting without a signal: both ends derive the *token* for any address, instead of the addresses. With cause 4 fixed too,
+eleven seeds had no drop, and their longest silence was 9.4 s.
+
+**Tests.** `CallTest.EndsMeetInANewPoolWithoutASignal`, `RelayTest.RendezvousReachesOnlyTheOwnerAtABoundedRateWhileItsReservationLasts` and
+`SupernodeSampleTest.NamesTheFirstSupernodeOfANewPoolAmongTheDeadOnes`.
+
+**Cost.** An end without a path sends up to 16 datagrams a second for 10 s, and two afterwards, also if the other end has crashed.
+
+**The margin is small.** The longest silences are of ends on slow links whose calls send few frames: 2.3 s pass before they notice the loss, and 3 s more before the directory names
+a live supernode. A relay-only end does not search. About 2% of the scenario's calls still fail, because they are dialled while no supernode is known.
