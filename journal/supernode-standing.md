@@ -19,6 +19,8 @@ seats in the presence index, and their empty slots counted as capacity. On seed 
 - **The directory picks the target.** A keyed hash of the auditor's /24 and the 4 s period selects four supernodes, and the first that needs an audit is
   ordered, with a token. More accounts or more reports from one /24 so bring no more choices. Orders kept in the pool's state were rejected: a restarted replica
   would order other audits than the rest, and ignore their results.
+- **A supernode that advertises another /24 than its source's audits nobody.** A private source may choose its listed address freely, and at first had a vote for each.
+- **Only established supernodes vote on an established one**, and its own /24 has a vote too. At first neither held, so two new accounts could evict all of an operator's supernodes in one rack.
 - **A round lasts at least 5 s.** A false vote needs no measurement, and would otherwise always arrive first.
 - **A verdict is reached at the supernode's own report**, and a gap of 7 s in its reports discards the votes. An auditor needs 9 s to call a target silent.
   A restart therefore evicts nobody.
@@ -42,6 +44,8 @@ seats in the presence index, and their empty slots counted as capacity. On seed 
 
 **Wrong guess.** An eviction was remembered only as long as the address was queried, and only addresses in the view were. The evicted supernode so returned to the
 gossip each minute, which `EvictedSupernodeThatKeepsServingGetsNoReferrals` caught.
+
+A restarted replica at first answered listing queries before the pool had reported again. Every supernode would then have distrusted its introducers.
 
 **Cost.** By calculation: about five audits of each supernode in two minutes, each with a handshake, and 42 more bytes in each role report, together under 1 kbit/s.
 Control traffic was not measured again. The preference for established supernodes has run only in unit tests, because no scenario lasts an hour before its storm.

@@ -73,9 +73,16 @@ void RoleReportService::complete_reply(TimePoint now, UserId user, const Address
   }
   reply.set_observed_address(address.to_integer());
   reply.set_is_evicted(pool.get_listing(address) == Listing::evicted);
-  for (const std::uint64_t query : report.listing_queries()) {
-    reply.mutable_listings()->push_back(
-        static_cast<char>(pool.get_listing(wire::to_address(query))));
+  // Otherwise a restart would make every supernode distrust its honest introducers.
+  if (pool.is_complete()) {
+    for (const std::uint64_t query : report.listing_queries()) {
+      reply.mutable_listings()->push_back(
+          static_cast<char>(pool.get_listing(wire::to_address(query))));
+    }
+  }
+  // Each subnet has one vote, and a private source could advertise any number of them.
+  if (get_subnet(address) != get_subnet(source)) {
+    return;
   }
   const std::int64_t period = get_audit_period(now);
   if (const auto target = pool.select_audit_target(

@@ -31,7 +31,8 @@ constexpr std::size_t complaints_max = 8;
 
 }  // namespace
 
-Standing StandingTable::add_report(Duration time, const Address& supernode, const Claims& claims) {
+Standing StandingTable::add_report(Duration time, const Address& supernode, bool is_established,
+                                   const Claims& claims) {
   if (get_listing(time, supernode) == Listing::evicted) {
     return Standing::evicted;
   }
@@ -41,6 +42,7 @@ Standing StandingTable::add_report(Duration time, const Address& supernode, cons
     record = {.start_time = time, .round_time = time};
   }
   record.report_time = time;
+  record.is_established |= is_established;  // Another account may advertise the same address.
   if (evaluate_votes(time, record, claims)) {
     records_.erase(position);
     eviction_end_times_[supernode] = time + eviction_duration;
@@ -82,26 +84,26 @@ bool StandingTable::evaluate_complaints(Duration time, Record& record, const Cla
          ip_count > claims.client_count;
 }
 
-bool StandingTable::needs_audit(Duration time, const Address& auditor,
+bool StandingTable::needs_audit(Duration time, const Auditor& auditor,
                                 const Address& target) const {
   const auto position = records_.find(target);
-  if (position == records_.end() || get_subnet(auditor) == get_subnet(target)) {
+  if (position == records_.end()) {
     return false;
   }
   const Record& record = position->second;
-  return time >= record.round_time && time - record.report_time <= report_overdue_age &&
-         record.votes.size() < votes_max &&
-         std::ranges::count(record.votes, get_subnet(auditor), &Vote::subnet) == 0 &&
+  return (auditor.is_established || !record.is_established) && time >= record.round_time &&
+         time - record.report_time <= report_overdue_age && record.votes.size() < votes_max &&
+         std::ranges::count(record.votes, get_subnet(auditor.address), &Vote::subnet) == 0 &&
          std::cmp_less(std::ranges::count(record.votes, AuditOutcome::forwards, &Vote::outcome),
                        sufficient_vote_count);
 }
 
-void StandingTable::add_audit(Duration time, const Address& auditor, const Address& target,
+void StandingTable::add_audit(Duration time, const Auditor& auditor, const Address& target,
                               AuditOutcome outcome) {
   if (needs_audit(time, auditor, target)) {
     Record& record = records_.at(target);
     record.round_time = record.votes.empty() ? time : record.round_time;
-    record.votes.push_back({get_subnet(auditor), outcome});
+    record.votes.push_back({get_subnet(auditor.address), outcome});
   }
 }
 

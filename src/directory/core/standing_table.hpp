@@ -1,6 +1,6 @@
 // The evidence about each supernode's address. Invariants:
 //  - Only audits evict. Each /24 has one vote, and an eviction needs at least two votes, and more
-//    than two thirds of a round's.
+//    than two thirds of a round's. Only established supernodes vote on an established one.
 //  - Clients' complaints only make a supernode unreachable, which ranks it last and ends as soon
 //    as it has as many clients as there are complaining IPs.
 //  - A verdict is reached only at the supernode's own report, from evidence of the same unbroken
@@ -31,8 +31,14 @@ class StandingTable {
     bool has_free_slots = false;
   };
 
-  Standing add_report(Duration time, const Address& supernode, const Claims& claims);
-  void add_audit(Duration time, const Address& auditor, const Address& target,
+  struct Auditor {
+    Address address;
+    bool is_established = false;
+  };
+
+  Standing add_report(Duration time, const Address& supernode, bool is_established,
+                      const Claims& claims);
+  void add_audit(Duration time, const Auditor& auditor, const Address& target,
                  AuditOutcome outcome);
   /// The directory named `supernode` to `user`, who has no attachment and asks from `source`.
   void add_complaint(Duration time, const Address& supernode, UserId user, const Address& source);
@@ -40,7 +46,7 @@ class StandingTable {
   void erase_expired_records(Duration time);
 
   /// Returns whether a vote of `auditor` on `target` is needed.
-  bool needs_audit(Duration time, const Address& auditor, const Address& target) const;
+  bool needs_audit(Duration time, const Auditor& auditor, const Address& target) const;
   Listing get_listing(Duration time, const Address& address) const;
   std::uint32_t get_eviction_count() const {
     return static_cast<std::uint32_t>(eviction_end_times_.size());
@@ -62,6 +68,7 @@ class StandingTable {
     Duration report_time{};
     /// When the next round of audits begins or, once there are `votes`, when the first arrived.
     Duration round_time{};
+    bool is_established = false;
     std::vector<Vote> votes;
     std::vector<Complaint> complaints;
   };

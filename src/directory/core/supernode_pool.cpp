@@ -85,7 +85,7 @@ void SupernodePool::evaluate_evidence(Member& member, const proto::RoleReport& r
     return;
   }
   const Standing standing = standings_.add_report(
-      time_, member.address,
+      time_, member.address, member.is_established,
       {.client_count = report.client_count(), .has_free_slots = member.free_slot_count > 0});
   if (standing == Standing::evicted) {
     uptimes_.erase_entry(member.user);
@@ -100,7 +100,8 @@ void SupernodePool::evaluate_evidence(Member& member, const proto::RoleReport& r
     member.free_slot_count = 0;
   }
   if (report.has_audit()) {
-    standings_.add_audit(time_, member.address, wire::to_address(report.audit().target()),
+    standings_.add_audit(time_, {member.address, member.is_established},
+                         wire::to_address(report.audit().target()),
                          static_cast<AuditOutcome>(report.audit().outcome()));
   }
 }
@@ -118,14 +119,18 @@ std::optional<Address> SupernodePool::select_audit_target(UserId auditor,
   if (position == supernode_indices_.end()) {
     return std::nullopt;
   }
+  const Member& member = supernodes_[position->second];
   for (std::size_t index = 0; index < audit_choice_count; ++index) {
     const Address& target = supernodes_[(choice + index) % supernodes_.size()].address;
-    if (standings_.needs_audit(time_, supernodes_[position->second].address, target)) {
+    if (target != member.address &&
+        standings_.needs_audit(time_, {member.address, member.is_established}, target)) {
       return target;
     }
   }
   return std::nullopt;
 }
+
+bool SupernodePool::is_complete() const { return time_ >= supernode_report_lifetime; }
 
 Listing SupernodePool::get_listing(const Address& address) const {
   const Listing listing = standings_.get_listing(time_, address);
@@ -264,7 +269,7 @@ AddressSample SupernodePool::sample_partners(Random& random, UserId requester) c
 
 std::uint32_t SupernodePool::get_supernode_count() const {
   const auto count = static_cast<std::uint32_t>(supernodes_.size());
-  return time_ < supernode_report_lifetime ? std::max(count, restored_supernode_count_) : count;
+  return is_complete() ? count : std::max(count, restored_supernode_count_);
 }
 
 void SupernodePool::fill_status(ReplicaStatus& status) const {

@@ -38,6 +38,8 @@ class SupernodePool {
   }
   /// Returns a supernode for `auditor` to test, among a few that `choice` selects.
   std::optional<Address> select_audit_target(UserId auditor, std::uint64_t choice) const;
+  /// Returns whether every supernode has had the time to report since this replica started.
+  bool is_complete() const;
   /// An eviction is suspended while the pool is empty.
   Listing get_listing(const Address& address) const;
   Duration get_observed_uptime(UserId user) const { return uptimes_.get_uptime(user); }

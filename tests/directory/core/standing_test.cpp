@@ -145,6 +145,37 @@ TEST_F(StandingTest, AccountsOfOneSubnetEvictNobodyEvenAsTheOnlyAuditors) {
   EXPECT_EQ(get_status().supernode_count, 13);
 }
 
+TEST_F(StandingTest, AdvertisedAddressesGiveOneHostNoMoreVotes) {
+  add_supernodes(1);
+  for (std::uint16_t index = 1; index <= 6; ++index) {
+    supernodes.push_back({add_user_at({0xc0a80001, index})});
+    supernodes.back().report.advertised_address = make_address();
+  }
+  fail_first_supernode(AuditOutcome::drops);
+  run_reports(5min);
+  EXPECT_EQ(get_status().supernode_count, 7);
+}
+
+TEST_F(StandingTest, NewAccountsInManySubnetsCannotEvictAnEstablishedSupernode) {
+  add_supernodes(1);
+  run_reports(directory::established_uptime + 8s);
+  add_supernodes(10);
+  fail_first_supernode(AuditOutcome::drops);
+  run_reports(10min);
+  EXPECT_EQ(get_status().supernode_count, 11);
+}
+
+TEST_F(StandingTest, RestartedReplicasCallNoSupernodeUnknown) {
+  add_supernodes(2);
+  supernodes[0].report.listing_queries = {Address{1, 1}};
+  run_reports(20s);
+  ASSERT_THAT(supernodes[0].sample.listings, testing::ElementsAre(Listing::unknown));
+  cluster.restart_replicas();
+  network.run_for(2s);
+  send_report(supernodes[0]);
+  EXPECT_THAT(supernodes[0].sample.listings, testing::IsEmpty());
+}
+
 TEST_F(StandingTest, VotesWithoutAnOrderCountForNothing) {
   add_supernodes(5);
   for (int round = 0; round < 20; ++round) {
