@@ -64,3 +64,13 @@ The supernode does not report unasked, which would need it to remember each repl
 
 `DeviceLearnsOfItAlthoughThoseSupernodesRestart` was the expected failure. `DeviceLearnsOfItAlthoughThoseSupernodesDie` and
 `ResumeIsAnnouncedAlthoughTheSupernodeOfItsLookupIsSilent` are new, as is the variant `TAKEN_IS_STORED` of `models/takeovers.pml`.
+
+`sharp-storm` at 3,000 clients, simulated, seeds 1 to 3. No call failed.
+
+| | Before | After |
+|---|---|---|
+| `directory_datagrams_per_second` | 182, 175, 183 | 193, 197, 188 |
+| `directory_amplification` | 1.15, 1.03, 1.08 | 1.16, 1.13, 1.06 |
+| `supernode_control_kbps_mean` | 249, 250, 254 | 262, 253, 268 |
+
+The added datagrams explain about 1 kbit/s of the last row. The rest was not traced, and may be chance.
