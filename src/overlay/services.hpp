@@ -68,6 +68,8 @@ struct RoleReport {
   /// See PeerConfig. The token is that of the last address challenge.
   Address advertised_address;
   std::uint64_t address_token = 0;
+  /// If not 0, it asks the replica for a dial-back.
+  std::uint64_t dial_back_nonce = 0;
 };
 
 /// Encrypts one user's presence. Only that user, and mutual contacts that the user does not block,

@@ -117,13 +117,7 @@ bool Supernode::admit_link_datagram(TimePoint now, std::uint8_t type) const {
 void Supernode::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {
   const auto header = wire::parse_header(datagram);
   if (header && header->family == wire::Family::reachability) {
-    if (const auto token = directory::parse_address_challenge(datagram)) {
-      address_token_ = is_address_pending() ? *token : address_token_;
-      return;
-    }
-    const bool was_reachable = reachability_.is_reachable();
-    reachability_.handle_datagram(source, datagram);
-    tick_time_ = reachability_.is_reachable() == was_reachable ? tick_time_ : now;
+    handle_reachability_datagram(now, source, datagram);
   } else if (header && header->family == wire::Family::tunnel) {
     tunnel_.handle_datagram(now, source, datagram);
   } else if (header && header->family == wire::Family::uplink && estimator_) {
@@ -137,6 +131,20 @@ void Supernode::handle_datagram(TimePoint now, const Endpoint& source, ByteView 
     service_->handle_datagram(now, source, datagram);
   } else {
     ++context_.drops.unauthenticated;
+  }
+}
+
+void Supernode::handle_reachability_datagram(TimePoint now, const Endpoint& source,
+                                             ByteView bytes) {
+  const auto datagram = directory::parse_reachability_datagram(bytes);
+  if (!datagram) {
+    ++context_.drops.malformed;
+  } else if (datagram->type == directory::ReachabilityType::address_challenge) {
+    address_token_ = is_address_pending() ? datagram->token : address_token_;
+  } else {
+    const bool was_reachable = reachability_.is_reachable();
+    reachability_.handle_dial_back(source, datagram->token);
+    tick_time_ = reachability_.is_reachable() == was_reachable ? tick_time_ : now;
   }
 }
 
@@ -436,7 +444,8 @@ std::uint32_t Supernode::count_ordinary_clients() const {
 overlay::RoleReport Supernode::build_report(TimePoint now) const {
   overlay::RoleReport report{.role = role_,
                              .advertised_address = context_.config.advertised_address,
-                             .address_token = address_token_};
+                             .address_token = address_token_,
+                             .dial_back_nonce = reachability_.get_directory_nonce()};
   if (!service_) {
     return report;
   }

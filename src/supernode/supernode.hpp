@@ -50,6 +50,7 @@ class Supernode final : public overlay::Component, private link::Handler {
  private:
   /// Takes Channel::attachment_server in every role, so that a former supernode refers clients on.
   void handle_message(TimePoint now, const link::Message& message) override;
+  void handle_reachability_datagram(TimePoint now, const Endpoint& source, ByteView bytes);
   void handle_sample(TimePoint now);
   void handle_address_change(TimePoint now, const Address& address);
   Reachability::Partners list_dial_back_partners(TimePoint now);

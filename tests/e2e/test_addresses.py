@@ -1,6 +1,7 @@
-"""Hosts that have several addresses, of which clients reach only one."""
+"""Addresses that only some hosts reach: of supernodes, of replicas' names, and behind NATs."""
 
 import json
+import signal
 import sys
 from pathlib import Path
 
@@ -77,9 +78,22 @@ def check_replica_name_with_dead_addresses(network: NatNetwork) -> None:
     network.start_client("public")
 
 
+def check_replica_tests_the_last_eligible_peer(network: NatNetwork) -> None:
+    network.start_directory()
+    network.start_supernodes()
+    peers = {}
+    for nat_class in ("cone", "public"):
+        client = network.start_client(nat_class)
+        user = client.get_status()["user"]
+        client.stop_process(signal.SIGKILL)
+        peers[nat_class] = network.start_device(user, user, "--supernode", "automatic")
+    wait_until(lambda: peers["public"].get_status()["role"] == "supernode", 120)
+    assert peers["cone"].get_status()["role"] == "client"
+
+
 CHECKS = {check.__name__.removeprefix("check_"): check for check in (
     check_unreachable_supernode_fails_status, check_advertised_supernode_carries_calls,
-    check_replica_name_with_dead_addresses)}
+    check_replica_name_with_dead_addresses, check_replica_tests_the_last_eligible_peer)}
 
 
 @pytest.mark.parametrize("check_name", CHECKS)

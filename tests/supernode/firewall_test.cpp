@@ -259,7 +259,7 @@ TEST_F(FirewallTest, ClientsThatAFullPoolRefusesAskNoPartner) {
   EXPECT_EQ(partner_fetch_count, 0);
 }
 
-TEST_F(FirewallTest, ExpectedFailureReachablePeerWithUndeliveredDialBacksServesNewClients) {
+TEST_F(FirewallTest, ReachablePeerWithUndeliveredDialBacksServesNewClients) {
   measures_uplinks = true;
   const Machine& firewalled = *add_firewalled_peers(1).front();
   ASSERT_TRUE(network.run_until([&] { return firewalled.get_role() == Role::supernode; }, 60s));
@@ -285,6 +285,7 @@ TEST_F(FirewallTest, ExpectedFailureReachablePeerWithUndeliveredDialBacksServesN
 struct FirewalledPoolTest : FirewallTest, testing::WithParamInterface<int> {};
 
 TEST_P(FirewalledPoolTest, OnlyReachablePeerServesNewClientsThatReachNoListedSupernode) {
+  accepts_tcp = [](const Address&) { return false; };  // So the reachable peer stays untested.
   measures_uplinks = true;  // The supernode's probes open its firewall to the listed partners.
   const Machine& firewalled = *add_firewalled_peers(1).front();
   ASSERT_TRUE(network.run_until([&] { return firewalled.get_role() == Role::supernode; }, 60s));

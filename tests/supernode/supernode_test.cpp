@@ -230,7 +230,7 @@ TEST_F(ElectionTest, PeersThatStartFarApartTestEachOtherAndGrowASmallPool) {
 }
 
 // journal/bug-small-pool-stays-small.md
-TEST_F(ElectionTest, ExpectedFailureUntestablePeerReplacesTheOnlySupernodeWithin10Seconds) {
+TEST_F(ElectionTest, PeerWithoutPartnersReplacesTheOnlySupernodeWithin10Seconds) {
   Machine& supernode = *add_supernodes(1).front();
   const Machine& peer = *add_stable_peers(1).front();
   network.run_for(5min);

@@ -46,6 +46,12 @@ struct PoolRegistry {
     if (const auto target = audit_targets.extract(reporter)) {
       sample.audit_order = {target.mapped()};
     }
+    if (report.dial_back_nonce != 0 && accepts_tcp(reporter)) {
+      const wire::Writer dial_back = directory::encode_reachability_datagram(
+          {directory::ReachabilityType::dial_back, report.dial_back_nonce});
+      network.send_packet(
+          {Address{0x7f00'0001, 1}, {reporter, Protocol::tcp}, to_bytes(dial_back.get_view())});
+    }
     if (report.audit_result) {
       audit_outcomes.push_back(report.audit_result->outcome);
     }
@@ -75,6 +81,8 @@ struct PoolRegistry {
   std::map<UserId, std::uint64_t> epochs;
   /// Peers whose directory requests fail.
   std::function<bool(const Address&)> is_cut_off = [](const Address&) { return false; };
+  /// Peers that a replica's dial-back can reach, unless the network's filter drops it.
+  std::function<bool(const Address&)> accepts_tcp = [](const Address&) { return true; };
   /// Eligible peers then run the estimator. Nothing else passes their scheduler.
   bool measures_uplinks = false;
   int sign_in_count = 0;

@@ -43,8 +43,9 @@ class ReplySender {
   void send_rejection(const Requester& requester, DatagramType type, std::uint32_t network_serial);
 
   /// It is smaller than the role report that causes it.
-  void send_address_challenge(const Address& address, std::uint64_t token) {
-    transport_.send({address}, encode_address_challenge(token).get_view());
+  void send_reachability_datagram(const Endpoint& destination,
+                                  const ReachabilityDatagram& datagram) {
+    transport_.send(destination, encode_reachability_datagram(datagram).get_view());
   }
 
  private:

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration audit_period = 4s;
 /// Covers the longest audit and the wait for the next report.
 constexpr std::int64_t token_period_count = 6;
+/// Of one front end. Each holds a descriptor until its connection fails or is idle. Only small
+/// networks need them: in a large one, peers test each other.
+constexpr Rate dial_back_rate{.units_per_second = 2, .burst_units = 20};
 
 }  // namespace
 
@@ -63,13 +66,19 @@ proto::PoolMember RoleReportService::build_member(TimePoint now, UserId user, co
 }
 
 void RoleReportService::complete_reply(TimePoint now, UserId user, const Address& source,
-                                       const proto::RoleReport& report, proto::Pool& reply) const {
+                                       const proto::RoleReport& report, proto::Pool& reply) {
   const SupernodePool& pool = context_.state.get_pool();
   const Address address = select_address(user, source, report);
   if (const Address advertised = wire::to_address(report.advertised_address());
       advertised != Address{} && advertised != address) {
-    context_.sender.send_address_challenge(advertised,
-                                           compute_tag(Purpose::address_proof, user, advertised));
+    context_.sender.send_reachability_datagram(
+        {advertised}, {ReachabilityType::address_challenge,
+                       compute_tag(Purpose::address_proof, user, advertised)});
+  }
+  // A new connection comes from a port that the peer has never contacted, so no NAT admits it.
+  if (report.dial_back_nonce() != 0 && dial_back_limiter_.try_consume(now, dial_back_rate)) {
+    context_.sender.send_reachability_datagram(
+        {address, Protocol::tcp}, {ReachabilityType::dial_back, report.dial_back_nonce()});
   }
   reply.set_observed_address(address.to_integer());
   reply.set_is_evicted(pool.get_listing(address) == Listing::evicted);

@@ -13,9 +13,10 @@ class RoleReportService {
   /// Returns what the log records of `report`, which came from the validated `source`.
   proto::PoolMember build_member(TimePoint now, UserId user, const Address& source,
                                  const proto::RoleReport& report) const;
-  /// Call with the state's lock. It challenges an advertised address that has no proof.
+  /// Call with the state's lock. It challenges an advertised address that has no proof, and dials
+  /// back.
   void complete_reply(TimePoint now, UserId user, const Address& source,
-                      const proto::RoleReport& report, proto::Pool& reply) const;
+                      const proto::RoleReport& report, proto::Pool& reply);
 
  private:
   enum class Purpose : std::uint8_t { address_proof, audit_choice, audit_token };
@@ -28,6 +29,7 @@ class RoleReportService {
 
   ServiceContext context_;
   crypto::ShortKey key_;
+  RateLimiter dial_back_limiter_;
 };
 
 }  // namespace cedarline::directory

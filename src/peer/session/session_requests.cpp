@@ -313,6 +313,7 @@ void Session::report_role(TimePoint now, const overlay::RoleReport& report,
   }
   operation.set_advertised_address(report.advertised_address.to_integer());
   operation.set_address_token(report.address_token);
+  operation.set_dial_back_nonce(report.dial_back_nonce);
   send_request(now, std::move(request), now + command_timeout,
                adapt_callback(std::move(callback), convert_pool));
 }

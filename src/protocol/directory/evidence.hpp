@@ -41,25 +41,33 @@ inline constexpr std::size_t listing_queries_max = 16;
 /// How long a supernode that has failed its audits stays out of the pool.
 inline constexpr Duration eviction_duration = 10min;
 
-/// In wire::Family::reachability. A replica sends it to an advertised address, and the next role
-/// report returns its token.
-inline constexpr std::uint8_t address_challenge_type = 1;
+/// The datagrams of wire::Family::reachability. Each holds one token.
+enum class ReachabilityType : std::uint8_t {
+  dial_back,          ///< Returns the nonce of the tested peer.
+  address_challenge,  ///< From a replica to an advertised address. A role report returns its token.
+};
 
-inline wire::Writer encode_address_challenge(std::uint64_t token) {
+struct ReachabilityDatagram {
+  ReachabilityType type{};
+  std::uint64_t token = 0;
+};
+
+inline wire::Writer encode_reachability_datagram(const ReachabilityDatagram& datagram) {
   wire::Writer writer;
-  wire::write_header(writer, wire::Family::reachability, address_challenge_type);
-  writer.write(token);
+  wire::write_header(writer, wire::Family::reachability, datagram.type);
+  writer.write(datagram.token);
   return writer;
 }
 
-/// `datagram` is of wire::Family::reachability.
-inline std::optional<std::uint64_t> parse_address_challenge(ByteView datagram) {
-  wire::Reader reader(datagram);
-  reader.read_bytes(wire::header_size - sizeof(address_challenge_type));
-  const auto type = reader.read<std::uint8_t>();
-  const auto token = reader.read<std::uint64_t>();
-  return reader.is_complete() && type == address_challenge_type ? std::optional(token)
-                                                                : std::nullopt;
+/// `bytes` is of wire::Family::reachability.
+inline std::optional<ReachabilityDatagram> parse_reachability_datagram(ByteView bytes) {
+  wire::Reader reader(bytes);
+  reader.read_bytes(wire::header_size - sizeof(ReachabilityType));
+  const ReachabilityDatagram datagram{reader.read<ReachabilityType>(),
+                                      reader.read<std::uint64_t>()};
+  return reader.is_complete() && datagram.type <= ReachabilityType::address_challenge
+             ? std::optional(datagram)
+             : std::nullopt;
 }
 
 }  // namespace cedarline::directory

@@ -4,16 +4,14 @@
 
 #include "link/link_table.hpp"
 #include "link/uplink_scheduler.hpp"
+#include "protocol/directory/evidence.hpp"
 #include "supernode/election/reachability.pb.h"
 #include "supernode/pool/timeout.hpp"
-#include "wire/datagram.hpp"
 #include "wire/protobuf.hpp"
 
 namespace cedarline::supernode {
 namespace {
 
-/// The only datagram of the family: the header and the nonce.
-constexpr std::uint8_t dial_back_type = 0;
 constexpr std::size_t padding_size = reachability::DialBackRequest::PADDING_SIZE;
 constexpr std::size_t dialers_max = 4;
 constexpr std::size_t intermediaries_max = 2;
@@ -59,6 +57,7 @@ void Reachability::set_reachable(bool is_reachable) {
   is_unreachable_ = false;
   silent_count_ = 0;
   witness_.reset();
+  directory_nonce_ = 0;
   if (context_.uplink == nullptr) {
     return;
   }
@@ -187,9 +186,9 @@ void Reachability::handle_message(TimePoint now, const link::Message& message) {
   }
   const Address target = wire::to_address(request->target());
   contact_log_.add_contact(now, target);
-  wire::Writer dial_back;
-  wire::write_header(dial_back, wire::Family::reachability, dial_back_type);
-  context_.transport.send({target}, dial_back.write(request->nonce()).get_view());
+  context_.transport.send({target}, directory::encode_reachability_datagram(
+                                        {directory::ReachabilityType::dial_back, request->nonce()})
+                                        .get_view());
 }
 
 void Reachability::forward_request(TimePoint now, const link::Message& message,
@@ -242,13 +241,13 @@ void Reachability::add_witness(const Address& stranger) {
   }
 }
 
-void Reachability::handle_datagram(const Endpoint& source, ByteView datagram) {
-  wire::Reader reader(datagram);
-  reader.read_bytes(wire::header_size - sizeof(dial_back_type));
-  const auto type = reader.read<std::uint8_t>();
-  const auto nonce = reader.read<std::uint64_t>();
-  if (!reader.is_complete() || type != dial_back_type) {
-    ++context_.drops.malformed;
+std::uint64_t Reachability::get_directory_nonce() const {
+  return is_reachable_ || is_unreachable_ ? 0 : directory_nonce_;
+}
+
+void Reachability::handle_dial_back(const Endpoint& source, std::uint64_t nonce) {
+  if (source.protocol == Protocol::tcp_accepted && nonce != 0 && nonce == get_directory_nonce()) {
+    set_reachable(true);
     return;
   }
   const auto dial_back = std::ranges::find(dial_backs_, nonce, &DialBack::nonce);
@@ -285,6 +284,9 @@ void Reachability::finish_round(TimePoint now) {
   const bool is_delivered = has_arrival || silent_count > 0;
   undelivered_round_count_ =
       is_delivered ? 0 : std::min<int>(undelivered_round_count_ + 1, untestable_round_count);
+  if (!is_delivered && directory_nonce_ == 0) {
+    directory_nonce_ = context_.random();
+  }
   if (is_delivered && !has_arrival) {
     silent_count_ += is_reachable_ ? 1 : silent_count;
   }

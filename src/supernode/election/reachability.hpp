@@ -17,7 +17,8 @@ namespace cedarline::supernode {
 /// intermediary, and the peer never contacts the dialer itself.
 ///
 /// That needs reachable helpers. The first of them are found without any: the request of a stranger
-/// who tries this peer as its intermediary proves as much as a dial-back.
+/// who tries this peer as its intermediary proves as much as a dial-back. So does a TCP connection
+/// from a replica. Its absence proves nothing, since a router may forward only UDP.
 class Reachability final : private link::Handler {
  public:
   /// The peers that a round may use.
@@ -49,8 +50,10 @@ class Reachability final : private link::Handler {
   /// Also postpones the next round, which would most likely say the same.
   void set_unreachable(TimePoint now);
 
-  /// Takes the datagrams of wire::Family::reachability.
-  void handle_datagram(const Endpoint& source, ByteView datagram);
+  /// Returns the nonce for a replica's dial-back, or 0 unless the peers have failed to bring a
+  /// verdict.
+  std::uint64_t get_directory_nonce() const;
+  void handle_dial_back(const Endpoint& source, std::uint64_t nonce);
   /// Takes a request of any channel, as evidence if its sender is a stranger. `listed_address` is
   /// the one that the directory knows the sender by, if it has said so.
   void handle_inbound_request(const link::Message& message, const Address& listed_address = {});
@@ -79,6 +82,8 @@ class Reachability final : private link::Handler {
   overlay::Context& context_;
   link::Port port_;
   Address own_address_;
+  /// Drawn after an undelivered round, and cleared with the verdict, so it holds for one address.
+  std::uint64_t directory_nonce_ = 0;
   /// Of the open round.
   std::vector<DialBack> dial_backs_;
   ContactLog contact_log_;

@@ -240,7 +240,7 @@ TEST_F(StandingTest, AdvertisedAddressIsListedOnlyWithTheTokenThatWasSentThere) 
   std::uint64_t token = 0;
   network.filter = [&](const Packet& packet) {
     if (cluster.is_replica(packet.source) && packet.destination.address == advertised) {
-      token = directory::parse_address_challenge(packet.datagram).value();
+      token = directory::parse_reachability_datagram(packet.datagram).value().token;
     }
     return true;
   };
@@ -254,6 +254,28 @@ TEST_F(StandingTest, AdvertisedAddressIsListedOnlyWithTheTokenThatWasSentThere) 
   ++reporter.report.advertised_address.port;
   send_report(reporter);
   EXPECT_EQ(reporter.sample.observed_address, reporter.get_address());
+}
+
+TEST_F(StandingTest, DialBacksGoOnlyToTheListedAddressAndAreRateLimited) {
+  Reporter reporter{add_user_at(make_address())};
+  reporter.report.dial_back_nonce = 7;
+  reporter.report.advertised_address = {0x0d000001, 443};
+  int dial_back_count = 0;
+  network.filter = [&](const Packet& packet) {
+    if (packet.destination.protocol != Protocol::tcp) {
+      return true;
+    }
+    ++dial_back_count;
+    EXPECT_EQ(packet.destination.address, reporter.get_address());
+    EXPECT_EQ(directory::parse_reachability_datagram(packet.datagram).value().token, 7);
+    return false;
+  };
+  const TimePoint start_time = network.now;
+  for (int index = 0; index < 200; ++index) {
+    send_report(reporter);
+  }
+  EXPECT_GE(dial_back_count, 20);
+  EXPECT_LE(dial_back_count, 21 + 2 * to_seconds(network.now - start_time));
 }
 
 TEST_F(StandingTest, PeerInTheOperatorsPrivateNetworkAdvertisesWithoutAToken) {

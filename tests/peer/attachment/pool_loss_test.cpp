@@ -122,12 +122,13 @@ struct DeadPartnersTest : PoolLossTest {
 };
 
 TEST_F(DeadPartnersTest, OnlyEligiblePeerServesSoonAfterTheirListingExpires) {
+  accepts_tcp = [](const Address&) { return false; };
   for (int run_index = 0; run_index < 10; ++run_index) {
     EXPECT_LE(to_seconds(measure_promotion_delay()), 120) << "run " << run_index;
   }
 }
 
-TEST_F(DeadPartnersTest, ExpectedFailureOnlyEligiblePeerServesWithin1Minute) {
+TEST_F(DeadPartnersTest, OnlyEligiblePeerServesWithin1Minute) {
   EXPECT_LE(to_seconds(measure_promotion_delay()), 60);
 }
 
