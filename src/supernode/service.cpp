@@ -36,7 +36,7 @@ void Service::set_pool_utilization(double utilization) {
 }
 
 void Service::set_pool_exhausted(bool is_exhausted) {
-  components_->relay.set_recovery_reserve(is_exhausted ? 1 : 0);
+  components_->relay.set_pool_exhausted(is_exhausted);
 }
 
 void Service::handle_datagram(TimePoint now, const Endpoint& source, ByteView datagram) {

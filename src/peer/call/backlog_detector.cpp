@@ -139,7 +139,8 @@ void BacklogDetector::evaluate_window(TimePoint now, const Sender& sender) {
   const bool is_unbounded =
       is_changing && delay_min_ > foreign_queue_.get_delay_max() &&
       (delay_min_ > buffer_delay_max ||
-       (sender.uses_tcp && window_.frame_count < deficient_frame_rate * seconds &&
+       (sender.uses_tcp &&
+        static_cast<double>(window_.frame_count) < deficient_frame_rate * seconds &&
         delay_min_ - previous_delay_min_ > (now - start_time) / 5));
   requires_limit_ =
       is_unbounded || (is_overflowing && now < overflow_start_ + overflow_duration_max);

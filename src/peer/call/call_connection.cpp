@@ -10,6 +10,8 @@ static_assert(first_echo_delay_max < hedge_interval_min);
 constexpr Duration search_overdue_margin = 1s;
 /// An isolated end with working UDP normally meets the other at a spare relay within this time.
 constexpr Duration udp_suspicion_delay = 1s;
+/// Later copies for dead relays would only displace the search for a new one on a slow uplink.
+constexpr Duration isolated_audio_duration = 1s;
 /// A relay repeats its notice each second, and one may be lost.
 constexpr Duration rate_limit_lifetime = 2500ms;
 /// Ends a call, after more than a year of audio, before a nonce could repeat.
@@ -246,6 +248,9 @@ bool CallConnection::is_rate_limited(TimePoint now) {
 
 // Stalled TCP connections may deliver too little for the other end to measure a backlog.
 bool CallConnection::should_yield_uplink(TimePoint now) const {
+  if (isolation_time_ <= now - isolated_audio_duration) {
+    return true;
+  }
   const bool is_remote_search_overdue =
       remote_search_time_ <=
       now - get_loss_timeout(paths_.get_typical_rtt()) - search_overdue_margin;

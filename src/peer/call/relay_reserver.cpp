@@ -183,7 +183,7 @@ void RelayReserver::handle_result(PathId id, TimePoint now, std::optional<ByteVi
 
 void RelayReserver::record_failure(TimePoint now, const Address& supernode, bool has_response,
                                    const std::optional<call::ReservationResult>& result) {
-  is_pool_full_ = is_pool_full_ || (result && result->holds_recovery_reserve());
+  is_pool_full_ = is_pool_full_ || (result && result->is_pool_exhausted());
   // The timeout of a dead supernode must not erase the alternative that a live one has named.
   if (result || supernode == alternative_) {
     alternative_ = result ? wire::to_address(result->alternative()) : Address{};
@@ -418,7 +418,8 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
                   }));
   }
   Path& path = add_own_path(schedule.now, *supernode);
-  path.is_offered_after_grant = seeks_full_rate;
+  path.is_offered_after_grant =
+      seeks_full_rate || isolation_time_ <= schedule.now - spare_retry_interval;
   request_reservation(schedule.now, path);
   schedule.add_deadline(schedule.now + get_join_timeout(schedule.now));
   return true;

@@ -1,11 +1,13 @@
 #include "peer/call/rendezvous.hpp"
 
+#include <tuple>
+
 namespace cedarline::peer {
 namespace {
 
 /// The ends normally meet at a spare within this time.
 constexpr Duration search_delay = 700ms;
-/// The rounds then send about 25 kbit/s, less than the audio that has no path meanwhile.
+/// The rounds send 8 kbit/s while no target answers, and at most 25.
 constexpr Duration round_interval = 250ms;
 constexpr std::size_t targets_per_round_max = 4;
 /// For a full uplink, and for a call whose other end has most likely gone.
@@ -16,14 +18,26 @@ constexpr Duration answered_target_interval = 500ms;
 constexpr Duration silent_target_interval = 2s;
 constexpr std::size_t targets_max = 48;
 
+enum class TokenUse : std::uint8_t { callee_reservation, caller_reservation, probe };
+
+call::Token derive_token(PathSet& paths, const Address& supernode, TokenUse use) {
+  wire::Writer input;
+  return call::Token{crypto::compute_short_tag(paths.find_path(PathId::router)->secret,
+                                               input.write(supernode, use).get_view())};
+}
+
+/// No reservation has it, so every serving supernode answers.
+call::Token derive_probe_token(PathSet& paths, const Address& supernode) {
+  return derive_token(paths, supernode, TokenUse::probe);
+}
+
 }  // namespace
 
 call::Token derive_rendezvous_token(PathSet& paths, const Address& supernode,
                                     bool is_owner_caller) {
-  wire::Writer input;
-  return call::Token{
-      crypto::compute_short_tag(paths.find_path(PathId::router)->secret,
-                                input.write(supernode, std::uint8_t{is_owner_caller}).get_view())};
+  return derive_token(
+      paths, supernode,
+      is_owner_caller ? TokenUse::caller_reservation : TokenUse::callee_reservation);
 }
 
 TimePoint RendezvousSearch::Target::get_due_time() const {
@@ -68,18 +82,24 @@ void RendezvousSearch::update_search(Schedule& schedule, bool is_isolated) {
   }
   const std::size_t count_max = paths_.is_paced(now) ? 1 : targets_per_round_max;
   for (std::size_t count = 0; count < std::min(count_max, targets_.size()); ++count) {
-    // Among new targets, the newest is the most likely to serve.
-    Target& target =
-        *std::ranges::min_element(targets_.rbegin(), targets_.rend(), {}, &Target::get_due_time);
+    // A target that serves comes first. Among new ones, the newest is the most likely to serve.
+    Target& target = *std::ranges::min_element(
+        targets_.rbegin(), targets_.rend(), {}, [now](const Target& entry) {
+          return std::tuple(entry.get_due_time() > now, !entry.has_answered, entry.get_due_time());
+        });
     if (target.get_due_time() > now) {
       break;
     }
     target.send_time = now;
-    const Bytes state = sender_.encode_routed_state(now, false);
+    // Most targets are dead, and states for all of them would fill a slow uplink.
+    const Bytes payload = target.has_answered ? sender_.encode_routed_state(now, false)
+                                              : Bytes(call::packet_size_min);
     const call::RelayDatagram datagram{
         .type = call::RelayType::rendezvous,
-        .token = derive_rendezvous_token(paths_, target.address, !paths_.is_caller()),
-        .payload = state};
+        .token = target.has_answered
+                     ? derive_rendezvous_token(paths_, target.address, !paths_.is_caller())
+                     : derive_probe_token(paths_, target.address),
+        .payload = payload};
     context_.send_to_supernode(now, link::ServerKind::relay,
                                {target.address, context_.peer.links.get_preferred_protocol()},
                                call::encode_datagram(datagram).get_view(), {});
@@ -89,10 +109,13 @@ void RendezvousSearch::update_search(Schedule& schedule, bool is_isolated) {
 bool RendezvousSearch::handle_notice(const Endpoint& source, const call::MediaDatagram& notice) {
   const auto target = std::ranges::find(targets_, source.address, &Target::address);
   if (target == targets_.end() ||
-      notice.token != derive_rendezvous_token(paths_, source.address, !paths_.is_caller())) {
+      (notice.token != derive_probe_token(paths_, source.address) &&
+       notice.token != derive_rendezvous_token(paths_, source.address, !paths_.is_caller()))) {
     return false;
   }
-  target->has_answered = true;
+  if (!std::exchange(target->has_answered, true)) {
+    target->send_time = never;
+  }
   return true;
 }
 

@@ -234,7 +234,7 @@ void Relay::handle_message(TimePoint now, const link::Message& message) {
     call::ReservationResult result;
     result.set_is_granted(is_admitted || is_owner);
     if (!result.is_granted()) {
-      result.set_holds_recovery_reserve(recovery_reserve_share_ > 0);
+      result.set_is_pool_exhausted(is_pool_exhausted_);
       result.set_alternative(host_.select_other_relay().value_or(Address{}).to_integer());
     }
     if (message.source.protocol == Protocol::udp) {

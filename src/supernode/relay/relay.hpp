@@ -38,8 +38,8 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
 
   /// See compute_relay_budget. It is 1 while no other relay is known.
   void set_pool_utilization(double utilization) { pool_utilization_ = utilization; }
-  /// New calls leave `share` of the ceiling to those of lost relays.
-  void set_recovery_reserve(double share) { recovery_reserve_share_ = share; }
+  /// Whether the pool has too few candidates to replace its supernodes. Refusals then say so.
+  void set_pool_exhausted(bool is_exhausted) { is_pool_exhausted_ = is_exhausted; }
   std::size_t get_reservation_count() const { return reservations_.size(); }
 
  private:
@@ -120,7 +120,7 @@ class Relay final : public overlay::SupernodeComponent, private link::Handler {
   /// At the last assign_guarantees.
   std::uint32_t uplink_kbps_ = UINT32_MAX;
   double pool_utilization_ = 1;
-  double recovery_reserve_share_ = 0;
+  bool is_pool_exhausted_ = false;
   double load_kbps_ = 0;
   double active_load_kbps_ = 0;
   int active_count_ = 0;

@@ -21,7 +21,7 @@ struct FullPoolTest : CallTest {
     };
     world.config.supernode.uplink_kbps = 540;
     for (auto& [address, supernode] : supernodes) {
-      supernode.relay.set_recovery_reserve(1.0 / 3);
+      supernode.relay.set_pool_exhausted(true);
     }
     for (std::uint32_t index = 0; index < 24; ++index) {
       CallClient& dialer = add_client(index % 6);
