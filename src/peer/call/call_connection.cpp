@@ -319,7 +319,9 @@ void CallConnection::send_due_states(Schedule& schedule) {
     return;
   }
   // The other end may run any supernode that the search reaches, and would learn this address.
-  rendezvous_.update_search(schedule, selector_.is_isolated() && allows_direct_path());
+  if (!reserver_.is_joining_remote_relay(schedule)) {
+    rendezvous_.update_search(schedule, selector_.is_isolated() && allows_direct_path());
+  }
   if (allows_direct_path()) {
     const bool has_audio = audio_.is_streaming(schedule.now) || selector_.is_remote_streaming();
     for (const Address& target : puncher_.poll_targets(schedule, has_audio)) {

@@ -27,6 +27,8 @@ constexpr Duration full_rate_attempt_interval = 1s;
 constexpr Duration spare_retry_interval = 1s;
 /// A mass failure takes some time, so a relay may fail just after its grant.
 constexpr Duration serving_timeout = 1200ms;
+/// Meanwhile, other handshakes would only displace the join on a slow uplink.
+constexpr Duration join_duration_max = 3s;
 constexpr int parallel_request_count = 3;
 constexpr std::size_t retried_spares_max =
     offers_per_end_max - relays_per_end_max - parallel_request_count;
@@ -127,6 +129,15 @@ void RelayReserver::request_reservation(TimePoint now, Path& path) {
       std::max(
           {timeout, get_timeout_min(now), is_udp_suspected ? fallback_timeout_min : Duration{}}),
       callbacks_.wrap_callback(std::bind_front(&RelayReserver::handle_result, this, path.id)));
+}
+
+// A state that has no path to arrive on names relays that were granted a moment ago.
+bool RelayReserver::is_joining_remote_relay(Schedule& schedule) const {
+  return is_isolated() && std::ranges::any_of(paths_, [&](const Path& path) {
+           return path.is_relay() && !path.is_own && !path.is_spare && !path.is_revoked &&
+                  path.creation_time >= isolation_time_ + spare_retry_interval &&
+                  !schedule.is_due(path.creation_time + join_duration_max);
+         });
 }
 
 void RelayReserver::handle_serving_supernode(TimePoint now, const Address& supernode) {
@@ -388,6 +399,9 @@ bool RelayReserver::replace_relay(Schedule& schedule, const Demand& demand) {
   if (paths_.is_paced(schedule.now) && !demand.is_isolated &&
       !schedule.is_due(attempt_time_ +
                        (must_move ? paced_move_interval : paced_attempt_interval))) {
+    return false;
+  }
+  if (is_joining_remote_relay(schedule)) {
     return false;
   }
   const bool seeks_full_rate = demand.is_rate_limited && !demand.is_isolated;

@@ -42,6 +42,8 @@ class RelayReserver {
   void handle_serving_supernode(TimePoint now, const Address& supernode);
   void release_relays(TimePoint now);
   void update_reservations(Schedule& schedule, const Demand& demand);
+  /// Returns whether a call without a path has just learned of a relay of the other end.
+  bool is_joining_remote_relay(Schedule& schedule) const;
   /// Returns whether a pool that cannot grow has refused a reservation.
   bool is_pool_full() const { return is_pool_full_; }
 
