@@ -62,4 +62,4 @@ An unprivileged process can by default choose only Reno or the system's algorith
 
 The trial now uses [the low rate](low-rate.md), and a queue that loses nothing never limits a call below it. So the trial costs quality, and no frame:
 `SharedQueueTest.DeepQueueOfAnUploadCostsNoFrame` was the expected failure, and passes with an application that follows the rate event.
-One that ignores it lost 7% of that minute's frames, against 12 to 16%. The kernel's window and the stalls of real TCP were not measured again.
+One that ignores it lost 7% of that minute's frames, against 12 to 16%, and keeps an expected failure. The kernel's window and the stalls of real TCP were not measured again.

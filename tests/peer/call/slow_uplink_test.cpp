@@ -142,6 +142,12 @@ TEST_P(SharedQueueTest, DeepQueueOfAnUploadCostsNoFrame) {
   EXPECT_EQ(callee.audio_frames.size(), callee.audio_frames.rbegin()->first + 1);
 }
 
+TEST_P(SharedQueueTest, ExpectedFailureDeepQueueCostsNoFrameOfAFixedRate) {
+  start_call_with_upload(3s);
+  stream_voice(60s);
+  EXPECT_EQ(callee.audio_frames.size(), callee.audio_frames.rbegin()->first + 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(UsesTcp, SharedQueueTest, testing::Bool());
 
 /// The parameter is the time in seconds from the end of a backlog to the block of UDP.
