@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "directory/etcd/installed_version.hpp"
 #include "directory/etcd/peer_url.hpp"
 #include "directory/recovery/election_timeout.hpp"
 #include "runtime/clock.hpp"
@@ -66,6 +67,7 @@ Host::Host(std::uint32_t replica_index, fs::path socket_directory, rpc::TlsFiles
       fchmod(socket_directory_descriptor_.get(), S_IRWXU) != 0) {
     runtime::throw_system_error(socket_directory_.string());
   }
+  check_installed_versions();
 }
 
 std::string Host::get_socket_path(const std::string& socket_name) const {
@@ -120,6 +122,7 @@ std::unique_ptr<MemberProcess> MemberProcess::start_clustered(
 
 MemberProcess::MemberProcess(const Host& host, const fs::path& data_directory,
                              const std::vector<std::string>& flags) {
+  check_server_version();
   const std::string client_socket_name = host.replace_client_socket();
   const std::string socket_path = host.get_socket_path(client_socket_name);
   fs::remove(socket_path);

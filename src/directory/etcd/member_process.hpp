@@ -14,6 +14,7 @@ namespace cedarline::directory::etcd {
 class Host {
  public:
   /// `socket_directory` exists. Its mode is set to 0700. `thread_count` is the replica's.
+  /// Throws InputError if the installed etcd is not supported.
   Host(std::uint32_t replica_index, std::filesystem::path socket_directory, rpc::TlsFiles tls_files,
        std::uint32_t thread_count = 1);
 

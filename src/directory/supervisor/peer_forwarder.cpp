@@ -86,26 +86,30 @@ void wait_for_open_gate(const std::shared_ptr<Connection>& connection, const Cal
       [=](std::error_code) { wait_for_open_gate(connection, callback); });
 }
 
+/// Whether a stream that starts with `first_byte` is TLS: with a handshake record or an alert. No
+/// other is forwarded in either direction, so an etcd that ignores its TLS flags is unreachable.
+bool is_tls_record_type(char first_byte) { return first_byte == 22 || first_byte == 21; }
+
 template <typename Input, typename Output>
 void copy_stream(const std::shared_ptr<Connection>& connection, Input& input, Output& output,
-                 CopyBuffer& buffer) {
+                 CopyBuffer& buffer, bool is_first_read = true) {
   const auto handle_write = [&, connection](std::error_code error, std::size_t) {
-    error ? connection->close_sockets() : copy_stream(connection, input, output, buffer);
+    error ? connection->close_sockets() : copy_stream(connection, input, output, buffer, false);
   };
-  input.async_read_some(asio::buffer(buffer),
-                        [&, connection, handle_write](std::error_code error, std::size_t size) {
-                          const auto write_output = [&, size, handle_write] {
-                            asio::async_write(output, asio::buffer(buffer, size), handle_write);
-                          };
-                          if (error) {
-                            connection->close_sockets();
-                          } else if (&buffer == &connection->incoming_buffer) {
-                            connection->last_input_time = runtime::read_boot_clock();
-                            write_output();
-                          } else {
-                            wait_for_open_gate(connection, write_output);
-                          }
-                        });
+  input.async_read_some(asio::buffer(buffer), [&, connection, handle_write, is_first_read](
+                                                  std::error_code error, std::size_t size) {
+    const auto write_output = [&, size, handle_write] {
+      asio::async_write(output, asio::buffer(buffer, size), handle_write);
+    };
+    if (error || (is_first_read && !is_tls_record_type(buffer[0]))) {
+      connection->close_sockets();
+    } else if (&buffer == &connection->incoming_buffer) {
+      connection->last_input_time = runtime::read_boot_clock();
+      write_output();
+    } else {
+      wait_for_open_gate(connection, write_output);
+    }
+  });
 }
 
 void copy_streams(const std::shared_ptr<Connection>& connection, std::error_code connect_error) {

@@ -1,0 +1,108 @@
+"""A replica runs only a supported etcd, and no port of the log answers without a certificate."""
+
+import contextlib
+import os
+import shutil
+import socket
+import ssl
+import subprocess
+from pathlib import Path
+
+import psutil
+import pytest
+
+from cluster import CLIENT_PORT, HEALTH_PORT, PEER_PORT, Cluster, Replica, start_replicas
+from driver import CEDARLINE, DEFAULT_TIMEOUT
+
+HTTP_REQUEST = b"GET /version HTTP/1.0\r\n\r\n"
+HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
+TLS_ALERT = b"\x15\3"
+
+
+def install_mock(directory: Path, program: str, version_line: str) -> None:
+    """The mock reports another version, and otherwise runs the installed program."""
+    path = directory / program
+    path.write_text(f'#!/bin/sh\ncase $1 in --version|version) echo "{version_line}"; exit; esac\n'
+                    f'exec {shutil.which(program)} "$@"\n')
+    path.chmod(0o755)
+
+
+@pytest.mark.parametrize("program, version_line", [
+    ("etcd", "etcd Version: 3.5.16"), ("etcd", "etcd Version: 3.4.22"), ("etcd", "unknown"),
+    ("etcdctl", "etcdctl version: 3.6.23")])
+def test_unsupported_version_is_refused(tmp_path: Path, program: str, version_line: str) -> None:
+    replica, = Cluster(tmp_path / "cluster", 1).replicas
+    install_mock(tmp_path, program, version_line)
+    result = subprocess.run(["env", f"PATH={tmp_path}:{os.environ['PATH']}", CEDARLINE,
+                             "directory", "--config", replica.config_file],
+                            capture_output=True, text=True, timeout=DEFAULT_TIMEOUT, check=False)
+    assert result.returncode == 2
+    assert version_line in result.stderr and "only etcd 3.4.23 and later 3.4" in result.stderr
+
+
+def test_upgrade_of_etcd_under_a_running_replica_is_refused(tmp_path: Path) -> None:
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        replica, = cluster.replicas
+        replica.command_prefix = ["env", f"PATH={tmp_path}:{os.environ['PATH']}"]
+        start_replicas([replica])
+        install_mock(tmp_path, "etcd", "etcd Version: 3.5.16")
+        member_pid, = replica.list_child_pids()
+        psutil.Process(member_pid).kill()
+        assert replica.process and replica.process.wait(DEFAULT_TIMEOUT) == 2
+        assert "3.5.16" in replica.log_file.read_text()
+
+
+def exchange_bytes(connection: socket.socket, request: bytes) -> bytes:
+    with connection, contextlib.suppress(ConnectionError, ssl.SSLError):
+        connection.sendall(request)
+        return connection.recv(4096)
+    return b""
+
+
+def connect_to_port(replica: Replica, port: int) -> socket.socket:
+    return socket.create_connection((replica.host, port), DEFAULT_TIMEOUT)
+
+
+def list_listening_ports(pid: int) -> set[int]:
+    return {entry.laddr.port for entry in psutil.Process(pid).connections("tcp")
+            if entry.status == psutil.CONN_LISTEN}
+
+
+def test_no_port_of_the_log_answers_without_a_certificate(cluster: Cluster) -> None:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
+    context.set_alpn_protocols(["h2", "http/1.1"])
+    # A restarted replica's member has the second slot, and so the second port.
+    cluster.replicas[2].stop_process()
+    start_replicas(cluster.replicas[2:])
+    for replica in cluster.replicas:
+        assert replica.process
+        assert not any(map(list_listening_ports, replica.list_child_pids()))
+        ports = list_listening_ports(replica.process.pid) - {CLIENT_PORT, HEALTH_PORT}
+        assert ports == {PEER_PORT, PEER_PORT + 1, PEER_PORT + 2}
+        for port in ports:
+            for request in (HTTP_REQUEST, HTTP2_PREFACE):
+                assert exchange_bytes(connect_to_port(replica, port), request)[:2] in (b"", TLS_ALERT)
+                with contextlib.suppress(ConnectionError, ssl.SSLError):
+                    connection = context.wrap_socket(connect_to_port(replica, port))
+                    assert not exchange_bytes(connection, request)
+
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_member_that_listens_without_tls_is_not_exposed(cluster: Cluster) -> None:
+    replica, = cluster.replicas
+    socket_path, = replica.directory.rglob("replica-0:0")
+    # The mock has the socket of the unused slot. Its path may be too long for bind.
+    with socket.socket(socket.AF_UNIX) as listener, contextlib.chdir(socket_path.parent):
+        listener.bind("replica-0:1")
+        listener.listen()
+        listener.settimeout(DEFAULT_TIMEOUT)
+        for request, expected_input in ((HTTP_REQUEST, b""), (b"\x16\3\1", b"\x16\3\1")):
+            with connect_to_port(replica, PEER_PORT + 2) as client:
+                client.sendall(request)
+                with listener.accept()[0] as server:
+                    assert server.recv(4096) == expected_input
+                    with contextlib.suppress(ConnectionError):
+                        server.sendall(b"HTTP/1.0 400 Bad Request\r\n\r\n")
+                    assert not exchange_bytes(client, b"")
