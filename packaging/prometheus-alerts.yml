@@ -17,8 +17,10 @@ groups:
         annotations:
           summary: "{{ $labels.cause }}"
           description: >-
-            If that cannot be repaired, make sure that unreachable replicas are stopped, and run
-            `{{ $labels.command }}` in a running replica's directory. {{ $labels.loss_condition }}
+            {{ if $labels.command }}Waiting does not help. If that cannot be repaired, make sure that
+            unreachable replicas are stopped, and run `{{ $labels.command }}` in a running replica's
+            directory. {{ $labels.loss_condition }}{{ else }}The directory resumes when they
+            return.{{ end }}
       - alert: NoSupernodes
         # A replica that does not serve exports the pool and the count that it saw last.
         expr: max(cedarline_directory_supernodes and cedarline_directory_serving == 1) == 0
@@ -81,7 +83,7 @@ groups:
         expr: increase(cedarline_directory_digest_mismatches_total[2m]) > 0
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: The stores of the replicas differ. No digest has a majority.}
+        annotations: {summary: The stores of the replicas differ. No digest has a certificate.}
       - alert: SignInBacklog
         expr: cedarline_directory_backlog_seconds > 10
         for: 2m

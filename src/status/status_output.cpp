@@ -32,9 +32,10 @@ double get_mean_load(const directory::ReplicaStatus& status) {
 }
 
 Json describe_admission(const directory::ReplicaStatus& status) {
-  return {{"state", get_admission_state(status)},
-          {"sign_ins_per_second", status.admission_rate},
-          {"backlog_ms", status.backlog_ms}};
+  return {
+      {"state", get_admission_state(status)},
+      {"sign_ins_per_second", status.admission_rate != 0 ? Json(status.admission_rate) : Json()},
+      {"backlog_ms", status.backlog_ms}};
 }
 
 /// Returns null if `total` is 0.
@@ -93,8 +94,9 @@ Json describe_recovery(const std::optional<directory::RecoveryAdvice>& advice) {
   if (!advice) {
     return {};
   }
+  const std::string command = advice->format_command();
   return {{"missing_replicas", advice->list_missing_replicas()},
-          {"command", advice->format_command()},
+          {"command", command.empty() ? Json() : Json(command)},
           {"loss_condition", advice->describe_loss_condition()}};
 }
 
@@ -102,13 +104,17 @@ std::string format_recovery_text(const std::optional<directory::RecoveryAdvice>&
   if (!advice) {
     return {};
   }
+  const std::string command = advice->format_command();
+  if (command.empty()) {
+    return "\nRecovery:  " + advice->describe_cause();
+  }
   return fmt::format(
       "\nRecovery:  {} If that cannot be repaired, make sure that\n"
       "           unreachable replicas are stopped, and run this in a running replica's "
       "directory:\n"
       "             {}\n"
       "           {}",
-      advice->describe_cause(), advice->format_command(), advice->describe_loss_condition());
+      advice->describe_cause(), command, advice->describe_loss_condition());
 }
 
 std::string format_exclusion_text(const directory::ReplicaStatus& totals) {
@@ -183,11 +189,15 @@ std::string format_status_text(const NetworkStatus& status) {
          fmt::format(
              "Pool:      {} supernodes, {} candidates{}\n{}"
              "Load:      {} primary clients, {:.1f} per supernode, {} free slots\n"
-             "Admission: {}, up to {} sign-ins/s, backlog {} ms",
+             "Admission: {}{}, backlog {} ms",
              totals.supernode_count, totals.candidate_count,
              status.can_carry_calls() ? "" : ": new calls fail", format_exclusion_text(totals),
              totals.primary_client_count, get_mean_load(totals), totals.free_slot_count,
-             get_admission_state(totals), totals.admission_rate, totals.backlog_ms);
+             get_admission_state(totals),
+             totals.admission_rate != 0
+                 ? fmt::format(", up to {} sign-ins/s", totals.admission_rate)
+                 : "",
+             totals.backlog_ms);
 }
 
 }  // namespace cedarline::status

@@ -64,6 +64,11 @@ NetworkStatus summarize_reports(std::vector<ReplicaReport> reports) {
       totals.backlog_ms = std::max(totals.backlog_ms, status.backlog_ms);
     }
   }
+  if (std::ranges::any_of(statuses, [](const auto& status) {
+        return status.is_serving && status.admission_rate == 0;
+      })) {
+    totals.admission_rate = 0;
+  }
   return summary;
 }
 

@@ -230,3 +230,29 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="CallFailureRateHigh"}', value: 1}
+  - name: a command is advised only when waiting cannot help
+    interval: 15s
+    input_series:
+      - series: 'cedarline_directory_serving'
+        values: 0x20
+      - series: 'cedarline_directory_blocked{cause="It waits."}'
+        values: 1x4 0x15
+      - series: 'cedarline_directory_blocked{cause="Damage.",command="C",loss_condition="L."}'
+        values: 0x4 1x15
+    alert_rule_test:
+      - alertname: DirectoryBlocked
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, cause: It waits.}
+            exp_annotations:
+              summary: It waits.
+              description: The directory resumes when they return.
+      - alertname: DirectoryBlocked
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, cause: Damage., command: C, loss_condition: L.}
+            exp_annotations:
+              summary: Damage.
+              description: >-
+                Waiting does not help. If that cannot be repaired, make sure that unreachable
+                replicas are stopped, and run `C` in a running replica's directory. L.

@@ -85,7 +85,7 @@ def query_status(cluster: Cluster) -> Message:
 
 @pytest.mark.parametrize("missing_indexes, expected_condition",
                          [([2], "unless at least 1"), ([1, 2], "only the missing replicas hold")])
-def test_status_and_metrics_give_a_recover_command_that_works(
+def test_recover_is_not_advised_for_missing_replicas_but_works(
         cluster: Cluster, missing_indexes: list[int], expected_condition: str) -> None:
     first = cluster.replicas[0]
     cluster.write_contacts(first)
@@ -98,11 +98,37 @@ def test_status_and_metrics_give_a_recover_command_that_works(
                == missing_indexes)
     advice = query_status(cluster)["recovery"]
     assert expected_condition in advice["loss_condition"]
-    wait_until(lambda: f'command="{advice["command"]}"' in first.fetch_page("/metrics"))
-    assert advice["command"] in run_cedarline("status", "--network",
-                                              cluster.directory / "network.toml").stdout
-    subprocess.run([CEDARLINE, *advice["command"].split()[1:]], cwd=first.directory, check=True)
+    assert advice["command"] is None
+    wait_until(lambda: "waits for replica" in first.fetch_page("/metrics"))
+    text = run_cedarline("status", "--network", cluster.directory / "network.toml").stdout
+    assert "waits for replica" in text
+    assert "cedarline recover" not in text + first.fetch_page("/metrics")
+    # The manual's procedure for machines that are lost.
+    subprocess.run([CEDARLINE, "recover", "--config", "replica.toml", "--accept-data-loss",
+                    "--without", *map(str, missing_indexes)], cwd=first.directory, check=True)
     cluster.check_durability()
+
+
+def test_status_and_metrics_give_a_recover_command_when_waiting_cannot_help(
+        cluster: Cluster) -> None:
+    first, *others = cluster.replicas
+    cluster.write_contacts(first)
+    kill_replicas(cluster.replicas)
+    for replica in others:
+        replica.wipe_disk()
+    for replica in cluster.replicas:
+        replica.start_process()
+    wait_until(lambda: (query_status(cluster)["recovery"] or {}).get("command"))
+    command = query_status(cluster)["recovery"]["command"]
+    wait_until(lambda: f'command="{command}"' in first.fetch_page("/metrics"))
+    assert command in run_cedarline("status", "--network",
+                                    cluster.directory / "network.toml").stdout
+    subprocess.run([CEDARLINE, *command.split()[1:]], cwd=first.directory, check=True)
+    cluster.check_durability()
+
+
+def test_status_states_no_capacity_that_was_not_measured(cluster: Cluster) -> None:
+    assert query_status(cluster)["admission"]["sign_ins_per_second"] is None
 
 
 def test_follower_with_a_cut_link_keeps_its_vote(cluster: Cluster) -> None:

@@ -225,7 +225,12 @@ std::optional<Admission::Slot> Admission::verify_token(TimePoint now, std::uint6
 void Admission::fill_status(TimePoint now, ReplicaStatus& status) const {
   const std::scoped_lock lock(mutex_);
   status.is_shedding = last_slot_ > now;
-  status.admission_rate = static_cast<std::uint32_t>(limit_rate(controller_.get_capacity(now)));
+  // Only a saturated replica has measured its capacity.
+  const bool has_limit = tier_capacity_ > 0 || controller_.is_saturated(now);
+  status.admission_rate =
+      has_limit
+          ? static_cast<std::uint32_t>(std::max(1.0, limit_rate(controller_.get_capacity(now))))
+          : 0;
   status.backlog_ms =
       static_cast<std::uint32_t>(to_milliseconds(std::max(last_slot_, now) - now).count());
 }

@@ -34,8 +34,10 @@ std::string RecoveryAdvice::describe_cause() const {
     return "The replicas conflict, or too many disks are empty or damaged: `state` in each one's "
            "/health says which, and how to repair it.";
   }
-  std::string text = fmt::format("The directory waits for replica {}.",
-                                 fmt::join(list_missing_replicas(), " and replica "));
+  std::string text = fmt::format(
+      "The directory waits for replica {}. Start each one that is down: waiting loses no write. If "
+      "a machine is lost for good, see the procedures in docs/replica.md.",
+      fmt::join(list_missing_replicas(), " and replica "));
   // Only the operator knows: disks that were rolled back past a completed addition look the same.
   if (std::bit_width(missing_replicas) > replica_count) {
     text += fmt::format(
@@ -47,6 +49,9 @@ std::string RecoveryAdvice::describe_cause() const {
 }
 
 std::string RecoveryAdvice::format_command() const {
+  if (missing_replicas != 0) {
+    return {};
+  }
   return fmt::format("cedarline recover --config replica.toml{}{} --accept-data-loss",
                      unreachable_replicas != 0 ? " --without " : "",
                      fmt::join(list_set_bits(unreachable_replicas), " "));

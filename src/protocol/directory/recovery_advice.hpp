@@ -23,6 +23,8 @@ struct RecoveryAdvice {
 
   std::vector<std::uint32_t> list_missing_replicas() const;
   std::string describe_cause() const;
+  /// It is empty while replicas are missing. They may only be rebooting, and their return ends
+  /// the wait without the loss that `recover` risks.
   std::string format_command() const;
   std::string describe_loss_condition() const;
 

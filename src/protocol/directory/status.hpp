@@ -51,7 +51,8 @@ struct ReplicaStatus {
 
   /// New sign-ins are being given retry slots.
   bool is_shedding = false;
-  /// The sign-ins per second that this replica admits.
+  /// The sign-ins per second that this replica admits at most. It is 0 while the replica is neither
+  /// saturated nor capped, because its capacity is then unknown.
   std::uint32_t admission_rate = 0;
   /// The time until the last booked retry slot.
   std::uint32_t backlog_ms = 0;
