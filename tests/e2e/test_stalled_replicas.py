@@ -26,7 +26,7 @@ IMPORTED_REVISION = 1
 VARINT = rb"[\x80-\xff]*[\x00-\x7f]"
 
 
-@pytest.mark.parametrize("hung_path", [".", "log/member/wal", ETCD_DATABASE])
+@pytest.mark.parametrize("hung_path", [".", "log/member/wal", ETCD_DATABASE, "store"])
 def test_replica_whose_disk_hangs_is_removed(tmp_path: Path, hung_path: str) -> None:
     with Cluster(tmp_path) as cluster:
         _, restarted, hung = cluster.replicas
