@@ -49,7 +49,7 @@ void SystemStoreIo::download_store(std::uint32_t source_index, bool archives_sto
     }
     if (archives_store) {
       throw std::runtime_error(
-          "data_dir has no room for a checkpoint beside the store that it replaces: free space, or "
+          "data_dir has no room for a checkpoint beside the abandoned store: free space, or "
           "stop "
           "the replica and move store/ away");
     }

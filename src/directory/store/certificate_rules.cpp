@@ -77,7 +77,8 @@ DigestVerdict add_report(Certification& certification, const DigestEntry& report
 
 bool may_vote(const Certification& certification, std::uint64_t trimmed_revision) {
   return !certification.has_copied_revision() ||
-         trimmed_revision > certification.certified_revision();
+         trimmed_revision >
+             std::max(certification.certified_revision(), certification.copied_revision());
 }
 
 }  // namespace cedarline::directory

@@ -29,8 +29,8 @@ void open_round(Certification& certification, std::uint64_t request_revision,
                 std::uint64_t own_digest, std::uint32_t replica_count);
 DigestVerdict add_report(Certification& certification, const DigestEntry& report);
 
-/// Whether the store's report is a vote. Once the log has been trimmed past the newest certificate,
-/// as at its size limit, no store can replay it to contradict a copy, which then votes too.
+/// Whether the store's report is a vote. Once the log has been trimmed past the newest certificate
+/// and the copied revision, as at its size limit, no store can contradict a copy, which then votes.
 bool may_vote(const Certification& certification, std::uint64_t trimmed_revision);
 
 }  // namespace cedarline::directory

@@ -45,8 +45,10 @@ class PageRange {
         buffer_(static_cast<char*>(std::aligned_alloc(page_size, size_))) {}
 
   IOStatus read_from(const FSRandomAccessFile& file, const IOOptions& options) {
-    return buffer_ ? file.Read(offset_, size_, options, &contents_, buffer_.get(), nullptr)
-                   : IOStatus::IOError("out of memory");
+    if (!buffer_) {
+      return IOStatus::IOError("out of memory");
+    }
+    return file.Read(offset_, size_, options, &contents_, buffer_.get(), nullptr);
   }
 
   /// The result is shorter if the file is.
@@ -152,9 +154,10 @@ class TableReader final : public rocksdb::FSRandomAccessFileOwnerWrapper {
       return status;
     }
     checksums_ = pages.get_bytes(size_, checked_size);
-    return checksums_.size() == checked_size && strip_checksum(checksums_)
-               ? IOStatus::OK()
-               : IOStatus::Corruption("wrong checksum in the trailer of " + path_);
+    if (checksums_.size() != checked_size || !strip_checksum(checksums_)) {
+      return IOStatus::Corruption("wrong checksum in the trailer of " + path_);
+    }
+    return IOStatus::OK();
   }
 
   IOStatus Read(std::uint64_t offset, std::size_t size, const IOOptions& options,

@@ -53,8 +53,8 @@ RocksStore::RocksStore(const std::filesystem::path& directory, std::size_t cache
   expected_digest_ = record.expected_digest.value_or(committed_digest_);
   if (committed_digest_ != expected_digest_) {
     throw UncertifiedStoreError(fmt::format(
-        "the state digest at revision {} is not the one certified at revision {} plus the changes "
-        "of the later log entries",
+        "the state digest at revision {} is not the one that a majority certified at revision {} "
+        "plus the changes of the later log entries",
         position_.revision(), certification_.certified_revision()));
   }
 }

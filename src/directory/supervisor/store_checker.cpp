@@ -147,9 +147,9 @@ void StoreChecker::apply_report(const DigestEntry& report, bool is_caught_up) {
       break;
     case DigestVerdict::outvoted:
       // The report is not committed, so each later open replays it.
-      throw UncertifiedStoreError(
-          fmt::format("the state digest at revision {} differs from the log's certificate",
-                      report.request_revision));
+      throw UncertifiedStoreError(fmt::format(
+          "the state digest at revision {} differs from the one that a majority certified",
+          report.request_revision));
   }
   const std::uint32_t differences = certification_.differing_replicas();
   live_differences_ &= differences;

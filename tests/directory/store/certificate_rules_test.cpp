@@ -64,8 +64,8 @@ TEST_F(CertificateRulesTest, CopyCountsOnlyIfEveryReplicaAgrees) {
 TEST_F(CertificateRulesTest, CopyVotesOnceACertificateCoversItsRevision) {
   certification.set_copied_revision(11);
   for (const std::uint64_t revision : {10, 20}) {
-    EXPECT_FALSE(may_vote(certification, certification.certified_revision()));
-    EXPECT_TRUE(may_vote(certification, certification.certified_revision() + 1));
+    EXPECT_FALSE(may_vote(certification, 11));
+    EXPECT_TRUE(may_vote(certification, 12));
     open_round(certification, revision, 0xA, 3);
     add_vote(revision, 0xA, 1);
     EXPECT_EQ(add_vote(revision, 0xA, 2), certified);
