@@ -18,3 +18,8 @@ that needs a second replica's confirmation of every answer, which I did not buil
 
 **Cost.** A replica serves about 0.2 s later after it opens a store, or 1 s later if no majority reports. Two opened
 stores that differ wait for the third.
+
+## Outcome
+
+[Certificates](certified-stores.md) replaced the timeout. A store that was changed outside the log does not open, even if it is the last: `test_last_store_answers_no_client_if_it_is_uncertified`.
+A wrongly applied entry stays open until the next comparison; `test_last_store_answers_no_client_after_a_wrongly_applied_entry` is expected to fail.

@@ -29,3 +29,8 @@ first differing report. `test_copy_of_an_unconfirmed_store_outvotes_no_other` fa
 
 The cost is that such a dispute needs the operator, whichever side is wrong. Separate entries cover
 [backups](bug-backup-of-unconfirmed-store.md), and [a sound store that is too old for the log](bug-outdated-store-replaced-uncompared.md).
+
+## Outcome
+
+With [certificates](certified-stores.md), the log says which store is wrong, and `test_two_stores_that_differ_need_no_operator` passes. The mark of a copy moved into the commit record.
+An operator still decides if one store applied an entry wrongly after the last certificate and the third is lost (`test_disputed_stores_neither_serve_nor_are_copied`).

@@ -15,3 +15,8 @@ store.
 passes.
 
 **Cost.** Two more syncs every 2 s.
+
+## Outcome
+
+The probe now also syncs the store's newest WAL file and one table file in turn, and reads the first page of each probed file past the page cache. The case `store` of
+`test_replica_whose_disk_hangs_is_removed` is new. No test has a read that hangs while writes work. One hung page further into a file stays unseen. The cost is two more syncs and four reads every 2 s.

@@ -42,3 +42,8 @@ either, which was not traced.) It is not kept.
 
 **Cost.** Such a download needs room for both stores, and the operator deletes `replaced-N`. A dispute of two confirmed stores needs
 the third store or the operator. The replicas' status has three new fields.
+
+## Outcome
+
+With [certificates](certified-stores.md), the differing store does not open, so it replaces nothing: `test_uncertified_store_replaces_no_store_that_is_too_old_for_the_log`. That test expects a refusal where its
+predecessor expected a sign-in, because no sound store can follow the log. A store that applied an entry wrongly after the last certificate is still copied, and the older one is archived. That remainder is [K7](bug-K7.md).

@@ -21,3 +21,7 @@ tester's script gave right answers in 6 of 6 runs. Three found the damage; in th
 
 **Cost.** On average 16 KiB for each flush or compaction, and one virtual call for each key that they write, which I did not measure.
 The filter also made RocksDB rewrite every file monthly, as a model, as a tester, noticed. That is off again; `PaddingEnablesNoPeriodicRewrite` failed before.
+
+## Outcome
+
+[Page checksums](page-checksums.md) replaced this probabilistic check.

@@ -17,3 +17,7 @@ checkpoint during a rolling upgrade. RocksDB's `format_version` 6 solves it, and
 **Test.** `CompactionTest.StaleDiskBlocksGiveNoOutdatedValue` failed before the fix.
 
 **Cost.** No format changes. Blocks have 2 to 6 KiB instead of 4, and the first of a file up to 64.
+
+## Outcome
+
+[Page checksums](page-checksums.md) replaced this probabilistic check.

@@ -31,3 +31,8 @@ sound store opened; the copy did not outvote it. The build before the previous f
 `StoreCheckerTest.ExpectedFailureCopyOfADisputedStoreDoesNotServe` shows it.
 
 No fix was tried. A copy could inherit its source's mismatches, but they would have to end with the remedy for `ReplicasDisagree`.
+
+## Outcome
+
+Both open cases are fixed by [certificates](certified-stores.md). A dispute is part of the commit record, so a copy inherits it (`CopyOfADisputedStoreDoesNotServe`), and a disputed store is no source.
+After a media error, the store is archived unless its replacement is certified, and a disk without room waits (`StoreThatAnUnconfirmedOneReplacesIsArchived`).
