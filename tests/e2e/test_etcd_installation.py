@@ -83,7 +83,8 @@ def test_no_port_of_the_log_answers_without_a_certificate(cluster: Cluster) -> N
         assert ports == {PEER_PORT, PEER_PORT + 1, PEER_PORT + 2}
         for port in ports:
             for request in (HTTP_REQUEST, HTTP2_PREFACE):
-                assert exchange_bytes(connect_to_port(replica, port), request)[:2] in (b"", TLS_ALERT)
+                reply = exchange_bytes(connect_to_port(replica, port), request)
+                assert reply[:2] in (b"", TLS_ALERT)
                 with contextlib.suppress(ConnectionError, ssl.SSLError):
                     connection = context.wrap_socket(connect_to_port(replica, port))
                     assert not exchange_bytes(connection, request)
