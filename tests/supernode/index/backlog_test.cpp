@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "supernode/index/group.hpp"
 #include "support/presence_network.hpp"
 
 namespace cedarline::test {
@@ -113,6 +114,26 @@ TEST_F(PresenceBacklogTest, ClientsThatASlowUplinkCannotCarrySubscribeElsewhere)
   }
   network.run_for(presence::client_check_interval);
   EXPECT_EQ(count_displays(*this, Presence::online), user_count * (user_count - 1));
+}
+
+// The pool has uplink to spare, but only a member can serve a group: journal/bug-K16.md
+TEST_F(PresenceBacklogTest, ExpectedFailureGroupWithOneSlowMemberShowsArrivingClientsInTime) {
+  constexpr int user_count = 800;
+  add_supernodes(24);
+  network.run_for(20s);
+  bool has_member = false;
+  for (PresenceSupernode& supernode : supernodes) {
+    if (presence::Group{1, 1}.contains(presence::get_position(supernode.host.address))) {
+      supernode.config.supernode.uplink_kbps = 100;
+      if (std::exchange(has_member, true)) {
+        supernode.crash_process();
+      }
+    }
+  }
+  network.run_for(20s);
+  add_users(user_count);
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(count_displays(*this, Presence::online), 6 * user_count);
 }
 
 /// 120 mutual contacts attach to the only supernode.

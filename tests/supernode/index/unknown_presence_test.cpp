@@ -126,5 +126,14 @@ TEST_F(UnknownPresenceTest, ClientsLeaveTheSmallerPartOfASplitPool) {
   }
 }
 
+// journal/bug-pool-partition-breaks-presence.md
+TEST_F(UnknownPresenceTest, ExpectedFailureClientThatCannotLeaveASmallPartIsNotShownOffline) {
+  add_device("cat", {0});
+  ASSERT_TRUE(ann->wait_until_shown("cat", Presence::online, 10s));
+  split_pool(1);
+  network.run_for(3min);
+  EXPECT_NE(ann->shown_presence["cat"], Presence::offline);
+}
+
 }  // namespace
 }  // namespace cedarline::test
