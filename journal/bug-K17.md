@@ -15,3 +15,19 @@ member, which does not acknowledge, would get every copy. It was not kept.
 The run with 8 million clients has not been repeated.
 
 **Tests.** `LostBroadcastTest.ExpectedFailureRecordSpreadsWithinTheBoundOfOneRepair` and `RecordSpreadsInTimeForTheReportOfACrash`.
+
+## Fixed by numbered broadcasts
+
+The second attempt gave up after its retransmissions. The repair must be level-triggered: each broadcast and heartbeat now carries the
+sender's count, and a receiver requests every number that it lacks until it is answered, for up to 30 s and 256 broadcasts.
+
+- Cumulative acknowledgements in the heartbeats give the same bound. They were not built: they need a second field in every message,
+  and resend everything after a gap. A request costs nothing until something is lost.
+- The answer has the sender's present records of those users, not the old bytes. A later broadcast may have been a difference to the lost one.
+
+With cuts of 1 s the longest lag was 38 s and is now within the bound of 15.35 s. With cuts of 6 s it was 21 s, and is within 16.5 s.
+`bench_presence` sent 260.6 kbit/s before and 258.0 after, in one run each, so the field costs less than that noise.
+
+A sender that crashes before the request, or never reaches a member, leaves the record to the random comparisons. That takes a second fault.
+
+**Tests.** `LostBroadcastTest.RecordSpreadsWithinTheBoundOfOneRepair` and `RecordSpreadsWithinTheBoundAfterACutThatOutlastsRequests` failed before.

@@ -22,3 +22,20 @@ It doubles the traffic at all times, and a contact with attachments in only one 
 have to search the pool for every part. The promise on presence is for storms, which have no partitions.
 
 **Test.** `CutPathTest.ExpectedFailureNobodyGoesOfflineWhenThePoolSplitsInTwo`.
+
+## Outcome: `unknown`, unless the other part is small
+
+The proof assumed that a part learns nothing from outside, but the directory goes on counting the other part. If over a third of its count
+is neither in a supernode's view nor has left that in the last 20 s, the supernode's clients show [`unknown`](unknown-presence.md) in place of
+`offline`. After 15 s with over half missing, they try their other attachments, which repairs the presence of those that have one in the larger part.
+
+- The count needs no new request. Asking the directory about each lapsed server would cost most in a storm, when all of them are dead.
+- The other part can show as `offline` first, within the 60 s. Showing `unknown` at each lapse would delay every true `offline` in a storm.
+- A part that is also cut off from the directory looks exactly like a crash.
+
+**Open.** A client with all attachments in a part of at most a third is still shown `offline` by the rest. A lower threshold would let a
+few unreachable supernodes make every offline contact unknown. Such a client should search the directory's sample for the larger part.
+
+**Tests.** The test above became `CutPathTest.ContactsInTheOtherPartOfASplitPoolAreUnknownUntilItHeals`, since no design passes it.
+`UnknownPresenceTest.ClientsLeaveTheSmallerPartOfASplitPool`, `CrashOfHalfThePoolIsNoSplitWhileTheDirectoryStillCountsIt`, and
+`ExpectedFailureClientThatCannotLeaveASmallPartIsNotShownOffline`.

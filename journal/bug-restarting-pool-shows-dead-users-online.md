@@ -21,3 +21,8 @@ but live users were shown offline 3 to 37 times a run, against never. A member t
 has not yet noticed the restart. It was not kept.
 
 **Test.** `RepeatedRestartTest.ExpectedFailureStoppedUserGoesOfflineWithRestartsEvery4Seconds`.
+
+## Outcome
+
+Since no member can tell, the watcher now shows [`unknown`](unknown-presence.md) after 45 s. The test became
+`RepeatedRestartTest.StoppedUserIsUnknownWithRestartsEvery4Seconds`.

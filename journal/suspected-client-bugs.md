@@ -14,13 +14,13 @@ Models suspected these, from the code or from one observation.
 
 [leads-sign-in.md](leads-sign-in.md) has the six leads in `src/peer/session`.
 
-## Seen, and not traced
+## Seen once
 
-None has a test.
-
-- A client whose only reachable supernode had 100 or 200 kbit/s of uplink failed every incoming call. At 400 kbit/s, calls worked.
-- Seven contacts were shown `offline` after their only supernode had been paused for 16 s.
-- With supernodes of ff51f76, upgraded clients that need the tunnel [stayed stranded](bug-tunnelled-client-stranded-after-rotation.md) after a key rotation.
-- A user who signs in again, and whose peer is killed before the new session is stored, starts signed out. The new grant probably replaces the stored one.
-- One `get_status` had no reply in 8 s, at a load average of 70.
-- After UDP became blocked during calls, two users were uncallable for 6 and 9 s, and one call had a gap of 3 s. A repetition of the seed did not show it.
+| Lead | Outcome |
+|---|---|
+| A client whose only reachable supernode had 100 or 200 kbit/s of uplink failed every incoming call. At 400 kbit/s, calls worked | By reading, a call at the full rate did not fit such a relay's budget. With the low rate `SlowSupernodeTest` passes; it was not run without it, nor on real processes |
+| Seven contacts were shown `offline` after their only supernode had been paused for 16 s | Reproduced and fixed. The supernode took its own pause for its clients' silence, and reported them at once. After a pause it now gives them 15 s. `PausedSupernodeTest` showed 6 and 7 contacts offline before. Only postponing the report left 2: the client's return cancelled it, and a comparison then detached the record |
+| With supernodes of ff51f76, upgraded clients that need the tunnel [stayed stranded](bug-tunnelled-client-stranded-after-rotation.md) after a key rotation | Cannot recur: those supernodes have an older wire version |
+| A user who signs in again, and whose peer is killed before the new session is stored, starts signed out | By reading, the case of the kill in the table above. Not reproduced separately |
+| One `get_status` had no reply in 8 s, at a load average of 70 | Not traced. It fits [a process without CPU time](bug-K22.md) |
+| After UDP became blocked during calls, two users were uncallable for 6 and 9 s, and one call had a gap of 3 s | Not reproduced. The times fit the [10 s before a client tries TCP](bug-udp-block-leaves-idle-client-uncallable.md), and [a call's move to TCP](bug-udp-blocked-during-call.md) |

@@ -16,6 +16,9 @@ constexpr Backoff quota_backoff{500ms, 30s};
 /// A new server confirms nothing in its first Check, and its second could come after the expiry.
 constexpr Duration early_poll_interval = 3s;
 constexpr int early_polls_max = client_check_interval / early_poll_interval - 1;
+/// Behind a long queue on the client's own uplink, every other server would be as late. The
+/// keepalives find a dead one sooner.
+constexpr Duration request_timeout_max = 2 * client_check_interval;
 constexpr int incomplete_servers_max = 2;
 
 }  // namespace
@@ -288,7 +291,8 @@ void IndexConnection::send_request(TimePoint now, const pb::Request& request) {
   const link::LinkId link = port_.connect(now, state_.server);
   port_.send_request(
       now, link, link::Channel::presence_server, wire::serialize_message(request),
-      compute_request_timeout(port_.get_rtt_estimator(link).get_retransmit_timeout()),
+      compute_request_timeout(port_.get_rtt_estimator(link).get_retransmit_timeout(),
+                              request_timeout_max),
       [this, stream = state_.subscription.get_id(), is_subscription = request.has_subscribe()](
           TimePoint time, std::optional<ByteView> payload) {
         if (stream == state_.subscription.get_id()) {

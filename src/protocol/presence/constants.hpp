@@ -38,8 +38,9 @@ inline constexpr Duration unconfirmed_duration_max = 45s;
 inline constexpr Duration publication_interval_min = 500ms;
 
 /// Allows five transmissions.
-constexpr Duration compute_request_timeout(Duration retransmit_timeout) {
-  return std::clamp<Duration>(5 * retransmit_timeout, 3s, 10s);
+constexpr Duration compute_request_timeout(Duration retransmit_timeout,
+                                           Duration timeout_max = 10s) {
+  return std::clamp<Duration>(5 * retransmit_timeout, 3s, timeout_max);
 }
 
 /// Returns the bit of `user` in Check.unconfirmed_ranges.

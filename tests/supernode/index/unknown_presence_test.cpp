@@ -102,6 +102,23 @@ TEST_F(UnknownPresenceTest, QueueThatIsShortButNeverEmptyShowsNothingUnknown) {
   EXPECT_EQ(dan.event_counts["cat"], 0);
 }
 
+// scenarios/cases/split-group-presence.toml, seed 4
+TEST_F(UnknownPresenceTest, ClientWithAQueueOfSecondsKeepsItsServer) {
+  Duration queue_delay{};
+  network.filter = [&](Packet& packet) {
+    packet.extra_delay = packet.source == ann->host.address ? queue_delay : Duration{};
+    return true;
+  };
+  for (int step = 0; step < 16; ++step) {
+    queue_delay = std::min<Duration>(2 * queue_delay + 100ms, 11s);
+    ann->run_command({.kind = CommandKind::set_presence,
+                      .presence = step % 2 == 0 ? Presence::away : Presence::busy});
+    network.run_for(15s);
+  }
+  EXPECT_EQ(ann->event_counts["bob"], 1);
+  EXPECT_EQ(bob->shown_presence["ann"], Presence::busy);
+}
+
 TEST_F(UnknownPresenceTest, CrashOfHalfThePoolIsNoSplitWhileTheDirectoryStillCountsIt) {
   for (std::size_t index = 3; index < 6; ++index) {
     supernodes[index].host.node = nullptr;
