@@ -85,7 +85,11 @@ def measure_alerts(network: Network, outage: str) -> Message:
         ann.send_request("call", user="bob")
         time.sleep(1)
         delays = dict.fromkeys(list_firing_alerts(), round(time.monotonic() - start_time)) | delays
-    return {"alert_delays": delays, "status": network.get_status(),
+    status = network.get_status()
+    while status["pool"]["supernodes"] > 0 and time.monotonic() < start_time + ALERT_DEADLINE:
+        time.sleep(1)
+        status = network.get_status()
+    return {"alert_delays": delays, "status": status, "status_delay": time.monotonic() - start_time,
             "is_callable": bob.get_status()["callable"]}
 
 

@@ -109,5 +109,6 @@ def test_supernode_outage_alerts_within_two_minutes(outage: str, tmp_path: Path)
     print(result)
     assert EXPECTED_ALERTS[outage] <= set(result["alert_delays"])
     assert result["status"]["call_failure_rate"] == 1
-    assert result["status"]["pool"]["supernodes"] == (0 if outage == "dead" else 4)
+    assert result["status"]["pool"]["supernodes"] == 0
+    assert result["status"]["pool"]["unreachable_supernodes"] == (0 if outage == "dead" else 4)
     assert not result["is_callable"]
