@@ -42,6 +42,9 @@ seats in the presence index, and their empty slots counted as capacity. On seed 
 | 44 | 0 | 34.3 s | 7 |
 | 101 to 105 | 0 | 33.8 to 40.9 s | 7 |
 
+Other storms of 20,000 clients kept their verdicts, in one run each. A loss of the whole pool failed 2.1% of calls (0.2: 2.2%), and a restart of 90% of the peers 19.5% (19.6%).
+`real-morning` misses its limit for audio gaps in both versions, with 2.9 s (3.2 s).
+
 **Wrong guess.** An eviction was remembered only as long as the address was queried, and only addresses in the view were. The evicted supernode so returned to the
 gossip each minute, which `EvictedSupernodeThatKeepsServingGetsNoReferrals` caught.
 
