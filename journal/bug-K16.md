@@ -14,3 +14,31 @@ carry 134 bytes for each, less than a record's signature, its key and the ticket
 media fills, as calls come first. A pool that is short of CPU time was not tried.
 
 **Tests.** `PresenceUplinkTest.ExpectedFailureQuarterMegabitShowsArrivingClientsInTime`, in which 10,296 records are late, and `OneMegabitShowsArrivingClientsInTime`.
+
+## Admission and a reserve (partly fixed)
+
+Traces at 256 kbit/s and of `thin-pool-presence` showed four causes.
+
+1. Clients stayed at a server that was 42 s behind. They were told to leave only if another member had no backlog, and at 256 kbit/s
+   every member counts as having one. Where the rule did apply, nearly all left at once (256 clients became 22). A server now compares delays,
+   refuses new subscriptions past 5 s, and sheds only its excess past 10 s. The refusal is that for a quota, so the client still publishes.
+2. Refused delegations went to a queue that did not coalesce: 7 MB at one member, for a minute. Their users are now queued again.
+3. Relayed calls took uplink that presence needed. A backlog of over 5 s now moves them to the low rate. Lowering the relay's ceiling
+   instead could leave calls without any guarantee, so it was not tried.
+4. **Open.** A group had 2 to 5 members for 120 pollers, and only its members can serve it. A limit on clients does not help. The depth should
+   follow the pool's uplink, or pollers should serve each other. `PresenceBacklogTest.ExpectedFailureGroupWithOneSlowMemberShowsArrivingClientsInTime`.
+
+A quota from the number of watched users was rejected by reasoning: traffic depends on how many of them are online and changing, which the backlog measures.
+
+| Longest lag, one run each | `thin-pool-presence`, seeds 2, 6, 7, 8 | 256 kbit/s, seeds 2 to 5 | Failed calls at 256 kbit/s |
+|---|---|---|---|
+| Before | 78, 34, 31, 51 s | 66, 89, 100, 112 s | 1.0, 0.2, 0.5, 0% |
+| With 1 | 66, 32, 36, 37 s | 54, 107, 131, 142 s | 1.4, 0.6, 0.7, 2.0% |
+| With 1 and a first form of 3 | 59, 33, 32, 41 s | 69, 60, 151, 125 s | 1.7, 0.4, 1.2, 2.2% |
+| With all three, `unknown`, and other changes | 44 s on seed 2 | 59, 72, 120 s on seeds 2 to 4 | 0.7, 0.6, 1.4% |
+
+So a thin pool gains, and a pool in which every uplink has 256 kbit/s does not. There, more of about 420 calls fail, probably through the traffic of
+the moves, and each run has about 3,000 false displays where it had 300, because late groups show as `unknown`. The gain of 2 was not measured by itself.
+`relay-capacity-loss` now has a longest lag of 50 s.
+
+The test of 120 contacts at one supernode became `PresenceUplinkTest.QuarterMegabitShowsTheLateOnesAsUnknown`, since no design delivers those records in time.

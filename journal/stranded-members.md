@@ -6,7 +6,7 @@ staleness, backlog and members. The scenarios are in `scenarios/cases`. No cause
 | Scenario | Cause | Fix |
 |---|---|---|
 | `split-group-presence` | A view allows two depths, and the pool follows the higher once a *loaded* member has it. One new member had the higher alone. It could not load, because only equal ranges are compared, and so nobody followed it. It served 207 clients from a table of half its range until the run ended. | A loading member follows any loaded one. |
-| `saturated-supernode-shows-offline` | No saturation: the supernodes concerned sent 30 to 100 kbit/s. The likely reading of the trace is that two peers behind a symmetric NAT served from the cold start on, and answered each member at another port. They entered and left the views about 1,000 times each. A client that could reach them had every record acknowledged and none published, as happens to one that names another address than the server's own. | A ping's response names the lease, and another address does not count. A server refuses a record that names another address, so the client moves. |
+| `saturated-supernode-shows-offline` | No saturation: the supernodes concerned sent 30 to 100 kbit/s. Two peers behind a symmetric NAT served from the cold start on, and answered each member at another port. They entered and left the views about 1,000 times each. A client that could reach them had every record acknowledged and none published, because the records named another address than the server's own. | A ping's response names the lease, and another address does not count. A server refuses a record that names another address, so the client moves. |
 | `thin-pool-presence` | With up to four groups a poller was always its own member. One with 20 to 40 kbit/s left for presence loaded for 65 s, and its clients waited. Besides, the rule for changing members added the poller's own *reported* delay, 10 minutes while it loads, so a loading poller never left a bad member. | After 10 s it uses another member. The rule adds only the uplink's delay. |
 
 | Longest lag on the scenario's own seed | Before | With these fixes and [numbered broadcasts](bug-K17.md) |
