@@ -65,3 +65,15 @@ leaves presence about 45 kbit/s. The change that was traced on seed 4 came from 
 
 The last also kept seeds 3 and 5 and the half-size pool's seed 4 under 57 s, without a drop, but orphans took up to 40 s. Neither of the last two was kept. Each trades
 7 late samples of 5,000 for users who cannot be called, and would act in every storm; only this case was measured.
+
+## The low rate
+
+A full relay now demands [the low rate](low-rate.md) of as few calls as it must, at once, and they keep every frame. Ends that meet at no spare [need no signal](bug-pool-loss-drops-call.md).
+`OverbookedPoolTest.CallsSurviveTheLossOfHalfWithoutSignals` was the expected failure. `relay-capacity-loss` for 300 s, seeds 3, 4 and 5, dropped no call in any row:
+
+| | Failed calls | Impaired seconds | Longest presence lag |
+|---|---|---|---|
+| Version 0.2 | 5.8, 9.5, 5.3% | 0.72, 0.76, 0.56% | 126, 134, 108 s |
+| The low rate, with the reserve | 3.8, 8.8, 5.8% | 0.65, 0.59, 0.32% | 133, 142, 73 s |
+| Without the reserve | 1.5, 3.0, 3.5% | 0.28, 0.36, 0.28% | 124, 145, 142 s |
+| With uplink kept for [a backlog of presence](bug-K16.md), and other changes | **6.8**, **11.0**, 5.0% | 0.38, 0.59, 0.37% | 35, 47, 36 s |

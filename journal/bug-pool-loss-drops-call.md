@@ -29,5 +29,18 @@ eleven seeds had no drop, and their longest silence was 9.4 s.
 
 **Cost.** An end without a path sends up to 16 datagrams a second for 10 s, and two afterwards, also if the other end has crashed.
 
-**The margin is small.** The longest silences are of ends on slow links whose calls send few frames: 2.3 s pass before they notice the loss, and 3 s more before the directory names
-a live supernode. A relay-only end does not search. About 2% of the scenario's calls still fail, because they are dialled while no supernode is known.
+## Ends on slow uplinks
+
+After other changes, the scenario's own seed dropped its call again. Each of the longest silences had an end with 35 to 55 kbit/s of free uplink. Its audio, states and signals for dead
+supernodes displaced its requests to the directory. These runs have cross traffic of 85 to 95% on half of the hosts, and last 40 s:
+
+| Seeds 1 to 4 | Dropped calls |
+|---|---|
+| As above | 4 |
+| A probe of 62 bytes precedes the state; a relay is offered only once granted; audio yields after 1 s | 3 |
+| And no other request for 3 s while the end joins a new relay of the other | 2 |
+
+The scenario itself then kept all seven promises on its own seed and on seeds 21 to 25; its longest silence was 7.3 s.
+
+**Open.** An end with so little uplink, above all over TCP, can still be silent for over 10 s: seed 4 above, and one call of a like scenario. It has no seeded unit test. A relay-only end does not search.
+About 2% of the scenario's calls still fail, because they are dialled while no supernode is known.

@@ -35,3 +35,8 @@ On real processes, one run each, every call had its full rate within 2 s of a re
 
 **Open.** All four runs exceed the 60 s of `presence_lag`. [Earlier runs](bug-calls-drop-in-saturated-pool.md) of these seeds kept it, but over the whole scenario
 commit 945a53e, which has no rate limit, exceeds it on seed 5 too. The cause was not traced.
+
+## The lag of presence
+
+That remainder is not caused by the rate limit. It stayed with [the low rate and without the reserve](bug-calls-drop-in-saturated-pool.md#the-low-rate), since relays filled their ceiling either way.
+It ended once relays gave [a backlog of presence](bug-K16.md) its uplink: at most 47 s on seeds 3, 4 and 5. `RateLimitedCallTest` now expects every frame at the low rate, and the same returns to the full one.
