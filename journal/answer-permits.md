@@ -24,6 +24,8 @@ small to separate those two rows.
 ## Cost
 
 About 0.04% of the calls on such links, against a target of 0.1%. Each had its audio after 1.02 to 1.08 s, with a slow access link and a busy CPU, or during an election.
+Where the permit's round trip and half of the media path's exceed 1 s, every call is late: at 800 ms everywhere the callee is heard after 1.2 s, not 0.8 s.
+`ExpectedFailureCalleeThatIsAsFarFromTheDirectoryIsHeardInTime` shows it. At first `EarlyAnswerTest` hid that, because it counted from the reply to `answer`. A right answer was put before that time.
 A slower source of permits would cost more. Each answer adds one log entry for each replica.
 
 The caller of a paused, replaced callee may report `call_connected` for one round trip, without audio, if it has missed its own notice too.

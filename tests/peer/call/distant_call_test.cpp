@@ -50,8 +50,9 @@ TEST_F(CallTest, DistantCallerRelaysThroughItsNearestAttachment) {
 }
 
 struct EarlyAnswerTest : CallTest {
-  /// Returns whether a callee who answers 0.6 s after the ring has two-way audio within 1 s.
-  bool has_prompt_audio(Duration rtt) {
+  /// Returns whether a callee who answers 0.6 s after the ring has two-way audio within 1 s of
+  /// the command. `permit_rtt` is the round trip of the answer's permit.
+  bool has_prompt_audio(Duration rtt, Duration permit_rtt = 0s) {
     network.one_way_delay = rtt / 2;
     can_punch = true;
     sign_in_both();
@@ -59,8 +60,9 @@ struct EarlyAnswerTest : CallTest {
     dial_callee(caller);
     EXPECT_TRUE(wait_for_event(callee, EventKind::ringing, 3s));
     network.run_for(600ms);
+    callee.service_rtt = permit_rtt;
     run_command(callee, CommandKind::answer);
-    stream_audio(1s);
+    stream_audio(1s - permit_rtt);
     return !caller.audio_frames.empty() && !callee.audio_frames.empty();
   }
 };
@@ -68,6 +70,17 @@ struct EarlyAnswerTest : CallTest {
 TEST_F(EarlyAnswerTest, ContactFindsTheDirectPathReady) {
   caller.cached_attachments = list_supernodes(3);
   EXPECT_TRUE(has_prompt_audio(800ms));
+}
+
+TEST_F(EarlyAnswerTest, PermitOfUpToHalfASecondCostsNoDeadline) {
+  caller.cached_attachments = list_supernodes(3);
+  EXPECT_TRUE(has_prompt_audio(800ms, 500ms));
+}
+
+// The callee's first frame follows its permit: journal/answer-permits.md.
+TEST_F(EarlyAnswerTest, ExpectedFailureCalleeThatIsAsFarFromTheDirectoryIsHeardInTime) {
+  caller.cached_attachments = list_supernodes(3);
+  EXPECT_TRUE(has_prompt_audio(800ms, 800ms));
 }
 
 // The direct path could carry it, but the permit takes three round trips, and the punch two more.
