@@ -1,4 +1,4 @@
-# The checker excused late ends of replaced sessions
+# The checker excused late ends of replaced sessions (partly open)
 
 **Found by** a model, in the [audit](audit.md). The 5 s rule excused an end for 30 s after any regained path, and any end
 whose primary was cut off from the directory.
@@ -74,10 +74,11 @@ exist; their replies now hold up to four notices that no supernode has taken aft
 So a larger network delivers sooner, and the directory gets no more requests. A feed that each supernode polls through chosen clients, at 20,000 requests a second, was not needed.
 A notice is offered again after each transmission, because its client may drop it. The directory never sends to that client unasked.
 
-The interval of the polls assumed 200 clients for each supernode. It now uses the primary's real count, which keeps the sum at 1,000 a second and is
-3 s in any network of up to 3,000 clients. Supernodes of such a network also report at every tick.
+`AnotherClientCarriesTheNoticeIntoACutOffPool` failed without it. It has six supernodes; no large pool was simulated.
 
-`DeviceOfALargeCutOffPoolPollsInTime` was the expected failure. `AnotherClientCarriesTheNoticeIntoACutOffPool` is new.
+**Open.** The interval of the polls assumes 200 clients for each supernode, so a pool with few clients polls more slowly than the budget allows, and hears late
+that the directory is silent. `ExpectedFailureDeviceOfALargeCutOffPoolPollsInTime`, with 58 supernodes and two clients, still fails. The remedy is to scale
+by the primary's real count of clients.
 
 **Limit.** If only the replaced device reaches the directory, the news can only answer a request of its own. It sees the same as in an outage of the
 directory, in which all clients poll, so its interval is at least the population divided by the polls that the directory can afford. For any finite directory some population exceeds 5 s.
