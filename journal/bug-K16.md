@@ -35,10 +35,14 @@ A quota from the number of watched users was rejected by reasoning: traffic depe
 | Before | 78, 34, 31, 51 s | 66, 89, 100, 112 s | 1.0, 0.2, 0.5, 0% |
 | With 1 | 66, 32, 36, 37 s | 54, 107, 131, 142 s | 1.4, 0.6, 0.7, 2.0% |
 | With 1 and a first form of 3 | 59, 33, 32, 41 s | 69, 60, 151, 125 s | 1.7, 0.4, 1.2, 2.2% |
-| With all three, `unknown`, and other changes | 44 s on seed 2 | 59, 72, 120 s on seeds 2 to 4 | 0.7, 0.6, 1.4% |
+| With all three, `unknown`, and other changes | 44 and 124 s on seed 2, in two builds | 59, 72, 120, 122 s | 0.7, 0.6, 1.4, 2.2% |
 
-So a thin pool gains, and a pool in which every uplink has 256 kbit/s does not. There, more of about 420 calls fail, probably through the traffic of
+So a thin pool may gain, though not on every run, and a pool in which every uplink has 256 kbit/s does not. There, more of about 420 calls fail, probably through the traffic of
 the moves, and each run has about 3,000 false displays where it had 300, because late groups show as `unknown`. The gain of 2 was not measured by itself.
 `relay-capacity-loss` now has a longest lag of 50 s.
+
+**Open: seed 2 of `thin-pool-presence`.** In the run with 124 s, one supernode sent at its estimated rate throughout, over half of it signalling. It left the
+others' views 129 times, its table was up to 122 s stale, and a client stayed there for a minute with an incomplete subscription. Its own backlog was
+short, so it shed nobody. The trace suggests heavy loss, but its cause is not known. Shedding on the age of a client's subscription is the next thing to try.
 
 The test of 120 contacts at one supernode became `PresenceUplinkTest.QuarterMegabitShowsTheLateOnesAsUnknown`, since no design delivers those records in time.

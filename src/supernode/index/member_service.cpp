@@ -175,15 +175,7 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
             : held && version.is_detached() && may_detach(now, sender.address, *held) &&
                   store_.detach_record(update.user, version);
     if (is_stored) {
-      broadcasts_.mark_changed(update.user, held_version);
-      if (membership_.is_joining(now)) {
-        early_broadcasts_.try_emplace(update.user, membership_.get_own_group_size());
-      }
-      // Without this, the sender would find a difference until the next sweep.
-      if (held) {
-        toggle_publication_digest(*held);
-      }
-      toggle_publication_digest(update.record);
+      queue_broadcast(now, update, held.get());
     }
     if (!held || !version.is_live()) {
       continue;
@@ -200,6 +192,18 @@ std::optional<pb::Response> MemberService::handle_publication(TimePoint now, con
     }
   }
   return response;
+}
+
+void MemberService::queue_broadcast(TimePoint now, const Update& update, const Record* replaced) {
+  broadcasts_.mark_changed(update.user, get_version(replaced));
+  if (membership_.is_joining(now)) {
+    early_broadcasts_.try_emplace(update.user, membership_.get_own_group_size());
+  }
+  // Without this, the sender would find a difference until the next sweep.
+  if (replaced != nullptr) {
+    toggle_publication_digest(*replaced);
+  }
+  toggle_publication_digest(update.record);
 }
 
 void MemberService::toggle_publication_digest(const Record& record) {

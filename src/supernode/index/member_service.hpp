@@ -39,6 +39,8 @@ class MemberService final : private Feed::Owner {
 
   std::optional<pb::Response> handle_publication(TimePoint now, const Sender& sender,
                                                  ByteView batch);
+  /// For a publication that has been stored. `replaced` may be null.
+  void queue_broadcast(TimePoint now, const Update& update, const Record* replaced);
   void toggle_publication_digest(const Record& record);
   /// Returns whether `sender` can know that the session of `record` has ended.
   bool may_detach(TimePoint now, const Address& sender, const Record& record) const;
