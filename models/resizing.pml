@@ -1,5 +1,5 @@
 /*
- * Changes of the replica count (docs/recovery.md), between any two of 1, 3 and 5, while replicas
+ * Changes of the replica count (docs/recovery.md), between 3 and 5, while replicas
  * crash, are removed as absent, and return. reconfiguration.pml checks the order of the steps of a
  * removal and a return, so here a membership change takes effect at once.
  *
@@ -165,12 +165,10 @@ init {
   byte index;
   atomic {
     if
-    :: initial_count = 1
     :: initial_count = 3
     :: initial_count = 5
     fi;
     if
-    :: initial_count != 1 -> target = 1
     :: initial_count != 3 -> target = 3
     :: initial_count != 5 -> target = 5
     fi;

@@ -31,6 +31,8 @@ inline constexpr auto command_table = std::to_array<CommandEntry>({
     {"recover", directory_program, "Make a directory without a quorum proceed with what it has"},
     {"rotate-keys", directory_program, "Replace the directory's keys"},
     {"sign-network", directory_program, "Sign a replica's network.toml, so that clients adopt it"},
+    {"confirm-network", directory_program, "Wait until a majority has a signed network.toml"},
+    {"sign-history", directory_program, "Sign the history for a `restore` or `recover`"},
     {"add-replicas", directory_program, "Add replicas to a serving directory"},
     {"remove-replicas", directory_program, "Remove the last replicas of a serving directory"},
     {"simulate", harness_program, "Run a scenario in virtual time"},

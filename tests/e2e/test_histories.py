@@ -11,10 +11,9 @@ import pytest
 
 from cluster import Cluster, Replica, kill_replicas, start_replicas, wait_until_serving
 from driver import CEDARLINE, Argument, make_password, run_cedarline, run_successfully, wait_until
-from test_resize import add_replicas
+from test_resize import grow_by_restore
 
 FUTURE_FLOOR_OPTION = ["--epoch-floor", "2000000000"]
-WALL_CLOCK_OPTION: list[str] = []
 
 
 def create_backup(cluster: Cluster, name: str = "backup") -> Path:
@@ -61,7 +60,7 @@ def test_rolled_back_machine_does_not_serve_beside_the_quorum(cluster: Cluster) 
     first, = cluster.replicas
     first.copy_disk()
     old_config = first.config_file.read_text()
-    add_replicas(cluster, 3)
+    grow_by_restore(cluster, 3)
     cluster.write_contacts(first)
     first.roll_back_disk()
     wait_until_serving(cluster.replicas[1:])
@@ -78,7 +77,7 @@ def test_machine_restored_alone_replaces_no_larger_directory(cluster: Cluster) -
     first, = cluster.replicas
     old_backup = create_backup(cluster, "old")
     old_config = first.config_file.read_text()
-    add_replicas(cluster, 3)
+    grow_by_restore(cluster, 3)
     others = cluster.replicas[1:]
     cluster.write_contacts(first)
     backup = create_backup(cluster)
@@ -90,7 +89,12 @@ def test_machine_restored_alone_replaces_no_larger_directory(cluster: Cluster) -
         result = run_cedarline(*make_restore_command(first, source), "--replace")
         assert result.returncode == 2 and "had 3 replicas" in result.stderr
         first.wipe_disk()
-    run_successfully(*make_restore_command(first, old_backup))
+    # Without the ledger and the signing key, nothing shows the count.
+    signing_key = cluster.directory / "signing-key.toml"
+    signing_key.rename(f"{signing_key}.away")
+    shutil.rmtree(first.directory / "run")
+    run_successfully(*make_restore_command(first, old_backup), "--epoch-floor", 1_000_000_000)
+    Path(f"{signing_key}.away").rename(signing_key)
     start_replicas([first])
     first.stop_process()
     first.config_file.write_text(config)
@@ -140,8 +144,7 @@ def test_separate_imports_serve_only_if_they_are_equal(tmp_path: Path, users: li
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)
-def test_restore_refuses_a_clock_behind_the_data(cluster: Cluster) -> None:
-    """--epoch-floor stands for a clock that was ahead at the first restore."""
+def test_restore_refuses_an_epoch_floor_behind_the_data(cluster: Cluster) -> None:
     replica, = cluster.replicas
     first_backup = create_backup(cluster)
     replica.wipe_disk()
@@ -150,43 +153,36 @@ def test_restore_refuses_a_clock_behind_the_data(cluster: Cluster) -> None:
     lost_epoch = get_new_epoch(cluster)
     second_backup = create_backup(cluster, "second-backup")
     replica.stop_process()
-    result = run_cedarline(*make_restore_command(replica, first_backup), "--replace")
-    assert result.returncode == 2 and "correct the clock" in result.stderr
-    replica.wipe_disk()
-    command = make_restore_command(replica, second_backup)
-    for options in (WALL_CLOCK_OPTION, FUTURE_FLOOR_OPTION):
-        result = run_cedarline(*command, *options)
+    # The data_dir shows the floor, and then the backup.
+    for backup in (first_backup, second_backup):
+        (cluster.directory / "history-ledger.toml").unlink(missing_ok=True)
+        shutil.rmtree(replica.directory / "run")
+        command = [*make_restore_command(replica, backup), "--replace"]
+        result = run_cedarline(*command, *FUTURE_FLOOR_OPTION)
         assert result.returncode == 2 and "--epoch-floor" in result.stderr
+        replica.wipe_disk()
     run_successfully(*command, "--epoch-floor", lost_epoch)
     start_replicas([replica])
     assert get_new_epoch(cluster) == lost_epoch + 1
 
 
-@pytest.mark.xfail(strict=True, reason="neither the backup nor an empty disk shows the lost floor")
 @pytest.mark.parametrize("cluster", [1], indirect=True)
-def test_epochs_rise_after_a_restore_whose_clock_was_ahead(cluster: Cluster) -> None:
+def test_epochs_rise_with_each_restore_onto_a_new_machine_whatever_its_clock(
+        cluster: Cluster) -> None:
     replica, = cluster.replicas
-    backup = create_backup(cluster)
-    epochs = []
-    for options in (FUTURE_FLOOR_OPTION, WALL_CLOCK_OPTION):
+    command = make_restore_command(replica, create_backup(cluster))
+    epochs = [get_new_epoch(cluster)]
+    for clock_offset, options in (("+80y", []), ("-20y", []), ("+0", FUTURE_FLOOR_OPTION),
+                                  ("+0", [])):
         replica.wipe_disk()
-        run_successfully(*make_restore_command(replica, backup), *options)
+        shutil.rmtree(replica.directory / "run")
+        subprocess.run(
+            ["env", f"LD_PRELOAD={next(Path('/usr/lib').glob('*/faketime/libfaketimeMT.so.1'))}",
+             f"FAKETIME={clock_offset}", "FAKETIME_DONT_FAKE_MONOTONIC=1", CEDARLINE,
+             *map(str, command), *options], check=True)
         start_replicas([replica])
         epochs.append(get_new_epoch(cluster))
-    assert epochs[1] > epochs[0]
-
-
-@pytest.mark.parametrize("cluster", [1], indirect=True)
-def test_restore_refuses_a_clock_that_would_leave_no_higher_floor(cluster: Cluster) -> None:
-    replica, = cluster.replicas
-    command = [*make_restore_command(replica, create_backup(cluster)), "--replace"]
-    replica.stop_process()
-    result = subprocess.run(
-        ["env", f"LD_PRELOAD={next(Path('/usr/lib').glob('*/faketime/libfaketimeMT.so.1'))}",
-         "FAKETIME=+80y", "FAKETIME_DONT_FAKE_MONOTONIC=1", CEDARLINE, *map(str, command)],
-        capture_output=True, text=True, check=False)
-    run_successfully(*command, *FUTURE_FLOOR_OPTION)
-    assert result.returncode == 2 and "correct the clock" in result.stderr
+    assert epochs == sorted(set(epochs))
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)

@@ -304,7 +304,7 @@ def check_commands_with_one_silent_name(network: NatNetwork) -> None:
             replica.start_process()
             replica.wait_for_state("waiting for replica")
         run_in_time(cluster, "recover", "--without", 2, "--accept-data-loss")
-        run_in_time(cluster, "remove-replicas", "--keep", 1)
+        run_in_time(cluster, "remove-replicas", "--keep", 1, "--for-restore")
 
 
 CHECKS = {check.__name__.removeprefix("check_"): check for check in (

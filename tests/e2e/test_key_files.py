@@ -234,17 +234,33 @@ def test_replica_without_a_store_reports_its_keys(cluster: Cluster) -> None:
         wait_until(lambda: replica.get_health()["state"].startswith("retired keys"), 10)
 
 
+@pytest.mark.parametrize("cluster", [5], indirect=True)
 def test_removal_keeps_no_replica_that_missed_a_step(cluster: Cluster) -> None:
-    outdated, second, third = cluster.replicas
+    outdated, second, *others = cluster.replicas
     rotate_keys(second, *STEPS)
-    publish_files(second, [third])
+    publish_files(second, others)
     outdated.wait_for_state("retired keys")
-    command: list[Argument] = ["remove-replicas", "--config", second.config_file, "--keep", 1]
+    command: list[Argument] = ["remove-replicas", "--config", second.config_file, "--keep", 3]
     check_refusal("replica 0 needs the newest key file", *command)
     publish_files(second, [outdated])
     outdated.wait_for_state("serving")
     run_successfully(*command)
     cluster.write_contacts(outdated)
+
+
+def test_rotation_is_confirmed_only_once_no_quorum_can_use_the_retired_keys(
+        cluster: Cluster) -> None:
+    first, second, third = cluster.replicas
+    rotate_keys(first, *STEPS)
+    publish_files(first, [])
+    result = run_cedarline("confirm-network", "--config", first.config_file)
+    assert result.returncode != 0 and "1 of 3 replicas" in result.stderr
+    third.stop_process()
+    publish_files(first, [second])
+    run_successfully("confirm-network", "--config", first.config_file)
+    (third.directory / "run/newer-keys").unlink(missing_ok=True)
+    third.start_process()
+    third.wait_for_state("retired keys")
 
 
 def test_withdrawn_files_retire_no_key(cluster: Cluster) -> None:

@@ -24,7 +24,7 @@ from cluster import (CLIENT_PORT, WRITER, Cluster, Replica, kill_replicas, start
 from driver import run_cedarline, run_successfully, wait_until
 from test_histories import create_backup, make_restore_command
 from test_key_files import KEY_FILE, STEPS, is_reload_accepted
-from test_resize import add_replicas, remove_replicas
+from test_resize import add_replicas, grow_by_restore, remove_replicas, shrink_by_restore
 
 SEEDS = range(*map(int, os.environ.get("CEDARLINE_PROCEDURE_SEEDS", "0 1").split()))
 SIGNED_FILES = (KEY_FILE, "network.toml")
@@ -170,15 +170,20 @@ class ProcedureRun:
     def change_count(self) -> None:
         previous_count = len(self.replicas)
         count = self.random.choice([count for count in (1, 3, 5) if count != previous_count])
-        with self.write_concurrently(self.replicas[:1]):
-            if count < previous_count:
-                self.removed[:0] = remove_replicas(self.cluster, count)
-            else:
-                for replica in self.removed[:count - previous_count]:
-                    replica.stop_process()
-                    replica.config_file.unlink()  # It returns with its old data_dir.
-                    self.removed.remove(replica)
-                add_replicas(self.cluster, count)
+        for replica in self.removed[:max(count - previous_count, 0)]:
+            replica.stop_process()
+            replica.config_file.unlink()  # It returns with its old data_dir.
+            self.removed.remove(replica)
+        if count == 1:
+            self.removed[:0] = shrink_by_restore(self.cluster)
+        elif previous_count == 1:
+            grow_by_restore(self.cluster, count)
+        else:
+            with self.write_concurrently(self.replicas[:1]):
+                if count < previous_count:
+                    self.removed[:0] = remove_replicas(self.cluster, count)
+                else:
+                    add_replicas(self.cluster, count)
         self.publish_configuration("sign-network", "--replica",
                                    *(f"{replica.host}:{CLIENT_PORT}" for replica in self.replicas))
 

@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 import os
+import re
+import shutil
 import signal
 import socket
 import time
@@ -22,12 +24,12 @@ OPERATION_INTERVAL = 0.5
 WIRE_VERSION = 3
 
 
-def request_addition(cluster: Cluster, replica_count: int) -> list[Replica]:
+def request_addition(cluster: Cluster, replica_count: int, *options: str) -> list[Replica]:
     """Return the added replicas, which have not started."""
     added = [Replica(cluster.directory / f"replica-{index}", f"{cluster.subnet}.{index + 1}")
              for index in range(len(cluster.replicas), replica_count)]
     run_successfully("add-replicas", "--config", cluster.replicas[0].config_file,
-                     "--dir", cluster.directory,
+                     "--dir", cluster.directory, *options,
                      "--replica", *(f"{replica.host}:{CLIENT_PORT}" for replica in added))
     cluster.replicas += added
     cluster.callback(kill_replicas, added)
@@ -48,6 +50,38 @@ def remove_replicas(cluster: Cluster, remaining_count: int) -> list[Replica]:
     removed = cluster.replicas[remaining_count:]
     del cluster.replicas[remaining_count:]
     cluster.callback(kill_replicas, removed)
+    return removed
+
+
+def restore_last_backup(cluster: Cluster, replica_count: int, *options: str) -> None:
+    """Back up a directory that has stopped serving, and start `replica_count` replicas from it."""
+    backup = cluster.directory / "resize-backup"
+    shutil.rmtree(backup, ignore_errors=True)
+    run_successfully("backup", "--config", cluster.replicas[0].config_file, "--out", backup)
+    kill_replicas(cluster.replicas)
+    if replica_count == 1:
+        del cluster.replicas[1:]
+        config_file = cluster.replicas[0].config_file
+        config_file.write_text(re.sub(r'(?m)^(peer_addresses ?= ?\[[^"]*"[^"]*")[^]]*', r"\1",
+                                      config_file.read_text()))
+    for replica in cluster.replicas:
+        run_successfully("restore", "--replace", "--config", replica.config_file, "--from", backup,
+                         *options)
+    start_replicas(cluster.replicas)
+
+
+def grow_by_restore(cluster: Cluster, replica_count: int) -> None:
+    request_addition(cluster, replica_count, "--for-restore")
+    restore_last_backup(cluster, replica_count)
+
+
+def shrink_by_restore(cluster: Cluster) -> list[Replica]:
+    """Return the removed replicas, which are stopped."""
+    removed = cluster.replicas[1:]
+    cluster.callback(kill_replicas, removed)
+    run_successfully("remove-replicas", "--config", cluster.replicas[0].config_file, "--keep", 1,
+                     "--for-restore")
+    restore_last_backup(cluster, 1, "--single-replica")
     return removed
 
 
@@ -104,33 +138,41 @@ def test_change_from_3_to_5_replicas_and_back_fails_no_call_or_write(cluster: Cl
 
 
 @pytest.mark.parametrize("cluster", [1], indirect=True)
-def test_single_replica_grows_and_the_leader_is_removed(cluster: Cluster) -> None:
+def test_count_changes_from_and_to_one_only_by_a_restore_that_loses_no_write(
+        cluster: Cluster) -> None:
     first, = cluster.replicas
     # A rewrite must keep the comments around an array that spans lines.
     first.config_file.write_text(first.config_file.read_text().replace(
         "peer_addresses = [", "# peer_addresses = [old]\r\npeer_addresses=[  # [first]\r\n  "))
-    first.copy_disk()
-    add_replicas(cluster, 3)
+    result = run_cedarline("add-replicas", "--config", first.config_file, "--dir",
+                           cluster.directory, "--replica",
+                           *(f"{cluster.subnet}.{number}:{CLIENT_PORT}" for number in (2, 3)))
+    assert result.returncode == 2 and "`backup`, and `restore`" in result.stderr
+    writer = cluster.start_writer(first)
+    assert cluster.try_write(writer)
+    request_addition(cluster, 3, "--for-restore")
     assert "# peer_addresses = [old]" in first.config_file.read_text()
-    cluster.write_contacts(first)
+    assert not cluster.try_write(writer)
+    first.stop_process()
+    first.start_process()
+    first.wait_for_state("waiting for `backup` and `restore`")
+    restore_last_backup(cluster, 3)
+    cluster.check_durability()
     first.set_config_value("sign_in_capacity", 900)
     wait_until(lambda: first.get_metric("admission_rate") == 300)
 
-    kill_replicas(cluster.replicas)
-    first.roll_back_disk()
-    first.start_process()
-    first.wait_for_state("waiting for replica 1 and replica 2")
-    start_replicas(cluster.replicas[1:])
-    wait_until_serving([first])
-    first.stop_process()
-    start_replicas([first])
-    assert not first.get_health()["is_leader"]
+    cluster.write_contacts(first)
+    result = run_cedarline("remove-replicas", "--config", first.config_file, "--keep", 1)
+    assert result.returncode == 2 and "--for-restore" in result.stderr
+    shrink_by_restore(cluster)
+    cluster.check_durability()
 
-    removed = remove_replicas(cluster, 1)
-    for replica in removed:
-        replica.wait_for_state("not a member")
-    kill_replicas([first, *removed])
-    start_replicas([first])
+
+@pytest.mark.parametrize("cluster", [1], indirect=True)
+def test_growth_from_one_is_cancelled(cluster: Cluster) -> None:
+    cluster.write_contacts(cluster.replicas[0])
+    request_addition(cluster, 3, "--for-restore")
+    remove_replicas(cluster, 1)
     cluster.check_durability()
 
 
@@ -148,10 +190,10 @@ def test_two_of_five_acknowledge_no_write_after_an_addition_with_an_absent_repli
     cluster.check_unavailable(added)
 
 
+@pytest.mark.parametrize("cluster", [5], indirect=True)
 def test_removed_replicas_do_not_say_that_recover_loses_nothing(cluster: Cluster) -> None:
-    first = cluster.replicas[0]
-    removed = remove_replicas(cluster, 1)
-    first.stop_process()
+    removed = remove_replicas(cluster, 3)
+    kill_replicas(cluster.replicas)
     for replica in removed:
         replica.wait_for_state("waiting for replica 0")
     assert query_status(cluster)["recovery"] is None
@@ -164,66 +206,52 @@ def test_removed_replicas_do_not_say_that_recover_loses_nothing(cluster: Cluster
     assert "only the missing replicas hold" in query_status(cluster)["recovery"]["loss_condition"]
 
 
-@pytest.mark.parametrize("cluster", [1], indirect=True)
 def test_addition_is_repeated_after_each_of_its_steps(cluster: Cluster) -> None:
-    first, = cluster.replicas
+    first = cluster.replicas[0]
     original_text = first.config_file.read_text()
     arguments = ["add-replicas", "--config", str(first.config_file), "--replica",
-                 *(f"{cluster.subnet}.{number}:{CLIENT_PORT}" for number in (2, 3)), "--dir"]
+                 *(f"{cluster.subnet}.{number}:{CLIENT_PORT}" for number in (4, 5)), "--dir"]
     assert run_cedarline(*arguments, first.config_file / "new").returncode == 2
     assert first.config_file.read_text() == original_text
     # As if it was killed before it had named either replica.toml, and then between the two.
-    for indexes in ((1, 2), (2,)):
+    for indexes in ((3, 4), (4,)):
         run_successfully(*arguments, cluster.directory)
         for index in indexes:
             config_file = cluster.directory / f"replica-{index}/replica.toml"
             config_file.rename(f"{config_file}.pending")
         first.stop_process()
         start_replicas([first])
-    add_replicas(cluster, 3)
+    add_replicas(cluster, 5)
 
 
-def restore_during_addition(cluster: Cluster) -> None:
-    """The single replica then waits for two added ones, which never start."""
-    first, = cluster.replicas
-    cluster.write_contacts(first)
-    request_addition(cluster, 3)
-    del cluster.replicas[1:]
+def test_restore_during_a_pending_addition_keeps_the_count(cluster: Cluster) -> None:
+    original = list(cluster.replicas)
+    cluster.write_contacts(original[0])
+    added = request_addition(cluster, 5)
     backup = cluster.directory / "backup"
-    run_successfully("backup", "--config", first.config_file, "--out", backup)
-    first.stop_process()
-    run_successfully("restore", "--replace", "--config", first.config_file, "--from", backup)
-    first.start_process()
-    first.wait_for_state("waiting for replica 1 and replica 2")
-    # `recover` needs an open store.
-    wait_until(lambda: query_status(cluster)["replicas"][0].get("revision"))
-
-
-@pytest.mark.parametrize("cluster", [1], indirect=True)
-def test_status_says_how_to_cancel_an_addition_that_blocks_a_restore(cluster: Cluster) -> None:
-    first, = cluster.replicas
-    restore_during_addition(cluster)
-    wait_until(lambda: "keep the first 1 of peer_addresses" in run_cedarline(
-        "status", "--network", cluster.directory / "network.toml").stdout)
-    first.stop_process()
-    first.set_config_value("peer_addresses", [f"{first.host}:{PEER_PORT}"])
-    start_replicas([first])
+    run_successfully("backup", "--config", original[0].config_file, "--out", backup)
+    kill_replicas(original)
+    for replica in original:
+        run_successfully("restore", "--replace", "--config", replica.config_file, "--from", backup)
+    start_replicas(original)
+    assert original[0].get_metric("replicas") == 3
+    start_replicas(added)
+    wait_until(lambda: added[0].get_metric("replicas") == 5, RECOVERY_TIMEOUT)
     cluster.check_durability()
 
 
-@pytest.mark.parametrize("cluster", [1], indirect=True)
-def test_recover_during_an_addition_says_how_to_return_to_the_count(cluster: Cluster) -> None:
-    first, = cluster.replicas
-    restore_during_addition(cluster)
-    expected_command = "`cedarline remove-replicas --config replica.toml --keep 1`"
-    assert expected_command in first.fetch_page("/metrics")
-    result = run_cedarline("recover", "--config", first.config_file, "--without", 1, 2,
-                           "--accept-data-loss")
-    assert result.returncode == 0 and expected_command in result.stdout, result
-    remove_replicas(cluster, 1)
-    first.stop_process()
-    start_replicas([first])
-    assert first.get_metric("replicas") == 1
+def test_recover_during_a_pending_addition_keeps_the_count(cluster: Cluster) -> None:
+    survivors = cluster.replicas[:2]
+    cluster.write_contacts(survivors[0])
+    request_addition(cluster, 5)
+    kill_replicas(cluster.replicas)
+    for replica in survivors:
+        replica.start_process()
+    for replica in survivors:
+        replica.wait_for_state("waiting for replica 2")
+    run_successfully("recover", "--config", survivors[0].config_file, "--without", 2, 3, 4,
+                     "--accept-data-loss")
+    assert survivors[0].get_metric("replicas") == 3
     cluster.check_durability()
 
 
@@ -253,8 +281,9 @@ def test_recover_refuses_peer_addresses_of_different_lengths(cluster: Cluster) -
     cluster.check_durability()
 
 
+@pytest.mark.parametrize("cluster", [5], indirect=True)
 def test_removed_replica_redirects_a_tunnelled_request(cluster: Cluster) -> None:
-    removed = remove_replicas(cluster, 1)[0]
+    removed = remove_replicas(cluster, 3)[0]
     nonce, route = b"12345678", b"tunnel-route"
     probe_request = bytes([WIRE_VERSION, 0, 3]) + nonce + bytes(24)
     with socket.socket(type=socket.SOCK_DGRAM) as supernode:

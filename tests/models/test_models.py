@@ -14,7 +14,6 @@ WEAKENED_RULES = [
                                      "UNSUPERSEDED_FORK"]),
     ("ancestors", "((acknowledged", ["LEADERLESS_NUMBER", "WITHDRAWN_FULL_DISK", "UNREPORTED_LOG"]),
     ("ancestors", "((followed", ["DROPPED_STORE_ANCESTOR", "UNFOLLOWED_LOG"]),
-    ("sole_disk", "((holders", ["ANY_LAST_VOTER", "EMPTY_FIRST_DISK", "TWO_EMPTY_DISKS"]),
     ("network_ids", "(source==current)", ["TRUSTED_NUMBERS", "TRUSTED_CONFIGURATION",
                                           "PARTICIPANTS_OBJECT", "MINORITY_PROVES"]),
     ("network_ids", "(foreign!=0)", ["NO_MAJORITY_EXCEPTION"]),

@@ -106,11 +106,37 @@ void add_backup_command(CLI::App& app) {
   });
 }
 
-void add_epoch_floor_option(CLI::App& command, std::optional<std::uint32_t>& epoch_floor) {
+void add_signing_options(CLI::App& command, directory::HistoryOptions& options) {
   command
-      .add_option("--epoch-floor", epoch_floor,
-                  "Above every epoch granted so far; by default, the seconds since 2025")
-      ->check(CLI::Range(1, INT32_MAX));
+      .add_option("--signing-key", options.signing_key_file,
+                  "By default, signing-key.toml beside the replica's directory")
+      ->type_name("PATH");
+  command
+      .add_option("--epoch-floor", options.epoch_floor,
+                  "The history number, above every epoch granted so far; by default, the next one")
+      ->check(CLI::Range(1U, directory::history_number_max));
+}
+
+void add_history_options(CLI::App& command, directory::HistoryOptions& options) {
+  add_signing_options(command, options);
+  command
+      .add_option("--history", options.signed_history,
+                  "The output of `sign-history`, on a host without the signing key")
+      ->excludes("--signing-key", "--epoch-floor");
+}
+
+void add_sign_history_command(CLI::App& app) {
+  CLI::App& command = add_command(app, "sign-history");
+  const auto config = add_config_option(command);
+  const auto options = std::make_shared<directory::HistoryOptions>();
+  add_signing_options(command, *options);
+  const auto replica_count = std::make_shared<std::uint32_t>();
+  command
+      .add_option("--replica-count", *replica_count,
+                  "Of the restored directory; by default, the last signed one")
+      ->check(CLI::IsMember({1, 3, 5}));
+  command.callback(
+      [=] { fmt::print("{}\n", directory::sign_next_history(*config, *options, *replica_count)); });
 }
 
 void add_restore_command(CLI::App& app) {
@@ -124,10 +150,8 @@ void add_restore_command(CLI::App& app) {
                    "Accept the backup of a network whose keys are lost");
   command.add_flag("--single-replica", options->is_single_replica_confirmed,
                    "With one peer address: abandon the data of the directory's other replicas");
-  add_epoch_floor_option(command, options->epoch_floor);
-  command.callback([=] {
-    fmt::print("Restored revision {}.\n", directory::restore_backup(*config, *input, *options));
-  });
+  add_history_options(command, options->history);
+  command.callback([=] { directory::restore_backup(*config, *input, *options, std::cout); });
 }
 
 void add_recover_command(CLI::App& app) {
@@ -138,7 +162,7 @@ void add_recover_command(CLI::App& app) {
                      "The index of each replica that will not return");
   command.add_flag("--accept-data-loss", options->is_confirmed,
                    "Without it, only say what may be lost");
-  add_epoch_floor_option(command, options->epoch_floor);
+  add_history_options(command, options->history);
   command.callback([=] { directory::force_recovery(*config, *options, std::cout); });
 }
 
@@ -161,6 +185,7 @@ std::shared_ptr<directory::SigningOptions> configure_signing_command(CLI::App& c
     for (const fs::path& path : result.changed_files) {
       fmt::print("  {}\n", path.string());
     }
+    fmt::print("It is in force only once `cedarline confirm-network` succeeds.\n");
     if (!result.new_signing_key_file.empty()) {
       print_signing_key_notice(result.new_signing_key_file);
     }
@@ -189,6 +214,15 @@ void add_sign_network_command(CLI::App& app) {
                    "Sign with a new key, which the present one endorses");
 }
 
+void add_confirm_network_command(CLI::App& app) {
+  CLI::App& command = add_command(app, "confirm-network");
+  command.callback([config = add_config_option(command)] {
+    constexpr Duration timeout = 5s;
+    fmt::print("A majority of the replicas has loaded configuration {}.\n",
+               directory::confirm_network(*config, timeout));
+  });
+}
+
 }  // namespace
 
 void add_directory_commands(CLI::App& app) {
@@ -200,6 +234,8 @@ void add_directory_commands(CLI::App& app) {
   add_recover_command(app);
   add_rotate_keys_command(app);
   add_sign_network_command(app);
+  add_confirm_network_command(app);
+  add_sign_history_command(app);
 }
 
 }  // namespace cedarline::cli

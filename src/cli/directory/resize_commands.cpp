@@ -14,12 +14,21 @@ struct ResizeArguments {
   std::filesystem::path output_directory;
   std::vector<std::string> addresses;
   std::uint32_t remaining_count = 0;
+  bool is_for_restore = false;
 };
 
 void run_addition(const ResizeArguments& arguments) {
   const auto addresses = config::parse_named_addresses("--replica", arguments.addresses);
-  const auto config_files =
-      directory::add_replicas(arguments.config_file, addresses, arguments.output_directory);
+  const auto config_files = directory::add_replicas(
+      arguments.config_file, addresses, arguments.output_directory, arguments.is_for_restore);
+  if (arguments.is_for_restore) {
+    fmt::print(
+        "The replica serves no client now. Move each new replica's directory from {} to its host,\n"
+        "run `backup`, stop the replica, and `restore` on all. `remove-replicas --keep 1` "
+        "cancels.\n",
+        arguments.output_directory.string());
+    return;
+  }
   fmt::print("Move each new replica's directory to its host, and run:\n");
   for (const std::filesystem::path& config_file : config_files) {
     fmt::print("  cedarline directory --config {}\n", config_file.string());
@@ -32,7 +41,14 @@ void run_addition(const ResizeArguments& arguments) {
 }
 
 void run_removal(const ResizeArguments& arguments) {
-  directory::remove_replicas(arguments.config_file, arguments.remaining_count);
+  directory::remove_replicas(arguments.config_file, arguments.remaining_count,
+                             arguments.is_for_restore);
+  if (arguments.is_for_restore) {
+    fmt::print(
+        "The replicas serve no client until they restart. Run `backup`, stop them all, keep only\n"
+        "the first of peer_addresses on replica 0, and run `restore --single-replica` there.\n");
+    return;
+  }
   fmt::print(
       "The replicas from index {} on are removed, and only redirect clients. Stop them once\n"
       "clients have the new list of replicas from `cedarline sign-network`.\n",
@@ -49,6 +65,8 @@ void add_resize_commands(CLI::App& app) {
     command->add_option("--config", arguments->config_file, "A running replica's replica.toml")
         ->type_name("PATH")
         ->required();
+    command->add_flag("--for-restore", arguments->is_for_restore,
+                      "From or to one replica: stop serving, for `backup` and then `restore`");
   }
   addition.add_option("--dir", arguments->output_directory, "Where to create their files")
       ->type_name("PATH")

@@ -29,6 +29,10 @@ struct DirectoryKeys {
   Bytes signed_network;
   /// network.toml is unreadable, so the configuration is the key file's, which may be older.
   bool is_network_file_damaged = false;
+  /// NetworkConfig::signing_key and the signed form of NetworkConfig::history, unless it is
+  /// damaged.
+  crypto::PublicKey signing_key{};
+  Bytes signed_history;
 };
 
 /// Public, and never 0, which stands for no id.

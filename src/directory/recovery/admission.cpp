@@ -78,17 +78,4 @@ std::optional<MembershipStep> plan_admission_step(const Membership& membership,
   return std::nullopt;
 }
 
-bool lacks_third_replica(const ClusterView& view, std::uint32_t voter_index) {
-  const ReplicaStatus& voter = *view.statuses[voter_index];
-  if (voter.member().generation().configuration().replica_count() != 1) {
-    return false;
-  }
-  return std::ranges::none_of(
-      list_indexes(view.get_reachable_replicas()), [&](std::uint32_t index) {
-        return index != view.own_index && index != voter_index &&
-               !view.statuses[index]->member().offer().is_disk_full() &&
-               can_follow_log(view.statuses[index]->store(), voter.member());
-      });
-}
-
 }  // namespace cedarline::directory::recovery

@@ -83,8 +83,4 @@ std::optional<MembershipStep> plan_admission_step(const Membership& membership,
                                                   std::uint32_t replica_index,
                                                   bool may_evict_learner);
 
-/// Whether the own replica would be the second voter of a directory of one replica, with no third
-/// ready to follow it. Two voters need each other, so the crash of either would stop the directory.
-bool lacks_third_replica(const ClusterView& view, std::uint32_t voter_index);
-
 }  // namespace cedarline::directory::recovery

@@ -96,8 +96,9 @@ bool has_store_for_log(const ClusterView& view, const MemberStatus& member) {
 }
 
 bool is_member(std::uint32_t index, const ReplicaStatus& voter) {
-  return index < std::max(voter.target_replica_count(),
-                          voter.member().generation().configuration().replica_count());
+  const std::uint32_t replica_count = voter.member().generation().configuration().replica_count();
+  // One replica does not grow in place: its machine alone could be rolled back to a quorum.
+  return index < (replica_count == 1 ? 1 : std::max(voter.target_replica_count(), replica_count));
 }
 
 bool is_excluded(const Override& operator_override, std::uint32_t replica_index) {

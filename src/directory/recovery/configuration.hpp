@@ -29,4 +29,10 @@ inline std::uint32_t get_majority_size(const Configuration& configuration) {
   return configuration.replica_count() / 2 + 1;
 }
 
+/// Returns the replica count for `restore` and `recover`. It leaves out the replicas of an addition
+/// that no member has admitted. Those that are added to a single replica are there to be restored.
+std::uint32_t count_started_replicas(std::uint32_t address_count, std::uint32_t used_address_count);
+/// The same, if every running replica agrees that the others have not started.
+std::uint32_t count_started_replicas(const ClusterView& view);
+
 }  // namespace cedarline::directory::recovery

@@ -80,6 +80,18 @@ void assign_numbers(FormationPlan& plan, const Offers& offers) {
   plan.generation_number += source.has_operator_override() ? forced_generation_step : 1;
 }
 
+std::string find_signed_history(const FormationPlan& plan, const Offers& offers) {
+  if (const Override& request = plan.source_offer.operator_override();
+      request.history_number() == plan.history_number) {
+    return request.signed_history();
+  }
+  const auto found = std::ranges::find_if(offers, [&](const Offer* offer) {
+    return get_history_number(offer->generation()) == plan.history_number &&
+           !offer->generation().signed_history().empty();
+  });
+  return found != offers.end() ? (*found)->generation().signed_history() : std::string();
+}
+
 /// A start that was unconfirmed stays so when the lone replica repeats a command.
 std::optional<UnconfirmedStart> find_unconfirmed_start(const FormationPlan& plan) {
   const Offer& source = plan.source_offer;
@@ -348,8 +360,11 @@ tl::expected<FormationPlan, std::string> plan_formation(const ClusterView& view)
   plan.source_offer = std::move(source->offer);
   assign_numbers(plan, offers);
   if (is_forced) {
-    plan.configuration = make_full_configuration(plan.generation_number, view.get_replica_count());
+    const std::uint32_t replica_count = own_offer.operator_override().replica_count();
+    plan.configuration = make_full_configuration(
+        plan.generation_number, replica_count != 0 ? replica_count : view.get_replica_count());
   }
+  plan.signed_history = find_signed_history(plan, offers);
   plan.unconfirmed_start = find_unconfirmed_start(plan);
   plan.id = hash_plan(offers, plan.configuration);
   for (const Offer* offer : offers) {
@@ -388,6 +403,7 @@ std::optional<Generation> derive_generation(const FormationPlan& plan,
   generation.set_number(plan.generation_number);
   generation.set_id(plan.id);
   generation.set_history_number(plan.history_number);
+  generation.set_signed_history(plan.signed_history);
   if (plan.unconfirmed_start) {
     *generation.mutable_unconfirmed_start() = *plan.unconfirmed_start;
   }

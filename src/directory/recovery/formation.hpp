@@ -19,6 +19,7 @@ struct FormationPlan {
   std::uint64_t id = 0;
   std::uint64_t generation_number = 0;
   std::uint32_t history_number = 0;
+  std::string signed_history;
   std::optional<UnconfirmedStart> unconfirmed_start;
   std::uint64_t network_id = 0;
   Configuration configuration;

@@ -109,8 +109,7 @@ std::optional<std::uint32_t> find_contestant(const ClusterView& view, const Hist
       return std::nullopt;
     }
     if (get_history_number(generation) == history_number) {
-      // By lacks_third_replica, three replicas have had its store, which is a majority of any
-      // count.
+      // Release 0.2 let it grow once three replicas had its store, a majority of any count.
       if (index > 0 || configuration.participants() != make_replica_range(1)) {
         return std::nullopt;
       }

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "directory/recovery/cluster_view.hpp"
+#include "overlay/config.hpp"
 
 namespace cedarline::directory::recovery {
 
@@ -26,6 +27,11 @@ inline std::uint32_t get_history_number(const StorePosition& position) {
 }
 inline std::uint32_t get_history_number(const LogPosition& position) {
   return derive_history_number(position.history_number(), position.generation_number());
+}
+
+inline overlay::History get_log_history(const Generation& generation) {
+  return {get_history_number(generation), generation.configuration().resize_count(),
+          generation.configuration().replica_count()};
 }
 
 /// Files of earlier versions have the id 0, and belong to any network.

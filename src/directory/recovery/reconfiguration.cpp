@@ -73,9 +73,7 @@ std::optional<MembershipStep> plan_member_removal(const Membership& membership,
     if (member.address == placeholder_address || !(stopped.any() ? stopped : leaving)[index]) {
       continue;
     }
-    // find_visible_loss relies on each write being on replica 0 or on two disks.
-    const bool leaves_other_replica_alone = membership.count_voters() == 2 && view.own_index != 0;
-    if (member.is_learner || (may_remove_voter(membership, view) && !leaves_other_replica_alone)) {
+    if (member.is_learner || may_remove_voter(membership, view)) {
       return claim_removal(membership, member.id);
     }
     if (!membership.has_spare_voter() && !summary.has_placeholder &&
@@ -108,7 +106,7 @@ bool is_ready_for_replica_count(const ClusterView& view, const Configuration& co
                    (!is_reduction || has_newest_keys(view, status.store()));
   }
   if (is_reduction) {
-    return replica_count > 0 && ready == replicas;
+    return replica_count > 1 && ready == replicas;
   }
   return is_subset(replicas & ~make_replica_range(configuration.replica_count()), ready) &&
          ready.count() > replica_count / 2 + 1;
@@ -135,6 +133,7 @@ Configuration choose_next_configuration(const Membership& membership, const Clus
       target_count != current.replica_count() &&
       is_ready_for_replica_count(view, current, summary, target_count)) {
     next.set_replica_count(target_count);
+    next.set_resize_count(current.resize_count() + 1);
   } else if (summary.outdated.none() &&
              summary.with_configuration.count() >= get_majority_size(current) &&
              membership.count_voters() + 1 >= current.replica_count()) {
@@ -223,10 +222,9 @@ std::optional<MembershipStep> plan_promotion_step(const Membership& membership,
   }
   const MemberSummary summary = summarize_members(membership, view);
   // An initial voter has been a participant since a quorum stored its last return, so a voter that
-  // cannot write its configuration does not delay it. plan_sole_participant relies on the wait.
+  // cannot write its configuration does not delay it.
   const bool is_return_stored =
-      ReplicaSet(membership.configuration.initial_voters())[learner.address.replica_index] &&
-      membership.configuration.replica_count() > 1;
+      ReplicaSet(membership.configuration.initial_voters())[learner.address.replica_index];
   if (!is_return_stored && 2 * summary.with_configuration.count() <= membership.count_voters()) {
     return std::nullopt;
   }

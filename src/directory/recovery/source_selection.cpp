@@ -119,8 +119,7 @@ std::optional<std::string> find_visible_loss(const Offers& offers, std::uint32_t
            is_replaced_by_origin(*offer, offers);
   };
   const auto faulty_count = std::ranges::count_if(offers, is_faulty);
-  // At a count of 1, only replica 0 ever commits alone.
-  if (faulty_count >= majority_size && (faulty_count > 1 || is_faulty(offers.front()))) {
+  if (faulty_count >= majority_size) {
     return fmt::format("{} of {} disks are empty or damaged", faulty_count, offers.size());
   }
   const bool has_log = std::ranges::any_of(

@@ -5,10 +5,10 @@
 
 #include "base/result.hpp"
 #include "directory/recovery/history.hpp"
+#include "directory/replica/history_ledger.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_queries.hpp"
 #include "directory/store/rocks_store.hpp"
-#include "directory/supervisor/loss_time.hpp"
 #include "runtime/files.hpp"
 #include "runtime/process.hpp"
 
@@ -34,7 +34,8 @@ std::uint64_t download_backup(const ReplicaConfig& config, std::uint32_t source_
       backup, store_path,
       {.network_id = load_network_id(config.key_directory),
        .generation_number = generation.number(),
-       .history_number = std::max(read_loss_time(), recovery::get_history_number(generation)),
+       // For a backup that is started as a data_dir: it stays below the next signed number.
+       .history_number = recovery::get_history_number(generation) + history_number_step / 2,
        .source_configuration = generation.configuration()});
   backup.clean_up();
   return revision;

@@ -37,7 +37,8 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
                .batch_interval = std::chrono::milliseconds(initial_config_.batch_interval_ms),
                .front_end_count = initial_config_.thread_count,
                .contact_table_size_max = std::size_t{initial_config_.contact_table_mib} << 20,
-               .boot_clock_id = runtime::read_boot_clock_id()},
+               .boot_clock_id = runtime::read_boot_clock_id(),
+               .history_fence = service.history_fence},
               crypto::get_sodium_suite(), crypto::SecureRandom()(), *this, store),
         report_timer_(loop_, [this](TimePoint now) { exchange_state(now); }) {
     const QueueLayout layout = prepare_receive_queues(initial_config_);

@@ -86,7 +86,8 @@ FrontEndLoop::FrontEndLoop(DirectoryCore& core, std::uint32_t index, const Repli
   }
   transport_.set_receiver([&](TimePoint now, const runtime::ReceivedDatagram& datagram) {
     // A voter that has lost its quorum still counts as up to date.
-    if (is_up_to_date && !redirector_.has_recovery_advice_for(now, datagram.bytes)) {
+    if (is_up_to_date && service.history_fence->get_serving_version() &&
+        !redirector_.has_recovery_advice_for(now, datagram.bytes)) {
       serve_datagram(now, datagram);
     } else {
       redirector_.handle_datagram(now, datagram.source, datagram.bytes);

@@ -145,7 +145,12 @@ KeyFile load_matching_key_file(const fs::path& key_directory, const fs::path& ne
 DirectoryKeys load_directory_keys(const fs::path& key_directory, const fs::path& network_file) {
   overlay::NetworkConfig network = config::load_network_keys(network_file);
   const KeyFile key_file = load_matching_key_file(key_directory, network_file, network);
-  return {key_file.root_secret, derive_generations(key_file), network.serial, network.signed_form};
+  return {.root_secret = key_file.root_secret,
+          .generations = derive_generations(key_file),
+          .network_serial = network.serial,
+          .signed_network = network.signed_form,
+          .signing_key = network.signing_key,
+          .signed_history = network.history.signed_form};
 }
 
 DirectoryKeys recover_directory_keys(const fs::path& key_directory, const fs::path& network_file) {

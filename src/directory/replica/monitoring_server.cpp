@@ -1,5 +1,6 @@
 #include "directory/replica/monitoring_server.hpp"
 
+#include "directory/replica/history_keeper.hpp"
 #include "directory/replica/recovery_report.hpp"
 #include "directory/replica/telemetry_metrics.hpp"
 
@@ -147,6 +148,12 @@ ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& servi
     health.state = member.activity().empty() ? "inspecting the disk" : member.activity();
   } else if (!recovery::can_follow_log(store, member)) {
     health.state = "no usable store";
+  } else if (const HistoryFence& fence = *service.history_fence; fence.is_log_outdated()) {
+    health.state = fmt::format(
+        "fenced: its data is of history {}, but the operator has signed history {}",
+        fence.get_log_history().get_version(), fence.get_signed_history().get_version());
+  } else if (awaits_resizing_restore(own)) {
+    health.state = "waiting for `backup` and `restore`: the count changes from or to one replica";
   } else if (store.is_lagging()) {
     health.state = "lagging behind a majority: redirecting its clients";
   } else if (store.keys().is_retired()) {
@@ -154,7 +161,7 @@ ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& servi
   } else if (store.is_caught_up() && store.is_comparison_pending()) {
     health.state = "waiting for a majority to confirm its state digest";
   } else {
-    health.is_serving = store.is_caught_up() && status.is_serving;
+    health.is_serving = store.is_caught_up() && status.is_serving && !own.is_fenced();
     health.state = health.is_serving ? "serving" : "applying the log";
     if (health.is_serving && store.keys().is_outdated()) {
       health.state += ", but it needs the key file and network.toml of another replica";

@@ -1,17 +1,21 @@
 #include "directory/replica/network_signing.hpp"
 
-#include <fcntl.h>
-#include <sys/file.h>
+#include <map>
+#include <set>
+#include <thread>
 
 #include <fmt/format.h>
 
 #include "config/network_file.hpp"
 #include "config/values.hpp"
 #include "directory/recovery/history.hpp"
+#include "directory/replica/history_ledger.hpp"
 #include "directory/replica/key_file.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_config.hpp"
+#include "protocol/network/signed_history.hpp"
 #include "protocol/network/signed_network.hpp"
+#include "runtime/clock.hpp"
 #include "runtime/files.hpp"
 #include "status/status_query.hpp"
 
@@ -19,65 +23,6 @@ namespace cedarline::directory {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::int64_t signing_key_format_version = 1;
-
-struct SigningKeyFile {
-  crypto::Key seed{};
-  /// Of the newest configuration that was signed. It exposes an outdated copy of the network file.
-  std::uint32_t serial = 0;
-  /// Kept until the network file names the key of `seed`.
-  std::optional<crypto::Key> previous_seed;
-};
-
-crypto::SigningKeyPair derive_signing_keys(const crypto::Key& seed) {
-  return crypto::get_sodium_suite().derive_signing_keys(seed);
-}
-
-SigningKeyFile load_signing_key_file(const fs::path& path) {
-  const config::Document document = load_secret_document(path);
-  const config::Table root = document.get_root();
-  root.get_value("version").to_integer(signing_key_format_version, signing_key_format_version);
-  SigningKeyFile file{root.get_value("seed").to_key()};
-  root.read_integer("serial", file.serial, 0, INT32_MAX);
-  if (const auto value = root.find_value("previous_seed")) {
-    file.previous_seed = value->to_key();
-  }
-  document.reject_unknown_keys();
-  return file;
-}
-
-void write_signing_key_file(const fs::path& path, const SigningKeyFile& file) {
-  std::string text = fmt::format(
-      "# Secret. It signs network configurations: keep it off the replicas' hosts.\n"
-      "version = {}\nseed = \"{}\"\nserial = {}\n",
-      signing_key_format_version, config::format_hex(file.seed), file.serial);
-  if (file.previous_seed) {
-    text += fmt::format("previous_seed = \"{}\"\n", config::format_hex(*file.previous_seed));
-  }
-  runtime::write_file_atomically(fs::weakly_canonical(path), text);
-}
-
-/// Returns the keys that clients trust now. In a network of release 0.1 that is the newest ticket
-/// key.
-crypto::SigningKeyPair find_trusted_keys(const overlay::NetworkConfig& network,
-                                         const KeyFile& key_file, const SigningKeyFile& file,
-                                         const fs::path& path) {
-  const auto derive_ticket_keys = [](const crypto::Key& seed) {
-    return derive_key_generation(crypto::get_sodium_suite(), seed).ticket_keys;
-  };
-  for (const crypto::SigningKeyPair& keys :
-       {derive_signing_keys(file.seed), derive_signing_keys(file.previous_seed.value_or(file.seed)),
-        derive_ticket_keys(key_file.seed),
-        derive_ticket_keys(key_file.next_seed.value_or(key_file.seed))}) {
-    if (keys.public_key == network.signing_key) {
-      return keys;
-    }
-  }
-  throw InputError(
-      fmt::format("{} {}; give the file that `init` created with --signing-key", path.string(),
-                  fs::exists(path) ? "is not this network's signing key" : "does not exist"));
-}
 
 // Each step may be repeated.
 void advance_rotation(RotationStep step, KeyFile& key_file) {
@@ -158,36 +103,34 @@ void check_address_change(const overlay::NetworkConfig& network, const ReplicaCo
   }
 }
 
-fs::path get_signing_key_path(const SigningOptions& options) {
-  return options.signing_key_file.empty()
-             ? fs::absolute(options.config_file).lexically_normal().parent_path().parent_path() /
-                   signing_key_file_name
-             : options.signing_key_file;
-}
-
-/// Locks the key's directory, because the file is replaced, and may not exist yet.
-runtime::Descriptor lock_signing_key(const fs::path& path) {
-  const fs::path directory = fs::weakly_canonical(fs::absolute(path)).parent_path();
-  runtime::Descriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock.is_open() || flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    const std::error_code error(errno, std::generic_category());
-    throw InputError(error == std::errc::operation_would_block
-                         ? "another command is signing with " + path.string() + ": wait for it"
-                         : fmt::format("cannot lock {}: {}", directory.string(), error.message()));
+/// Returns the newest history under which a majority serves. One that `restore` has only staged, or
+/// a resize that has not committed, must stop no replica.
+overlay::History find_serving_history(const overlay::NetworkConfig& network,
+                                      const ReplicaConfig& config, const HistoryLedger& ledger) {
+  std::map<std::uint32_t, std::set<std::uint32_t>> replica_indexes_by_version;
+  overlay::History newest;
+  for (const status::ReplicaReport& report : status::query_network_status(network).replicas) {
+    if (!is_own_replica(report, config) || !report.status->is_serving) {
+      continue;
+    }
+    const overlay::History history{report.status->history_number, report.status->resize_count,
+                                   report.status->replica_count};
+    auto& indexes = replica_indexes_by_version[history.get_version()];
+    indexes.insert(report.status->replica_index);
+    if (indexes.size() > history.replica_count / 2 && ledger.may_have_run(history) &&
+        history.get_version() > newest.get_version()) {
+      newest = history;
+    }
   }
-  return lock;
+  return newest;
 }
 
 }  // namespace
 
-void create_signing_key_file(const fs::path& path, const crypto::Key& seed) {
-  write_signing_key_file(path, {seed});
-}
-
 SigningResult sign_network(const SigningOptions& options) {
   const ReplicaConfig config = load_replica_config(options.config_file);
-  const fs::path path = get_signing_key_path(options);
-  const runtime::Descriptor lock = lock_signing_key(path);
+  const fs::path path = get_signing_key_path(options.config_file, options.signing_key_file);
+  const runtime::Descriptor lock = lock_signing_key(path, /*waits=*/false);
   overlay::NetworkConfig network = options.replicas.empty()
                                        ? config::load_unresolved_network_file(config.network_file)
                                        : config::load_network_keys(config.network_file);
@@ -213,6 +156,17 @@ SigningResult sign_network(const SigningOptions& options) {
                     config.network_file.string(), network.serial, file.serial));
   }
   check_address_change(network, config);
+  HistoryLedger ledger(path);
+  if (!options.rotation_step) {
+    if (const overlay::History serving = find_serving_history(network, config, ledger);
+        serving.number != 0) {
+      ledger.record_history(serving);
+      // The first history of a network has no predecessor to stop.
+      if (serving.get_version() > std::max(network.history.get_version(), 1U)) {
+        network.history = serving;
+      }
+    }
+  }
   if (options.rotation_step) {
     advance_rotation(*options.rotation_step, key_file);
   }
@@ -226,6 +180,10 @@ SigningResult sign_network(const SigningOptions& options) {
   ++network.serial;
   network::sign_config(crypto::get_sodium_suite(), trusted_keys, derive_signing_keys(file.seed),
                        network);
+  if (network.history.number != 0) {
+    network::sign_history(crypto::get_sodium_suite(), derive_signing_keys(file.seed), network,
+                          network.history);
+  }
 
   // Each secret is durable before the network file names it.
   SigningResult result{network.serial, config::format_replicas(network), {config.network_file}};
@@ -244,6 +202,35 @@ SigningResult sign_network(const SigningOptions& options) {
     result.new_signing_key_file = path;
   }
   return result;
+}
+
+std::uint32_t confirm_network(const fs::path& config_file, Duration timeout) {
+  const ReplicaConfig config = load_replica_config(config_file);
+  const overlay::NetworkConfig network = config::load_unresolved_network_file(config.network_file);
+  for (const TimePoint deadline = runtime::read_boot_clock() + timeout;;
+       std::this_thread::sleep_for(200ms)) {
+    std::set<std::uint32_t> current_indexes;
+    // The operator's copy of peer_addresses may predate a resize.
+    std::size_t replica_count = 0;
+    for (const status::ReplicaReport& report : status::query_network_status(network).replicas) {
+      if (is_own_replica(report, config)) {
+        replica_count = std::max<std::size_t>(replica_count, report.status->replica_count);
+        if (report.status->network_serial >= network.serial) {
+          current_indexes.insert(report.status->replica_index);
+        }
+      }
+    }
+    replica_count = replica_count != 0 ? replica_count : config.peer_addresses.size();
+    if (current_indexes.size() > replica_count / 2) {
+      return network.serial;
+    }
+    if (runtime::read_boot_clock() >= deadline) {
+      throw std::runtime_error(fmt::format(
+          "configuration {} is not in force: {} of {} replicas have loaded it, so the previous "
+          "keys may still be accepted; copy the files, and send SIGHUP",
+          network.serial, current_indexes.size(), replica_count));
+    }
+  }
 }
 
 }  // namespace cedarline::directory

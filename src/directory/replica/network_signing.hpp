@@ -6,13 +6,10 @@
 #include <string>
 #include <vector>
 
-#include "crypto/suite.hpp"
+#include "base/time.hpp"
+#include "directory/replica/signing_key.hpp"
 
 namespace cedarline::directory {
-
-inline constexpr const char* signing_key_file_name = "signing-key.toml";
-
-void create_signing_key_file(const std::filesystem::path& path, const crypto::Key& seed);
 
 enum class RotationStep : std::uint8_t { begin, activate, finish };
 
@@ -40,5 +37,10 @@ struct SigningResult {
 
 /// Throws InputError. After an interruption, the same call completes the change.
 SigningResult sign_network(const SigningOptions& options);
+
+/// Waits until a majority of the replicas has loaded the replica's signed configuration or a later
+/// one, and returns its serial. Every quorum then has a replica that stops the use of retired keys.
+/// Throws std::runtime_error after `timeout`.
+std::uint32_t confirm_network(const std::filesystem::path& config_file, Duration timeout);
 
 }  // namespace cedarline::directory

@@ -1,20 +1,21 @@
 #include "directory/replica/operator_tasks.hpp"
 
 #include <future>
-#include <thread>
 
 #include <fmt/format.h>
 
+#include "base/random.hpp"
 #include "base/result.hpp"
 #include "directory/core/epoch_floor.hpp"
 #include "directory/recovery/configuration.hpp"
 #include "directory/recovery/history.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/recovery/loss_bound.hpp"
+#include "directory/replica/history_keeper.hpp"
 #include "directory/replica/origin.hpp"
 #include "directory/replica/replica_queries.hpp"
 #include "directory/store/rocks_store.hpp"
-#include "directory/supervisor/loss_time.hpp"
+#include "directory/supervisor/replica_state.hpp"
 #include "protocol/directory/recovery_advice.hpp"
 #include "runtime/files.hpp"
 #include "runtime/process.hpp"
@@ -24,45 +25,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// In seconds. The clocks of two hosts may differ by this much.
-constexpr std::uint32_t clock_wait_max = 5;
-
-/// Returns a floor above `previous_floor`. The wall clock is known to have reached `known_time`.
-std::uint32_t choose_epoch_floor(std::optional<std::uint32_t> requested_floor,
-                                 std::uint32_t previous_floor, std::uint32_t known_time) {
-  if (requested_floor) {
-    if (*requested_floor <= previous_floor) {
-      throw InputError(fmt::format("--epoch-floor {}: expected more than the previous floor, {}",
-                                   *requested_floor, previous_floor));
-    }
-    return *requested_floor;
-  }
-  const std::uint32_t time_min = std::max(previous_floor + 1, known_time);
-  const std::uint32_t time = read_loss_time();
-  if (time == loss_time_max) {
-    throw InputError(
-        "this host's clock is past the year 2092, so no later `recover` or `restore` could raise "
-        "the epoch floor: correct the clock, or pass --epoch-floor");
-  }
-  if (time + clock_wait_max < time_min) {
-    throw InputError(fmt::format(
-        "this host's clock is {} s behind the time that the data shows, so epochs could repeat: "
-        "correct the clock, or pass --epoch-floor with a number above {} and above every epoch "
-        "granted so far",
-        time_min - time, time_min));
-  }
-  if (time < time_min) {
-    std::this_thread::sleep_for(std::chrono::seconds(time_min - time));
-  }
-  return std::max(time, time_min);
-}
-
-std::uint32_t find_highest_history_number(const recovery::ClusterView& view) {
+std::uint32_t find_highest_history_version(const recovery::ClusterView& view) {
   std::uint32_t highest = 0;
   for (const auto& status : view.statuses) {
     if (status && !status->member().offer().is_withheld()) {
-      highest = std::max({highest, recovery::get_history_number(status->member().generation()),
-                          recovery::get_history_number(status->store().position())});
+      highest =
+          std::max({highest, recovery::get_log_history(status->member().generation()).get_version(),
+                    recovery::get_history_number(status->store().position())});
     }
   }
   return highest;
@@ -70,7 +39,8 @@ std::uint32_t find_highest_history_number(const recovery::ClusterView& view) {
 
 bool is_serving(const recovery::ClusterView& view) {
   return std::ranges::any_of(recovery::list_active_voters(view), [&](std::uint32_t index) {
-    return recovery::is_up_to_date(view.statuses[index]->store());
+    return recovery::is_up_to_date(view.statuses[index]->store()) &&
+           !view.statuses[index]->is_fenced();
   });
 }
 
@@ -128,7 +98,8 @@ void check_override(const recovery::ClusterView& view, const recovery::Override&
   }
 }
 
-void describe_risk(const recovery::ClusterView& view, std::ostream& output) {
+void describe_risk(const recovery::ClusterView& view, std::uint32_t next_replica_count,
+                   std::ostream& output) {
   std::uint64_t safe_revision = 0;
   for (std::uint32_t index = 0; index < view.get_replica_count(); ++index) {
     const auto& status = view.statuses[index];
@@ -159,37 +130,54 @@ void describe_risk(const recovery::ClusterView& view, std::ostream& output) {
       << "Excluded replicas must be stopped, not merely unreachable. Delete their data_dir before "
          "they start again.\n";
   if (const std::uint32_t replica_count = recovery::find_previous_replica_count(view);
-      replica_count < view.get_replica_count()) {
+      replica_count < next_replica_count) {
     output << describe_count_change(replica_count) << '\n';
   }
 }
 
-/// Returns 0 unless `data_directory` has a readable log of this network.
-std::uint32_t read_history_number(const DataDirectory& data_directory, std::uint64_t network_id) {
-  const auto generation = read_generation(data_directory.get_log_path());
-  return generation && !recovery::is_foreign(generation->network_id(), network_id)
-             ? recovery::get_history_number(*generation)
-             : 0;
+/// Returns nothing unless `data_directory` has a readable log of this network.
+std::optional<recovery::Generation> read_own_generation(const DataDirectory& data_directory,
+                                                        std::uint64_t network_id) {
+  auto generation = read_generation(data_directory.get_log_path());
+  return generation && !recovery::is_foreign(generation->network_id(), network_id) ? generation
+                                                                                   : std::nullopt;
 }
 
-/// Refuses a replica.toml of one address if the backup, or a data_dir with a later configuration,
-/// shows a larger directory.
-void check_single_replica(const recovery::Generation& backup, const DataDirectory& data_directory,
-                          std::uint64_t network_id) {
+/// Refuses a replica.toml of one address if the ledger, the backup, or a data_dir with a later
+/// configuration shows a larger directory.
+void check_single_replica(const recovery::Generation& backup,
+                          const std::optional<recovery::Generation>& own, std::uint64_t network_id,
+                          const HistorySigner& signer) {
   recovery::Configuration configuration;
   if (!recovery::is_foreign(backup.network_id(), network_id)) {
     configuration = backup.source_configuration();
   }
-  if (const auto own = read_generation(data_directory.get_log_path());
-      own && !recovery::is_foreign(own->network_id(), network_id) &&
-      recovery::is_older(configuration, own->configuration())) {
+  if (own && recovery::is_older(configuration, own->configuration())) {
     configuration = own->configuration();
   }
-  if (configuration.replica_count() > 1) {
+  if (const std::uint32_t replica_count =
+          std::max(configuration.replica_count(), signer.get_signed_replica_count(0));
+      replica_count > 1) {
     throw InputError(fmt::format(
         "the directory had {} replicas, but peer_addresses lists 1: copy the list from another "
         "replica, or if the others were removed or are stopped for good, pass --single-replica",
-        configuration.replica_count()));
+        replica_count));
+  }
+}
+
+void describe_restore(std::uint64_t revision, const StagedHistory& staged, std::ostream& output) {
+  output << fmt::format("Restored revision {}.\n", revision);
+  const overlay::History& history = staged.history;
+  if (history.signed_form.empty()) {
+    output << fmt::format(
+        "History {} is unsigned, so no client stops a replica with the earlier data.\n",
+        history.number);
+  } else if (staged.is_in_force) {
+    output << fmt::format("History {} is in force once this replica starts.\n", history.number);
+  } else {
+    output << fmt::format(
+        "History {} is staged on {} of {} replicas. Restore the others before you start any.\n",
+        history.number, staged.staged_replica_count, history.replica_count);
   }
 }
 
@@ -205,8 +193,8 @@ void copy_store(const fs::path& source, const fs::path& target) {
 
 }  // namespace
 
-std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup_directory,
-                             const RestoreOptions& options) {
+void restore_backup(const fs::path& config_file, const fs::path& backup_directory,
+                    const RestoreOptions& options, std::ostream& output) {
   runtime::raise_open_file_limit();
   const ReplicaConfig config = load_replica_config(config_file);
   const DataDirectory backup(backup_directory);
@@ -228,8 +216,10 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
         config.data_directory.string() +
         " holds data: pass --replace, which moves log/ and store/ into a subdirectory");
   }
+  const HistorySigner signer(config_file, config, options.history);
+  const auto own_generation = read_own_generation(data_directory, network_id);
   if (config.peer_addresses.size() == 1 && !options.is_single_replica_confirmed) {
-    check_single_replica(*generation, data_directory, network_id);
+    check_single_replica(*generation, own_generation, network_id, signer);
   }
   const fs::path store_path = data_directory.reset_scratch_path("store");
   copy_store(backup.get_store_path(), store_path);
@@ -242,11 +232,16 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
   }
   recovery::StorePosition position = recovery::make_restored_position(store->get_position());
   position.set_network_id(network_id);
-  const std::uint32_t epoch_floor =
-      choose_epoch_floor(options.epoch_floor,
-                         std::max({load_epoch_floor(*store), position.history_number(),
-                                   read_history_number(data_directory, network_id)}),
-                         recovery::get_history_number(*generation));
+  const std::uint32_t own_version =
+      own_generation ? recovery::get_log_history(*own_generation).get_version() : 0;
+  const std::uint32_t replica_count = recovery::count_started_replicas(
+      config.peer_addresses.size(), read_used_address_count(config.runtime_directory));
+  const StagedHistory staged = signer.stage_history(
+      std::max({load_epoch_floor(*store), own_version,
+                position.history_number() + generation->source_configuration().resize_count()}),
+      replica_count, static_cast<std::uint32_t>(hash_integers(position.generation_id(), revision)),
+      own_generation && own_generation->is_origin() ? own_version : 0);
+  const std::uint32_t epoch_floor = staged.history.number;
   store->set_generation(position);
   store.reset();
   data_directory.archive_contents();
@@ -254,12 +249,19 @@ std::uint64_t restore_backup(const fs::path& config_file, const fs::path& backup
   const std::uint64_t generation_number =
       std::max(generation->number(), epoch_floor * recovery::forced_generation_step) +
       recovery::forced_generation_step;
-  install_origin(data_directory, store_path,
-                 {.network_id = network_id,
-                  .generation_number = generation_number,
-                  .history_number = epoch_floor,
-                  .is_single_replica_confirmed = options.is_single_replica_confirmed});
-  return revision;
+  install_origin(
+      data_directory, store_path,
+      {.network_id = network_id,
+       .generation_number = generation_number,
+       .history_number = epoch_floor,
+       .signed_history = staged.history.signed_form,
+       .is_single_replica_confirmed = options.is_single_replica_confirmed,
+       .replica_count = replica_count < config.peer_addresses.size() ? replica_count : 0});
+  if (staged.is_in_force) {
+    signer.record_history(staged.history);
+    write_signed_history(config.runtime_directory, staged.history.signed_form);
+  }
+  describe_restore(revision, staged, output);
 }
 
 void force_recovery(const fs::path& config_file, RecoveryOptions options, std::ostream& output) {
@@ -270,13 +272,25 @@ void force_recovery(const fs::path& config_file, RecoveryOptions options, std::o
                                            options.excluded_replicas.end());
   const recovery::ClusterView view = query_view(config);
   check_override(view, request);
-  describe_risk(view, output);
+  const std::uint32_t replica_count = recovery::count_started_replicas(view);
+  describe_risk(view, replica_count, output);
   output.flush();
   if (!options.is_confirmed) {
     throw InputError("nothing was changed: pass --accept-data-loss to proceed");
   }
-  request.set_history_number(
-      choose_epoch_floor(options.epoch_floor, find_highest_history_number(view), 0));
+  const HistorySigner signer(config_file, config, options.history);
+  const std::uint32_t previous_version = find_highest_history_version(view);
+  if (const std::uint32_t signed_count = signer.get_signed_replica_count(previous_version + 1);
+      signed_count > view.get_replica_count()) {
+    throw InputError(fmt::format(
+        "the directory has {} replicas, but peer_addresses lists {}: copy the list from another "
+        "replica, and restart",
+        signed_count, view.get_replica_count()));
+  }
+  const overlay::History history = signer.draw_history(previous_version, replica_count);
+  request.set_history_number(history.number);
+  request.set_signed_history(std::string(as_string_view(history.signed_form)));
+  request.set_replica_count(replica_count);
   // Concurrently, because an override expires while another included replica lacks it.
   std::vector<std::future<void>> calls;
   for (const std::uint32_t index : recovery::list_indexes(view.get_reachable_replicas())) {
@@ -289,6 +303,7 @@ void force_recovery(const fs::path& config_file, RecoveryOptions options, std::o
     call.get();
   }
   wait_for_view(config, is_serving, "no replica serves yet: see their states and logs");
+  signer.record_history(history);
   output << "The directory has a leader again.\n";
 }
 

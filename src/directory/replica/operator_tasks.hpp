@@ -2,9 +2,10 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <ostream>
 #include <vector>
+
+#include "directory/replica/history_signer.hpp"
 
 namespace cedarline::directory {
 
@@ -14,19 +15,18 @@ struct RestoreOptions {
   bool allows_other_network = false;
   /// With one peer address, the restore replaces a directory of more replicas.
   bool is_single_replica_confirmed = false;
-  /// Takes the place of the wall clock's read_loss_time.
-  std::optional<std::uint32_t> epoch_floor;
+  HistoryOptions history;
 };
 
-/// Fills the data_dir of a stopped replica from a backup, and returns its revision.
-std::uint64_t restore_backup(const std::filesystem::path& config_file,
-                             const std::filesystem::path& backup_directory,
-                             const RestoreOptions& options);
+/// Fills the data_dir of a stopped replica from a backup, and writes the result to `output`.
+void restore_backup(const std::filesystem::path& config_file,
+                    const std::filesystem::path& backup_directory, const RestoreOptions& options,
+                    std::ostream& output);
 
 struct RecoveryOptions {
   std::vector<std::uint32_t> excluded_replicas;
   bool is_confirmed = false;
-  std::optional<std::uint32_t> epoch_floor;
+  HistoryOptions history;
 };
 
 /// Writes to `output` what a recovery without the excluded replicas may lose. If it is confirmed,

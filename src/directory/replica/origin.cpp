@@ -1,5 +1,6 @@
 #include "directory/replica/origin.hpp"
 
+#include "directory/recovery/configuration.hpp"
 #include "directory/replica/key_file.hpp"
 #include "directory/store/rocks_store.hpp"
 
@@ -17,6 +18,11 @@ void install_origin(const DataDirectory& data_directory, const std::filesystem::
   generation.set_network_id(options.network_id);
   generation.set_is_origin(true);
   generation.set_is_single_replica_confirmed(options.is_single_replica_confirmed);
+  generation.set_signed_history(std::string(as_string_view(options.signed_history)));
+  if (options.replica_count != 0) {
+    *generation.mutable_configuration() =
+        recovery::make_full_configuration(options.generation_number, options.replica_count);
+  }
   if (options.source_configuration) {
     *generation.mutable_source_configuration() = *options.source_configuration;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/bytes.hpp"
 #include "directory/disk/data_directory.hpp"
 
 namespace cedarline::directory {
@@ -14,8 +15,11 @@ struct OriginOptions {
   /// If it is above the store's, the log will start with a loss marker.
   std::uint32_t history_number = 0;
   // As in recovery::Generation.
+  Bytes signed_history;
   bool is_single_replica_confirmed = false;
   std::optional<recovery::Configuration> source_configuration;
+  /// If it is 0, the first generation has a replica for each peer address.
+  std::uint32_t replica_count = 0;
 };
 
 /// Installs the store at `store_path`, and allows a log to be started from it.

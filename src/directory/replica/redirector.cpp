@@ -18,6 +18,9 @@ void Redirector::handle_datagram(TimePoint now, const Endpoint& source, ByteView
     transport_.send(source, encode_status_reply(*nonce, status_));
     return;
   }
+  if (service_.history_fence->try_handle_request(now, source, datagram, transport_)) {
+    return;
+  }
   if (const auto request = parse_network_datagram(DatagramType::network_request, datagram)) {
     const wire::Writer reply = encode_network_datagram(
         DatagramType::network_reply, {request->nonce, service_.keys.load()->signed_network});
@@ -62,7 +65,8 @@ void Redirector::refresh_view(TimePoint now) {
              .is_network_file_damaged = keys->is_network_file_damaged};
   targets_.clear();
   for (const std::uint32_t index : recovery::list_active_voters(view)) {
-    if (index != view.own_index && recovery::is_up_to_date(view.statuses[index]->store())) {
+    if (index != view.own_index && !view.statuses[index]->is_fenced() &&
+        recovery::is_up_to_date(view.statuses[index]->store())) {
       targets_.push_back(static_cast<std::uint8_t>(index));
     }
   }

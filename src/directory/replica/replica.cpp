@@ -7,6 +7,7 @@
 #include "base/result.hpp"
 #include "directory/disk/media_error.hpp"
 #include "directory/recovery/reconfiguration.hpp"
+#include "directory/replica/history_keeper.hpp"
 #include "directory/replica/key_file.hpp"
 #include "directory/replica/monitoring_server.hpp"
 #include "directory/replica/origin.hpp"
@@ -71,6 +72,8 @@ class Replica {
         store_supervisor_(state_, store_io_),
         maintenance_timer_(loop, [this](TimePoint now) { run_maintenance(now); }) {
     set_keys(load_keys(config));
+    stored_history_ = read_signed_history(config.runtime_directory);
+    service_.history_fence->add_history(stored_history_);
     service_.config.store(config);
     service_.reported_keys = stored_key_reports_.list_reports(state_.network_id);
     peer_resolver_.set_addresses(config.peer_addresses);
@@ -86,6 +89,7 @@ class Replica {
     runtime_check_thread_ =
         start_repeating_thread("runtime_dir_failed", [this](const std::stop_token& stop_token) {
           runtime_directory_.check_intact();
+          store_signed_history();
           state_.store_round_trips();
           if (const recovery::StoreStatus store = state_.store_status.load(); store.has_keys()) {
             stored_key_reports_.store_reports(store.keys());
@@ -113,6 +117,22 @@ class Replica {
       throw;
     }
     log_failure("clean_up_failed", error.what());
+  }
+
+  void store_signed_history() {
+    Bytes signed_form = service_.history_fence->get_signed_history().signed_form;
+    if (!signed_form.empty() && signed_form != stored_history_) {
+      write_signed_history(runtime_directory_.get_path(), signed_form);
+      stored_history_ = std::move(signed_form);
+    }
+  }
+
+  void update_history() {
+    HistoryFence& fence = *service_.history_fence;
+    update_history_fence(state_.get_view(), fence);
+    state_.signed_history.store(
+        std::string(as_string_view(fence.get_signed_history().signed_form)));
+    state_.is_fenced = !fence.get_serving_version();
   }
 
   void handle_resize(const rpc::ResizeRequest& request) {
@@ -176,6 +196,8 @@ class Replica {
   }
 
   void set_keys(const std::shared_ptr<const DirectoryKeys>& keys) {
+    service_.history_fence->set_signing_key(keys->signing_key);
+    service_.history_fence->add_history(keys->signed_history);
     service_.keys.store(keys);
     state_.loaded_key_status.store(describe_keys(*keys));
   }
@@ -203,6 +225,7 @@ class Replica {
 
   void run_maintenance(TimePoint now) try {
     maintenance_timer_.set_deadline(now + maintenance_interval);
+    update_history();
     add_missing_peer_addresses(now);
     peer_resolver_.resolve_addresses();
     const ReplicaHealth health = assess_health(state_, service_);
@@ -222,6 +245,8 @@ class Replica {
   ServiceState service_;
   RuntimeDirectory runtime_directory_;
   StoredKeyReports stored_key_reports_{runtime_directory_.get_path()};
+  /// The content of the runtime directory's file.
+  Bytes stored_history_;
   ReplicaState state_;
   PeerForwarder forwarder_;
   PeerResolver peer_resolver_;

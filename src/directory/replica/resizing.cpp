@@ -36,6 +36,28 @@ void check_reachable(const recovery::ClusterView& view, std::uint32_t replica_co
   }
 }
 
+void check_procedure(std::uint32_t replica_count, std::uint32_t next_count, bool is_for_restore) {
+  const bool needs_restore = (replica_count == 1) != (next_count == 1);
+  if (needs_restore && !is_for_restore) {
+    throw InputError(
+        "the count does not change in place from or to one replica: repeat the command with "
+        "--for-restore, which stops the service, then run `backup`, and `restore` on each replica "
+        "of the new count (replica.md)");
+  }
+  if (is_for_restore && !needs_restore) {
+    throw InputError(fmt::format("--for-restore: a change from {} to {} replicas needs no restore",
+                                 replica_count, next_count));
+  }
+}
+
+void wait_until_fenced(const ReplicaConfig& config) {
+  const auto is_fenced = [](const recovery::ClusterView& view) {
+    return std::ranges::all_of(view.statuses,
+                               [](const auto& status) { return !status || status->is_fenced(); });
+  };
+  wait_for_view(config, is_fenced, "a replica still serves: repeat the command");
+}
+
 void send_request(const ReplicaConfig& config, recovery::ReplicaSet replicas,
                   const rpc::ResizeRequest& request) {
   for (const std::uint32_t index : recovery::list_indexes(replicas)) {
@@ -71,7 +93,7 @@ void repeat_request_after_restart(const ReplicaConfig& config, const recovery::C
 
 std::vector<fs::path> add_replicas(const fs::path& config_file,
                                    const std::vector<config::NamedAddress>& addresses,
-                                   const fs::path& output_directory) {
+                                   const fs::path& output_directory, bool is_for_restore) {
   ReplicaConfig config = load_replica_config(config_file);
   if (const fs::path key = rpc::TlsFiles(config.key_directory).authority_key; !fs::exists(key)) {
     throw InputError(key.string() + " is missing: replace the certificates first (replica.md)");
@@ -79,6 +101,7 @@ std::vector<fs::path> add_replicas(const fs::path& config_file,
   const ReplicaConfig resolved_config = resolve_peer_addresses(config);
   const recovery::ClusterView view = query_view(resolved_config);
   const std::uint32_t previous_count = get_replica_count(view);
+  check_procedure(previous_count, previous_count + addresses.size(), is_for_restore);
   check_reachable(view, previous_count);
   config.peer_addresses.resize(previous_count);
   const std::vector<ReplicaConfig> added = plan_added_replicas(output_directory, config, addresses);
@@ -91,17 +114,24 @@ std::vector<fs::path> add_replicas(const fs::path& config_file,
         config::format_named_address(replica.peer_addresses[replica.index]));
   }
   send_request(resolved_config, recovery::make_replica_range(previous_count), request);
+  if (is_for_restore) {
+    ReplicaConfig serving_config = resolved_config;
+    serving_config.peer_addresses.resize(previous_count);
+    wait_until_fenced(serving_config);
+  }
   // Only now may they start: the count can rise without a replica that lacks their addresses.
   return install_added_replica_files(added);
 }
 
-void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count) {
+void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count,
+                     bool is_for_restore) {
   const ReplicaConfig config = resolve_peer_addresses(load_replica_config(config_file));
   const recovery::ClusterView view = query_view(config);
   if (const std::uint32_t count = get_replica_count(view); count < remaining_count) {
     throw InputError(
         fmt::format("--keep {}: the directory's replica count is {}", remaining_count, count));
   }
+  check_procedure(get_replica_count(view), remaining_count, is_for_restore);
   check_reachable(view, remaining_count);
   for (std::uint32_t index = 0; index < remaining_count; ++index) {
     if (!recovery::has_newest_keys(view, view.statuses[index]->store())) {
@@ -117,6 +147,10 @@ void remove_replicas(const fs::path& config_file, std::uint32_t remaining_count)
   request.set_replica_count(remaining_count);
   request.set_keeps_peer_addresses(true);
   send_request(config, view.get_reachable_replicas(), request);
+  if (is_for_restore) {
+    wait_until_fenced(config);
+    return;
+  }
   const auto is_stored = [&](const recovery::ClusterView& current) {
     repeat_request_after_restart(config, current, request);
     return std::ranges::all_of(recovery::list_indexes(remaining), [&](std::uint32_t index) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "directory/core/history_fence.hpp"
 #include "directory/core/keys.hpp"
 #include "directory/core/statistics.hpp"
 #include "directory/core/telemetry_collector.hpp"
@@ -24,6 +25,8 @@ struct ServiceState {
   Guarded<std::shared_ptr<const DirectoryKeys>> keys;
   Guarded<ReplicaConfig> config;
   Guarded<ServiceReport> report;
+  const std::shared_ptr<HistoryFence> history_fence =
+      std::make_shared<HistoryFence>(crypto::get_sodium_suite());
   /// Only the client service uses it. It outlasts that service's restarts.
   ReportedKeys reported_keys;
 };

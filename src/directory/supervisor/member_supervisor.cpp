@@ -10,7 +10,6 @@
 #include "directory/recovery/leader_transfer.hpp"
 #include "directory/recovery/member_watchdog.hpp"
 #include "directory/recovery/reconfiguration.hpp"
-#include "directory/recovery/sole_participant.hpp"
 #include "directory/recovery/trimming.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/membership_changes.hpp"
@@ -151,7 +150,6 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
   member->generation = start.generation;
   recovery::MemberWatchdog watchdog;
   recovery::DataWatchdog data_watchdog;
-  recovery::SecondVoterWatchdog second_voter_watchdog;
   TaskState tasks{.timeout_policy = recovery::ElectionTimeoutPolicy(initial_rtt_max_),
                   .is_newly_promoted = start.learner_id.has_value()};
   TimePoint status_expiry_time{};
@@ -187,13 +185,7 @@ std::string MemberSupervisor::watch_member(RunningMember& process, const MemberS
     }
     if (const auto reason = watchdog.find_stop_reason(
             now, view, state_.operator_override.load().value_or(recovery::Override()))) {
-      // Only a running member can show that the formation does not need the second voter.
-      try_become_sole_participant(*member, view);
       return std::string(*reason);
-    }
-    if (second_voter_watchdog.is_second_voter_lost(now, view) &&
-        try_become_sole_participant(*member, view)) {
-      return "the second voter of a directory of one replica has failed";
     }
     if (member->is_damaged ||
         (process.has_damaged_files() && (is_unresponsive || has_quorum_without_own_member(view)))) {
@@ -282,26 +274,6 @@ std::optional<etcd::Status> MemberSupervisor::query_member(const VotingMember& m
   return status;
 } catch (const rpc::RpcError&) {
   return std::nullopt;
-}
-
-bool MemberSupervisor::try_become_sole_participant(const VotingMember& member,
-                                                   const recovery::ClusterView& view) try {
-  if (!recovery::lacks_second_vote(view)) {
-    return false;
-  }
-  recovery::Generation generation = state_.member_status.load().generation();
-  const std::vector<recovery::Member> members = member.client->list_members();
-  const auto configuration =
-      recovery::plan_sole_participant(generation, members, read_applied_configuration(member));
-  if (!configuration) {
-    return false;
-  }
-  *generation.mutable_configuration() = *configuration;
-  io_.write_log_generation(generation);
-  state_.update_used_address_count(*configuration);
-  return true;
-} catch (const rpc::RpcError&) {
-  return false;
 }
 
 void MemberSupervisor::publish_status(const etcd::Status& etcd_status,

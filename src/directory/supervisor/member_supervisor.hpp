@@ -26,8 +26,6 @@ class MemberSupervisor {
                     const recovery::ClusterView& view, TaskState& tasks);
   /// Also stores the member's configuration, so a replica never serves with an outdated one.
   std::optional<etcd::Status> query_member(const VotingMember& member);
-  /// Returns whether it has stored such a configuration. The member then has to stop.
-  bool try_become_sole_participant(const VotingMember& member, const recovery::ClusterView& view);
   void publish_status(const etcd::Status& etcd_status, const std::shared_ptr<VotingMember>& member);
   /// Each failure moves on to the next voter.
   void request_promotion(const recovery::ClusterView& view, std::uint32_t failure_count);

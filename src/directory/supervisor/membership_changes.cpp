@@ -98,6 +98,8 @@ rpc::AdmitResponse admit_learner(const SupervisorState& state, const rpc::AdmitR
     throw rpc::RpcError({grpc::ABORTED, "the caller does not answer at its peer address"});
   }
   const auto member = get_voting_member(state);
+  rpc::require_condition(member->generation.configuration().replica_count() > 1,
+                         "a directory of one replica grows only by `backup` and `restore`");
   for (int step_count = 0; step_count < steps_max; ++step_count) {
     const MembershipSnapshot snapshot(*member, Consistency::linearizable);
     const auto step = recovery::plan_admission_step(

@@ -14,16 +14,20 @@ constexpr const char* used_address_file_name = "used-address-count";
 
 }  // namespace
 
+std::uint32_t read_used_address_count(const std::filesystem::path& runtime_directory) {
+  recovery::ReplicaStatus stored;
+  return read_record_file(runtime_directory / used_address_file_name, stored)
+             ? stored.used_address_count()
+             : 0;
+}
+
 ReplicaState::ReplicaState(const SupervisorOptions& initial_options)
     : options(initial_options),
       data_directory(options.data_directory),
       host(options.replica_index, options.runtime_directory, rpc::TlsFiles(options.key_directory),
            options.thread_count),
       disk_probe(options.data_directory, data_directory.get_log_path()) {
-  if (recovery::ReplicaStatus stored;
-      read_record_file(options.runtime_directory / used_address_file_name, stored)) {
-    used_address_count = stored.used_address_count();
-  }
+  used_address_count = read_used_address_count(options.runtime_directory);
   network_id = options.network_id;
   const auto make_request = [this] { return make_status_request(options.replica_index); };
   for (std::uint32_t index = 0; index < peer_address_count_max; ++index) {

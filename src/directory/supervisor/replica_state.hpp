@@ -78,4 +78,7 @@ class ReplicaState final : public SupervisorState {
   StoredRoundTrips stored_round_trips_{options.runtime_directory / "round-trips"};
 };
 
+/// Returns the stored ReplicaStatus::used_address_count.
+std::uint32_t read_used_address_count(const std::filesystem::path& runtime_directory);
+
 }  // namespace cedarline::directory

@@ -405,10 +405,6 @@ std::optional<MemberStart> StartGuard::try_admission(const recovery::ClusterView
     set_activity("waiting for a checkpoint");
     return std::nullopt;
   }
-  if (recovery::lacks_third_replica(view, voter_index)) {
-    set_activity("waiting for another added replica: start them all");
-    return std::nullopt;
-  }
   set_activity("joining the running cluster");
   const TimePoint now = state_.read_clock();
   eviction_time_ = std::min(eviction_time_, now + learner_eviction_delay);

@@ -63,6 +63,8 @@ recovery::ReplicaStatus SupervisorState::get_own_status() const {
   if (!status.store().has_keys()) {
     *status.mutable_store()->mutable_keys() = loaded_key_status.load();
   }
+  status.set_signed_history(signed_history.load());
+  status.set_is_fenced(is_fenced);
   status.set_state_machine_version(state_machine_version);
   status.set_target_replica_count(target_replica_count);
   status.set_used_address_count(used_address_count);

@@ -80,6 +80,10 @@ class SupervisorState {
   /// Reported while store_status has no keys, which only the client service sets.
   Guarded<recovery::KeyStatus> loaded_key_status;
 
+  /// Copied from the HistoryFence.
+  Guarded<std::string> signed_history;
+  std::atomic<bool> is_fenced = false;
+
   /// Set by the operator's command, and cleared when there is a leader.
   Guarded<std::optional<recovery::Override>> operator_override;
   /// The number of peer addresses, or less while the operator removes replicas.

@@ -92,26 +92,31 @@ TEST_F(ReconfigurationRulesTest, CountChangesOnceAllRemainingReplicasAskAndServe
 
 TEST_F(ReconfigurationRulesTest, ReductionKeepsNoReplicaThatRedirectsOrHasOutdatedKeys) {
   store_configuration(0b11111);
-  view.statuses[0]->set_target_replica_count(1);
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    view.statuses[index]->set_target_replica_count(3);
+    get_store(view, index).set_is_caught_up(true);
+  }
   StoreStatus& store = get_store(view, 0);
-  store.set_is_caught_up(true);
   for (const auto set_flag :
        {&StoreStatus::set_is_lagging, &StoreStatus::set_is_comparison_pending}) {
     (store.*set_flag)(true);
     EXPECT_FALSE(plan_step());
     (store.*set_flag)(false);
   }
-  get_store(view, 4).mutable_keys()->set_network_serial(1);
+  for (const std::uint32_t index : {1, 2, 4}) {
+    get_store(view, index).mutable_keys()->set_network_serial(1);
+  }
   EXPECT_FALSE(plan_step());
   store.mutable_keys()->set_network_serial(1);
   commit_write(plan_step());
-  EXPECT_EQ(configuration.replica_count(), 1);
+  EXPECT_EQ(configuration.replica_count(), 3);
+  EXPECT_EQ(configuration.resize_count(), 1);
 }
 
 TEST_F(ReconfigurationRulesTest, QuorumShrinksOnlyOnceAMajorityHasStoredTheLowerCount) {
   store_configuration(0b11111);
   for (std::uint32_t index = 0; index < 5; ++index) {
-    view.statuses[index]->set_target_replica_count(1);
+    view.statuses[index]->set_target_replica_count(3);
     get_store(view, index).set_is_caught_up(true);
   }
   commit_write(plan_step());
@@ -119,20 +124,7 @@ TEST_F(ReconfigurationRulesTest, QuorumShrinksOnlyOnceAMajorityHasStoredTheLower
   EXPECT_FALSE(plan_step());
   store_configuration(0b00100);
   commit_write(plan_step());
-  EXPECT_EQ(configuration.removed_member_id(), 11);
-}
-
-TEST_F(ReconfigurationRulesTest, OnlyReplicaZeroBecomesTheSoleVoter) {
-  configuration = make_full_configuration(generation_number, 1);
-  configuration.set_participants(0b11);
-  configuration.set_initial_voters(0b11);
-  store_configuration(0b11);
-  membership.members.resize(2);
-  for (const std::uint32_t index : {0, 1}) {
-    view.own_index = index;
-    absent_replicas = ReplicaSet().set(1 - index);
-    EXPECT_EQ(plan_step().has_value(), index == 0);
-  }
+  EXPECT_EQ(configuration.removed_member_id(), 13);
 }
 
 TEST_F(ReconfigurationRulesTest, VotersThatGrewFromAForcedMinorityGetThePlaceholder) {

@@ -1,5 +1,6 @@
 #include "directory/supervisor/operator_commands.hpp"
 
+#include "directory/recovery/configuration.hpp"
 #include "directory/recovery/history.hpp"
 #include "directory/supervisor/event_log.hpp"
 #include "directory/supervisor/supervisor_state.hpp"
@@ -30,6 +31,13 @@ void OperatorCommands::restore_backup(std::uint32_t index, StoreState backup) {
   const std::uint32_t epoch_floor = draw_epoch_floor();
   disk.generation->set_history_number(epoch_floor);
   disk.generation->set_number((epoch_floor + 1) * recovery::forced_generation_step);
+  const Machine& machine = tier_.machines[index];
+  if (const std::uint32_t replica_count =
+          recovery::count_started_replicas(machine.address_count, machine.used_address_count);
+      replica_count < machine.address_count) {
+    *disk.generation->mutable_configuration() =
+        recovery::make_full_configuration(disk.generation->number(), replica_count);
+  }
 }
 
 void OperatorCommands::force_recovery(std::uint32_t reached_count) {
@@ -51,10 +59,31 @@ void OperatorCommands::force_recovery(std::uint32_t reached_count) {
       request.add_excluded_replicas(index);
     }
   }
+  request.set_replica_count(recovery::count_started_replicas(supervisors.at(0)->get_view()));
   supervisors.resize(std::min<std::size_t>(supervisors.size(), reached_count));
   for (SupervisorState* supervisor : supervisors) {
     supervisor->operator_override.store(request);
   }
+}
+
+StoreState OperatorCommands::resize_by_restore(std::uint32_t previous_count,
+                                               std::uint32_t replica_count) {
+  const StoreState backup = create_backup(std::ranges::max(
+      recovery::list_indexes(recovery::make_replica_range(previous_count)), {},
+      [&](std::uint32_t index) { return create_backup(index).position.revision(); }));
+  for (std::uint32_t index = 0; index < tier_.machines.size(); ++index) {
+    tier_.kill_replica(index);
+  }
+  for (std::uint32_t index = replica_count; index < previous_count; ++index) {
+    tier_.machines[index].disk = {};
+  }
+  for (std::uint32_t index = 0; index < replica_count; ++index) {
+    tier_.machines[index].address_count = replica_count;
+    tier_.machines[index].used_address_count = 0;
+    restore_backup(index, backup);
+    tier_.machines[index].disk.generation->set_is_single_replica_confirmed(replica_count == 1);
+  }
+  return backup;
 }
 
 bool OperatorCommands::resize_tier(std::uint32_t replica_count, Duration timeout) {

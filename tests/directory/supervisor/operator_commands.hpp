@@ -20,6 +20,8 @@ class OperatorCommands {
   void force_recovery(std::uint32_t reached_count = UINT32_MAX);
   /// Adds or removes replicas. Returns false if the change does not end within `timeout`.
   bool resize_tier(std::uint32_t replica_count, Duration timeout);
+  /// From or to one replica. Stops every replica, empties the removed ones, and returns the backup.
+  StoreState resize_by_restore(std::uint32_t previous_count, std::uint32_t replica_count);
 
   /// Returns the disk of a directory of another network that has had `generation_count`
   /// generations. Call it before the own tier exists, because a tier sets the log's format.

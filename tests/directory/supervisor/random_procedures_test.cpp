@@ -231,6 +231,17 @@ class ProcedureRun {
   void resize_tier() {
     const std::uint64_t acknowledged_hash = get_acknowledged_hash();
     const std::uint32_t replica_count = 1 + 2 * tier_.random.draw_below(3);
+    if ((replica_count == 1) != (replica_count_ == 1)) {
+      commands_.resize_by_restore(std::exchange(replica_count_, replica_count), replica_count);
+      // The operator also empties the machines of an earlier removal, which may have missed it.
+      for (std::uint32_t index = 1; replica_count == 1 && index < machine_count; ++index) {
+        tier_.machines[index].disk = {};
+      }
+      inject_process_faults();
+      check_service(list_members(), acknowledged_hash);
+      check_new_history(0);
+      return;
+    }
     // An added replica may be one that was removed, with the disk of that time.
     for (std::uint32_t index = replica_count_; index < replica_count; ++index) {
       tier_.machines[index].address_count = replica_count;
@@ -270,7 +281,7 @@ class ProcedureRun {
     check_service(list_members(), acknowledged_hash);
   }
 
-  // A machine that no sound replica reaches may serve its own past, which is a known issue.
+  // A machine that no sound replica reaches may serve its own past, which is a stated limit.
   void roll_back_machines() {
     const std::uint64_t acknowledged_hash = get_acknowledged_hash();
     const Indexes indexes = draw_members(replica_count_ / 2);

@@ -174,7 +174,7 @@ TEST_F(AbsenceOfFiveTest, LastThreeCommitOnlyOnAllThree) {
 
 TEST_F(ResizeTest, EverySizeIsReachedWithinOneGeneration) {
   tier.clear_faults();
-  for (const std::uint32_t replica_count : {5, 3, 1, 5, 1, 3}) {
+  for (const std::uint32_t replica_count : {5, 3, 5, 3}) {
     resize_tier(replica_count);
   }
   kill_replicas({3, 4});
@@ -279,123 +279,33 @@ TEST_F(ResizeOfOneTest, ReplicaRestartsBeforeTheAddedOnesStart) {
   expect_service();
 }
 
-TEST_F(ResizeOfOneTest, CrashOfTheFirstAddedReplicaStopsNoWrite) {
+TEST_F(ResizeOfOneTest, AddedReplicasAreNeverAdmitted) {
   set_target(3);
-  tier.start_replica(1);
-  tier.run_for(service_timeout);
-  tier.kill_replica(1);
-  expect_service();
-  tier.clear_faults();
-  resize_tier(3);
+  start_replicas({1, 2});
+  tier.run_for(removal_duration);
+  EXPECT_EQ(tier.machines[0].member->get_database().members.size(), 1);
+  EXPECT_EQ(get_disk(0).generation->configuration().participants(), 0b001);
+  EXPECT_TRUE(tier.get_member_status(1).activity().starts_with("not a member"));
 }
 
-// etcd 3.4 removes one voter at a time, and the last two need each other.
-TEST_F(AbsenceOfThreeTest, CrashOfTheLastLeavingReplicaStopsNoWrite) {
+TEST_F(AbsenceOfThreeTest, CountNeverFallsToOne) {
   set_target(1);
-  const FakeDatabase& database = tier.machines[0].member->get_database();
-  tier.scheduler.run_until([&] { return database.members.size() == 2; }, service_timeout);
-  kill_replicas({1, 2});
-  expect_service();
-}
-
-TEST_F(AbsenceOfThreeTest, RemovalRightAfterACrashStopsNoWrite) {
-  tier.kill_replica(2);
-  resize_tier(1);
-  kill_replicas({1});
+  tier.run_for(removal_duration);
+  EXPECT_EQ(get_disk(0).generation->configuration().replica_count(), 3);
+  tier.kill_replica(0);
   expect_service();
 }
 
 TEST_F(AbsenceOfFiveTest, LastThreeRestartInTheMiddleOfARemoval) {
   kill_until_removed({3, 4});
-  set_target(1);
+  set_target(3);
   const auto has_stored_count = [&](std::uint32_t index) {
-    return tier.get_member_status(index).generation().configuration().replica_count() == 1;
+    return tier.get_member_status(index).generation().configuration().replica_count() == 3;
   };
   ASSERT_TRUE(tier.scheduler.run_until(
       [&] { return std::ranges::all_of(Indexes{0, 1, 2}, has_stored_count); }, service_timeout));
   restart_replicas({0, 1, 2});
   expect_service();
-}
-
-/// Replica 0 has one other voter, and the third replica is a learner.
-class SecondVoterTest : public ResizeOfOneTest {
- protected:
-  /// Kills the other voter once `is_due` holds for the learner's id.
-  void crash_second_voter(const std::function<bool(std::uint64_t)>& is_due) {
-    set_target(3);
-    start_replicas({1, 2});
-    const auto& members = tier.machines[0].member->get_database().members;
-    ASSERT_TRUE(tier.scheduler.run_until(
-        [&] { return members.size() == 3 && members[2].is_learner && is_due(members[2].id); },
-        service_timeout));
-    tier.kill_replica(members[1].address.replica_index);
-  }
-
-  void expect_first_replica_to_serve() {
-    tier.run_for(1s);
-    const TimePoint start_time = tier.scheduler.get_time();
-    tier.run_for(service_timeout);
-    EXPECT_GT(tier.machines[0].acknowledged_proposal_time, start_time) << tier.describe_replicas();
-  }
-};
-
-TEST_F(SecondVoterTest, CrashWhileTheThirdCatchesUpStopsNoWrite) {
-  crash_second_voter([](std::uint64_t) { return true; });
-  expect_first_replica_to_serve();
-  tier.clear_faults();
-  resize_tier(3);
-  expect_service();
-}
-
-TEST_F(SecondVoterTest, RestartWithAnEmptyDiskStopsNoWrite) {
-  crash_second_voter([](std::uint64_t) { return true; });
-  const std::uint32_t index = tier.machines[1].supervisor == nullptr ? 1 : 2;
-  get_disk(index) = {};
-  // It fails again before any formation.
-  tier.machines[index].disk_latency_max = 1ms;
-  tier.start_replica(index);
-  const std::shared_ptr<FakeMember> member = tier.machines[0].member;
-  ASSERT_TRUE(tier.scheduler.run_until([&] { return member->has_exited(); }, service_timeout));
-  tier.kill_replica(index);
-  expect_first_replica_to_serve();
-}
-
-using UnfinishedAdditionTest = ReconfigurationTest<1, 5>;
-
-TEST_F(UnfinishedAdditionTest, FirstReplicaKeepsItsVoteWhileNoFormationCouldFollow) {
-  set_target(5);
-  start_replicas({1, 2});
-  expect_service();
-  kill_until_removed({2});
-  tier.scheduler.pause_group(1);
-  tier.run_for(4s);
-  tier.scheduler.resume_group(1);
-  expect_service();
-}
-
-TEST_F(UnfinishedAdditionTest, OneEmptyDiskOfAnAddedReplicaNeedsNoOperator) {
-  set_target(5);
-  start_replicas({1, 2, 3});
-  expect_service();
-  tier.run_for(3s);
-  kill_replicas({0, 1, 2, 3});
-  get_disk(3) = {};
-  start_replicas({0, 1, 2, 3});
-  expect_service();
-
-  kill_replicas({0, 1, 2, 3});
-  get_disk(2) = get_disk(3) = {};
-  start_replicas({0, 1, 2, 3});
-  tier.run_for(service_timeout);
-  EXPECT_TRUE(tier.get_member_status(0).activity().starts_with("2 of 4 disks are empty"));
-}
-
-// The other two may have become a quorum. IGNORED_PROMOTION in two_voters.pml is that trace.
-TEST_F(SecondVoterTest, ExpectedFailureCrashDuringThePromotionOfTheThirdStopsNoWrite) {
-  crash_second_voter([&](std::uint64_t id) {
-    return tier.get_member_status(0).generation().configuration().promoted_member_id() == id;
-  });
-  expect_first_replica_to_serve();
 }
 
 TEST_F(AbsenceOfThreeTest, RestartedReplicaVotesWhileAVoterCannotStoreConfigurations) {
