@@ -77,6 +77,7 @@ def test_machine_restored_alone_replaces_no_larger_directory(cluster: Cluster) -
     first, = cluster.replicas
     old_backup = create_backup(cluster, "old")
     old_config = first.config_file.read_text()
+    old_revision = first.get_health()["applied_revision"]
     grow_by_restore(cluster, 3)
     others = cluster.replicas[1:]
     cluster.write_contacts(first)
@@ -95,7 +96,10 @@ def test_machine_restored_alone_replaces_no_larger_directory(cluster: Cluster) -
     shutil.rmtree(first.directory / "run")
     run_successfully(*make_restore_command(first, old_backup), "--epoch-floor", 1_000_000_000)
     Path(f"{signing_key}.away").rename(signing_key)
-    start_replicas([first])
+    first.start_process()
+    # The running writer may fence it.
+    wait_until(lambda: re.match("serving|fenced", first.get_health().get("state", "")))
+    wait_until(lambda: first.get_health()["applied_revision"] > old_revision)
     first.stop_process()
     first.config_file.write_text(config)
     for replica in cluster.replicas:
