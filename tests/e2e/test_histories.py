@@ -176,8 +176,8 @@ def test_epochs_rise_with_each_restore_onto_a_new_machine_whatever_its_clock(
     replica, = cluster.replicas
     command = make_restore_command(replica, create_backup(cluster))
     epochs = [get_new_epoch(cluster)]
-    for clock_offset, options in (("+80y", []), ("-20y", []), ("+0", FUTURE_FLOOR_OPTION),
-                                  ("+0", [])):
+    for clock_offset in ("+80y", "-20y", "+1d", "+0"):
+        options = FUTURE_FLOOR_OPTION if clock_offset == "+1d" else []
         replica.wipe_disk()
         shutil.rmtree(replica.directory / "run")
         subprocess.run(
