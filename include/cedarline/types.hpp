@@ -69,10 +69,22 @@ enum class ErrorCode : std::uint8_t {
   challenge_expired,
 };
 
+/// Why a call did not ring. A callee that blocks the caller is `callee_offline`, signed in or not.
+enum class CallFailureCause : std::uint8_t {
+  callee_offline,
+  directory_unavailable,
+  no_supernode,   ///< No supernode has accepted this peer.
+  no_media_path,  ///< The callee has replied, but neither a relay nor a direct path connects the
+                  ///< ends.
+  timeout,        ///< The callee seems to be signed in, but has not confirmed a ring.
+};
+
 struct Error {
   ErrorCode code{};
   std::string message;
   std::chrono::milliseconds retry_after{0};
+  /// Of a `call` that fails with `unreachable`, `unavailable` or `blocked`.
+  std::optional<CallFailureCause> cause;
 };
 
 enum class CommandKind : std::uint8_t {
@@ -149,7 +161,7 @@ struct Status {
 struct Reply {
   std::optional<Error> error;
   Epoch epoch{};                           ///< sign_in
-  CallId call_id{};                        ///< call
+  CallId call_id{};                        ///< call, also if it fails
   std::string display_name;                ///< get_profile
   std::vector<Contact> contacts;           ///< list_contacts
   std::vector<std::string> blocked_users;  ///< list_contacts
@@ -201,6 +213,7 @@ std::string_view to_string(Role value);
 std::string_view to_string(ErrorCode value);
 std::string_view to_string(CommandKind value);
 std::string_view to_string(CallEndReason value);
+std::string_view to_string(CallFailureCause value);
 std::string_view to_string(EventKind value);
 
 }  // namespace cedarline

@@ -73,6 +73,10 @@ inline constexpr auto enum_names<CallEndReason> = std::to_array<std::string_view
      "connection_lost", "signed_out", "remote_restarted"});
 
 template <>
+inline constexpr auto enum_names<CallFailureCause> = std::to_array<std::string_view>(
+    {"callee_offline", "directory_unavailable", "no_supernode", "no_media_path", "timeout"});
+
+template <>
 inline constexpr auto enum_names<EventKind> = std::to_array<std::string_view>(
     {"signed_in", "sign_in_refused", "superseded", "ringing", "call_connected", "call_ended",
      "presence_changed", "role_changed"});

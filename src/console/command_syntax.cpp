@@ -26,7 +26,7 @@ const std::vector<CommandSyntax>& get_command_syntaxes() {
       {unblock_user, {user}, "Accept a user's calls again"},
       {list_contacts, {}, "List the contacts and the blocked users"},
       {set_presence, {presence}, "Appear online, away, busy or invisible"},
-      {call, {user}, "Place a call"},
+      {call, {user}, "Place a call", call_id},
       {answer, {call_id}, "Answer the ringing call"},
       {reject, {call_id}, "Reject the ringing call"},
       {hang_up, {call_id}, "End the call"},

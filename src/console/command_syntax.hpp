@@ -24,6 +24,7 @@ struct CommandSyntax {
   CommandKind kind{};
   std::vector<Parameter> parameters;
   std::string_view summary;
+  std::optional<Parameter> optional_parameter;
 };
 
 const std::vector<CommandSyntax>& get_command_syntaxes();

@@ -83,7 +83,11 @@ Result<std::string> take_member(InputJson& request, const std::string& name,
 
 Result<Command> parse_arguments(const CommandSyntax& syntax, InputJson& request) {
   Command command{.kind = syntax.kind};
-  for (const Parameter parameter : syntax.parameters) {
+  std::vector<Parameter> parameters = syntax.parameters;
+  if (syntax.optional_parameter && request.contains(get_enum_name(*syntax.optional_parameter))) {
+    parameters.push_back(*syntax.optional_parameter);
+  }
+  for (const Parameter parameter : parameters) {
     const Result<> result =
         take_member(request, std::string(get_enum_name(parameter)), parameter == Parameter::call_id)
             .and_then([&](std::string text) {
@@ -126,9 +130,13 @@ Result<Command> parse_line(std::string_view line, bool has_id) {
 }
 
 OutputJson describe_error(const Error& error) {
-  return {{"error", to_string(error.code)},
-          {"message", error.message},
-          {"retry_after_ms", error.retry_after.count()}};
+  OutputJson fields{{"error", to_string(error.code)},
+                    {"message", error.message},
+                    {"retry_after_ms", error.retry_after.count()}};
+  if (error.cause) {
+    fields["cause"] = to_string(*error.cause);
+  }
+  return fields;
 }
 
 OutputJson describe_status(const Status& status) {
@@ -229,7 +237,11 @@ std::string format_json_error(const std::string& id, const Error& error) {
 
 std::string format_json_reply(const std::string& id, CommandKind kind, const Reply& reply) {
   if (reply.error) {
-    return format_json_error(id, *reply.error);
+    OutputJson fields = describe_error(*reply.error);
+    if (kind == CommandKind::call) {
+      fields["call_id"] = reply.call_id;
+    }
+    return format_reply_line(id, false, fields);
   }
   return format_reply_line(id, true, describe_result(kind, reply));
 }

@@ -76,6 +76,9 @@ std::string format_help() {
 
 std::string format_text_error(const Error& error) {
   std::string text = fmt::format("{} ({})", error.message, to_string(error.code));
+  if (error.cause) {
+    text += fmt::format("; cause {}", to_string(*error.cause));
+  }
   if (error.retry_after > 0ms) {
     text += fmt::format("; retry after {} ms", error.retry_after.count());
   }
@@ -84,7 +87,9 @@ std::string format_text_error(const Error& error) {
 
 std::string format_text_reply(CommandKind kind, const Reply& reply) {
   if (reply.error) {
-    return "Error: " + format_text_error(*reply.error);
+    const std::string call_id =
+        kind == CommandKind::call ? fmt::format("; call_id {}", to_underlying(reply.call_id)) : "";
+    return "Error: " + format_text_error(*reply.error) + call_id;
   }
   switch (kind) {
     case CommandKind::create_account:

@@ -9,6 +9,22 @@ namespace {
 constexpr Duration sign_in_poll_interval = 200ms;
 constexpr Duration failure_retry_after = 1s;
 
+std::string describe_cause(CallFailureCause cause, const std::string& user) {
+  switch (cause) {
+    case CallFailureCause::callee_offline:
+      return user + " is offline";
+    case CallFailureCause::directory_unavailable:
+      return "the directory, which must permit the ring, did not answer";
+    case CallFailureCause::no_supernode:
+      return "no supernode has accepted this peer";
+    case CallFailureCause::no_media_path:
+      return "neither a relay nor a direct path leads to " + user;
+    case CallFailureCause::timeout:
+      break;
+  }
+  return user + " confirmed no ring before the deadline";
+}
+
 }  // namespace
 
 OutgoingCall::OutgoingCall(CallContext& context, TimePoint now, CommandId command_id, CallId id,
@@ -161,7 +177,8 @@ void OutgoingCall::handle_setup_failure(TimePoint now, EndCause cause) {
   if (merged_id_) {
     context.peer.observer.handle_reply(command_id_, {.call_id = *merged_id_});
   } else {
-    context.peer.fail_command(command_id_, describe_failure(cause));
+    context.peer.observer.handle_reply(command_id_,
+                                       {.error = describe_failure(cause), .call_id = get_id()});
   }
 }
 
@@ -209,7 +226,10 @@ Error OutgoingCall::describe_failure(EndCause cause) const {
     case call::EndState::BUSY:
       return {ErrorCode::busy, user + " is in another call", retry_after};
     case call::EndState::BLOCKED:
-      return {ErrorCode::blocked, user + " does not accept calls from this account"};
+      return {ErrorCode::blocked,
+              user + " does not accept calls from this account",
+              {},
+              CallFailureCause::callee_offline};
     case call::EndState::SUPERSEDED:
       return {ErrorCode::superseded, "a newer sign-in replaced this session"};
     case call::EndState::SIGNED_OUT:
@@ -222,15 +242,32 @@ Error OutgoingCall::describe_failure(EndCause cause) const {
   }
   if (!locate_start_time_) {
     return {ErrorCode::unavailable, "the sign-in did not complete before the call's deadline",
-            retry_after};
+            retry_after, CallFailureCause::directory_unavailable};
   }
-  // The notice of a ring may be lost. Mentioning a reply would tell a blocked caller that the user
-  // is online.
-  return {
-      ErrorCode::unreachable,
-      user +
-          " confirmed no ring before the deadline; the call has ended, but may have rung briefly",
-      retry_after};
+  // The notice of a ring may be lost.
+  const CallFailureCause failure_cause = find_failure_cause();
+  return {ErrorCode::unreachable,
+          describe_cause(failure_cause, user) + "; the call has ended, but may have rung briefly",
+          retry_after, failure_cause};
+}
+
+// The callee's state counts only once the directory has answered, which refuses a blocked caller.
+CallFailureCause OutgoingCall::find_failure_cause() const {
+  const UserLocator& locator = signals_.get_locator();
+  if (locator.is_directory_silent()) {
+    return CallFailureCause::directory_unavailable;
+  }
+  if (reply_.empty() && context.attachments.get_attachments().empty()) {
+    return CallFailureCause::no_supernode;
+  }
+  if (!reply_.empty()) {
+    return connection != nullptr && !connection->is_confirmed() ? CallFailureCause::no_media_path
+                                                                : CallFailureCause::timeout;
+  }
+  const bool has_no_session =
+      locator.get_hint().log_time != Duration{} && locator.get_hint().supernodes.empty();
+  return has_no_session || locator.is_user_listed() == false ? CallFailureCause::callee_offline
+                                                             : CallFailureCause::timeout;
 }
 
 OutgoingCall* find_dial(const CallContext& context, UserId user) {

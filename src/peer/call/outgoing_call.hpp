@@ -29,6 +29,8 @@ class OutgoingCall final : public Call {
   void send_invites(Schedule& schedule, const overlay::SessionInfo& session);
   void handle_invite_reply(TimePoint now, ByteView payload);
   Error describe_failure(EndCause cause) const;
+  /// For a dial that has timed out.
+  CallFailureCause find_failure_cause() const;
   /// Returns nothing for an end that says nothing about the network.
   std::optional<CallOutcome> classify_failure(TimePoint now, EndCause cause) const;
   void report_outcome(TimePoint now, CallOutcome outcome) const;

@@ -81,6 +81,7 @@ void UserLocator::handle_index_result(TimePoint now, const Result<overlay::Locat
 
 void UserLocator::handle_hint_result(TimePoint now, const Result<overlay::Location>& location) {
   --hint_.open_count;
+  has_hint_answer_ = location || location.error().code == ErrorCode::rate_limited;
   if (!location) {
     is_user_unknown_ = location.error().code == ErrorCode::unknown_user;
     is_blocked_ = location.error().code == ErrorCode::blocked;

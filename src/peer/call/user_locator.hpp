@@ -30,6 +30,8 @@ class UserLocator {
   bool is_blocked() const { return is_blocked_; }
   /// Returns whether the index's latest answer named supernodes, or nothing before its first.
   std::optional<bool> is_user_listed() const { return is_user_listed_; }
+  /// Returns whether the directory was asked, and the latest request that has ended got no hint.
+  bool is_directory_silent() const { return hint_.request_time != never && !has_hint_answer_; }
 
  private:
   struct Source {
@@ -53,6 +55,7 @@ class UserLocator {
   TimePoint index_answer_time_ = never;
   TimePoint hint_retry_time_ = never;
   bool is_index_stale_ = false;
+  bool has_hint_answer_ = false;
   bool is_user_unknown_ = false;
   bool is_blocked_ = false;
   std::optional<bool> is_user_listed_;
