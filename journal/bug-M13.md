@@ -17,3 +17,6 @@ blocked user do not fit in a message. A record of an invisible user without supe
 leaves two other ways to the same account: a subscription shows that the record is live, and a call router says whether it holds the user.
 
 **Test.** `UnexpectedInputTest.ExpectedFailureLookupOfABlockedAccountMissesAnInvisibleUser`.
+
+**Also open.** The choice is stored only on the device, so an invisible user is `online` after a sign-in on a new one:
+`NewDeviceTest.ExpectedFailureInvisibleUserStaysInvisible`.

@@ -24,3 +24,5 @@ in 3 of its 10 simulated rounds.
 **Cost.** A contact that has just changed its lists shows one delivery later to a watcher that has just read its own. An owner may
 not know its list version, after a lost reply or a `restore`, so the wait ends after 30 s. A record that outlives that, because its
 owner and all its supernodes die right after the addition, is shown until it lapses. Only an upgraded watcher waits.
+
+**Outcome.** [Presence key chains](presence-key-chains.md) replace the wait. The expected failures of `added_contact_test.cpp` are ordinary tests.

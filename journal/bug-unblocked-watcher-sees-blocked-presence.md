@@ -1,6 +1,6 @@
 # An unblocked watcher shows a presence from during the block
 
-**Open. Found by** a model, as a tester. Ann blocked bob, chose `busy`, then `invisible`, and unblocked him. Bob showed `busy` for up to 0.5 s:
+**Found by** a model, as a tester. Ann blocked bob, chose `busy`, then `invisible`, and unblocked him. Bob showed `busy` for up to 0.5 s:
 in 11 of 48 rounds, and in 8 and 13 of 48 if the watchers could not reach the directory.
 
 **Cause.** The [wait for a record of the access's list version](bug-added-contact-sees-earlier-presence.md) applies only to a contact
@@ -22,3 +22,5 @@ So such an owner's presence can lag by over 60 s, and show as `offline`, without
 **Failed attempt 2.** Also raising the awaited version after more than four changes passes the fourth test. But it delays the contacts of a user whose
 lists keep changing: `ChangeShowsInTimeWhileContactsAreRemovedOneAfterAnother` and `LaterListChangesAndReadsDoNotProlongTheWait` failed.
 Neither the record nor the access tells such a contact from one that was blocked in between.
+
+**Outcome.** [Presence key chains](presence-key-chains.md) replace the wait. The expected failures of `added_contact_test.cpp` are ordinary tests.

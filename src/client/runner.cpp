@@ -8,6 +8,7 @@
 #include "client/listen_port.hpp"
 #include "config/network_file.hpp"
 #include "config/values.hpp"
+#include "peer/call/call_id.hpp"
 
 namespace cedarline {
 namespace {
@@ -158,6 +159,17 @@ void Client::Runner::post_command(Command command, ReplyCallback callback) {
       if (reply.error) {
         reply.error = add_missing_retry_after(CommandKind::sign_in, *reply.error);
       }
+      deliver_reply(reply);
+    };
+  }
+  // Here, so that a call which is refused before its dial has an id too.
+  if (command.kind == CommandKind::call) {
+    if (command.call_id == CallId{}) {
+      crypto::SecureRandom random;
+      command.call_id = peer::draw_call_id(random);
+    }
+    callback = [deliver_reply = std::move(callback), call_id = command.call_id](Reply reply) {
+      reply.call_id = reply.error ? call_id : reply.call_id;
       deliver_reply(reply);
     };
   }

@@ -85,7 +85,13 @@ TEST(JsonProtocol, FormatsRepliesAndEvents) {
             R"({"id":1,"ok":true,"epoch":2})");
   EXPECT_EQ(
       format_json_reply("1", CommandKind::call, {.error = Error{ErrorCode::busy, "a\n\xff", 5ms}}),
-      R"({"id":1,"ok":false,"error":"busy","message":"a\n\ufffd","retry_after_ms":5})");
+      R"({"id":1,"ok":false,"error":"busy","message":"a\n\ufffd","retry_after_ms":5,"call_id":0})");
+  EXPECT_EQ(format_json_reply(
+                "1", CommandKind::call,
+                {.error = Error{ErrorCode::unreachable, "a", 5ms, CallFailureCause::no_supernode},
+                 .call_id = CallId{7}}),
+            R"({"id":1,"ok":false,"error":"unreachable","message":"a","retry_after_ms":5,)"
+            R"("cause":"no_supernode","call_id":7})");
   EXPECT_EQ(
       format_json_event({.kind = EventKind::role_changed, .time = 9ns, .role = Role::supernode}),
       R"({"event":"role_changed","time_ns":9,"role":"supernode"})");

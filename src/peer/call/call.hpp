@@ -2,14 +2,13 @@
 #pragma once
 
 #include "peer/call/call_connection.hpp"
+#include "peer/call/call_id.hpp"
 
 namespace cedarline::peer {
 
 /// A call that rings for this long ends with CallEndReason::no_answer.
 inline constexpr Duration ring_timeout = 60s;
 /// Call ids are below it, so that a JSON number holds them exactly.
-inline constexpr std::uint64_t call_id_limit = std::uint64_t{1} << 53;
-
 class Call {
  public:
   enum class Stage : std::uint8_t {

@@ -73,6 +73,7 @@ class CallConnection {
   const RttEstimator& get_typical_rtt() const { return paths_.get_typical_rtt(); }
   CallQuality get_quality() const { return audio_.get_quality(); }
   std::size_t get_frame_size_max() const { return audio_.get_frame_size_max(); }
+  bool has_media_path() const { return receive_time_ != never; }
   bool is_lost(Schedule& schedule);
   bool is_end_known() const { return state_.is_end_known(); }
   bool is_closed() const { return is_closed_; }
@@ -98,7 +99,6 @@ class CallConnection {
   void publish_state(TimePoint now);
   void send_due_states(Schedule& schedule);
 
-  bool has_media_path() const { return receive_time_ != never; }
   /// Returns whether no media path is expected to work.
   bool is_isolated(Schedule& schedule) const;
   /// Returns whether the relay in use demands the low rate.

@@ -106,9 +106,8 @@ Result<> CallManager::place_call(TimePoint now, CommandId id, const Command& com
                       "call_id " + std::to_string(to_underlying(context_.active_call->get_id())) +
                           " is in progress, and the limit is one call at a time");
   }
-  const CallId call_id = command.call_id != CallId{}
-                             ? command.call_id
-                             : CallId{1 + context_.peer.random.draw_below(call_id_limit - 1)};
+  const CallId call_id =
+      command.call_id != CallId{} ? command.call_id : draw_call_id(context_.peer.random);
   context_.update_attachment_rtt(now);
   calls_.push_back(std::make_unique<OutgoingCall>(context_, now, id, call_id, command.user));
   context_.active_call = calls_.back().get();

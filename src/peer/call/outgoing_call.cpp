@@ -261,8 +261,8 @@ CallFailureCause OutgoingCall::find_failure_cause() const {
     return CallFailureCause::no_supernode;
   }
   if (!reply_.empty()) {
-    return connection != nullptr && !connection->is_confirmed() ? CallFailureCause::no_media_path
-                                                                : CallFailureCause::timeout;
+    return connection != nullptr && !connection->has_media_path() ? CallFailureCause::no_media_path
+                                                                  : CallFailureCause::timeout;
   }
   const bool has_no_session =
       locator.get_hint().log_time != Duration{} && locator.get_hint().supernodes.empty();
