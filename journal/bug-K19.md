@@ -26,4 +26,5 @@ with a queue of q, a client hears it after at least 2q, and until q sees exactly
 
 **Effect.** The clients move to their standbys without being asked, and stay callable. The run counts an `overload_exits`.
 
-**Tests.** `SuddenUploadTest.ExpectedFailureSupernodeDrainsBeforeAClientLeaves`, beside `ClientsMoveAndStayCallable`.
+**Tests.** `SuddenUploadPhaseTest.ExpectedFailureSupernodeDrainsBeforeAClientLeaves`, beside `SuddenUploadTest.ClientsMoveAndStayCallable`.
+With one start time, it began to pass after an unrelated change. Over eight start times 0.7 s apart, the client left first in six, so the test now tries all eight.

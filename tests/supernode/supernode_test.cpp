@@ -313,12 +313,12 @@ TEST_F(ElectionTest, SupernodeWithAStandingQueueHandsItsClientsOver) {
 
 /// The owner's upload fills a supernode's buffer of 2 s at once.
 struct SuddenUploadTest : ElectionTest {
-  SuddenUploadTest() {
+  explicit SuddenUploadTest(Duration start_delay = 0s) {
     measures_uplinks = true;
     config.supernode.uplink_kbps = 2000;
     add_stable_peers(20);
     clients = add_clients(30);
-    network.run_for(60s);
+    network.run_for(60s + start_delay);
     congested = get_supernodes().front();
     network.filter = [this](Packet& packet) {
       packet.extra_delay = packet.source == congested->host.address ? 2s : 0s;
@@ -347,10 +347,19 @@ TEST_F(SuddenUploadTest, ClientsMoveAndStayCallable) {
 }
 
 // The supernode sees the queue no sooner than its clients do (journal/bug-K19.md).
-TEST_F(SuddenUploadTest, ExpectedFailureSupernodeDrainsBeforeAClientLeaves) {
-  const std::ptrdiff_t client_count = count_primary_clients();
-  network.run_until([&] { return count_primary_clients() < client_count; }, 40s);
-  EXPECT_EQ(congested->get_role(), Role::draining);
+TEST(SuddenUploadPhaseTest, ExpectedFailureSupernodeDrainsBeforeAClientLeaves) {
+  struct Upload : SuddenUploadTest {
+    using SuddenUploadTest::SuddenUploadTest;
+    void TestBody() override {
+      const std::ptrdiff_t client_count = count_primary_clients();
+      network.run_until([&] { return count_primary_clients() < client_count; }, 40s);
+      EXPECT_EQ(congested->get_role(), Role::draining);
+    }
+  };
+  // The outcome depends on when the upload starts between two keepalives.
+  for (Duration start_delay = 0s; start_delay < 5s; start_delay += 700ms) {
+    Upload(start_delay).TestBody();
+  }
 }
 
 TEST_F(ElectionTest, PromotesNoFlakyPeerWhileStableOnesRemain) {
