@@ -47,3 +47,10 @@ falls in the last row and in [K8](bug-K8.md).
 **Test.** `ExpectedFailureIsolatedRolledBackMachineDoesNotServe`.
 
 **Cost.** See that entry.
+
+## Outcome
+
+A [signed history](signed-history.md) now orders the two sides, and a single replica no longer grows in place. The rolled-back machines acknowledge
+nothing to a client that has the history, and stop at its first request. That entry proves that no design protects other clients.
+`test_single_machine_rolled_back_to_before_its_growth_is_fenced` and `test_two_machines_rolled_back_to_before_an_addition_are_fenced` replace
+the expected failure, which demanded that impossible part.

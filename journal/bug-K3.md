@@ -24,3 +24,8 @@ not a running one, and locked devices out of the true directory after an abandon
 **Test.** `ExpectedFailureIsolatedExcludedReplicasDoNotServe`.
 
 **Cost.** See that entry.
+
+## Outcome
+
+`recover` now publishes a [signed history](signed-history.md). `test_excluded_replicas_are_fenced_by_a_client_that_only_a_supernode_told`
+replaces the expected failure, which had no client, and so demanded what that entry proves impossible.

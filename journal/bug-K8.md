@@ -17,3 +17,9 @@ half of the time.
 `test_epochs_rise_after_a_restore_whose_clock_was_ahead` is expected to fail.
 
 **Cost.** After one restore with a clock that was ahead, later ones need `--epoch-floor`.
+
+## Outcome
+
+No clock is read any more. The number comes from the ledger of [signed histories](signed-history.md), 2^22 above the previous one.
+`test_epochs_rise_with_each_restore_onto_a_new_machine_whatever_its_clock` replaces the expected failure. Epochs can still repeat if the ledger is lost with
+every disk, which no design avoids, or for a user with over 2^22 sign-ins in one history, which 64-bit epochs would avoid.

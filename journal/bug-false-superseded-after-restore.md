@@ -32,3 +32,9 @@ replayed log entry writes. While no password login had followed the loss, a refu
 A running device still got `superseded`: `ExpectedFailureRunningLostLoginIsNotSupersededByItsPredecessor`. It ends its session on a notice or a
 ticket, which name only the new epoch. To cover it, a replaced device would have to await the directory before it reports a takeover, which the 5 s do not allow while it is cut
 off, or both signed formats would have to change. Unattended peers are nearly always running, and the rest needs a new format of the `session` file, so it was not kept.
+
+## Outcome
+
+Fixed by the second attempt, now that tickets, notices and refusals carry a login tag. The tag of a resume includes the generation of its login, and the
+`session` file stores a lower bound of the own. Only a loss lets a resume have a lower one, so the device then resumes, and is refused as `not_signed_in`.
+The directory stores nothing new. Both expected failures are ordinary tests now. A device that logged in with release 0.2 has no stored generation until its next login.

@@ -39,3 +39,7 @@ etcd's membership entries on which safety would depend. It was not built.
 `ExpectedFailureCrashDuringThePromotionOfTheThirdStopsNoWrite` shows the rest.
 
 **Cost.** An outage of 4.0 to 4.4 s in four runs on real processes, instead of an unbounded one. In an addition, the formation still needs all replicas but one.
+
+## Outcome
+
+The state no longer exists: [the count does not change in place from or to one replica](signed-history.md#one-replica-no-longer-grows-in-place).

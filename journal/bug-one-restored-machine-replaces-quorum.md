@@ -47,3 +47,9 @@ before the fix. `test_machine_restored_alone_replaces_no_larger_directory` runs 
 older than that replica's data, until the operator stops it. Backups of earlier versions record no count.
 
 **Limit.** Until the contact the machine serves the backup, as in [K1](bug-K1.md). What it acknowledges stays on its disk.
+
+## Outcome
+
+The ledger of [signed histories](signed-history.md) records the replica count, so `restore` refuses one address whatever the backup and the
+machine show. Without the signing key it needs `--epoch-floor`, and a client with the signed history fences the result.
+`test_machine_restored_alone_is_refused_or_fenced` shows both.

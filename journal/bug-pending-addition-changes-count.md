@@ -32,3 +32,9 @@ extended to follow it, each ended with a count of three that survived a crash. S
 that replica does not know the previous count, and gives neither hint.
 
 **Cost.** Longer messages. The status datagram has no new field.
+
+## Outcome
+
+`restore` and `recover` now leave out the addresses that no stored configuration has used, and write that count into the origin or the override.
+Both expected failures are ordinary tests, and `test_restore_during_a_pending_addition_keeps_the_count` and
+`test_recover_during_a_pending_addition_keeps_the_count` run the commands. A machine that has lost its `runtime_dir` too counts every address.

@@ -23,3 +23,9 @@ in force. Their messages and files equal those of a network that never rotated.
 **Cost.** If the only machine with the activated keys is lost, a restart no longer ends `retired keys`. The operator replaces that
 machine, or deletes the file on each replica and restarts it. A replica that was down when files were withdrawn makes the others
 redirect too, until it reaches the sender. The replicas' status has one new field.
+
+## Outcome
+
+The signing commands no longer imply that a rotation has had an effect. `confirm-network`, which the documented procedure runs after each step, succeeds only
+once a majority has loaded the configuration, so every later quorum has a replica that reports it.
+`test_rotation_is_confirmed_only_once_no_quorum_can_use_the_retired_keys` shows it.

@@ -13,3 +13,7 @@ the right key with the directory's, and such a contact neither learns of a loss 
 
 **Limit.** A watcher that never had that key cannot get it from anyone, until the contact reads its list, restarts or is upgraded.
 The tester saw that in two random histories. `ExpectedFailureNewDeviceGetsAKeyWhoseSaltARestoreHasLost` shows it.
+
+## Outcome
+
+Wire version 3 refuses those clients with `upgrade_required`, and every later one reads its list after a loss.

@@ -65,3 +65,14 @@ have `--for-restore`, which fences the directory first.
 | `test_single_replica_grows_and_the_leader_is_removed` | `test_count_changes_from_and_to_one_only_by_a_restore_that_loses_no_write` |
 | `SecondVoterTest`, `UnfinishedAdditionTest`, `CrashOfTheFirstAddedReplicaStopsNoWrite` | `AddedReplicasAreNeverAdmitted` |
 | `CrashOfTheLastLeavingReplicaStopsNoWrite`, `RemovalRightAfterACrashStopsNoWrite`, `InitialVoterOfAShrunkCountStopsWithoutTheOtherVoters`, `OnlyReplicaZeroBecomesTheSoleVoter` | `CountNeverFallsToOne` |
+
+These reproduction scripts of testers resize from or to one replica in place, which is now refused:
+
+| Script | Replaced by |
+|---|---|
+| `one-rolled-back-machine-replaces-quorum` | `test_rolled_back_machine_does_not_serve_beside_the_quorum`, `test_single_machine_rolled_back_to_before_its_growth_is_fenced` |
+| `added-replica-crash-stops-directory` | `AddedReplicasAreNeverAdmitted` |
+| `failed-addition-blocks-next-restart` | `test_addition_is_repeated_after_each_of_its_steps`, `test_growth_from_one_is_cancelled` |
+| `removed-replicas-advise-lossy-recovery` | `test_removed_replicas_do_not_say_that_recover_loses_nothing`, from five to three |
+| `removed-replicas-ignore-tunnelled-requests` | `test_removed_replica_redirects_a_tunnelled_request`, from five to three |
+| `removed-replicas-download-store-forever` | `RemovedReplicasDownloadNothing` |

@@ -153,6 +153,7 @@ def test_machine_restored_alone_is_refused_or_fenced(cluster: Cluster) -> None:
     cluster.write_contacts(first)
     peer = start_informed_user(cluster, "user1")
     kill_replicas(cluster.replicas)
+    config = first.config_file.read_text()
     roll_back_machine(first, snapshot)
     first.wipe_disk()
     command = make_restore_command(first, old_backup)
@@ -164,7 +165,9 @@ def test_machine_restored_alone_is_refused_or_fenced(cluster: Cluster) -> None:
     # A higher number that nobody has signed counts for nothing.
     assert "unsigned" in run_successfully(*command, "--epoch-floor", 2_000_000_000)
     check_fencing(cluster, peer, [first])
-    start_replicas(cluster.replicas[1:])
+    first.config_file.write_text(config)
+    first.wipe_disk()
+    start_replicas(cluster.replicas)
     cluster.check_durability()
 
 
