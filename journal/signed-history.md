@@ -75,4 +75,3 @@ These reproduction scripts of testers resize from or to one replica in place, wh
 | `failed-addition-blocks-next-restart` | `test_addition_is_repeated_after_each_of_its_steps`, `test_growth_from_one_is_cancelled` |
 | `removed-replicas-advise-lossy-recovery` | `test_removed_replicas_do_not_say_that_recover_loses_nothing`, from five to three |
 | `removed-replicas-ignore-tunnelled-requests` | `test_removed_replica_redirects_a_tunnelled_request`, from five to three |
-| `removed-replicas-download-store-forever` | `RemovedReplicasDownloadNothing` |

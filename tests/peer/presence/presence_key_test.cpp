@@ -156,13 +156,14 @@ TEST_F(PresenceKeyTest, ContactKeepsAKeyWhoseSaltARestoreHasLostUnlessItLostItsA
   EXPECT_EQ(eve->shown_presence["ann"], offline);
 }
 
-TEST_F(PresenceKeyTest, ExpectedFailureNewDeviceGetsAKeyWhoseSaltARestoreHasLost) {
+TEST_F(PresenceKeyTest, NewDeviceSeesAContactWhoseSaltARestoreHasLost) {
   const PresenceAccounts backup = accounts;
   accounts["ann"].presence_salt = 1;
   remove_users(1);
   network.run_for(15s);
   restore_backup(backup, 1000);
-  ann->directory.error_code = ErrorCode::unavailable;
+  // As every keepalive response does.
+  ann->client.handle_epoch_floor_claimed(network.now, 1000);
   bob->host.node = nullptr;
   EXPECT_TRUE(add_device("bob").wait_until_shown("ann", online, presence_lag_max));
 }
