@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/call_outcome.hpp"
+#include "base/loss_cut.hpp"
 #include "base/result.hpp"
 #include "crypto/ticket.hpp"
 #include "link/port.hpp"
@@ -89,7 +90,8 @@ class Listener {
                                    Duration /*duration*/) {}
 
   /// A supernode or the directory claims this ContactAccess::epoch_floor. A supernode's may be old.
-  virtual void handle_epoch_floor_claimed(TimePoint /*now*/, std::uint32_t /*epoch_floor*/) {}
+  virtual void handle_epoch_floor_claimed(TimePoint /*now*/, std::uint32_t /*epoch_floor*/,
+                                          const LossCut& /*cut*/) {}
 
   /// `supernode`, or else the directory, claims to hold the network configuration with `serial`.
   virtual void handle_network_serial(TimePoint /*now*/, std::uint32_t /*serial*/,

@@ -38,6 +38,7 @@ struct PoolSample {
   Address observed_address;
   /// See ContactAccess. Only in reply to report_role.
   std::uint32_t epoch_floor = 0;
+  LossCut loss_cut;
   /// These three also. `listings` answers RoleReport::listing_queries, in order.
   std::optional<directory::AuditOrder> audit_order;
   std::vector<directory::Listing> listings;
@@ -118,12 +119,16 @@ struct ContactList {
   std::vector<ContactEntry> contacts;
   std::vector<std::string> blocked_users;
   std::uint32_t epoch_floor = 0;
+  /// No earlier than the last change of the lists. See LossCut.
+  std::uint32_t log_position = 0;
 };
 
 struct ListChangeResult {
   std::uint32_t list_version = 0;
   PresenceKey own_presence_key;
   ContactAccess access;
+  /// As in ContactList.
+  std::uint32_t log_position = 0;
 };
 
 struct RingPermit {

@@ -127,8 +127,9 @@ struct Peer::Components final : overlay::Listener,
     return supernode && supernode->get_role() == Role::supernode ? context.get_uplink_kbps() : 0;
   }
 
-  void handle_epoch_floor_claimed(TimePoint now, std::uint32_t epoch_floor) override {
-    presence.handle_epoch_floor_claimed(now, epoch_floor);
+  void handle_epoch_floor_claimed(TimePoint now, std::uint32_t epoch_floor,
+                                  const LossCut& cut) override {
+    presence.handle_epoch_floor_claimed(now, epoch_floor, cut);
   }
 
   void handle_takeover_claimed(TimePoint now) override { takeovers.handle_takeover_claimed(now); }

@@ -516,7 +516,7 @@ void Supernode::handle_sample(TimePoint now) {
   if (service_) {
     service_->get_host().set_supernode_count(sample.supernode_count);
     service_->get_host().set_directory_silent(now, false);
-    service_->get_host().set_epoch_floor(sample.epoch_floor);
+    service_->get_host().set_epoch_floor(sample.epoch_floor, sample.loss_cut);
     // The only supernode has no other whose calls it would have to take.
     service_->set_pool_exhausted(sample.supernode_count > 1 &&
                                  sample.candidate_count < sample.supernode_count);
@@ -556,7 +556,8 @@ void Supernode::start_serving(TimePoint now) {
       AttachmentHost::Parameters{.public_address = sample.observed_address,
                                  .start_time = now,
                                  .supernode_count = sample.supernode_count,
-                                 .epoch_floor = sample.epoch_floor});
+                                 .epoch_floor = sample.epoch_floor,
+                                 .loss_cut = sample.loss_cut});
   election_.start_term(now);
   fallback_.start_term();
   gossip_.reset_unanswered_count();

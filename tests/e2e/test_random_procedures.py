@@ -14,14 +14,13 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
 
 from cluster import (CLIENT_PORT, WRITER, Cluster, Replica, kill_replicas, start_replicas,
                      wait_until_serving)
-from driver import run_cedarline, run_successfully, wait_until
+from driver import run_cedarline, run_successfully
 from test_histories import create_backup, make_restore_command
 from test_key_files import KEY_FILE, STEPS, is_reload_accepted
 from test_resize import add_replicas, grow_by_restore, remove_replicas, shrink_by_restore
@@ -29,7 +28,6 @@ from test_resize import add_replicas, grow_by_restore, remove_replicas, shrink_b
 SEEDS = range(*map(int, os.environ.get("CEDARLINE_PROCEDURE_SEEDS", "0 1").split()))
 SIGNED_FILES = (KEY_FILE, "network.toml")
 WRITE_INTERVAL = 0.2
-EPOCH_FLOOR_ORIGIN = datetime(2025, 1, 1, tzinfo=UTC).timestamp()
 
 
 def copy_directory(source: Path, target: Path) -> None:
@@ -123,10 +121,6 @@ class ProcedureRun:
         assert all(map(is_reload_accepted, self.replicas))
         shutil.copy(first.directory / "network.toml", self.cluster.directory)
 
-    def wait_for_epoch_floor(self) -> None:
-        """The floor assumes under one sign-in a second, which check_replicas can exceed."""
-        wait_until(lambda: time.time() - EPOCH_FLOOR_ORIGIN > self.epoch + 1, 120)
-
     def back_up(self) -> None:
         with self.write_concurrently():
             contacts = self.cluster.acknowledged_contacts.copy()
@@ -135,7 +129,6 @@ class ProcedureRun:
 
     def restore_backup(self) -> None:
         backup, contacts = self.random.choice(self.backups)
-        self.wait_for_epoch_floor()
         kill_replicas(self.replicas)
         for replica in self.random.sample(self.replicas, len(self.replicas)):
             run_successfully(*make_restore_command(replica, backup), "--replace")
@@ -149,7 +142,6 @@ class ProcedureRun:
         if not excluded:
             return
         survivors = self.list_other_replicas(excluded)
-        self.wait_for_epoch_floor()
         # Each replica has just shown these.
         applied_contacts = self.cluster.acknowledged_contacts.copy()
         self.cluster.write_contacts(excluded[0], 3)

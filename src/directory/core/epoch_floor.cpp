@@ -11,7 +11,13 @@ namespace {
 /// For a wall clock that has not advanced: more sign-ins than a user makes between two restores.
 constexpr std::uint32_t floor_increment = 1'000'000;
 
-enum class FloorKey : std::uint8_t { epoch_floor, minimum_offset, latest_offset };
+enum class FloorKey : std::uint8_t {
+  epoch_floor,
+  minimum_offset,
+  latest_offset,
+  previous_offset,
+  first_lost_position
+};
 
 std::uint32_t load_floor(KeyValueStore& store, FloorKey key) {
   const auto value = store.get_value(encode_store_key(KeyPrefix::epoch_floor, to_underlying(key)));
@@ -37,7 +43,15 @@ void raise_epoch_floor(KeyValueStore& store, std::uint32_t loss_time) {
 
 VersionOffsets load_version_offsets(KeyValueStore& store) {
   const std::uint32_t minimum = load_floor(store, FloorKey::minimum_offset);
-  return {minimum, std::max(minimum, load_floor(store, FloorKey::latest_offset))};
+  return {minimum,
+          std::max(minimum, load_floor(store, FloorKey::latest_offset)),
+          {load_floor(store, FloorKey::previous_offset),
+           load_floor(store, FloorKey::first_lost_position)}};
+}
+
+void record_loss_cut(KeyValueStore& store, Revision marker_revision) {
+  put_floor(store, FloorKey::previous_offset, load_version_offsets(store).latest);
+  put_floor(store, FloorKey::first_lost_position, get_log_position(to_underlying(marker_revision)));
 }
 
 void raise_minimum_version_offset(KeyValueStore& store) {

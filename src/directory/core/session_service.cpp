@@ -33,6 +33,12 @@ bool is_write_unapplied(const SessionRow& row, const Request& request) {
          row.previous_write_sequence != static_cast<std::uint8_t>(request.sequence());
 }
 
+void describe_last_loss(const VersionOffsets& offsets, proto::Response& response) {
+  response.set_epoch_floor(offsets.latest);
+  response.set_previous_floor(offsets.cut.previous_floor);
+  response.set_first_lost_position(offsets.cut.first_lost_position);
+}
+
 }  // namespace
 
 void SessionService::handle_request(TimePoint now, PendingSessionRequest pending) {
@@ -294,6 +300,10 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
                                                          const SessionRow& row) {
   const Request& request = pending.request;
   const AccountStore& accounts = context_.state.get_accounts();
+  const auto add_position = [&](proto::Response lists) {
+    lists.set_log_position(get_log_position(to_underlying(context_.state.get_revision())));
+    return lists;
+  };
   const auto load_lists = [&] {
     return ContactQueries(accounts, context_.authority, context_.state.get_version_offsets(),
                           row.user);
@@ -320,7 +330,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
           response.add_notices(notice.data(), notice.size());
         }
       }
-      response.set_epoch_floor(context_.state.get_version_offsets().latest);
+      describe_last_loss(context_.state.get_version_offsets(), response);
       if (const SessionRow* party =
               context_.state.get_sessions().find_row(UserId{request.validate_session()})) {
         response.set_epoch(party->epoch);
@@ -328,9 +338,10 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       }
       return response;
     case Request::kChangeLists:
-      return require_account(load_lists().get_change_results(request.change_lists()));
+      return require_account(load_lists().get_change_results(request.change_lists()))
+          .map(add_position);
     case Request::kGetPage:
-      return require_account(load_lists().get_page(request.get_page()));
+      return require_account(load_lists().get_page(request.get_page())).map(add_position);
     case Request::kGetAccess:
       return require_account(
           load_lists().get_access(UserId{request.get_access()}, request.access_key_version()));
@@ -357,7 +368,7 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
     }
     case Request::kReportRole:
       response = sample_pool({});
-      response.set_epoch_floor(context_.state.get_version_offsets().latest);
+      describe_last_loss(context_.state.get_version_offsets(), response);
       role_reports_.complete_reply(now, row.user, pending.requester.source.address,
                                    request.report_role(), *response.mutable_pool());
       add_partners();

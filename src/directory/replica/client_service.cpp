@@ -6,6 +6,7 @@
 #include "directory/recovery/history.hpp"
 #include "directory/recovery/lag_detector.hpp"
 #include "directory/replica/front_end_loop.hpp"
+#include "directory/replica/history_ledger.hpp"
 #include "directory/replica/retired_key_filter.hpp"
 #include "directory/supervisor/batch_router.hpp"
 #include "directory/supervisor/event_log.hpp"
@@ -179,6 +180,10 @@ class ClientService final : private ReplicatedLog, private LogFollower::Sink {
     if (const auto loss_time = entry.get_loss_time()) {
       // The lost entries may have issued epochs. Only a new DirectoryCore reads the floor.
       const auto lock = core_.state.lock_for_writing();
+      // A store of release 0.2 has applied that release's markers without a cut.
+      if (*loss_time >= first_history_number) {
+        record_loss_cut(store_, revision);
+      }
       raise_epoch_floor(store_, *loss_time);
       if (entry.raises_version_offset()) {
         raise_version_offset(store_);

@@ -127,7 +127,9 @@ void Attachments::handle_result(TimePoint now, const Address& address, std::uint
     context_.broadcast.handle_history_version(now, address);
   }
   if (response->epoch_floor() != 0) {
-    context_.broadcast.handle_epoch_floor_claimed(now, response->epoch_floor());
+    context_.broadcast.handle_epoch_floor_claimed(
+        now, response->epoch_floor(),
+        {response->previous_floor(), response->first_lost_position()});
   }
   add_referrals(now, *response);
   directory_fallback_.handle_overlay_response(now, address);

@@ -124,6 +124,9 @@ void ContactBook::replace_list(TimePoint now, overlay::ContactList list) {
     }
   }
   ContactTable::Header header = advance_header(list.list_version, list.own_presence_key);
+  if (!is_same_history || list.list_version != get_header().list_version) {
+    header.log_position = std::max(list.log_position, is_same_history ? header.log_position : 0);
+  }
   header.epoch_floor = list.epoch_floor;
   header.change_tags = is_same_history ? header.change_tags : ChangeTags{};
   std::vector<UserId> blocked_users(list.blocked_users.size());
@@ -160,6 +163,7 @@ void ContactBook::apply_change(TimePoint now, CommandKind kind, const std::strin
                               : get_contacts().find_contact(user).has_value() != is_addition;
   ContactTable::Header header =
       advance_header(get_header().list_version + (has_effect ? 1 : 0), result.own_presence_key);
+  header.log_position = result.log_position;
   if (has_effect && is_order_known) {
     header.change_tags[0] = compute_change_tag(owner_, header.list_version, user);
   }

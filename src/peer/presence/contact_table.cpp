@@ -10,7 +10,7 @@ namespace {
 
 using Prefix = std::uint16_t;
 
-constexpr std::uint8_t format_version = 4;
+constexpr std::uint8_t format_version = 5;
 constexpr std::uint8_t format_version_without_block_list = 3;
 constexpr std::uint32_t unknown_blocked_count = UINT32_MAX;
 
@@ -66,12 +66,16 @@ std::optional<ContactTable> ContactTable::parse_record(RecordPool* pool, ByteVie
   Header header{reader.read<UserId>(), reader.read<std::uint32_t>(), reader.read<ChangeTags>(),
                 reader.read<overlay::PresenceKey>(), reader.read<std::uint32_t>()};
   std::uint32_t blocked_count = unknown_blocked_count;
-  if (version == format_version) {
+  if (version > format_version_without_block_list) {
     header.epoch_floor = reader.read<std::uint32_t>();
     header.is_owner_invisible = reader.read<std::uint32_t>();
+    if (version == format_version) {
+      header.log_position = reader.read<std::uint32_t>();
+      header.reserved = reader.read<std::uint32_t>();
+    }
     blocked_count = reader.read<std::uint32_t>();
   }
-  if ((version != format_version && version != format_version_without_block_list) ||
+  if (version > format_version || version < format_version_without_block_list ||
       header.contact_count > contacts_max ||
       (blocked_count > blocked_users_max && blocked_count != unknown_blocked_count)) {
     return std::nullopt;

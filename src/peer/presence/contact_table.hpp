@@ -20,6 +20,10 @@ class ContactTable final : public overlay::EncodableRecord {
     std::uint32_t epoch_floor = 0;
     /// 1 if so. It outlasts the loss of the record that holds the chosen presence.
     std::uint32_t is_owner_invisible = 0;
+    /// No earlier than the last change of the lists; 0 in a record of an older format.
+    std::uint32_t log_position = 0;
+    /// Leaves no padding.
+    std::uint32_t reserved = 0;
   };
   /// In ascending order; nothing if it is not known.
   using BlockList = std::optional<std::vector<UserId>>;

@@ -15,6 +15,9 @@ constexpr std::size_t access_reads_max = 16;
 constexpr Rate access_read_rate{.units_per_second = 1, .burst_units = access_reads_max};
 /// Bounds the list reads that false claims of a loss can cause. Supernodes repeat a true one.
 constexpr Rate loss_read_rate{.units_per_second = 1.0 / 60, .burst_units = 3};
+/// Clients whose lists may have lost a change read them within this time, whatever the pool's size.
+/// The others only need versions of the new floor, so they spread their reads over minutes.
+constexpr Duration lost_list_read_window = 25s;
 /// Without it, a stream of changes would read the whole list after every batch.
 constexpr Duration read_delay_during_changes = 2s;
 /// Of all open list_contacts commands together. Offline they expire at once, and their replies must
@@ -233,11 +236,18 @@ void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
   cache_.schedule_store(now);
 }
 
-void ListSynchronizer::handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor) {
+void ListSynchronizer::handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor,
+                                          const LossCut& cut) {
+  const ContactTable::Header& header = book_.get_header();
   // Without a list, a read is due anyway.
-  if (book_.has_list() && epoch_floor != book_.get_header().epoch_floor &&
-      loss_read_time_ == no_deadline) {
+  if (!book_.has_list() || epoch_floor == header.epoch_floor) {
+    return;
+  }
+  if (loss_read_time_ == no_deadline) {
     loss_read_time_ = now + directory_.draw_request_delay();
+  }
+  if (cut.may_have_lost(header.epoch_floor, header.log_position)) {
+    loss_read_time_ = now + std::max(loss_read_time_ - now, Duration{}) % lost_list_read_window;
   }
 }
 

@@ -31,7 +31,7 @@ class ListSynchronizer {
   void change_list(TimePoint now, CommandId id, CommandKind kind, const std::string& user_name);
 
   /// Reads the lists, after a delay, if they are of another floor. The claim may be false.
-  void handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor);
+  void handle_epoch_floor(TimePoint now, std::uint32_t epoch_floor, const LossCut& cut = {});
 
   /// Returns whether the book holds the lists that the directory has reported last.
   bool is_book_current() const;

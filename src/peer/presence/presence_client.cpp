@@ -92,9 +92,10 @@ void PresenceClient::handle_contact_key(TimePoint now, UserId contact,
   cache_.schedule_store(now);
 }
 
-void PresenceClient::handle_epoch_floor_claimed(TimePoint now, std::uint32_t epoch_floor) {
+void PresenceClient::handle_epoch_floor_claimed(TimePoint now, std::uint32_t epoch_floor,
+                                                const LossCut& cut) {
   if (epoch_floor > book_.get_header().epoch_floor) {
-    synchronizer_.handle_epoch_floor(now, epoch_floor);
+    synchronizer_.handle_epoch_floor(now, epoch_floor, cut);
   }
 }
 

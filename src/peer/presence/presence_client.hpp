@@ -42,7 +42,8 @@ class PresenceClient final : public overlay::Component,
   void handle_contact_key(TimePoint now, UserId contact, const overlay::OwnerKey& key) override;
 
   void handle_change(TimePoint now, overlay::Change change) override;
-  void handle_epoch_floor_claimed(TimePoint now, std::uint32_t epoch_floor) override;
+  void handle_epoch_floor_claimed(TimePoint now, std::uint32_t epoch_floor,
+                                  const LossCut& cut) override;
   void handle_timeout(TimePoint now) override;
   TimePoint poll_timeout() const override;
 

@@ -183,6 +183,7 @@ void RequestQueue::complete_request(TimePoint now, const Result<proto::Response>
     if (result && entry.request.has_change_lists() && index < result->contacts_size()) {
       proto::Response response;
       response.set_epoch_floor(result->epoch_floor());
+      response.set_log_position(result->log_position());
       *response.mutable_own_access() = result->own_access();
       *response.add_contacts() = result->contacts(index++);
       entry.callback(now, std::move(response));

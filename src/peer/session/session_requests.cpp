@@ -41,6 +41,7 @@ overlay::PoolSample convert_pool(TimePoint /*now*/, const proto::Response& respo
   sample.candidate_count = pool.candidate_count();
   sample.observed_address = wire::to_address(pool.observed_address());
   sample.epoch_floor = response.epoch_floor();
+  sample.loss_cut = {response.previous_floor(), response.first_lost_position()};
   if (pool.has_audit()) {
     sample.audit_order = {wire::to_address(pool.audit().target()), pool.audit().token()};
   }
@@ -80,7 +81,8 @@ overlay::ContactList convert_lists(TimePoint /*now*/, const proto::Response& res
       .list_version = response.own_access().list_version(),
       .own_presence_key = convert_presence_key(response.own_access()),
       .blocked_users = {response.blocked_names().begin(), response.blocked_names().end()},
-      .epoch_floor = response.epoch_floor()};
+      .epoch_floor = response.epoch_floor(),
+      .log_position = response.log_position()};
   for (const proto::Access& access : response.contacts()) {
     list.contacts.push_back(
         {access.user_name(),
@@ -93,9 +95,9 @@ Result<overlay::ListChangeResult> convert_list_change(CommandKind kind, UserId t
                                                       const proto::Response& response) {
   const proto::Access& access = get_first_contact(response);
   if (!access.has_error_code()) {
-    return overlay::ListChangeResult{response.own_access().list_version(),
-                                     convert_presence_key(response.own_access()),
-                                     convert_access(target, access, response.epoch_floor())};
+    return overlay::ListChangeResult{
+        response.own_access().list_version(), convert_presence_key(response.own_access()),
+        convert_access(target, access, response.epoch_floor()), response.log_position()};
   }
   if (access.error_code() != to_underlying(ErrorCode::limit_exceeded)) {
     return make_directory_error(ErrorCode::unknown_user);
@@ -206,7 +208,9 @@ Result<proto::Response> Session::interpret_answer(TimePoint now, std::uint64_t s
     context_.broadcast.handle_network_serial(now, serial, std::nullopt);
   }
   if (response->epoch_floor() != 0) {
-    context_.broadcast.handle_epoch_floor_claimed(now, response->epoch_floor());
+    context_.broadcast.handle_epoch_floor_claimed(
+        now, response->epoch_floor(),
+        {response->previous_floor(), response->first_lost_position()});
   }
   return std::move(*response);
 }

@@ -12,7 +12,7 @@
 namespace cedarline::directory {
 
 /// Leaves room for the wrapping of a tunnel.
-inline constexpr std::size_t envelope_size_max = 1144;
+inline constexpr std::size_t envelope_size_max = 1149;
 inline constexpr std::size_t reply_overhead =
     wire::header_size + 2 * sizeof(std::uint64_t) + sizeof(std::uint32_t) + crypto::aead_tag_size;
 inline constexpr std::size_t reply_plaintext_size_max = envelope_size_max - reply_overhead;

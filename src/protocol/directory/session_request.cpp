@@ -14,6 +14,8 @@ using Request = proto::SessionRequest;
 
 /// An encoded proto::Access without a name.
 constexpr std::size_t access_size_max = 34;
+/// Two varints with their tags.
+constexpr std::size_t loss_cut_size_max = 12;
 /// Holds a display name, or two samples of addresses.
 constexpr std::size_t medium_reply_size_max = 168;
 /// An audit order, the listings and the eviction.
@@ -40,7 +42,7 @@ std::size_t get_reply_size_max(const Request& request) {
     case Request::kGetSupernodes:
       return medium_reply_size_max;
     case Request::kReportRole:
-      return medium_reply_size_max + evidence_size_max;
+      return medium_reply_size_max + evidence_size_max + loss_cut_size_max;
     default:
       return short_reply_size_max;
   }

@@ -162,6 +162,8 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   response.set_network_serial(context_.config.network.serial);
   response.set_history_version(context_.config.network.history.get_version());
   response.set_epoch_floor(parameters_.epoch_floor);
+  response.set_previous_floor(parameters_.loss_cut.previous_floor);
+  response.set_first_lost_position(parameters_.loss_cut.first_lost_position);
   response.set_is_primary(entry->client.is_primary);
   response.set_load_permille(static_cast<std::uint32_t>(1000 * get_slot_load()));
   response.set_has_primary_slot(has_primary_slot());

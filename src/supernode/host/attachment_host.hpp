@@ -29,6 +29,7 @@ class AttachmentHost final : public overlay::SupernodeHost {
     TimePoint start_time;
     std::uint32_t supernode_count = 1;
     std::uint32_t epoch_floor = 0;
+    LossCut loss_cut;
   };
 
   /// `port` is bound to Channel::attachment_server; its owner passes on the messages.
@@ -57,7 +58,10 @@ class AttachmentHost final : public overlay::SupernodeHost {
     parameters_.supernode_count = count;
     supernode_count_time_ = tick_time_;
   }
-  void set_epoch_floor(std::uint32_t floor) { parameters_.epoch_floor = floor; }
+  void set_epoch_floor(std::uint32_t floor, const LossCut& cut) {
+    parameters_.epoch_floor = floor;
+    parameters_.loss_cut = cut;
+  }
   bool is_pool_polled() const { return get_supernode_count() <= attachment::polled_pool_size_max; }
   std::uint32_t get_free_slot_count() const;
   QueueDelayMeter& get_queue_delay_meter() { return queue_delay_meter_; }

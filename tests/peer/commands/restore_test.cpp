@@ -83,29 +83,72 @@ TEST_F(RunningPeerRestoreTest, UnchangedContactsStayShownAndReadsAreSpread) {
   EXPECT_EQ(bob->count_events(EventKind::presence_changed), 1);
 }
 
-// journal/bug-idle-clients-keep-lost-lists.md
-TEST_F(RunningPeerRestoreTest, ExpectedFailureIdlePeersOfEightMillionReadWithinTheBound) {
-  // A restarted directory states the pool's size of its snapshot, from which clients size the wait.
-  directory::proto::PoolSnapshot snapshot;
-  snapshot.set_supernode_count(40'000);
-  Bytes value{directory::format_version};
-  directory::append_elements(value, wire::serialize_message(snapshot));
-  for (DirectoryCluster::Replica& replica : cluster.replicas) {
-    replica.store.put_value(directory::encode_store_key(directory::KeyPrefix::pool_snapshot, 0),
-                            value);
+/// Clients have been told of 40,000 supernodes, so those that lost nothing read within 800 s.
+class LargePoolRestoreTest : public RunningPeerRestoreTest {
+ protected:
+  void create_backup() {
+    // The lists are then of an earlier position than the backup.
+    network.run_for(revisions_per_position * 1s);
+    backup_ = cluster.create_backup();
+    marker_revision_ = cluster.replicas[0].store.get_revision();
   }
-  cluster.restart_replicas();
-  restart_peer(*ann);
-  restart_peer(*bob);
-  network.run_for(30s);
-  cluster.restore_backup(cluster.create_backup());
-  const TimePoint restore_time = network.now;
-  CEDARLINE_CHECK(network.run_until(
-      [&] {
-        return get_account("ann").version_offset != 0 && get_account("bob").version_offset != 0;
-      },
-      15min));
-  EXPECT_LE(to_seconds(network.now - restore_time), to_seconds(presence_lag_max));
+
+  void restore_backup() {
+    // A restarted directory states the pool's size of its snapshot, from which clients size the
+    // wait.
+    directory::proto::PoolSnapshot snapshot;
+    snapshot.set_supernode_count(40'000);
+    Bytes value{directory::format_version};
+    directory::append_elements(value, wire::serialize_message(snapshot));
+    for (DirectoryCluster::Replica& replica : cluster.replicas) {
+      replica.store.put_value(directory::encode_store_key(directory::KeyPrefix::pool_snapshot, 0),
+                              value);
+    }
+    cluster.restart_replicas();
+    restart_peer(*ann);
+    restart_peer(*bob);
+    network.run_for(30s);
+    // The sessions are kept, so only the claim of the loss can cause a read.
+    auto& store = cluster.replicas[0].store;
+    for (const auto& [key, account] : backup_) {
+      if (key.front() == static_cast<char>(directory::KeyPrefix::account)) {
+        store.values[key] = account;
+      }
+    }
+    directory::record_loss_cut(store, marker_revision_);
+    cluster.restore_backup(cluster.create_backup());
+    network.run_for(presence_lag_max);
+  }
+
+ private:
+  DirectoryCluster::Backup backup_;
+  directory::Revision marker_revision_{};
+};
+
+TEST_F(LargePoolRestoreTest, LostUnblockingHidesThePresenceWithinTheBound) {
+  change_list(*ann, block_user, "bob");
+  create_backup();
+  change_list(*ann, unblock_user, "bob");
+  ASSERT_EQ(get_shown_presence(*bob), Presence::online);
+  restore_backup();
+  EXPECT_EQ(get_shown_presence(*bob), Presence::offline);
+}
+
+TEST_F(LargePoolRestoreTest, LostRemovalShowsBothPresencesWithinTheBound) {
+  create_backup();
+  change_list(*ann, remove_contact, "bob");
+  ASSERT_EQ(get_shown_presence(*bob), Presence::offline);
+  restore_backup();
+  EXPECT_EQ(get_shown_presence(*ann), Presence::online);
+  EXPECT_EQ(get_shown_presence(*bob), Presence::online);
+}
+
+TEST_F(LargePoolRestoreTest, PeersThatLostNothingSpreadTheirReadsAndStayShown) {
+  create_backup();
+  restore_backup();
+  EXPECT_EQ(get_account("ann").version_offset + get_account("bob").version_offset, 0);
+  EXPECT_EQ(get_shown_presence(*ann), Presence::online);
+  EXPECT_EQ(get_shown_presence(*bob), Presence::online);
 }
 
 TEST_F(RunningPeerRestoreTest, PeerWithoutASupernodeLearnsOfItFromASessionCheck) {

@@ -147,7 +147,7 @@ TEST_F(PresenceKeyTest, ContactKeepsAKeyWhoseSaltARestoreHasLostUnlessItLostItsA
   restore_backup(backup, 1000);
   ann->directory.error_code = ErrorCode::unavailable;
   for (PresenceDevice* watcher : {bob, eve}) {
-    watcher->client.handle_epoch_floor_claimed(network.now, 1000);
+    watcher->client.handle_epoch_floor_claimed(network.now, 1000, {});
   }
   network.run_for(15s);
   choose_presence(*ann, busy);
@@ -163,7 +163,7 @@ TEST_F(PresenceKeyTest, NewDeviceSeesAContactWhoseSaltARestoreHasLost) {
   network.run_for(15s);
   restore_backup(backup, 1000);
   // As every keepalive response does.
-  ann->client.handle_epoch_floor_claimed(network.now, 1000);
+  ann->client.handle_epoch_floor_claimed(network.now, 1000, {});
   bob->host.node = nullptr;
   EXPECT_TRUE(add_device("bob").wait_until_shown("ann", online, presence_lag_max));
 }
@@ -171,7 +171,7 @@ TEST_F(PresenceKeyTest, NewDeviceSeesAContactWhoseSaltARestoreHasLost) {
 TEST_F(PresenceKeyTest, FalseClaimsOfALossCauseFewReads) {
   bob->directory.list_read_count = 0;
   for (std::uint32_t epoch_floor = 1; epoch_floor <= 300; ++epoch_floor) {
-    bob->client.handle_epoch_floor_claimed(network.now, epoch_floor);
+    bob->client.handle_epoch_floor_claimed(network.now, epoch_floor, {});
     network.run_for(1s);
   }
   EXPECT_LE(bob->directory.list_read_count, 8);
