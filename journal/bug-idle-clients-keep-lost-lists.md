@@ -33,3 +33,17 @@ must get a new key in case a lost contact holds the old one. Each of its online 
 clients need 88M reads within about 30 s, or 2.9M a second. At 0.1 ms for [a list](../docs/directory-performance.md#sizing), the
 lists alone would take 27 cores, and five replicas of 8 cores have served 200,000 requests a second. These reads are never refused, so they
 would delay every ring permit. This is a calculation; no directory was run under that load.
+
+## Outcome
+
+The directory cannot know which accounts lost changes, but each client can. Replies about lists carry the log's position, and the client
+stores the one at which its lists last changed. A loss marker records its own position and the previous floor, and that *cut* travels with the floor.
+A client beyond the cut, or of another floor, reads within 25 s. Its watchers follow its new key. The others keep the slow window, as their lists are right.
+
+Stamping each account in the directory was rejected: the lost changes take their stamps with them, so the client must hold one anyway.
+
+The three tests of `LargePoolRestoreTest` replace the expected failure, which demanded a read of clients that had lost nothing. The two that lose a change
+fail without the cut. It costs 5 bytes in each reply about lists, and about 10 in each keepalive response of a network that has had a loss.
+
+If most of 8M clients are beyond the cut, as after two restores in a row, their reads exceed what a directory serves in 25 s, and admission delays them. That
+follows from the calculation above, and was not run. A list that release 0.2 has cached has no position until it changes.

@@ -40,8 +40,6 @@ Likewise, two restores of one backup onto new machines, with no ledger, have equ
 
 ## What this design leaves open
 
-- A replica that has never had a signed configuration answers no request that it cannot decrypt. If it is rolled back across a
-  key rotation, renewed clients get nothing from it, but do not stop it either.
 - `sign-network` takes the resize count from status replies, which only a nonce authenticates. An attacker on the operator's path
   could make it sign a count that fences the directory until a restore. The number itself is bounded by the ledger.
 - `remove-replicas --keep 1 --for-restore` is not stored, so a replica that restarts before the backup serves again.

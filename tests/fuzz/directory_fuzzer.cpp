@@ -32,6 +32,8 @@ class DirectoryFuzzer : private DirectoryWorld {
       }
       return true;
     };
+    // With a key, it parses and verifies the history in a history_request.
+    cluster.replicas[0].history_fence->set_signing_key(crypto::PublicKey{1});
     device_.run_command(make_sign_in("ann"));
     device_.restart_process();
     device_.start_tunnel();

@@ -40,6 +40,8 @@ class DirectoryCluster final : private Node {
     DirectoryCluster& cluster;
     TestNetwork::Host& host;
     MemoryKeyValueStore store;
+    std::shared_ptr<directory::HistoryFence> history_fence =
+        std::make_shared<directory::HistoryFence>(cluster.suite);
     std::unique_ptr<directory::Directory> directory;
     /// Cut off from the log, but not from clients.
     bool is_isolated = false;
@@ -74,7 +76,8 @@ class DirectoryCluster final : private Node {
                                    .replica_index = index,
                                    .replica_count = static_cast<std::uint32_t>(replicas.size()),
                                    .keys = keys,
-                                   .boot_clock_id = replica.boot_count},
+                                   .boot_clock_id = replica.boot_count,
+                                   .history_fence = replica.history_fence},
         directory::DirectoryEnvironment{replica.host, random, suite, replica, replica.store});
     replica.host.node = replica.directory.get();
   }

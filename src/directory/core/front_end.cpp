@@ -229,8 +229,11 @@ std::optional<ByteView> FrontEnd::authenticate_request(Input& input) {
     }
   }
   ++statistics_.drops.unauthenticated;
-  // Before the first signed configuration, no key has been retired.
-  if (keys.network_serial != 0) {
+  // Before the first signed configuration, no key has been retired. But this replica may have been
+  // rolled back to that time, and the client then answers with its history.
+  if (keys.network_serial != 0 ||
+      (keys.signing_key != crypto::PublicKey{} &&
+       input.envelope.history_version > input.requester.history_version)) {
     sender_.send_rejection(input.requester, DatagramType::unknown_key, keys.network_serial);
   }
   return std::nullopt;

@@ -42,10 +42,9 @@ class HistoryLedger {
   std::uint32_t get_replica_count(std::uint32_t known_version) const {
     return version_ >= known_version ? replica_count_ : 0;
   }
-  /// False if a later history is in force, or nobody has drawn its number.
+  /// False if nobody has drawn its number.
   bool may_have_run(const overlay::History& history) const {
-    return history.get_version() >= version_ &&
-           history.number <= std::max(last_number_, first_history_number - 1);
+    return history.number <= std::max(last_number_, first_history_number - 1);
   }
 
  private:
