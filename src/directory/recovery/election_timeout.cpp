@@ -29,7 +29,7 @@ bool is_next_to_replace(const ClusterView& view, const Configuration& configurat
     voters[index] = view.statuses[index]->store().is_caught_up();
   }
   voters.set(view.own_index);
-  // In a change of the count, the last two voters need each other, and a leaving one cannot rejoin.
+  // In a change of the count, a leaving voter cannot rejoin.
   const ReplicaSet replicas = make_replica_range(configuration.replica_count());
   if (voters != replicas || (ReplicaSet(configuration.participants()) & ~replicas).any() ||
       view.get_own_status().target_replica_count() > configuration.replica_count()) {

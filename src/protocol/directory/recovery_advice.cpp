@@ -19,7 +19,8 @@ std::vector<std::uint32_t> list_set_bits(std::uint8_t set) {
 
 std::string describe_count_change(std::uint32_t replica_count) {
   return fmt::format(
-      "The recovery raises the replica count from {0} to the number of peer_addresses. To undo "
+      "Once an added replica has joined, the recovery raises the replica count from {0} to the "
+      "number of peer_addresses. To undo "
       "that, run `cedarline remove-replicas --config replica.toml --keep {0}` once each replica "
       "below index {0} serves.",
       replica_count);
