@@ -76,6 +76,10 @@ Resumes are left out: their predecessor has the device secret, and could resume 
 
 `RevocationTest` and `IgnoredNoticeTest` cover it. `DeviceWithdrawsThePresenceThatItPublishedBeforeItLearned` needs that record to be shown, and now drops the notices.
 
+A login after a sign-out at first caused no notice, although the tickets of earlier sessions still verify. It now causes a lookup, which reaches the index:
+`IndexRefusesThePresenceAfterALoginThatFollowsASignOut` failed before. Every replica sends that notice, but none stores it. Otherwise a replica that applies
+old log entries after an upgrade would write another store than those that applied them before it. The cost is that the user's group learns of these logins too.
+
 **Open.** The table is in memory, and a new member does not load it. Once every member that held a notice has left, the replaced session can publish again until the new one does:
-`ExpectedFailureIndexRefusesThePresenceAfterEveryMemberHasRestarted`. A session that had signed out before the login causes no notice at all. Both need
+`ExpectedFailureIndexRefusesThePresenceAfterEveryMemberHasRestarted`. That needs
 a durable table of each account's lowest valid epoch.

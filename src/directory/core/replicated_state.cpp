@@ -176,6 +176,8 @@ void ReplicatedState::apply_sign_in(const SignInCommand& command, std::uint8_t p
       (stored->hint != LocationHint{} || pool_.get_supernode_count() > 0)) {
     takeovers_.record_takeover(sessions_, *stored, row,
                                is_resume ? std::optional(proposer_index) : std::nullopt);
+  } else if (stored != nullptr && !is_resume && pool_.get_supernode_count() > 0) {
+    takeovers_.record_login_after_sign_out(row);
   }
   sessions_.put_row(row);
 }

@@ -127,6 +127,12 @@ void TakeoverTable::record_takeover(const SessionTable& sessions, const SessionR
   }
 }
 
+// It is not stored: a replica that applies a log entry of version 0.2 must write what 0.2 wrote.
+void TakeoverTable::record_login_after_sign_out(const SessionRow& row) {
+  takeovers_.push_back(
+      {.session = {row.user, row.epoch, row.get_login_tag()}, .recipient = row.user});
+}
+
 void TakeoverTable::add_stored_takeover(const Takeover& takeover) {
   takeovers_.push_back(takeover);
   append_values(unwritten_items_, ItemType::takeover, takeover.session.user, takeover.recipient,

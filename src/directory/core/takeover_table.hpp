@@ -42,6 +42,8 @@ class TakeoverTable {
   void record_call(UserId user, UserId party);
   void record_takeover(const SessionTable& sessions, const SessionRow& replaced,
                        const SessionRow& row, std::optional<std::uint8_t> resume_proposer_index);
+  /// The tickets of earlier sessions outlast a sign-out, so the presence index needs this notice.
+  void record_login_after_sign_out(const SessionRow& row);
   void start_period();
   void persist_changes();
   std::vector<Takeover> take_takeovers() { return std::exchange(takeovers_, {}); }
