@@ -1,4 +1,4 @@
-# The checker excused late ends of replaced sessions (partly open)
+# The checker excused late ends of replaced sessions
 
 **Found by** a model, in the [audit](audit.md). The 5 s rule excused an end for 30 s after any regained path, and any end
 whose primary was cut off from the directory.
@@ -47,7 +47,7 @@ each polling client now also tries a TCP connection.
   capacity, and supernodes see the same silence in every outage of the directory, which would then return to that load.
   The polls are therefore limited to about 1,000 a second, and as many again for calls. That keeps the deadline up to 15 supernodes, and for
   calls nearly so up to 150, where a client can take 14 s to hear of the silence. The limit is a cautious choice; only the need for one is proved.
-  `ExpectedFailureDeviceOfALargeCutOffPoolPollsInTime` shows it.
+  The last section has the outcome.
 - **A supernode counts as a source 30 s after it and the primary began to serve together.** Before they have met, no message
   passes between them. They meet by random gossip, so 30 s is an allowance, not a bound.
 - **30 s after a regained path, only if the directory may have had no leader**: half of the replicas were faulty, or a
@@ -76,9 +76,13 @@ A notice is offered again after each transmission, because its client may drop i
 
 `AnotherClientCarriesTheNoticeIntoACutOffPool` failed without it. It has six supernodes; no large pool was simulated.
 
-**Open.** The interval of the polls assumes 200 clients for each supernode, so a pool with few clients polls more slowly than the budget allows, and hears late
-that the directory is silent. `ExpectedFailureDeviceOfALargeCutOffPoolPollsInTime`, with 58 supernodes and two clients, still fails. The remedy is to scale
-by the primary's real count of clients.
+The interval of the polls assumed 200 clients for each supernode, so a pool with few clients polled more slowly than the budget allows, and heard late
+that the directory was silent. On real processes with 20 supernodes, the replaced device published presence for over 5 s in 5 of 11 takeovers, and for up to 9.6 s.
+Now a supernode that finds the directory silent states its count of primary clients, and the pool's size times that count replaces the assumption.
+Each supernode's clients so get an equal part of the budget. In a pool of over 15, those of one that holds far more than the mean poll more slowly than an exact count would allow.
+A supernode for which that product is at most 3,000 reports at every tick, which is at most 3,000 reports a second in all.
+`DeviceOfALargeCutOffPoolPollsInTime`, with 58 supernodes, failed before; `ClientsOfALargeCutOffPoolPollAThousandTimesASecondInAll` checks the budget.
+The checker still requires the device's own polls only up to 15 supernodes.
 
 **Limit.** If only the replaced device reaches the directory, the news can only answer a request of its own. It sees the same as in an outage of the
 directory, in which all clients poll, so its interval is at least the population divided by the polls that the directory can afford. For any finite directory some population exceeds 5 s.

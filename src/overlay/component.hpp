@@ -52,6 +52,8 @@ struct NoticeRoute {
   State state = State::detached;
   /// As a supernode last stated it, or 0 if none has.
   std::uint32_t supernode_count = 0;
+  /// Of the supernode that finds the directory silent; otherwise 0.
+  std::uint32_t primary_client_count = 0;
 
   bool operator==(const NoticeRoute&) const = default;
 };

@@ -186,6 +186,8 @@ void Attachments::handle_admission(TimePoint now, Attachment& entry,
   entry.is_asked_to_leave =
       response.should_leave() || (response.is_surplus_standby() && entries_.can_spare(entry));
   entry.is_directory_silent = response.is_directory_silent();
+  entry.primary_client_count =
+      std::min(response.primary_client_count(), attachment::typical_primary_client_count);
   if (response.supernode_count() != 0) {
     supernode_count_ = response.supernode_count();
     directory_fallback_.record_supernode_count(supernode_count_);

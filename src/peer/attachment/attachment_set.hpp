@@ -30,6 +30,8 @@ struct Attachment {
   bool is_asked_to_leave = false;
   bool is_dropping_traffic = false;
   bool is_directory_silent = false;
+  /// As in AttachResponse.
+  std::uint8_t primary_client_count = 0;
   bool is_forwarding_verified = false;
   /// The supernode has been sent every takeover notice that the client may have missed, and is not
   /// known to have lost its state since.

@@ -233,6 +233,7 @@ void Attachments::publish_notice_route(TimePoint now) {
     if (const Attachment* entry = entries_.find_entry(address);
         entry != nullptr && !entry->is_overdue) {
       route.state = entry->is_directory_silent ? directory_silent : intact;
+      route.primary_client_count = entry->primary_client_count;
       break;
     }
   }

@@ -20,13 +20,19 @@ constexpr Duration pinged_silence_min = 3s;
 constexpr Backoff silence_backoff{2s, 60s};
 constexpr Duration poll_interval_min = 3s;
 /// If every client polls, they send 1,000 requests a second.
-constexpr Duration poll_interval_per_supernode =
-    poll_interval_min / attachment::polled_pool_size_max;
+constexpr Duration poll_interval_per_client =
+    poll_interval_min / attachment::polled_client_count_max;
 /// Under a tenth of the clients are in a call.
 constexpr int call_poll_rate_factor = 10;
 /// Bounds the directory requests that a lying peer can cause.
 constexpr Duration claim_interval = 30s;
 constexpr Rate claim_rate{.units_per_second = 1 / to_seconds(claim_interval), .burst_units = 3};
+
+std::uint64_t estimate_client_count(const overlay::NoticeRoute& route) {
+  // The bound keeps a false count from overflowing an interval.
+  return attachment::estimate_client_count(std::min(route.supernode_count, 1'000'000U),
+                                           route.primary_client_count);
+}
 
 }  // namespace
 
@@ -61,8 +67,9 @@ void SessionValidator::set_call_party(TimePoint now, std::optional<UserId> user)
 
 void SessionValidator::set_notice_route(TimePoint now, const overlay::NoticeRoute& route) {
   using enum overlay::NoticeRoute::State;
-  if (std::exchange(route_, route).state == directory_silent && route.state == intact) {
-    if (route.supernode_count <= attachment::polled_pool_size_max) {
+  if (const overlay::NoticeRoute previous = std::exchange(route_, route);
+      previous.state == directory_silent && route.state == intact) {
+    if (estimate_client_count(previous) <= attachment::polled_client_count_max) {
       poll_time_ = poll_time_ == no_deadline ? no_deadline : now;
     } else if (failure_count_) {
       restart_backoff(now);
@@ -79,9 +86,8 @@ std::optional<Duration> SessionValidator::get_poll_interval() const {
       (route_.state == detached && !call_party_)) {
     return std::nullopt;
   }
-  // The inner bound keeps a false count from overflowing.
   const Duration interval =
-      std::min(route_.supernode_count, 1'000'000U) * poll_interval_per_supernode;
+      static_cast<Duration::rep>(estimate_client_count(route_)) * poll_interval_per_client;
   return std::max(poll_interval_min, interval / (call_party_ ? call_poll_rate_factor : 1));
 }
 

@@ -22,9 +22,20 @@ inline constexpr Duration standby_client_timeout = 22s;
 static_assert(primary_keepalive_interval + request_timeout < primary_client_timeout);
 static_assert(standby_keepalive_interval + request_timeout < standby_client_timeout);
 
-/// Up to this size of the pool, the directory can afford what keeps the deadline of a takeover when
-/// it reaches no supernode: a report from each at every tick, and polls from all their clients.
-inline constexpr std::uint32_t polled_pool_size_max = 15;
+/// Up to this many clients, the directory can afford what keeps the deadline of a takeover when it
+/// reaches no supernode: a report from each at every tick, and polls from all their clients.
+inline constexpr std::uint64_t polled_client_count_max = 3000;
+/// Stands in for a count that is not known, and bounds one that is.
+inline constexpr std::uint32_t typical_primary_client_count = 200;
+
+/// Estimates the clients of the network from those of one supernode. If each client polls at a rate
+/// that is inverse to it, uneven loads do not raise the sum.
+constexpr std::uint64_t estimate_client_count(std::uint32_t supernode_count,
+                                              std::uint32_t primary_client_count) {
+  return std::uint64_t{supernode_count} *
+         (primary_client_count == 0 ? typical_primary_client_count
+                                    : std::min(primary_client_count, typical_primary_client_count));
+}
 
 inline constexpr int referrals_max = 6;
 /// Bounds the demand that one request can report.

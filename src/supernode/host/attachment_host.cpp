@@ -171,6 +171,7 @@ void AttachmentHost::handle_attach(TimePoint now, const link::Message& message,
   response.set_is_surplus_standby(previous != nullptr && !request.is_primary() &&
                                   draw_is_surplus_standby(now));
   response.set_is_directory_silent(is_directory_silent_);
+  response.set_primary_client_count(is_directory_silent_ ? clients_.get_primary_count() : 0);
   if (previous == nullptr || request.needs_referrals() || is_directory_silent_) {
     response.set_supernode_count(get_supernode_count());
   }

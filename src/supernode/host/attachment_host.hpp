@@ -62,7 +62,10 @@ class AttachmentHost final : public overlay::SupernodeHost {
     parameters_.epoch_floor = floor;
     parameters_.loss_cut = cut;
   }
-  bool is_pool_polled() const { return get_supernode_count() <= attachment::polled_pool_size_max; }
+  bool is_pool_polled() const {
+    return attachment::estimate_client_count(get_supernode_count(), clients_.get_primary_count()) <=
+           attachment::polled_client_count_max;
+  }
   std::uint32_t get_free_slot_count() const;
   QueueDelayMeter& get_queue_delay_meter() { return queue_delay_meter_; }
   const ClientTable& get_clients() const { return clients_; }

@@ -69,6 +69,26 @@ TEST_F(SessionValidatorTest, CallThatStartsDuringAValidationGetsTheIntervalOfACa
   EXPECT_TRUE(wait_until_superseded(directory::call_validation_interval_max));
 }
 
+TEST_F(SessionValidatorTest, ClientsOfALargeCutOffPoolPollAThousandTimesASecondInAll) {
+  constexpr std::uint32_t supernode_count = 300;
+  constexpr std::uint32_t primary_client_count = 100;
+  constexpr Duration duration = 20min;
+  int poll_count = 0;
+  network.filter = [&](const Packet& packet) {
+    poll_count += packet.source == device.host.address &&
+                          packet.datagram.size() >
+                              directory::polled_notices_max * directory::single_notice_size
+                      ? 1
+                      : 0;
+    return true;
+  };
+  validator.set_notice_route(network.now, {overlay::NoticeRoute::State::directory_silent,
+                                           supernode_count, primary_client_count});
+  network.run_for(duration);
+  network.filter = nullptr;
+  EXPECT_NEAR(poll_count * supernode_count * primary_client_count / to_seconds(duration), 1000, 50);
+}
+
 TEST_F(SessionValidatorTest, LateAnswerToAnEarlierRequestEndsNoRetries) {
   bool is_reply_delayed = false;
   network.filter = [&](Packet& packet) {

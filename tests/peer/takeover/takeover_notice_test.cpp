@@ -176,7 +176,7 @@ class IgnoredNoticeTest : public TakeoverNoticeTest {
       return packet.source != old_device->host.address;
     };
     network.run_for(30s);
-    add_signed_in_device("ann");
+    new_device = &add_signed_in_device("ann");
     network.run_for(10min);
   }
 
@@ -195,6 +195,8 @@ class IgnoredNoticeTest : public TakeoverNoticeTest {
              (packet.source != old_device->host.address || family == wire::Family::link);
     };
   }
+
+  SessionDevice* new_device = nullptr;
 };
 
 TEST_F(IgnoredNoticeTest, IndexRefusesThePresence) {
@@ -208,6 +210,16 @@ TEST_F(IgnoredNoticeTest, OneMemberThatRemembersItWithdrawsThePresence) {
   if (wait_until_shown(Presence::busy, presence_lag_max)) {
     EXPECT_TRUE(wait_until_shown(Presence::offline, 10s));
   }
+  EXPECT_FALSE(wait_until_shown(Presence::busy, 3min));
+}
+
+// The restarts erase the first notice, so only that of the last login can refuse the record.
+TEST_F(IgnoredNoticeTest, IndexRefusesThePresenceAfterALoginThatFollowsASignOut) {
+  restart_supernodes(6);
+  ASSERT_FALSE(new_device->run_command({.kind = CommandKind::sign_out}).error);
+  add_signed_in_device("ann");
+  network.run_for(2min);
+  publish_from_old_device();
   EXPECT_FALSE(wait_until_shown(Presence::busy, 3min));
 }
 
@@ -600,8 +612,7 @@ TEST_P(CutOffPoolTest, DeviceThatOutlastsTheNoticeLearnsWhenOnlyItsSupernodesAre
 INSTANTIATE_TEST_SUITE_P(MillisecondsBeforeTheSignIn, CutOffPoolTest,
                          testing::Values(0, 2500, 10'000, 200'000));
 
-// 8 million clients cannot all ask the directory every few seconds.
-TEST_F(TakeoverNoticeTest, ExpectedFailureDeviceOfALargeCutOffPoolPollsInTime) {
+TEST_F(TakeoverNoticeTest, DeviceOfALargeCutOffPoolPollsInTime) {
   while (peers.size() < 60) {
     add_eligible_peer(SupernodeMode::always);
   }
