@@ -60,13 +60,29 @@ def test_supernode_whose_resume_is_superseded_exits_once(cluster: Cluster) -> No
     start_supernode(cluster)
 
 
+def create_outdated_snapshot(cluster: Cluster) -> None:
+    start_supernode(cluster).stop_process(signal.SIGKILL)
+    shutil.copytree(cluster.directory / "relay", cluster.directory / "snapshot")
+    start_supernode(cluster).stop_process(signal.SIGKILL)
+
+
+def restore_snapshot(cluster: Cluster) -> None:
+    shutil.rmtree(cluster.directory / "relay")
+    shutil.copytree(cluster.directory / "snapshot", cluster.directory / "relay")
+
+
 def test_supernode_that_is_restored_from_a_snapshot_serves_again(cluster: Cluster) -> None:
-    state_directory, snapshot = cluster.directory / "relay", cluster.directory / "snapshot"
-    start_supernode(cluster).stop_process(signal.SIGKILL)
-    shutil.copytree(state_directory, snapshot)
-    start_supernode(cluster).stop_process(signal.SIGKILL)
-    shutil.rmtree(state_directory)
-    snapshot.rename(state_directory)
+    create_outdated_snapshot(cluster)
+    restore_snapshot(cluster)
     supernode = start_supernode(cluster)
     supernode.wait_for_event("sign_in_refused", error="stale_state")
     assert not supernode.list_events("superseded")
+
+
+@pytest.mark.xfail(strict=True, reason="its own later login counts as that of another device")
+def test_supernode_that_is_restored_twice_from_one_snapshot_serves_again(cluster: Cluster) -> None:
+    create_outdated_snapshot(cluster)
+    restore_snapshot(cluster)
+    start_supernode(cluster).stop_process(signal.SIGKILL)
+    restore_snapshot(cluster)
+    start_supernode(cluster)
