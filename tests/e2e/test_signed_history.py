@@ -60,8 +60,10 @@ def check_fencing(cluster: Cluster, peer: Peer, stale_replicas: list[Replica]) -
     for replica in stale_replicas:
         wait_until(lambda: replica.get_health().get("state", "").startswith(("serving", "fenced")),
                    RECOVERY_TIMEOUT)
-    reply = peer.try_command("add_contact", user="user1500")
-    assert not reply["ok"], "a stale replica acknowledged a write"
+    # The first write needs no session, which a stale replica may lack.
+    for reply in (peer.try_command("create_account", user="informed", password="a long password"),
+                  peer.try_command("add_contact", user="user1500")):
+        assert not reply["ok"], "a stale replica acknowledged a write"
     for replica in stale_replicas:
         replica.wait_for_state("fenced")
         assert (replica.data_directory / "store/CURRENT").exists()

@@ -140,6 +140,8 @@ ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& servi
                        .is_leader = member.is_leader(),
                        .generation = member.generation().number(),
                        .applied_revision = status.revision};
+  // The two states of a fenced replica tell the operator that a backup can follow.
+  const bool allows_backup = store.is_caught_up() && !store.is_comparison_pending();
   if (state.is_blocked()) {
     health.state = "blocked: the disk does not respond";
   } else if (store.is_downloading()) {
@@ -148,11 +150,12 @@ ReplicaHealth assess_health(const ReplicaState& state, const ServiceState& servi
     health.state = member.activity().empty() ? "inspecting the disk" : member.activity();
   } else if (!recovery::can_follow_log(store, member)) {
     health.state = "no usable store";
-  } else if (const HistoryFence& fence = *service.history_fence; fence.is_log_outdated()) {
+  } else if (const HistoryFence& fence = *service.history_fence;
+             allows_backup && fence.is_log_outdated()) {
     health.state = fmt::format(
         "fenced: its data is of history {}, but the operator has signed history {}",
         fence.get_log_history().get_version(), fence.get_signed_history().get_version());
-  } else if (awaits_resizing_restore(own)) {
+  } else if (allows_backup && awaits_resizing_restore(own)) {
     health.state = "waiting for `backup` and `restore`: the count changes from or to one replica";
   } else if (store.is_lagging()) {
     health.state = "lagging behind a majority: redirecting its clients";
