@@ -1,5 +1,7 @@
 #include "directory/replica/monitoring_server.hpp"
 
+#include <fmt/format.h>
+
 #include "directory/replica/history_keeper.hpp"
 #include "directory/replica/recovery_report.hpp"
 #include "directory/replica/telemetry_metrics.hpp"
