@@ -33,5 +33,9 @@ The caller of a paused, replaced callee may report `call_connected` for one roun
 Not built: reporting `call_connected` and sending audio at once, and holding back only the reply and the caller's audio. That should cost almost
 nothing, but a replaced session would be heard.
 
+Also not built, and not modelled: the caller's clock dates the permit. The callee repeats in its answer the last timestamp of the caller that it had received when it
+requested its current permit, and the caller refuses an answer whose timestamp is older than a permit's lifetime. Only then would the callee need a fresh permit. That
+costs no round trip and no request, and is the option to try before permits come from witnesses. It fails if both ends are paused together, as two guests of one host can be.
+
 `CallTest::connect_call` gives the answer's permit no latency. Two tests of path selection fail if the audio starts 50 ms after the answer, for any
 reason: `LeavesARelayWhoseQueueGrowsAndLosesNoFrame` and `SignalsAreNotPacedDuringTheMoveToTcp`. That was not traced.
