@@ -30,6 +30,12 @@ constexpr Duration shedding_delay = 2 * service_delay_max;
 
 /// A client's timeout allows for a shorter pause of this process.
 constexpr Duration pause_duration_min = attachment::request_timeout;
+/// From the end of a pause until the clients that stopped during it are reported everywhere.
+constexpr Duration pause_recovery_duration = handover_duration + 2 * bound::paced_hop;
+/// After a longer pause those reports may exceed presence_lag_max, so no Check confirms a record
+/// before them.
+constexpr Duration confirmed_pause_duration_max =
+    presence_lag_max - bound::crash_detection - pause_recovery_duration;
 
 /// A sign-out may come from a replaced session, and must not overtake its successor's first record.
 /// That follows the grant, a handshake, an attachment and a subscription.
@@ -252,10 +258,17 @@ Duration ClientService::complete_check(TimePoint now, SubscriberKey key, pb::Che
                                                                   to_seconds(budget.get_delay()));
   check.set_unconfirmed_ranges(unconfirmed_ranges_);
   check.set_is_pool_split(split_detector_.get_state() != SplitDetector::State::connected);
-  raise_age(check, sessions_.is_mirror_loaded(now) ? Duration{} : Duration::max());
+  const bool is_current = sessions_.is_mirror_loaded(now) && !is_recovering_from_pause(now);
+  raise_age(check, is_current ? Duration{} : Duration::max());
   check.set_is_unsuitable(split_detector_.get_state() == SplitDetector::State::minority ||
                           budget.get_transfer_delay() > service_delay_max || should_shed);
   return client_check_interval;
+}
+
+// A request that has waited in the socket may be handled before the first maintenance.
+bool ClientService::is_recovering_from_pause(TimePoint now) const {
+  return pause_recovery_time_ != no_deadline ||
+         maintenance_time_ < now - confirmed_pause_duration_max;
 }
 
 Duration ClientService::get_delay() const {
@@ -286,13 +299,23 @@ void ClientService::update_confidence(TimePoint now) {
                                    .directory_count = host_.get_supernode_count(),
                                    .directory_time = host_.get_supernode_count_time()});
   if (std::pair(unconfirmed_ranges_, split_detector_.get_state()) != previous) {
-    for (const SubscriberKey key : feed_.list_subscribers()) {
-      feed_.request_check(now, key);
-    }
+    request_checks(now);
+  }
+}
+
+void ClientService::request_checks(TimePoint now) {
+  for (const SubscriberKey key : feed_.list_subscribers()) {
+    feed_.request_check(now, key);
   }
 }
 
 void ClientService::run_maintenance(TimePoint now, bool is_sweep_due, Duration own_staleness) {
+  if (maintenance_time_ < now - confirmed_pause_duration_max) {
+    pause_recovery_time_ = now + pause_recovery_duration;
+  } else if (now >= pause_recovery_time_) {
+    pause_recovery_time_ = no_deadline;
+    request_checks(now);
+  }
   if (std::exchange(maintenance_time_, now) < now - pause_duration_min) {
     timeout_report_time_min_ = now + handover_duration;
   }

@@ -59,6 +59,9 @@ class ClientService final : private Feed::Owner {
   bool is_overloaded(TimePoint now, Duration delay_max) const;
   /// Finds what this supernode cannot confirm, and tells its clients of a change at once.
   void update_confidence(TimePoint now);
+  void request_checks(TimePoint now);
+  /// Returns whether a client that stopped during a long pause of this process may still be live.
+  bool is_recovering_from_pause(TimePoint now) const;
   /// Closes the stream of a client that is expected to publish through another server.
   void release_client(TimePoint now, const link::SessionId& session);
 
@@ -81,6 +84,8 @@ class ClientService final : private Feed::Owner {
   /// After a pause of this process, a timeout says nothing of a client until it could have
   /// returned.
   TimePoint timeout_report_time_min_ = TimePoint::min();
+  /// The end of the recovery from a long pause, or no_deadline if none is in progress.
+  TimePoint pause_recovery_time_ = no_deadline;
   /// As of the last sweep.
   std::uint64_t unconfirmed_ranges_ = 0;
 };

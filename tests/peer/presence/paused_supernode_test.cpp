@@ -63,5 +63,32 @@ TEST_P(PausedSupernodeTest, ContactThatStoppedDuringThePauseIsShownOffline) {
 
 INSTANTIATE_TEST_SUITE_P(Seconds, PausedSupernodeTest, testing::Values(8, 16, 24));
 
+using LongPauseTest = PausedSupernodeTest;
+
+TEST_P(LongPauseTest, ContactThatStoppedDuringThePauseDoesNotReturnAsOnline) {
+  const TimePoint stop_time = network.now;
+  peers[2].host.node = nullptr;
+  pause_supernode();
+  const TimePoint resume_time = network.now;
+  std::map<std::string, Presence> shown_presence;
+  while (network.now < resume_time + presence_lag_max / 2) {
+    network.run_for(100ms);
+    for (const Event& event : peers[1].events) {
+      if (event.kind == EventKind::presence_changed) {
+        shown_presence[event.user] = event.presence;
+      }
+    }
+    ASSERT_TRUE(network.now < stop_time + presence_lag_max ||
+                shown_presence["contact0"] != Presence::online)
+        << "online " << to_seconds(network.now - stop_time) << " s after its stop";
+  }
+  EXPECT_EQ(count_displays(Presence::offline), 1);
+  for (const auto& [user, presence] : shown_presence) {
+    EXPECT_EQ(presence, user == "contact0" ? Presence::offline : Presence::online) << user;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, LongPauseTest, testing::Values(35, 50, 65, 120));
+
 }  // namespace
 }  // namespace cedarline::test
