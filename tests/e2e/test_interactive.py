@@ -13,13 +13,13 @@ PASSWORD = "correct horse"
 
 
 class Terminal:
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, *options: str) -> None:
         self.controller, self.device = os.openpty()
         network.callback(os.close, self.controller)
         network.callback(os.close, self.device)
         self.process = network.enter_context(subprocess.Popen(
             [CEDARLINE, "peer", "--network", network.network_file, "--state-dir",
-             network.directory / "terminal", "--sound-device", "null"],
+             network.directory / "terminal", "--sound-device", "null", *options],
             stdin=self.device, stdout=self.device, stderr=self.device))
         network.callback(self.process.kill)
         self.transcript = ""
