@@ -37,6 +37,14 @@ constexpr double yielding_decrease_factor = 0.4;
 constexpr double busy_share = 0.75;
 constexpr Duration congestion_episode_gap = 2s;
 
+// Drain
+
+/// An uplink is normally measured sooner after its reflectors are known.
+constexpr Duration drain_delay = 15s;
+/// Long enough for two probes to each reflector.
+constexpr Duration drain_duration = 2s;
+constexpr double drain_kbps = 128;
+
 // Increase
 
 constexpr double initial_kbps = 256;
@@ -88,6 +96,8 @@ void Estimator::set_mode(TimePoint now, Mode mode) {
 
 void Estimator::reset_capacity(TimePoint now, double capacity_kbps) {
   monitor_ = {};
+  drain_state_ = DrainState::pending;
+  drain_deadline_ = no_deadline;
   train_.reset();
   saturation_.reset();
   failed_train_count_ = echo_count_ = 0;
@@ -101,7 +111,34 @@ void Estimator::reset_capacity(TimePoint now, double capacity_kbps) {
 void Estimator::set_estimate(double kbps) {
   estimate_kbps_ = std::min(std::max(kbps, estimate_kbps_min), cap_kbps_);
   const double prior_kbps = capacity_kbps_ > 0 ? 0 : std::min(prior_kbps_, cap_kbps_);
-  uplink_.set_uplink_kbps(static_cast<std::uint32_t>(std::max(estimate_kbps_, prior_kbps)));
+  const double limit_kbps = drain_state_ == DrainState::active ? drain_kbps : cap_kbps_;
+  uplink_.set_uplink_kbps(
+      static_cast<std::uint32_t>(std::min(std::max(estimate_kbps_, prior_kbps), limit_kbps)));
+}
+
+// A queue that is full at the first probes becomes part of every base delay, and its loss passes
+// for random. The monitor detects it only once it has been shorter.
+void Estimator::update_drain(TimePoint now) {
+  if (drain_state_ == DrainState::active && now >= drain_deadline_) {
+    drain_state_ = DrainState::finished;
+    // Trains raise the rate again, because a jump could refill the queue between two probes.
+    if (!monitor_.get_responsive_reflectors(now).empty()) {
+      prior_kbps_ = 0;
+      estimate_kbps_ = std::min(estimate_kbps_, drain_kbps);
+    }
+    set_estimate(estimate_kbps_);
+  } else if (drain_state_ == DrainState::pending && capacity_kbps_ == 0 &&
+             monitor_.can_detect_congestion()) {
+    drain_deadline_ = std::min(drain_deadline_, now + drain_delay);
+    if (now >= drain_deadline_ && is_busy()) {
+      drain_state_ = DrainState::active;
+      drain_deadline_ = now + drain_duration;
+      train_.reset();
+      saturation_.reset();
+      next_train_time_ = drain_deadline_;
+      set_estimate(estimate_kbps_);
+    }
+  }
 }
 
 void Estimator::handle_datagram(TimePoint now, const Endpoint& source, ByteView bytes) {
@@ -146,6 +183,7 @@ void Estimator::handle_timeout(TimePoint now) {
     return;
   }
   record_scheduling_delay(now - timeout_);
+  update_drain(now);
   if (train_ && train_->is_finished(now)) {
     finish_train(now);
   }

@@ -53,6 +53,8 @@ class Estimator final : public Node {
   void start_train(TimePoint now);
   void finish_train(TimePoint now);
   void set_estimate(double kbps);
+  /// Lowers the rate once and briefly if the uplink of a busy peer stays unmeasured.
+  void update_drain(TimePoint now);
   void update_timeout(TimePoint now);
 
   link::UplinkScheduler& uplink_;
@@ -64,6 +66,10 @@ class Estimator final : public Node {
   double estimate_kbps_ = 0;
   double capacity_kbps_ = 0;
   Mode mode_ = Mode::off;
+  enum class DrainState : std::uint8_t { pending, active, finished };
+  DrainState drain_state_ = DrainState::pending;
+  /// The start of a pending drain, or the end of an active one.
+  TimePoint drain_deadline_ = no_deadline;
   QueueMonitor monitor_;
   std::optional<ProbeTrain> train_;
   /// The last train, if it found the limit and awaits a second one at its rate.

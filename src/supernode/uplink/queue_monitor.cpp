@@ -38,6 +38,10 @@ constexpr double lossless_echo_share = 0.75;
 
 }  // namespace
 
+bool QueueMonitor::can_detect_congestion() const {
+  return reflectors_.size() >= confirming_reflectors_min;
+}
+
 void QueueMonitor::add_reflector(const Address& address) {
   if (needs_reflectors() && std::ranges::count(reflectors_, address, &Reflector::address) == 0) {
     reflectors_.push_back({.address = address});

@@ -24,6 +24,8 @@ class QueueMonitor {
   static constexpr std::size_t reflectors_max = 6;
 
   bool needs_reflectors() const { return reflectors_.size() < reflectors_max; }
+  /// Returns whether enough reflectors are known to detect a queue.
+  bool can_detect_congestion() const;
   /// Ignores a known `address`, and any beyond reflectors_max.
   void add_reflector(const Address& address);
   /// Returns the reflectors that have answered, except those with an overdue probe.

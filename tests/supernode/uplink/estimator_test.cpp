@@ -128,6 +128,36 @@ INSTANTIATE_TEST_SUITE_P(Links, LinkTest,
                          testing::Combine(testing::Values(256, 1000, 5000, 50'000),
                                           testing::Values(20, 1000)));
 
+using FullQueueTest = testing::TestWithParam<std::tuple<std::uint32_t, int>>;
+
+// scenarios/cases/thin-pool-presence.toml with seed 2
+TEST_P(FullQueueTest, PeerThatFillsItsQueueBeforeTheFirstProbeFindsItsCapacity) {
+  const auto [link_kbps, seed] = GetParam();
+  MeasuredPeer peer(link_kbps, 870ms);
+  peer.random = SeededRandom(seed);
+  const std::vector<Address> addresses = std::exchange(peer.addresses, {});
+  peer.offer_load(3000);
+  peer.network.run_for(10s);
+  peer.addresses = addresses;
+  peer.network.run_for(40s);
+  peer.queue_delay_max = {};
+  peer.network.run_for(20s);
+  EXPECT_NEAR(peer.get_estimate(), link_kbps, 0.3 * link_kbps);
+  EXPECT_LT(peer.queue_delay_max / 1ms, 150);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, FullQueueTest,
+                         testing::Combine(testing::Values(256, 440, 600, 800, 900),
+                                          testing::Range(1, 9)));
+
+TEST(EstimatorDrainTest, BusyPeerWithSilentReflectorsReturnsToItsPriorRate) {
+  MeasuredPeer peer(5000, 1s);
+  peer.loss = 1;
+  peer.offer_load(800);
+  peer.network.run_for(20s);
+  EXPECT_FALSE(peer.wait_until_below(1000, 5min));
+}
+
 TEST(EstimatorCapTest, StaysAtTheOwnersCap) {
   MeasuredPeer peer(5000, 1s, 700);
   ASSERT_TRUE(peer.wait_until_measured());
