@@ -84,5 +84,43 @@ TEST_F(StrandedMemberTest, ClientsOfASlowlyLoadingMemberAreServedFromAnother) {
             contact_count);
 }
 
+/// Stops a client and its only server, and pauses the rest of the pool. Returns for how long after
+/// the pause the client is shown as online.
+Duration measure_online_duration_after_pause(std::size_t pool_size, int seed) {
+  PresenceNetwork world;
+  world.random = SeededRandom(seed);
+  world.add_supernodes(pool_size);
+  world.link_accounts("ann", "bob");
+  PresenceDevice& ann = world.add_device("ann", {1});
+  PresenceDevice& bob = world.add_device("bob", {0});
+  world.network.run_for(30s + seed * 1s);
+  EXPECT_EQ(ann.shown_presence["bob"], Presence::online);
+  bob.host.node = nullptr;
+  world.supernodes[0].crash_process();
+  for (PresenceSupernode& supernode : world.supernodes) {
+    supernode.host.node = nullptr;
+  }
+  world.network.run_for(presence_lag_max);
+  for (PresenceSupernode& supernode : world.supernodes | std::views::drop(1)) {
+    supernode.host.node = &supernode;
+  }
+  Duration online_duration{};
+  for (Duration elapsed{}; elapsed < presence_lag_max; elapsed += 100ms) {
+    world.network.run_for(100ms);
+    online_duration += ann.shown_presence["bob"] == Presence::online ? 100ms : 0ms;
+  }
+  EXPECT_EQ(ann.shown_presence["bob"], Presence::offline);
+  return online_duration;
+}
+
+TEST(PausedPoolTest, ClientWhoseServerStoppedTooDoesNotReturnAsOnline) {
+  for (const std::size_t pool_size : {3, 24, 70}) {
+    for (int seed = 1; seed <= 4; ++seed) {
+      EXPECT_EQ(measure_online_duration_after_pause(pool_size, seed) / 1ms, 0)
+          << "pool_size " << pool_size << ", seed " << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cedarline::test
