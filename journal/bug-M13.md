@@ -18,5 +18,4 @@ leaves two other ways to the same account: a subscription shows that the record 
 
 **Test.** `UnexpectedInputTest.ExpectedFailureLookupOfABlockedAccountMissesAnInvisibleUser`.
 
-**Also open.** The choice is stored only on the device, so an invisible user is `online` after a sign-in on a new one:
-`NewDeviceTest.ExpectedFailureInvisibleUserStaysInvisible`.
+An invisible user was also `online` after a sign-in on a new device. That is [fixed](presence-with-the-account.md).

@@ -77,6 +77,8 @@ class Client {
   /// Replaces the user's other session. After a refusal that is not final, such as `overloaded`,
   /// the client keeps retrying and reports the outcome in events.
   Reply sign_in(std::string user, std::string password);
+  /// `presence` replaces the stored choice before any contact sees the session.
+  Reply sign_in(std::string user, std::string password, Presence presence);
   Reply sign_out();
   Reply get_status();
   Reply change_password(std::string old_password, std::string new_password);

@@ -89,7 +89,7 @@ struct Error {
 
 enum class CommandKind : std::uint8_t {
   create_account,  ///< user, password
-  sign_in,         ///< user, password
+  sign_in,         ///< user, password, initial_presence
   sign_out,
   get_status,
   change_password,  ///< password (the old one), new_password
@@ -119,6 +119,8 @@ struct Command {
   /// Set it if the command was decided before the reply to the preceding sign_in was known, as in a
   /// script. If that sign_in was refused, the command then fails and spares the previous user.
   bool is_pipelined = false;
+  /// The presence from the first moment of the session. Without it, the stored choice applies.
+  std::optional<Presence> initial_presence;
 };
 
 struct Contact {

@@ -27,6 +27,13 @@ Reply Client::sign_in(std::string user, std::string password) {
       {.kind = CommandKind::sign_in, .user = std::move(user), .password = std::move(password)});
 }
 
+Reply Client::sign_in(std::string user, std::string password, Presence presence) {
+  return execute_command({.kind = CommandKind::sign_in,
+                          .user = std::move(user),
+                          .password = std::move(password),
+                          .initial_presence = presence});
+}
+
 Reply Client::sign_out() { return execute_command({.kind = CommandKind::sign_out}); }
 
 Reply Client::get_status() { return execute_command({.kind = CommandKind::get_status}); }

@@ -14,7 +14,7 @@ const std::vector<CommandSyntax>& get_command_syntaxes() {
   using enum Parameter;
   static const std::vector<CommandSyntax> syntaxes{
       {create_account, {user, password}, "Create an account"},
-      {sign_in, {user, password}, "Sign in, replacing the user's other session"},
+      {sign_in, {user, password}, "Sign in, replacing the user's other session", presence},
       {sign_out, {}, "Sign out; otherwise the next start resumes the session"},
       {get_status, {}, "Show the session, the role and the supernodes"},
       {change_password, {old_password, new_password}, "Change the password"},
@@ -67,6 +67,9 @@ Result<> set_argument(Command& command, Parameter parameter, std::string text) {
         return make_error(
             ErrorCode::invalid_argument,
             "presence must be online, away, busy or invisible, not " + quote_excerpt(text));
+      }
+      if (command.kind == CommandKind::sign_in) {
+        command.initial_presence = command.presence;
       }
       break;
     case Parameter::call_id:

@@ -52,8 +52,8 @@ Result<> check_argument(const CommandSyntax& syntax, const std::string& argument
   return {};
 }
 
-Result<Command> read_command(LineReader& input, const std::string& name,
-                             const std::string& argument, CallId latest_call) {
+Result<Command> read_command(LineReader& input, const std::string& name, std::string argument,
+                             CallId latest_call) {
   const auto match = find_command_syntax(name);
   if (!match) {
     // The line is not quoted, because it may be the password of a refused command.
@@ -61,6 +61,12 @@ Result<Command> read_command(LineReader& input, const std::string& name,
   }
   const CommandSyntax& syntax = **match;
   Command command{.kind = syntax.kind};
+  // A second word that is no presence may be a password, which check_argument does not quote.
+  if (const std::size_t end = argument.find_first_of(word_separators);
+      syntax.optional_parameter == Parameter::presence && end != std::string::npos &&
+      set_argument(command, Parameter::presence, argument.substr(end))) {
+    argument.resize(end);
+  }
   Result<> result = check_argument(syntax, argument);
   for (const Parameter parameter : syntax.parameters) {
     if (!result) {

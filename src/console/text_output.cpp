@@ -69,6 +69,9 @@ std::string format_help() {
         usage += ' ' + absl::AsciiStrToUpper(std::string(get_enum_name(parameter)));
       }
     }
+    if (syntax.optional_parameter == Parameter::presence) {
+      usage += " [PRESENCE]";
+    }
     text += fmt::format("  {:<28} {}\n", usage, syntax.summary);
   }
   return text + fmt::format("  {:<28} Exit", "quit");

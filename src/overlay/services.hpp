@@ -56,6 +56,11 @@ struct SessionInfo {
   std::vector<Address> supernodes;
   /// At sign-in. It advances with every change to the user's contact or block list.
   std::uint32_t list_version = 0;
+  /// The account's at sign-in; `offline` until the first choice.
+  Presence chosen_presence = Presence::offline;
+  bool is_resumed = false;
+  /// Of the session that stored chosen_presence; 0 after a resume.
+  Epoch presence_epoch{};
 };
 
 struct RoleReport {
@@ -191,6 +196,10 @@ class DirectoryService {
   /// unblock, and is otherwise the current one.
   virtual void fetch_contact_access(TimePoint now, UserId contact, std::uint32_t key_version,
                                     Callback<ContactAccess> callback) = 0;
+
+  /// Stores `presence` with the account, and repeats the request until it succeeds or the session
+  /// ends.
+  virtual void store_presence(TimePoint /*now*/, Presence /*presence*/) {}
 
   /// `kind` is add_contact, remove_contact, block_user or unblock_user.
   virtual void change_list(TimePoint now, CommandKind kind, const std::string& user_name,

@@ -1,6 +1,7 @@
 #include "peer/command_queue.hpp"
 
 #include "crypto/user_name.hpp"
+#include "peer/presence/chosen_presence.hpp"
 #include "peer/session/errors.hpp"
 
 namespace cedarline::peer {
@@ -31,6 +32,11 @@ Result<> normalize_arguments(Command& command) {
       return tl::unexpected(user_name.error());
     }
     command.user = std::move(*user_name);
+  }
+  if (command.kind == sign_in && command.initial_presence &&
+      !presence::ChosenPresence::is_settable(*command.initial_presence)) {
+    return make_error(ErrorCode::invalid_argument,
+                      "presence must be online, away, busy or invisible");
   }
   return command.kind == sign_in ? check_password("password", command.password) : Result<>();
 }

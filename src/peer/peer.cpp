@@ -220,8 +220,10 @@ void Peer::Components::start_command(TimePoint now, CommandId id, Command comman
   }
   switch (command.kind) {
     using enum CommandKind;
-    case create_account:
     case sign_in:
+      presence.set_initial_presence(command.initial_presence);
+      [[fallthrough]];
+    case create_account:
     case sign_out:
     case change_password:
     case update_profile:

@@ -31,6 +31,15 @@ TEST(JsonProtocol, ParsesArguments) {
             CallId{7});
 }
 
+TEST(JsonProtocol, SignInTakesAnOptionalPresence) {
+  const std::string start = R"({"id":1,"command":"sign_in","user":"a","password":"b")";
+  EXPECT_EQ(parse_json_request(start + "}").command.value().initial_presence, std::nullopt);
+  EXPECT_EQ(
+      parse_json_request(start + R"(,"presence":"invisible"})").command.value().initial_presence,
+      Presence::invisible);
+  expect_refusal(start + R"(,"presence":"offline"})", "1", "invisible");
+}
+
 TEST(JsonProtocol, RequestOfWhichAPartWouldBeIgnoredIsRefused) {
   const std::string request = R"({"id":1,"command":"sign_out"})";
   expect_refusal(request + '\0' + request, "1", "NUL");

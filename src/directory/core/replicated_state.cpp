@@ -236,7 +236,11 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
     case proto::Command::kReportRole:
       pool_.add_report(user, command.report_role());
       break;
+    case proto::Command::kStorePresence:
+      apply_chosen_presence(row, command);
+      break;
     case proto::Command::kSignOut:
+      apply_chosen_presence(row, command);
       end_session(row);
       break;
     case proto::Command::kUpdateHint:
@@ -276,6 +280,7 @@ void ReplicatedState::apply_account_creation(UserId user, const proto::AccountCr
         stored != nullptr && creation.ends_session()) {
       SessionRow row = *stored;
       end_session(row);
+      row.chosen_presence = 0;
       // Voids the challenges of the lost account.
       ++row.generation;
       sessions_.put_row(row);
@@ -297,6 +302,23 @@ void ReplicatedState::apply_owner_change(UserId user, const proto::OwnerChange& 
     row.owner_id = change.new_owner_ids().at(row.owner_id);
     sessions_.put_row(row);
   }
+}
+
+void ReplicatedState::apply_chosen_presence(SessionRow& row, const proto::Command& command) {
+  auto account = command.chosen_presence() != 0 ? accounts_.find_account(row.user) : std::nullopt;
+  if (!account) {
+    return;
+  }
+  proto::AccountAttributes& attributes = account->attributes;
+  if (attributes.presence_epoch() == row.epoch &&
+      attributes.presence_sequence() >= command.sequence()) {
+    return;
+  }
+  attributes.set_chosen_presence(command.chosen_presence());
+  attributes.set_presence_epoch(row.epoch);
+  attributes.set_presence_sequence(command.sequence());
+  row.chosen_presence = command.chosen_presence();
+  accounts_.put_account(row.user, *account);
 }
 
 // To clients, it is a list change that has rotated the presence key.

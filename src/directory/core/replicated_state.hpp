@@ -78,6 +78,7 @@ class ReplicatedState {
   void apply_account_creation(UserId user, const proto::AccountCreation& creation);
   void apply_verifier_migration(UserId user, const proto::VerifierChange& change);
   void apply_owner_change(UserId user, const proto::OwnerChange& change);
+  void apply_chosen_presence(SessionRow& row, const proto::Command& command);
   void apply_presence_salt(SessionRow& row, std::uint64_t salt);
   /// Returns whether that changes `account`.
   bool raise_account_offset(Account& account) const;

@@ -57,6 +57,9 @@ void SessionService::handle_request(TimePoint now, PendingSessionRequest pending
   if (is_write(pending.request) && !try_admit_write(now, pending)) {
     return;
   }
+  if (pending.request.has_store_presence() && !try_admit_presence(now, pending)) {
+    return;
+  }
   const proto::Command command = build_command(now, pending);
   if (command.operation_case() == proto::Command::OPERATION_NOT_SET) {
     context_.propose_read(now, std::move(pending));
@@ -102,7 +105,8 @@ bool SessionService::try_admit_write(TimePoint now, PendingSessionRequest& pendi
   if (pending.is_write_withheld || pending.request.sequence() < row->write_sequence) {
     return true;
   }
-  if (pending.request.sequence() > row->write_sequence && !try_charge_write(now, pending)) {
+  if (pending.request.sequence() > row->write_sequence &&
+      !try_charge_write(now, pending, to_underlying(pending.session.user))) {
     return false;
   }
   if (pending.request.has_change_password()) {
@@ -112,10 +116,19 @@ bool SessionService::try_admit_write(TimePoint now, PendingSessionRequest& pendi
   return true;
 }
 
-bool SessionService::try_charge_write(TimePoint now, const PendingSessionRequest& pending) {
-  const std::uint64_t user = to_underlying(pending.session.user);
+// Presence has its own budget, so its changes do not delay those of the lists.
+bool SessionService::try_admit_presence(TimePoint now, PendingSessionRequest& pending) {
+  const auto lock = context_.state.lock_for_reading();
+  const SessionRow* row = context_.state.get_sessions().find_row(pending.session.user);
+  pending.is_write_withheld = row == nullptr || row->session_id != pending.session.id;
+  return pending.is_write_withheld ||
+         try_charge_write(now, pending, ~to_underlying(pending.session.user));
+}
+
+bool SessionService::try_charge_write(TimePoint now, const PendingSessionRequest& pending,
+                                      std::uint64_t budget_key) {
   const std::uint32_t ip = pending.requester.source.address.ip;
-  if (limiters_.write_work.is_exhausted(now, user)) {
+  if (limiters_.write_work.is_exhausted(now, budget_key)) {
     return false;
   }
   const ListPage lists =
@@ -123,7 +136,7 @@ bool SessionService::try_charge_write(TimePoint now, const PendingSessionRequest
   const std::size_t list_work =
       (lists.contact_count + lists.blocked_count) / list_entries_per_work_unit;
   limiters_.write_work.consume_units(
-      now, user,
+      now, budget_key,
       static_cast<double>(1 + pending.request.change_lists().changes_size() + list_work));
   if (list_work == 0) {
     return true;
@@ -193,6 +206,11 @@ proto::Command SessionService::build_command(TimePoint now,
       break;
     case Request::kSignOut:
       command.mutable_sign_out();
+      command.set_chosen_presence(request.chosen_presence());
+      break;
+    case Request::kStorePresence:
+      command.mutable_store_presence();
+      command.set_chosen_presence(request.chosen_presence());
       break;
     case Request::kGetPermit:
       command.mutable_record_permit();

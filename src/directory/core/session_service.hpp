@@ -28,7 +28,10 @@ class SessionService {
   const KeyedRateLimiter* apply_rate_limits(TimePoint now, const PendingSessionRequest& pending);
   /// Returns false if the write is to be dropped. Only the log can refuse one.
   bool try_admit_write(TimePoint now, PendingSessionRequest& pending);
-  bool try_charge_write(TimePoint now, const PendingSessionRequest& pending);
+  /// `budget_key` selects the budget of SessionLimiters::write_work.
+  bool try_charge_write(TimePoint now, const PendingSessionRequest& pending,
+                        std::uint64_t budget_key);
+  bool try_admit_presence(TimePoint now, PendingSessionRequest& pending);
   GuessStatus charge_guess(TimePoint now, const PendingSessionRequest& pending);
   /// The operation is not set for a read.
   proto::Command build_command(TimePoint now, const PendingSessionRequest& pending) const;

@@ -31,7 +31,9 @@ struct alignas(64) SessionRow {
   /// Of the session's last applied write.
   std::uint32_t write_sequence = 0;
   /// A copy of Account::list_version.
-  std::uint32_t list_version : 31 = 0;
+  std::uint32_t list_version : 28 = 0;
+  /// A copy of AccountAttributes::chosen_presence.
+  std::uint32_t chosen_presence : 3 = 0;
   /// Whether Account::blocked has entries. If not, a ring permit reads nothing from the store.
   std::uint32_t has_blocked_users : 1 = 0;
   LocationHint hint{};

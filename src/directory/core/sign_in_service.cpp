@@ -34,6 +34,15 @@ std::uint32_t get_granted_list_version(const SessionRow& row, std::uint32_t offs
   return offset != 0 && row.epoch == offset + 1 ? 0 : offset + row.list_version;
 }
 
+Epoch find_presence_epoch(const ReplicatedState& state, const SessionRow& row) {
+  if (row.chosen_presence == 0) {
+    return {};
+  }
+  const auto lock = state.lock_for_reading();
+  const auto account = state.get_accounts().find_account(row.user);
+  return Epoch{account ? account->attributes.presence_epoch() : 0};
+}
+
 }  // namespace
 
 SignInCommand SignInService::prepare_resume(const CredentialId& device,
@@ -330,10 +339,12 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
                       .list_version = get_granted_list_version(row, version_offset),
                       .supernode_count = supernode_count,
                       .supernodes = decode_hint(row.hint),
-                      .key_id = generation.id};
+                      .key_id = generation.id,
+                      .chosen_presence = static_cast<Presence>(row.chosen_presence)};
     extend_sample(grant.supernodes, sign_in->supernodes);
     if (const auto id = sign_in->new_device_id) {
       grant.device = {*id, context_.authority.derive_device_secret(generation, {row.user, *id})};
+      grant.presence_epoch = find_presence_epoch(context_.state, row);
     }
     ++(grant.device ? context_.statistics.password_sign_in_count
                     : context_.statistics.resume_count);

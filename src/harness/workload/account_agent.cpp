@@ -58,7 +58,8 @@ void AccountAgent::sign_in() {
   const ValueToken password = device_.get_state().password;
   send_command({.kind = CommandKind::sign_in,
                 .user = format_user_name(user),
-                .password = format_password(user, password)},
+                .password = format_password(user, password),
+                .initial_presence = device_.get_state().presence},
                {.user = user, .value = password});
 }
 
@@ -106,6 +107,8 @@ void AccountAgent::change_presence(Random& random) {
   while (presence == current) {
     presence = choices[random.draw_below(choices.size())];
   }
+  presence_command_id_ = next_command_id_;
+  requested_presence_ = presence;
   send_command({.kind = CommandKind::set_presence, .presence = presence}, {.presence = presence});
 }
 
@@ -193,6 +196,8 @@ void AccountAgent::handle_reply(CommandId id, const Reply& reply) {
   device_.add_record(replied);
   if (number == password_command_id_) {
     handle_password_reply(reply);
+  } else if (number == presence_command_id_ && !reply.error) {
+    device_.get_state().presence = requested_presence_;
   } else if (number == read_command_id_) {
     handle_read_reply(reply);
   }

@@ -45,6 +45,8 @@ class AccountAgent {
   /// Of the next change or, in the read-back, the next read.
   TimePoint deadline_ = no_deadline;
   std::uint32_t next_command_id_ = 1;
+  std::uint32_t presence_command_id_ = 0;
+  Presence requested_presence_ = Presence::online;
   std::uint32_t password_command_id_ = 0;
   std::uint32_t read_command_id_ = 0;
   std::uint32_t pending_count_ = 0;

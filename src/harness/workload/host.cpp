@@ -247,12 +247,15 @@ void Host::start_peer(StartCause cause) {
                        supernode::encode_uptime_history(
                            draw_uptime_history(device_.get_workload(), device_.get_index())));
   }
-  device_.add_record(
-      record::Started{.user = device_.get_user(),
-                      .cause = cause,
-                      .nat = profile.nat,
-                      .has_state = store.load_record(overlay::StateKey::session).has_value(),
-                      .is_silent_dropper = profile.is_silent_dropper});
+  const bool has_state = store.load_record(overlay::StateKey::session).has_value();
+  if (!has_state) {
+    device_.get_state().presence = Presence::online;
+  }
+  device_.add_record(record::Started{.user = device_.get_user(),
+                                     .cause = cause,
+                                     .nat = profile.nat,
+                                     .has_state = has_state,
+                                     .is_silent_dropper = profile.is_silent_dropper});
   if (device_.get_state().boot_count == 1) {
     device_.add_record(describe_link(device_));
   }

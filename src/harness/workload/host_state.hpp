@@ -22,6 +22,9 @@ struct HostState {
   std::uint16_t outage_count = 1;
   /// The machine failed, and Host::restore_power is due.
   bool has_lost_power = false;
+  /// The last choice that the device has acknowledged. A login asks for it again, because the
+  /// checker follows the choice of each device.
+  Presence presence = Presence::online;
   bool is_superseded = false;
   bool has_changed_contacts = false;
   bool has_changed_profile = false;

@@ -15,9 +15,15 @@ constexpr std::uint8_t damaged_record = 0;
 /// Past it, the oldest visible choice is dropped, or else the oldest.
 constexpr std::size_t choices_max = 100;
 
+struct Entry {
+  UserId user{};
+  Presence presence{};
+  Epoch epoch{};
+};
+
 struct Choices {
   /// The oldest first.
-  std::vector<std::pair<UserId, Presence>> entries;
+  std::vector<Entry> entries;
   bool has_lost_choice = false;
 };
 
@@ -33,7 +39,7 @@ Choices parse_choices(ByteView record) {
   const auto add_choice = [&](const auto& choice) {
     const auto presence = static_cast<Presence>(choice.presence());
     if (to_underlying(presence) == choice.presence() && ChosenPresence::is_settable(presence)) {
-      choices.entries.emplace_back(UserId{choice.owner()}, presence);
+      choices.entries.push_back({UserId{choice.owner()}, presence, Epoch{choice.epoch()}});
     } else {
       choices.has_lost_choice = true;
     }
@@ -45,19 +51,19 @@ Choices parse_choices(ByteView record) {
 
 Presence find_choice(ByteView record, UserId user) {
   const Choices choices = parse_choices(record);
-  const auto entry = std::ranges::find(choices.entries, user, &std::pair<UserId, Presence>::first);
+  const auto entry = std::ranges::find(choices.entries, user, &Entry::user);
   if (entry != choices.entries.end()) {
-    return entry->second;
+    return entry->presence;
   }
   return choices.has_lost_choice ? Presence::invisible : Presence::online;
 }
 
-Bytes add_choice(ByteView record, UserId user, Presence presence) {
+Bytes add_choice(ByteView record, UserId user, Presence presence, Epoch epoch) {
   auto [entries, has_lost_choice] = parse_choices(record);
-  std::erase_if(entries, [&](const auto& entry) { return entry.first == user; });
+  std::erase_if(entries, [&](const auto& entry) { return entry.user == user; });
   while (entries.size() >= choices_max) {
     const auto visible = std::ranges::find_if(
-        entries, [](const auto& entry) { return entry.second != Presence::invisible; });
+        entries, [](const auto& entry) { return entry.presence != Presence::invisible; });
     has_lost_choice = has_lost_choice || visible == entries.end();
     entries.erase(visible == entries.end() ? entries.begin() : visible);
   }
@@ -65,18 +71,20 @@ Bytes add_choice(ByteView record, UserId user, Presence presence) {
   stored.set_format_version(format_version);
   stored.set_owner(to_underlying(user));
   stored.set_presence(to_underlying(presence));
+  stored.set_epoch(to_underlying(epoch));
   stored.set_has_lost_choice(has_lost_choice);
   for (const auto& entry : entries) {
     Choice& choice = *stored.add_earlier_choices();
-    choice.set_owner(to_underlying(entry.first));
-    choice.set_presence(to_underlying(entry.second));
+    choice.set_owner(to_underlying(entry.user));
+    choice.set_presence(to_underlying(entry.presence));
+    choice.set_epoch(to_underlying(entry.epoch));
   }
   return wire::serialize_message(stored);
 }
 
 }  // namespace
 
-void ChosenPresence::start_session(UserId user, bool was_invisible) {
+void ChosenPresence::start_session(UserId user, Epoch epoch, bool was_invisible) {
   // Only this object writes the record, and the store may return one that it will refuse.
   if (user_ == UserId{}) {
     record_ = context_.state_store.load_record(overlay::StateKey::presence).value_or(Bytes{});
@@ -85,7 +93,26 @@ void ChosenPresence::start_session(UserId user, bool was_invisible) {
     record_ = {damaged_record};
   }
   user_ = user;
+  epoch_ = epoch;
+  ++session_count_;
+  initial_presence_.reset();
   presence_ = find_choice(record_, user);
+}
+
+std::optional<Epoch> ChosenPresence::find_choice_epoch() const {
+  const Choices choices = parse_choices(record_);
+  const auto entry = std::ranges::find(choices.entries, user_, &Entry::user);
+  return entry != choices.entries.end() ? std::optional(entry->epoch) : std::nullopt;
+}
+
+void ChosenPresence::set_initial_presence(TimePoint now, Presence presence) {
+  presence_ = presence;
+  initial_presence_ = presence;
+  WaitingCommands& waiting = waiting_.get_mutable();
+  waiting.store_time = now;
+  waiting.deadline = std::min(waiting.deadline, now + command_timeout);
+  waiting.choices[user_] = {presence, epoch_};
+  flush_commands(now);
 }
 
 void ChosenPresence::set_presence(TimePoint now, CommandId id, Presence presence) {
@@ -94,7 +121,7 @@ void ChosenPresence::set_presence(TimePoint now, CommandId id, Presence presence
   waiting.deadline =
       std::min(waiting.deadline, context_.get_command_deadline(now) + overlay::storage_grace);
   waiting.ids.push_back(id);
-  waiting.choices[user_] = presence;
+  waiting.choices[user_] = {presence, epoch_};
 }
 
 void ChosenPresence::flush_commands(TimePoint now) {
@@ -104,18 +131,22 @@ void ChosenPresence::flush_commands(TimePoint now) {
   const WaitingCommands commands = std::move(waiting_.get_mutable());
   waiting_.reset();
   Bytes record = record_;
-  for (const auto& [user, presence] : commands.choices) {
-    record = add_choice(record, user, presence);
+  for (const auto& [user, choice] : commands.choices) {
+    record = add_choice(record, user, choice.first, choice.second);
   }
   is_writing_ = true;
   context_.state_store.commit_record(
       now, overlay::StateKey::presence, record, commands.deadline,
-      [this, record, ids = commands.ids](TimePoint time, const Result<>& result) {
+      [this, record, ids = commands.ids, session_count = session_count_](TimePoint time,
+                                                                         const Result<>& result) {
         is_writing_ = false;
         if (result || result.error().code == ErrorCode::outcome_unknown) {
           record_ = record;
+          if (session_count == session_count_) {
+            initial_presence_.reset();
+          }
         }
-        if (const Presence presence = find_choice(record_, user_);
+        if (const Presence presence = initial_presence_.value_or(find_choice(record_, user_));
             std::exchange(presence_, presence) != presence) {
           change_callback_(time);
         }

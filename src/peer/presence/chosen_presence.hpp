@@ -23,7 +23,11 @@ class ChosenPresence {
   }
 
   /// `was_invisible` is what the contact cache says of `user`. It counts if the record is missing.
-  void start_session(UserId user, bool was_invisible);
+  void start_session(UserId user, Epoch epoch, bool was_invisible);
+  /// Returns the epoch in which the session's user made the device's choice, if it holds one.
+  std::optional<Epoch> find_choice_epoch() const;
+  /// For the choice of a login. It takes effect at once, because the session has published nothing.
+  void set_initial_presence(TimePoint now, Presence presence);
   Presence get_presence() const { return presence_; }
   void set_presence(TimePoint now, CommandId id, Presence presence);
 
@@ -38,7 +42,7 @@ class ChosenPresence {
     TimePoint deadline = no_deadline;
     std::vector<CommandId> ids;
     /// The last choice of each user among them.
-    std::map<UserId, Presence> choices;
+    std::map<UserId, std::pair<Presence, Epoch>> choices;
   };
 
   overlay::Context& context_;
@@ -47,7 +51,11 @@ class ChosenPresence {
   Bytes record_;
   Lazy<WaitingCommands> waiting_;
   UserId user_{};
+  Epoch epoch_{};
+  std::uint32_t session_count_ = 0;
   Presence presence_ = Presence::online;
+  /// Of this session, until a later choice is stored. It holds even if its own write fails.
+  std::optional<Presence> initial_presence_;
   bool is_writing_ = false;
 };
 

@@ -21,7 +21,10 @@ PresenceClient::PresenceClient(overlay::Context& context, overlay::DirectoryServ
       cache_(context, book_),
       connection_(context, directory, attachments, port_, *this),
       synchronizer_(context, directory, book_, cache_, connection_, own_record_),
-      chosen_presence_(context, [this](TimePoint now) { handle_presence_changed(now); }) {}
+      chosen_presence_(context, [this](TimePoint now) {
+        directory_.store_presence(now, chosen_presence_.get_presence());
+        handle_presence_changed(now);
+      }) {}
 
 void PresenceClient::handle_command(TimePoint now, CommandId id, const Command& command) {
   if (command.kind == CommandKind::set_presence) {
@@ -48,6 +51,31 @@ void PresenceClient::set_presence(TimePoint now, CommandId id, Presence presence
     return;
   }
   chosen_presence_.set_presence(now, id, presence);
+}
+
+void PresenceClient::choose_session_presence(TimePoint now, const overlay::SessionInfo& session) {
+  const crypto::TicketClaims& claims = session.ticket.claims;
+  chosen_presence_.start_session(claims.user, claims.epoch,
+                                 book_.get_header().is_owner_invisible != 0);
+  const bool has_account_choice = presence::ChosenPresence::is_settable(session.chosen_presence);
+  const Presence account_presence = has_account_choice ? session.chosen_presence : Presence::online;
+  const Presence device_presence = chosen_presence_.get_presence();
+  const std::optional<Epoch> device_epoch = chosen_presence_.find_choice_epoch();
+  // The later choice wins. An `invisible` of unknown age wins too, because that error reveals
+  // nothing.
+  const bool is_device_choice_kept =
+      !has_account_choice || (device_epoch && *device_epoch >= session.presence_epoch) ||
+      (device_presence == Presence::invisible && device_epoch.value_or(Epoch{}) == Epoch{});
+  const std::optional<Presence> command_presence =
+      session.is_resumed ? std::nullopt : std::exchange(initial_presence_, std::nullopt);
+  const Presence presence =
+      command_presence.value_or(is_device_choice_kept ? device_presence : account_presence);
+  if (presence != device_presence || (command_presence && presence != account_presence)) {
+    chosen_presence_.set_initial_presence(now, presence);
+  }
+  if (presence != account_presence) {
+    directory_.store_presence(now, presence);
+  }
 }
 
 void PresenceClient::handle_presence_changed(TimePoint now) {
@@ -126,8 +154,7 @@ void PresenceClient::handle_change(TimePoint now, overlay::Change change) {
       change == signed_in && session != nullptr) {
     synchronizer_.start_session(now, *session);
     synchronizer_.schedule_key_check(now);
-    chosen_presence_.start_session(session->ticket.claims.user,
-                                   book_.get_header().is_owner_invisible != 0);
+    choose_session_presence(now, *session);
     connection_.start_session(now);
     handle_presence_changed(now);
   } else if (change == attachments_changed) {

@@ -23,6 +23,9 @@ class PresenceClient final : public overlay::Component,
   /// `command.user` is normalized; for list_contacts it is the device's own user, if it has one.
   void handle_command(TimePoint now, CommandId id, const Command& command);
 
+  /// Takes the choice of a sign_in command, which applies if that login succeeds.
+  void set_initial_presence(std::optional<Presence> presence) { initial_presence_ = presence; }
+
   /// Returns the presence that the user has chosen, or `offline` without a session.
   Presence get_presence() const;
 
@@ -65,6 +68,8 @@ class PresenceClient final : public overlay::Component,
   std::vector<overlay::SeenSession> handle_updates(TimePoint now,
                                                    const std::vector<presence::Update>& updates);
   void set_presence(TimePoint now, CommandId id, Presence presence);
+  /// Reconciles the choices of the sign_in command, the device and the account.
+  void choose_session_presence(TimePoint now, const overlay::SessionInfo& session);
   void handle_presence_changed(TimePoint now);
 
   overlay::Context& context_;
@@ -76,6 +81,8 @@ class PresenceClient final : public overlay::Component,
   presence::OwnRecord own_record_;
   presence::ListSynchronizer synchronizer_;
   presence::ChosenPresence chosen_presence_;
+  /// Of the latest sign_in command, until its session starts.
+  std::optional<Presence> initial_presence_;
   std::optional<UserId> call_party_;
   presence::Version call_party_version_;
   /// When the subscription of call_party_ is due; no_deadline once it has been made.

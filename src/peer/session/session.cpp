@@ -196,6 +196,8 @@ void Session::report_unconfirmed_sign_in(TimePoint now, const std::string& user_
 }
 
 void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
+  // A repeated sign-in can be granted the same session, whose numbers must not start again.
+  const std::uint32_t presence_sequence = active_ ? active_->presence_sequence : 0;
   if (active_ && active_->info.user_name == get_user_name()) {
     replace_session(now);
   } else if (active_) {
@@ -206,8 +208,12 @@ void Session::handle_grant(TimePoint now, const directory::SignInGrant& grant) {
                     {.user_name = get_user_name(),
                      .ticket = grant.ticket,
                      .supernodes = {grant.supernodes.begin(), grant.supernodes.end()},
-                     .list_version = grant.list_version},
+                     .list_version = grant.list_version,
+                     .chosen_presence = grant.chosen_presence,
+                     .is_resumed = !grant.device,
+                     .presence_epoch = grant.presence_epoch},
                     grant.supernode_count});
+  active_->presence_sequence = presence_sequence;
   context_.links.set_ticket(&active_->info.ticket);
   plan_renewal(now);
   context_.emit_event(

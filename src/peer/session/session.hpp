@@ -76,6 +76,7 @@ class Session final : public overlay::Component,
                              overlay::Callback<overlay::RingPermit> callback) override {
     send_permit_request(now, caller, std::move(callback), answer_schedule);
   }
+  void store_presence(TimePoint now, Presence presence) override;
   void fetch_location_hint(TimePoint now, UserId user,
                            overlay::Callback<overlay::Location> callback) override;
   void fetch_supernodes(TimePoint now, const overlay::AddressList& attachments, bool needs_partners,
@@ -97,6 +98,12 @@ class Session final : public overlay::Component,
     std::uint32_t supernode_count = 0;
     std::uint32_t write_sequence = 0;
     std::uint32_t hint_sequence = 0;
+    std::uint32_t presence_sequence = 0;
+    /// The latest choice, until the directory has confirmed it; otherwise `offline`.
+    Presence unstored_presence = Presence::offline;
+    /// A request of store_presence, or the delay after it, is in progress.
+    bool is_storing_presence = false;
+    std::uint8_t presence_failure_count = 0;
     std::uint8_t unconfirmed_hint_count = 0;
     bool has_unsettled_write = false;
   };
@@ -104,6 +111,7 @@ class Session final : public overlay::Component,
   enum class RequestKind : std::uint8_t { read, write, sign_out };
 
   AccountCommands& get_account_commands();
+  void send_unstored_presence(TimePoint now);
   Result<> start_command(TimePoint now, CommandId id, const Command& command);
   /// Replies when the record is erased and the directory has been told.
   void sign_out(TimePoint now, CommandId id);

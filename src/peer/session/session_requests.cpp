@@ -1,6 +1,7 @@
 // The requests of a signed-in Session, and the conversion of their responses.
 #include <fmt/core.h>
 
+#include "base/backoff.hpp"
 #include "crypto/user_name.hpp"
 #include "peer/session/errors.hpp"
 #include "peer/session/session.hpp"
@@ -14,6 +15,9 @@ namespace proto = directory::proto;
 
 /// A caller asks again several times a second, so longer retransmission would only add load.
 constexpr Duration location_hint_timeout = 1800ms;
+/// Choices that follow each other faster share one request.
+constexpr Duration presence_store_interval = 250ms;
+constexpr Backoff presence_store_backoff{.initial = 1s, .maximum = 30s};
 
 /// Returns a callback that passes on an error, or the response as `convert(now, response)` gives
 /// it.
@@ -153,6 +157,9 @@ void Session::send_request(TimePoint now, proto::SessionRequest request, TimePoi
     request.set_sequence(active_->hint_sequence);
     options.attempt_kind = overlay::AttemptKind::reattach;
     context_.observer.handle_trace(overlay::DirectoryAttemptStarted{*options.attempt_kind});
+  } else if (request.has_store_presence() || request.has_sign_out()) {
+    request.set_chosen_presence(to_underlying(active_->unstored_presence));
+    request.set_sequence(++active_->presence_sequence);
   } else if (request.has_report_role() || request.has_get_access() ||
              request.has_validate_session() || request.get_page().offset() > 0) {
     options.schedule = background_schedule;
@@ -267,6 +274,49 @@ void Session::poll_notices(TimePoint now, std::optional<UserId> call_party,
   };
   send_request(now, std::move(request), now + command_timeout,
                adapt_callback(std::move(callback), convert), {poll_schedule});
+}
+
+void Session::store_presence(TimePoint now, Presence presence) {
+  if (active_) {
+    active_->unstored_presence = presence;
+    if (!active_->is_storing_presence) {
+      send_unstored_presence(now);
+    }
+  }
+}
+
+// It bypasses the queue, whose commands it would delay during an outage.
+void Session::send_unstored_presence(TimePoint now) {
+  active_->is_storing_presence = active_->unstored_presence != Presence::offline;
+  if (!active_->is_storing_presence) {
+    return;
+  }
+  const auto is_same_session = [this, id = active_->credential.id] {
+    return active_ && active_->credential.id == id;
+  };
+  proto::SessionRequest request;
+  request.mutable_store_presence();
+  send_request(now, std::move(request), now + command_timeout,
+               [this, is_same_session, presence = active_->unstored_presence](
+                   TimePoint now, const Result<proto::Response>& result) {
+                 if (!is_same_session()) {
+                   return;
+                 }
+                 Duration delay = presence_store_interval;
+                 std::uint8_t& failure_count = active_->presence_failure_count;
+                 if (!result) {
+                   delay = result.error().retry_after +
+                           presence_store_backoff.draw_delay(context_.random, failure_count);
+                 } else if (active_->unstored_presence == presence) {
+                   active_->unstored_presence = Presence::offline;
+                 }
+                 failure_count = result ? 0 : std::min(failure_count + 1, UINT8_MAX);
+                 timers_.schedule_callback(now + delay, [this, is_same_session](TimePoint time) {
+                   if (is_same_session()) {
+                     send_unstored_presence(time);
+                   }
+                 });
+               });
 }
 
 void Session::fetch_location_hint(TimePoint now, UserId user,

@@ -46,6 +46,7 @@ std::optional<Failure> read_reply_status(wire::Reader& reader) {
 void write_grant(wire::Writer& writer, const SignInGrant& grant) {
   crypto::write_ticket(writer, grant.ticket);
   writer.write(grant.session, grant.list_version, grant.supernode_count, grant.key_id,
+               grant.chosen_presence, grant.presence_epoch,
                static_cast<std::uint8_t>(grant.supernodes.size()));
   for (const Address& supernode : grant.supernodes) {
     writer.write(supernode);
@@ -65,7 +66,9 @@ std::optional<SignInGrant> parse_grant(ByteView body) {
                     .session = reader.read<Credential>(),
                     .list_version = reader.read<std::uint32_t>(),
                     .supernode_count = reader.read<std::uint32_t>(),
-                    .key_id = reader.read<std::uint32_t>()};
+                    .key_id = reader.read<std::uint32_t>(),
+                    .chosen_presence = reader.read<Presence>(),
+                    .presence_epoch = reader.read<Epoch>()};
   grant.supernodes.resize(reader.read<std::uint8_t>());
   for (Address& supernode : grant.supernodes) {
     supernode = reader.read_address();

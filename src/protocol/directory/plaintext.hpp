@@ -65,11 +65,15 @@ struct SignInGrant {
   AddressSample supernodes;
   /// get_key_prefix of the directory key whose generation has issued the secrets and the ticket.
   std::uint32_t key_id = 0;
+  /// The account's; `offline` until the first choice.
+  Presence chosen_presence = Presence::offline;
+  /// Of the session that stored chosen_presence. 0 in the grant of a resume.
+  Epoch presence_epoch{};
 };
 
 inline constexpr std::size_t grant_reply_size_max =
-    2 + crypto::ticket_size_max + 2 * sizeof(Credential) + 3 * sizeof(std::uint32_t) +
-    sample_size_max * wire::address_size;
+    3 + crypto::ticket_size_max + 2 * sizeof(Credential) + 3 * sizeof(std::uint32_t) +
+    sizeof(Epoch) + sample_size_max * wire::address_size;
 
 struct Failure {
   ErrorCode code{};

@@ -49,6 +49,9 @@ std::size_t get_reply_size_max(const Request& request) {
 }
 
 bool is_session_request_valid(UserId user, const Request& request) {
+  if (request.chosen_presence() > to_underlying(Presence::invisible)) {
+    return false;
+  }
   switch (request.operation_case()) {
     case Request::kChangeLists:
       return std::cmp_less_equal(request.change_lists().changes_size(), changes_per_write_max) &&
