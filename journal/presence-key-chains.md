@@ -22,4 +22,4 @@ The grant's version was first stored without the restore offset, which withheld 
 **Cost, not measured.** A presence waits up to 2 s after a second revocation. Watchers of a user who alternates additions and removals ask the owner.
 If the grant that exhausts a chain (one in 32) loses its reply, the new contact sees `offline` until the owner reaches the directory.
 
-**Open.** A late copy of a list read can still replace the presence salt. Watchers now ask the owner for the key, but the request has no sequence number.
+A late copy of a list read could also [replace the presence salt](bug-late-list-read-replaces-presence-key.md).

@@ -126,6 +126,8 @@ struct ContactList {
   std::uint32_t epoch_floor = 0;
   /// No earlier than the last change of the lists. See LossCut.
   std::uint32_t log_position = 0;
+  /// A retired key of the directory derives own_presence_key. See replace_presence_key.
+  bool has_retired_presence_key = false;
 };
 
 struct ListChangeResult {
@@ -200,6 +202,9 @@ class DirectoryService {
   /// Stores `presence` with the account, and repeats the request until it succeeds or the session
   /// ends.
   virtual void store_presence(TimePoint /*now*/, Presence /*presence*/) {}
+
+  /// A write, after which a read of the lists gives the new key.
+  virtual void replace_presence_key(TimePoint /*now*/, Callback<> /*callback*/) {}
 
   /// `kind` is add_contact, remove_contact, block_user or unblock_user.
   virtual void change_list(TimePoint now, CommandKind kind, const std::string& user_name,

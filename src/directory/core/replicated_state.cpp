@@ -253,6 +253,12 @@ void ReplicatedState::apply_command(TimePoint now, const proto::Command& command
         row.hint = read_field<LocationHint>(command.update_hint());
       }
       break;
+    case proto::Command::kReplacePresenceSalt:
+      if (command.sequence() > row.write_sequence) {
+        apply_write(row, command);
+        apply_presence_salt(row, command.replace_presence_salt());
+      }
+      break;
     case proto::Command::kSetPresenceSalt:
       apply_presence_salt(row, command.set_presence_salt());
       break;

@@ -33,6 +33,10 @@ bool is_write_unapplied(const SessionRow& row, const Request& request) {
          row.previous_write_sequence != static_cast<std::uint8_t>(request.sequence());
 }
 
+bool is_first_page(const proto::PageRequest& page) {
+  return page.offset() == 0 && !page.is_block_list();
+}
+
 void describe_last_loss(const VersionOffsets& offsets, proto::Response& response) {
   response.set_epoch_floor(offsets.latest);
   response.set_previous_floor(offsets.cut.previous_floor);
@@ -195,15 +199,21 @@ proto::Command SessionService::build_command(TimePoint now,
                                                : build_verifier_change(request.change_password());
       break;
     case Request::kGetPage:
-      // Only the owner's read replaces the key, because its device must learn the new one.
-      if (request.get_page().offset() == 0 && !request.get_page().is_block_list()) {
-        if (const auto salt = find_new_presence_salt(pending.session.user)) {
-          command.set_set_presence_salt(*salt);
-        } else if (has_outdated_offset(pending.session.user)) {
-          command.mutable_raise_version_offset();
-        }
+      // Every copy has the same effect, once for each floor, and the owner reads under each floor.
+      if (is_first_page(request.get_page()) && has_outdated_offset(pending.session.user)) {
+        command.mutable_raise_version_offset();
       }
       break;
+    case Request::kReplacePresenceKey: {
+      const auto lock = context_.state.lock_for_reading();
+      if (const auto salt = find_new_presence_salt(pending.session.user)) {
+        command.set_replace_presence_salt(*salt);
+      } else {
+        // It uses up the sequence number.
+        command.mutable_change_lists();
+      }
+      break;
+    }
     case Request::kSignOut:
       command.mutable_sign_out();
       command.set_chosen_presence(request.chosen_presence());
@@ -253,7 +263,6 @@ std::optional<std::uint64_t> SessionService::find_new_presence_salt(UserId user)
     return std::nullopt;
   }
   const std::uint64_t salt = context_.authority.derive_presence_salt(keys.generations[0], user);
-  const auto lock = context_.state.lock_for_reading();
   const auto lists = context_.state.get_accounts().find_page(user, {});
   return lists && lists->owner.presence_salt != salt ? std::optional(salt) : std::nullopt;
 }
@@ -359,7 +368,13 @@ SessionService::Outcome SessionService::evaluate_request(TimePoint now,
       return require_account(load_lists().get_change_results(request.change_lists()))
           .map(add_position);
     case Request::kGetPage:
-      return require_account(load_lists().get_page(request.get_page())).map(add_position);
+      return require_account(load_lists().get_page(request.get_page()))
+          .map(add_position)
+          .map([&](proto::Response page) {
+            page.set_has_retired_presence_key(is_first_page(request.get_page()) &&
+                                              find_new_presence_salt(row.user));
+            return page;
+          });
     case Request::kGetAccess:
       return require_account(
           load_lists().get_access(UserId{request.get_access()}, request.access_key_version()));

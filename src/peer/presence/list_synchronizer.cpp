@@ -27,6 +27,8 @@ constexpr Rate delayed_list_rate{.units_per_second = listed_contacts_max / (comm
                                  .burst_units = listed_contacts_max};
 /// Each replaced key makes the user's contacts read theirs, so a rotation is spread over this time.
 constexpr Duration key_check_interval_max = 24h;
+/// Replicas that disagree about a rotation would otherwise cause a loop of reads and writes.
+constexpr Rate key_replacement_rate{.units_per_second = 1.0 / 60, .burst_units = 3};
 
 void sort_by_name(std::vector<overlay::ContactEntry>& contacts) {
   std::ranges::sort(contacts, {}, &overlay::ContactEntry::user_name);
@@ -130,11 +132,6 @@ void ListSynchronizer::list_contacts(TimePoint now, CommandId id, const std::str
       send_list_reply(id, list->contacts, {.blocked_users = std::move(list->blocked_users)});
       return;
     }
-    // After a rotation, the unanswered read may have replaced the own presence key.
-    if (generation == generation_ && list.error().code == ErrorCode::unavailable &&
-        directory_.get_session() != nullptr && context_.config.network.serial != 0) {
-      schedule_list_read(time + context_.random.draw_duration({}, read_backoff_base));
-    }
     const bool is_offline = list.error().code == ErrorCode::unavailable ||
                             (directory_.get_session() == nullptr && directory_.is_signing_in());
     if (!is_offline || generation != generation_ || !try_reply_from_cache(id, *cached)) {
@@ -217,7 +214,22 @@ void ListSynchronizer::set_own_access(TimePoint now, const OwnAccess& access) {
   }
 }
 
+// The read runs once the outcome is settled, so the owner learns the key of every copy that
+// commits.
+void ListSynchronizer::replace_presence_key(TimePoint now) {
+  directory_.replace_presence_key(
+      now, [this, generation = generation_](TimePoint time, const Result<>& /*result*/) {
+        if (generation == generation_) {
+          schedule_list_read(time);
+        }
+      });
+}
+
 void ListSynchronizer::handle_list(TimePoint now, overlay::ContactList list) {
+  if (list.has_retired_presence_key &&
+      key_replacement_limiter_.try_consume(now, key_replacement_rate)) {
+    replace_presence_key(now);
+  }
   set_own_access(now, {list.epoch_floor, list.list_version, list.own_presence_key});
   if (std::exchange(may_lack_change_, false) || !is_book_current()) {
     own_record_.record_unknown_grants();

@@ -56,6 +56,7 @@ class ListSynchronizer {
   void send_list_reply(CommandId id, const std::vector<overlay::ContactEntry>& contacts,
                        Reply reply);
   void read_list(TimePoint now);
+  void replace_presence_key(TimePoint now);
   void read_access(TimePoint now, const std::vector<UserId>& users);
   void handle_list(TimePoint now, overlay::ContactList list);
   void handle_change_result(TimePoint now, CommandKind kind, const std::string& user_name,
@@ -86,6 +87,7 @@ class ListSynchronizer {
   TimePoint loss_read_time_ = no_deadline;
   RateLimiter loss_limiter_;
   RateLimiter access_limiter_;
+  RateLimiter key_replacement_limiter_;
   /// Counts the contacts of list_contacts commands that have waited for their start.
   RateLimiter delayed_list_limiter_;
   /// Shared by the open list_contacts commands.

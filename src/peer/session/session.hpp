@@ -77,6 +77,7 @@ class Session final : public overlay::Component,
     send_permit_request(now, caller, std::move(callback), answer_schedule);
   }
   void store_presence(TimePoint now, Presence presence) override;
+  void replace_presence_key(TimePoint now, overlay::Callback<> callback) override;
   void fetch_location_hint(TimePoint now, UserId user,
                            overlay::Callback<overlay::Location> callback) override;
   void fetch_supernodes(TimePoint now, const overlay::AddressList& attachments, bool needs_partners,

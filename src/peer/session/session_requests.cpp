@@ -86,7 +86,8 @@ overlay::ContactList convert_lists(TimePoint /*now*/, const proto::Response& res
       .own_presence_key = convert_presence_key(response.own_access()),
       .blocked_users = {response.blocked_names().begin(), response.blocked_names().end()},
       .epoch_floor = response.epoch_floor(),
-      .log_position = response.log_position()};
+      .log_position = response.log_position(),
+      .has_retired_presence_key = response.has_retired_presence_key()};
   for (const proto::Access& access : response.contacts()) {
     list.contacts.push_back(
         {access.user_name(),
@@ -397,6 +398,16 @@ void Session::fetch_contact_access(TimePoint now, UserId contact, std::uint32_t 
   };
   send_request(now, std::move(request), now + command_timeout,
                adapt_callback(std::move(callback), convert));
+}
+
+void Session::replace_presence_key(TimePoint now, overlay::Callback<> callback) {
+  proto::SessionRequest request;
+  request.mutable_replace_presence_key();
+  const auto convert = [](TimePoint /*now*/, const proto::Response& /*response*/) {
+    return Result<>();
+  };
+  queue_.add_request(now, std::move(request), now + command_timeout,
+                     adapt_callback(std::move(callback), convert));
 }
 
 void Session::change_list(TimePoint now, CommandKind kind, const std::string& user_name,

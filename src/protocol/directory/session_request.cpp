@@ -25,7 +25,7 @@ constexpr std::size_t evidence_size_max = 26 + listing_queries_max;
 
 bool is_write(const Request& request) {
   return request.has_change_lists() || request.has_update_profile() ||
-         request.has_change_password();
+         request.has_change_password() || request.has_replace_presence_key();
 }
 
 std::size_t get_reply_size_max(const Request& request) {

@@ -122,6 +122,7 @@ proto::Response make_largest_response(std::size_t contact_count, std::size_t nam
   }
   response.set_contact_count(contacts_max);
   response.set_blocked_count(blocked_users_max);
+  response.set_has_retired_presence_key(true);
   return response;
 }
 

@@ -60,6 +60,26 @@ struct AddedContactTest : WholePeerTest {
   }();
 };
 
+// The directory orders the additions as carl, dan. Ann gets their replies as dan, carl.
+TEST_F(AddedContactTest, RetriedAdditionDoesNotHideAnotherNewContact) {
+  cluster.import_account({.name = "carl"}, password);
+  ASSERT_FALSE(dan->run_command({add_contact, "ann"}).error);
+  network.run_for(6s);
+  network.filter = [this](const Packet& packet) {
+    return packet.destination.address != ann->host.address;
+  };
+  ann->submit_command({add_contact, "carl"});
+  network.run_for(1s);
+  ASSERT_FALSE(dan->run_command({list_contacts}).error);
+  network.run_for(2s);
+  // The first reply is that to the addition of carl.
+  ASSERT_EQ(ann->run_command({add_contact, "dan"}).error.value().code, ErrorCode::outcome_unknown);
+  ann->submit_command({add_contact, "carl"});
+  network.filter = nullptr;
+  network.run_for(presence_lag_max);
+  EXPECT_EQ(list_presences_shown_to_dan(), std::vector{Presence::online});
+}
+
 TEST_F(AddedContactTest, ListReadDoesNotShowThePresenceFromBeforeInvisible) {
   EXPECT_FALSE(dan->run_command({add_contact, "ann"}).error);
   network.run_for(5s);

@@ -14,12 +14,18 @@ void set_generations(DirectoryCluster& cluster, std::vector<directory::KeyGenera
   }
 }
 
-TEST(PresenceKeyRotationTest, OwnersNextReadReplacesTheKeyOnceTheOldKeysAreRetired) {
+TEST(PresenceKeyRotationTest, OwnerReplacesTheKeyOnceTheOldKeysAreRetired) {
   DirectoryWorld world;
   DirectoryCluster& cluster = world.cluster;
   const directory::Authority leaked(cluster.suite, cluster.keys);
   const auto fetch_key = [&] {
-    return DirectoryWorld::fetch_list(world.add_signed_in_device("ann")).value().own_presence_key;
+    SessionDevice& device = world.add_signed_in_device("ann");
+    if (DirectoryWorld::fetch_list(device).value().has_retired_presence_key) {
+      EXPECT_TRUE(device.run_request<void>(&peer::Session::replace_presence_key));
+    }
+    const overlay::ContactList list = DirectoryWorld::fetch_list(device).value();
+    EXPECT_FALSE(list.has_retired_presence_key);
+    return list.own_presence_key;
   };
   const std::uint32_t old_version = fetch_key().version;
   const auto next_generation = directory::derive_key_generation(cluster.suite, {2});
@@ -61,6 +67,7 @@ TEST(PresenceKeyRotationTest, IdleDeviceReplacesItsKeyWithinADay) {
 TEST_F(WholePeerTest, ContactsFollowAPresenceKeyThatARotationHasReplaced) {
   set_generations(cluster, cluster.keys.generations);
   ASSERT_FALSE(ann->run_command({CommandKind::list_contacts}).error);
+  network.run_for(1s);
   ASSERT_NE(
       directory::AccountStore(cluster.replicas[0].store).find_account("ann").value().presence_salt,
       0);
@@ -68,17 +75,46 @@ TEST_F(WholePeerTest, ContactsFollowAPresenceKeyThatARotationHasReplaced) {
   EXPECT_EQ(get_shown_presence(*bob), Presence::busy);
 }
 
-TEST_F(WholePeerTest, OwnerLearnsItsNewKeyThoughTheReplyToItsReadIsLost) {
+TEST_F(WholePeerTest, OwnerLearnsItsNewKeyThoughTheReplyToItsWriteIsLost) {
   cluster.config.network.serial = 1;
   ann = &add_peer("ann", SupernodeMode::never);
   network.run_for(15s);
   set_generations(cluster, cluster.keys.generations);
+  ASSERT_FALSE(ann->run_command({CommandKind::list_contacts}).error);
   network.filter = [&](const Packet& packet) { return !cluster.is_replica(packet.source); };
-  ASSERT_TRUE(ann->run_command({CommandKind::list_contacts}).is_cached);
+  network.run_for(reply_deadline);
+  ASSERT_NE(
+      directory::AccountStore(cluster.replicas[0].store).find_account("ann").value().presence_salt,
+      0);
   network.filter = nullptr;
   const PeerDevice& new_device = add_peer("bob", SupernodeMode::never);
   network.run_for(presence_lag_max);
   EXPECT_EQ(std::ranges::count(new_device.events, Presence::online, &Event::presence), 1);
+}
+
+TEST_F(WholePeerTest, LateCopyOfAListReadReplacesNoKey) {
+  std::vector<Packet> copies;
+  network.filter = [&](const Packet& packet) {
+    if (packet.source == ann->host.address && cluster.is_replica(packet.destination.address)) {
+      copies.push_back(packet);
+    }
+    return true;
+  };
+  ASSERT_FALSE(ann->run_command({CommandKind::list_contacts}).error);
+  network.filter = nullptr;
+  network.run_for(10s);
+  const directory::AccountStore accounts(cluster.replicas[0].store);
+  const std::uint32_t old_version = accounts.find_account("ann").value().presence_key_version;
+  set_generations(cluster, cluster.keys.generations);
+  ASSERT_FALSE(copies.empty());
+  for (const Packet& packet : copies) {
+    network.send_packet(packet);
+  }
+  network.run_for(10s);
+  EXPECT_EQ(accounts.find_account("ann").value().presence_key_version, old_version);
+  ASSERT_FALSE(bob->run_command({CommandKind::list_contacts}).error);
+  choose_presence(Presence::busy);
+  EXPECT_EQ(get_shown_presence(*bob), Presence::busy);
 }
 
 }  // namespace
