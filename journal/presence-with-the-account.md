@@ -13,12 +13,12 @@ of the store, and the client knows it before its first publication. `sign_in` ma
   succeeds, and `sign_out` carries a choice that is not yet confirmed.
 
 **Which choice wins.** The first rule let the account's win at a login. `SequentialModelTest` refuted it: a repeated `sign_in` undid a choice
-that had not reached the account. Both now carry the epoch of their session, and the later wins, or the device's at a tie or a resume. Version 0.2 stored
+that had not reached the account. Both now carry the epoch of their session, and the later wins, or the device's at a tie. At a resume only the account's `invisible`
+is compared, for a device that was killed before it had stored the choice of its login. Version 0.2 stored
 no epoch, so its choice yields only to one that the account has got since, and its `invisible` never does.
 
 **Tests.** `NewDeviceTest`. `InvisibleUserStaysInvisible` was an expected failure.
 
-**Cost.** One log command and one account write for each change of presence, at most four a second for a user, a few bytes in a grant, and an account read in the login of a user who has made a choice.
+**Cost.** One log command and one account write for each change of presence, at most four a second for a user, a few bytes in a grant, and an account read in the login of a user who has made a choice, or the resume of an invisible one.
 
-**By reasoning, not tested.** A device with an earlier visible choice that is killed between the grant of a login and the next disk write
-resumes with that earlier choice. The simulated workload names the presence in each login, so only the tests above cover inheritance.
+The simulated workload names the presence in each login, so only the tests above cover inheritance.

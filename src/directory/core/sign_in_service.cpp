@@ -344,6 +344,9 @@ void SignInService::send_grants(std::span<const GrantedSignIn> granted) {
     extend_sample(grant.supernodes, sign_in->supernodes);
     if (const auto id = sign_in->new_device_id) {
       grant.device = {*id, context_.authority.derive_device_secret(generation, {row.user, *id})};
+    }
+    // A resume reads no account, unless a device that missed the choice would reveal its user.
+    if (grant.device || grant.chosen_presence == Presence::invisible) {
       grant.presence_epoch = find_presence_epoch(context_.state, row);
     }
     ++(grant.device ? context_.statistics.password_sign_in_count
