@@ -16,6 +16,11 @@ had stopped all failed with `blocked` in 3 to 6 ms. An account that was not bloc
 blocked user do not fit in a message. A record of an invisible user without supernodes would cut the route of takeover notices. Either
 leaves two other ways to the same account: a subscription shows that the record is live, and a call router says whether it holds the user.
 
+**Decided, not yet in the product.** Only mutual contacts ring an invisible user; others get the offline result with the same timing. That user
+publishes no record, and the directory withholds its hint, epoch and takeover notices from others. A call to it then needs the directory's hint.
+For such a call to work without the directory, witnesses would need the invisible flag, proof that the caller is a mutual contact, and the callee's
+supernodes, and would have to answer everyone else as for a user who has signed out.
+
 **Test.** `UnexpectedInputTest.ExpectedFailureLookupOfABlockedAccountMissesAnInvisibleUser`.
 
 An invisible user was also `online` after a sign-in on a new device. That is [fixed](presence-with-the-account.md).

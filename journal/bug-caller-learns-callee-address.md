@@ -12,7 +12,8 @@ reserves the standby in the caller's stead, so a lost relay still costs no gap. 
 supernodes on port 443.
 
 Only the callee is restricted: two ends that each use only their own relays share none. So a callee that runs a
-supernode can learn the address of a relay-only caller, which chose to dial it.
+supernode can learn the address of a relay-only caller, which chose to dial it. That is open
+(`ExpectedFailureRelayOnlyCallerSendsNothingToTheCalleesSupernodes`); the two ends would have to chain their own relays, for signals too.
 
 **Test.** `AddressPrivacyTest` and `RelayOnlyCalleeTest`.
 

@@ -107,6 +107,22 @@ struct RelayOnlyCalleeTest : AddressPrivacyTest {
   ~RelayOnlyCalleeTest() override { EXPECT_EQ(leaked_datagram_count, 0); }
 };
 
+// journal/bug-caller-learns-callee-address.md. The callee may run the supernodes that it names.
+TEST_F(RelayOnlyCalleeTest, ExpectedFailureRelayOnlyCallerSendsNothingToTheCalleesSupernodes) {
+  const overlay::AddressList callee_supernodes = list_supernodes(3);
+  int datagram_count = 0;
+  is_lost = [&](const Packet& packet) {
+    if (packet.source == caller.host.address) {
+      datagram_count +=
+          static_cast<int>(std::ranges::count(callee_supernodes, packet.destination.address));
+    }
+    return false;
+  };
+  connect_call();
+  stream_audio(1s);
+  EXPECT_EQ(datagram_count, 0);
+}
+
 TEST_F(RelayOnlyCalleeTest, KeepsAStandbyWhileOneRelayAfterAnotherIsLost) {
   connect_call();
   for (int index = 0; index < 3; ++index) {
