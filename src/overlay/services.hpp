@@ -59,7 +59,7 @@ struct SessionInfo {
   /// The account's at sign-in; `offline` until the first choice.
   Presence chosen_presence = Presence::offline;
   bool is_resumed = false;
-  /// Of the session that stored chosen_presence; 0 after a resume.
+  /// Of the session that stored chosen_presence. See SignInGrant::presence_epoch.
   Epoch presence_epoch{};
 };
 
@@ -204,7 +204,7 @@ class DirectoryService {
   virtual void store_presence(TimePoint /*now*/, Presence /*presence*/) {}
 
   /// A write, after which a read of the lists gives the new key.
-  virtual void replace_presence_key(TimePoint /*now*/, Callback<> /*callback*/) {}
+  virtual void replace_presence_key(TimePoint now, Callback<> callback) = 0;
 
   /// `kind` is add_contact, remove_contact, block_user or unblock_user.
   virtual void change_list(TimePoint now, CommandKind kind, const std::string& user_name,

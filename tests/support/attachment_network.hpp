@@ -248,6 +248,7 @@ struct AttachmentPeer final : Node,
   void fetch_contact_list(TimePoint, overlay::Callback<overlay::ContactList>) override {}
   void fetch_contact_access(TimePoint, UserId, std::uint32_t,
                             overlay::Callback<overlay::ContactAccess>) override {}
+  void replace_presence_key(TimePoint, overlay::Callback<>) override {}
   void change_list(TimePoint, CommandKind, const std::string&,
                    overlay::Callback<overlay::ListChangeResult>) override {}
 

@@ -79,6 +79,11 @@ class PresenceDirectory final : public overlay::DirectoryService {
         {account.get_reported_list_version(), get_key(session->user_name), get_access(user_name)});
   }
 
+  void replace_presence_key(TimePoint /*now*/, overlay::Callback<> /*callback*/) override {
+    // No list of this directory has a retired presence key.
+    CEDARLINE_CHECK(false);
+  }
+
   void handle_timeout(TimePoint now) {
     while (poll_timeout() <= now) {
       results_.extract(results_.begin()).mapped()(now);

@@ -67,7 +67,7 @@ struct SignInGrant {
   std::uint32_t key_id = 0;
   /// The account's; `offline` until the first choice.
   Presence chosen_presence = Presence::offline;
-  /// Of the session that stored chosen_presence. 0 in the grant of a resume.
+  /// Of the session that stored chosen_presence. 0 for a resume, unless that is `invisible`.
   Epoch presence_epoch{};
 };
 
