@@ -61,13 +61,18 @@ bool StandingTable::evaluate_votes(Duration time, Record& record, const Claims& 
     return std::ranges::count(record.votes, outcome, &Vote::outcome);
   };
   // Congestion and partitions also cause silence, and neither may cost the clients their supernode.
-  const std::size_t failure_count =
-      count_votes(AuditOutcome::drops) +
-      (claims.client_count < complaints_max ? count_votes(AuditOutcome::silent) : 0);
+  if (claims.client_count >= complaints_max) {
+    std::erase_if(record.votes,
+                  [](const Vote& vote) { return vote.outcome == AuditOutcome::silent; });
+  }
+  const std::size_t failure_count = std::ranges::count_if(record.votes, [&](const Vote& vote) {
+    return vote.outcome == AuditOutcome::drops || (vote.outcome == AuditOutcome::silent &&
+                                                   vote.auditor_client_count > claims.client_count);
+  });
   const std::size_t success_count = count_votes(AuditOutcome::forwards);
+  const bool is_doubtful = record.votes.size() > 2 * success_count;
   record.votes.clear();
-  record.round_time =
-      time + (failure_count > success_count ? doubtful_audit_interval : audit_interval);
+  record.round_time = time + (is_doubtful ? doubtful_audit_interval : audit_interval);
   return failure_count >= failure_count_min && failure_count > 2 * success_count;
 }
 
@@ -80,8 +85,10 @@ bool StandingTable::evaluate_complaints(Duration time, Record& record, const Cla
   for (auto complaint = complaints.begin(); complaint != complaints.end(); ++complaint) {
     ip_count += std::ranges::find(complaints, complaint->ip, &Complaint::ip) == complaint ? 1 : 0;
   }
-  return claims.has_free_slots && complaints.size() >= complaint_count_min &&
-         ip_count > claims.client_count;
+  // A full supernode refuses clients. An isolated one also reports no free slots, but has no
+  // clients.
+  const bool is_full = !claims.has_free_slots && claims.client_count > 0;
+  return !is_full && complaints.size() >= complaint_count_min && ip_count > claims.client_count;
 }
 
 bool StandingTable::needs_audit(Duration time, const Auditor& auditor,
@@ -103,7 +110,7 @@ void StandingTable::add_audit(Duration time, const Auditor& auditor, const Addre
   if (needs_audit(time, auditor, target)) {
     Record& record = records_.at(target);
     record.round_time = record.votes.empty() ? time : record.round_time;
-    record.votes.push_back({get_subnet(auditor.address), outcome});
+    record.votes.push_back({get_subnet(auditor.address), outcome, auditor.client_count});
   }
 }
 

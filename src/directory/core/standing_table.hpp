@@ -1,6 +1,8 @@
 // The evidence about each supernode's address. Invariants:
 //  - Only audits evict. Each /24 has one vote, and an eviction needs at least two votes, and more
 //    than two thirds of a round's. Only established supernodes vote on an established one.
+//  - Silence does not show which end is at fault, so it counts only if more clients reach the
+//    auditor than the target. It therefore never evicts the supernode with the most clients.
 //  - Clients' complaints only make a supernode unreachable, which ranks it last and ends as soon
 //    as it has as many clients as there are complaining IPs.
 //  - A verdict is reached only at the supernode's own report, from evidence of the same unbroken
@@ -24,7 +26,8 @@ enum class Standing : std::uint8_t { good, unreachable, evicted };
 /// Every `time` is the pool's, which advances only while the log commits.
 class StandingTable {
  public:
-  /// What a serving supernode states. A false claim can only keep it from being found unreachable.
+  /// What a serving supernode states. A false claim can keep it from being found unreachable, and
+  /// gives its vote no more weight than AuditOutcome::drops has.
   struct Claims {
     /// Its attached clients that are not supernodes.
     std::uint32_t client_count = 0;
@@ -34,6 +37,8 @@ class StandingTable {
   struct Auditor {
     Address address;
     bool is_established = false;
+    /// Claims::client_count, or 0 if its standing is Standing::unreachable.
+    std::uint32_t client_count = 0;
   };
 
   Standing add_report(Duration time, const Address& supernode, bool is_established,
@@ -56,6 +61,7 @@ class StandingTable {
   struct Vote {
     std::uint32_t subnet = 0;
     AuditOutcome outcome{};
+    std::uint32_t auditor_client_count = 0;
   };
   struct Complaint {
     UserId user{};

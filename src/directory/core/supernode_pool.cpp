@@ -100,7 +100,8 @@ void SupernodePool::evaluate_evidence(Member& member, const proto::RoleReport& r
     member.free_slot_count = 0;
   }
   if (report.has_audit()) {
-    standings_.add_audit(time_, {member.address, member.is_established},
+    const std::uint32_t client_count = member.is_unreachable ? 0 : report.client_count();
+    standings_.add_audit(time_, {member.address, member.is_established, client_count},
                          wire::to_address(report.audit().target()),
                          static_cast<AuditOutcome>(report.audit().outcome()));
   }

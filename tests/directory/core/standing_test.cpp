@@ -42,6 +42,12 @@ struct StandingTest : testing::Test, DirectoryWorld {
     }
   }
 
+  void set_client_counts(std::uint32_t client_count) {
+    for (Reporter& reporter : supernodes) {
+      reporter.report.client_count = client_count;
+    }
+  }
+
   static void send_report(Reporter& reporter) {
     reporter.sample =
         reporter.device
@@ -116,6 +122,7 @@ TEST_F(StandingTest, SupernodeThatStopsForwardingLaterIsEvicted) {
 
 TEST_F(StandingTest, SilenceEvictsOnlyASupernodeWithoutClients) {
   add_supernodes(8);
+  set_client_counts(20);
   fail_first_supernode(AuditOutcome::silent);
   supernodes[0].report.client_count = 8;
   run_reports(5min);
@@ -125,8 +132,36 @@ TEST_F(StandingTest, SilenceEvictsOnlyASupernodeWithoutClients) {
   EXPECT_TRUE(supernodes[0].sample.is_evicted);
 }
 
+TEST_F(StandingTest, AuditorsWithoutClientsCannotEvictOnSilence) {
+  add_supernodes(3);
+  get_outcome = [](const Reporter&, const Address&) { return AuditOutcome::silent; };
+  run_reports(3min);
+  EXPECT_EQ(get_status().evicted_supernode_count, 0);
+}
+
+TEST_F(StandingTest, MutualSilenceNeverEvictsTheSupernodeThatClientsReach) {
+  add_supernodes(3);
+  supernodes[0].report.client_count = 2;
+  get_outcome = [this](const Reporter& auditor, const Address& target) {
+    const bool is_cut = &auditor == &supernodes[0] || target == supernodes[0].get_address();
+    return is_cut ? AuditOutcome::silent : AuditOutcome::forwards;
+  };
+  run_reports(3min);
+  EXPECT_FALSE(supernodes[0].sample.is_evicted);
+}
+
+TEST_F(StandingTest, PartitionBetweenSupernodesWithTheSameClientCountEvictsNobody) {
+  add_supernodes(4);
+  set_client_counts(4);
+  get_outcome = [](const Reporter&, const Address&) { return AuditOutcome::silent; };
+  run_reports(3min);
+  EXPECT_EQ(get_status().supernode_count, 4);
+}
+
 TEST_F(StandingTest, SilenceOfAStoppedSupernodeDoesNotEvictItsNextRun) {
   add_supernodes(4);
+  set_client_counts(20);
+  supernodes[0].report.client_count = 0;
   fail_first_supernode(AuditOutcome::silent);
   run_reports(4s);
   supernodes[0].is_running = false;
@@ -220,6 +255,49 @@ TEST_F(StandingTest, SupernodeThatTwoClientsCannotReachDoesNotCountUntilItHasCli
   supernodes[0].report.client_count = 2;
   run_reports(4s);
   EXPECT_EQ(get_status().supernode_count, 1);
+}
+
+TEST_F(StandingTest, NoFreeSlotsExcuseComplaintsOnlyForASupernodeWithClients) {
+  add_supernodes(2);
+  run_reports(12s);
+  for (int index = 0; index < 3; ++index) {
+    fetch_while_detached(add_user_at(make_address()));
+  }
+  for (Reporter& reporter : supernodes) {
+    reporter.report.free_slot_count = 0;
+  }
+  supernodes[0].report.client_count = 1;
+  run_reports(4s);
+  EXPECT_EQ(get_status().supernode_count, 1);
+  EXPECT_EQ(get_status().unreachable_supernode_count, 1);
+}
+
+// journal/bug-status-misjudges-reachability.md
+TEST_F(StandingTest, ExpectedFailureSupernodeWithClientsCountsAlthoughMoreClientsAreFirewalled) {
+  add_supernodes(1);
+  supernodes[0].report.client_count = 2;
+  run_reports(12s);
+  for (int index = 0; index < 3; ++index) {
+    fetch_while_detached(add_user_at(make_address()));
+  }
+  run_reports(4s);
+  EXPECT_EQ(get_status().supernode_count, 1);
+}
+
+// journal/bug-status-misjudges-reachability.md
+TEST_F(StandingTest, ExpectedFailureUnreachableSupernodeWithASuspendedEvictionDoesNotCount) {
+  add_supernodes(4);
+  fail_first_supernode(AuditOutcome::drops);
+  run_reports(40s);
+  for (std::size_t index = 1; index < supernodes.size(); ++index) {
+    supernodes[index].is_running = false;
+  }
+  run_reports(36s);
+  for (int index = 0; index < 3; ++index) {
+    fetch_while_detached(add_user_at(make_address()));
+  }
+  run_reports(4s);
+  EXPECT_EQ(get_status().supernode_count, 0);
 }
 
 TEST_F(StandingTest, ComplaintsFromOneHostDoNotOutweighOneClient) {
