@@ -25,3 +25,7 @@ faster on a graphics card than on a user's machine. At a difficulty that users c
 
 **The remainder holds for any design with passwords alone.** Before the password is checked, a guess and a user's first sign-in from the same IP are the same message, so a replica treats them alike.
 If it checks all of them, guesses have no bound. If it refuses some, an attacker who sends those first makes it refuse the user. That holds for an account's limit and for an address's.
+
+**Open: only one replica learns an address.** A tester (a model) exhausted an account's limit at each of three replicas. A new device at the address of the account's last sign-in was
+then refused in 4 of 6 trials, and signed in 10 s later, after the guesses had stopped. The log would have to carry a fingerprint of the source. The test is
+`KnownSourceTest.ExpectedFailureEveryReplicaExemptsAKnownAddress`.
