@@ -102,3 +102,20 @@ silent for 10 s from 8 kbit/s over UDP, or from 15 over TCP (`SlowUplinkTest.Low
 
 **Still open.** Below that over TCP, and below 20 kbit/s for an application that ignores the event, a call can be silent for 10 s or end; the expected failure stays.
 Real TCP behind a slow link was not measured again. It now has a sixth of the segments to acknowledge.
+
+## Uplinks that show no queue
+
+A model ran real peers over an emulated link. A call that *started* on 20 kbit/s lost 65% of its frames to its end, and so did one behind a buffer of 30 to 100 ms.
+The receiver took loss for an overflow only together with a queue, which it measures from the path's lowest delay; the call's setup had already filled the buffer.
+
+Loss that outlasts a search now starts a trial of the low rate, which ends after 8 s if the loss stays. Arrival times could tell a bottleneck from random loss without
+a trial, but not behind a policer. `FullUplinkTest` failed in 25 of 48 cases, with 24 to 88% of the frames; now 45 exceed 93%.
+
+**Cost.** A call with over 25% of random loss tries the low rate, and is paced for a minute. At 30%, a fixed rate still delivers over 65% of its frames, of a possible 70%.
+
+**Open.**
+
+- The other three cases, 20 kbit/s behind a buffer of one packet, deliver about 90%: `SlowCalleeTest.ExpectedFailureLowRateFitsABufferOfOnePacket`.
+- A callee with 20 to 40 kbit/s often loses its ring with `permit_expired`, as in 0.2: the probes of the setup queue ahead of the permit's renewals. Since `answer` needs a
+  permit too, an immediate answer no longer avoids that. Test: `SlowCalleeTest.ExpectedFailureRingLastsBehindADeepBuffer`.
+- Real TCP also acknowledges the other direction, which the emulator does not model, so the low rate takes about 26 kbit/s. At 20 to 30 kbit/s a real end lost 32 to 50% of its frames.

@@ -19,7 +19,12 @@ constexpr Duration delay_change_min = 40ms;
 constexpr Duration buffer_delay_max = 2s;
 constexpr Duration full_buffer_delay_min = 50ms;
 constexpr double overflow_loss = 0.25;
-constexpr double recovered_loss = 0.12;
+/// Less loss shows an overflow only if it lasts, and a queue comes with it.
+constexpr double lasting_overflow_loss = 0.12;
+/// A search has by then left a relay that causes the loss.
+constexpr Duration lasting_loss_duration = 4s;
+/// Covers the longest period of the low rate, after which a slow link overflows again.
+constexpr Duration overflow_memory = 60s;
 constexpr double loss_decay = 0.7;
 /// Per gap, so that one outage is no overflow.
 constexpr std::uint32_t counted_losses_max = 6;
@@ -107,17 +112,31 @@ void BacklogDetector::update_measurement(Schedule& schedule, const Sender& sende
   sent_packet_sum_ *= loss_decay;
 }
 
+// A buffer that is small, or has been full since the path's first packet, shows no queue. Only a
+// trial of the low rate then tells an overflow from random loss.
+bool BacklogDetector::detect_overflow(TimePoint now) {
+  if (lost_packet_sum_ < lasting_overflow_loss * sent_packet_sum_) {
+    if (std::exchange(overflow_start_, no_deadline) != no_deadline) {
+      recovery_time_ = now;
+    }
+    loss_start_ = no_deadline;
+    return false;
+  }
+  loss_start_ = std::min(loss_start_, now);
+  const bool has_queue = delay_min_ > full_buffer_delay_min;
+  const bool is_heavy = lost_packet_sum_ > overflow_loss * sent_packet_sum_;
+  const bool is_lasting =
+      loss_start_ + lasting_loss_duration <= now || now < recovery_time_ + overflow_memory;
+  return lost_packet_sum_ > counted_losses_max &&
+         ((has_queue && is_heavy) || (is_lasting && (has_queue || is_heavy)));
+}
+
 void BacklogDetector::evaluate_window(TimePoint now, const Sender& sender) {
   const bool had_queue = previous_delay_min_ > full_buffer_delay_min;
   const bool is_changing =
       delay_min_ > (had_queue ? backlog_delay_min : sudden_backlog_delay_min) &&
       std::chrono::abs(delay_min_ - previous_delay_min_) > delay_change_min;
-  const bool is_overflowing =
-      delay_min_ > full_buffer_delay_min &&
-      lost_packet_sum_ > std::max<double>(overflow_loss * sent_packet_sum_, counted_losses_max);
-  if (lost_packet_sum_ < recovered_loss * sent_packet_sum_) {
-    overflow_start_ = no_deadline;
-  }
+  const bool is_overflowing = detect_overflow(now);
   if (!is_changing && !is_overflowing) {
     backlog_start_ = no_deadline;
     return;

@@ -56,6 +56,7 @@ class BacklogDetector {
   TimePoint get_detection_time() const { return detection_time_; }
 
  private:
+  bool detect_overflow(TimePoint now);
   void evaluate_window(TimePoint now, const Sender& sender);
 
   /// A window starts with a packet.
@@ -65,6 +66,10 @@ class BacklogDetector {
   TimePoint backlog_start_ = no_deadline;
   /// The same since the loss was last low.
   TimePoint overflow_start_ = no_deadline;
+  /// The end of the first of the latest consecutive windows with loss.
+  TimePoint loss_start_ = no_deadline;
+  /// When the loss of an overflow last ended.
+  TimePoint recovery_time_ = never;
   TimePoint detection_time_ = never;
   Duration delay_min_ = Duration::max();
   Duration previous_delay_min_{};
