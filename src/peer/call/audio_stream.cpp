@@ -1,5 +1,7 @@
 #include "peer/call/audio_stream.hpp"
 
+#include <tuple>
+
 namespace cedarline::peer {
 namespace {
 
@@ -182,7 +184,14 @@ CallQuality AudioStream::get_quality() const {
   if (received_frame_count_ > 0) {
     quality.loss_rate = 1 - received_frame_count_ / (received_sequence_max_ + 1.0);
   }
-  if (const Path* path = state_.find_send_path(paths_); path != nullptr && path->rtt.has_sample()) {
+  const Path* path = state_.find_send_path(paths_);
+  if (path == nullptr || !path->rtt.has_sample()) {
+    // During a search, the last path in use stands in, or else the last one measured.
+    path = &*std::ranges::max_element(paths_, {}, [this](const Path& entry) {
+      return std::tuple(entry.rtt.has_sample(), entry.id == main_path_, entry.confirm_time);
+    });
+  }
+  if (path->rtt.has_sample()) {
     quality.round_trip = std::chrono::ceil<std::chrono::microseconds>(path->last_rtt);
   }
   return quality;

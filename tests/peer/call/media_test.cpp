@@ -326,6 +326,17 @@ TEST_P(RoundTripTest, BothEndsFollowThePathWhileStreamingAndWhileMuted) {
   expect_round_trip();
 }
 
+TEST_P(RoundTripTest, StaysKnownDuringASearch) {
+  can_punch = GetParam();
+  connect_call();
+  stream_audio(3s);
+  const auto round_trip = caller.manager.get_call_quality().value().round_trip;
+  filter = [](const Packet&) { return false; };
+  stream_audio(500ms);
+  ASSERT_TRUE(round_trip);
+  EXPECT_EQ(caller.manager.get_call_quality().value().round_trip, round_trip);
+}
+
 INSTANTIATE_TEST_SUITE_P(IsDirect, RoundTripTest, testing::Bool());
 
 TEST(CallFrames, BundleIsMalformedUnlessItHasTwoToSixWholeFrames) {
