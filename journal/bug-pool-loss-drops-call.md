@@ -42,5 +42,28 @@ supernodes displaced its requests to the directory. These runs have cross traffi
 
 The scenario itself then kept all seven promises on its own seed and on seeds 21 to 25; its longest silence was 7.3 s.
 
-**Open.** An end with so little uplink, above all over TCP, can still be silent for over 10 s: seed 4 above, and one call of a like scenario. It has no seeded unit test. A relay-only end does not search.
-About 2% of the scenario's calls still fail, because they are dialled while no supernode is known.
+## Ends that had a backlog
+
+A model ran real peers over an emulated link: a TCP end with 54 kbit/s, and a new supernode 3 s after the loss of the pool. The call was silent for 10 s with an idle
+uplink, against 4 s without the earlier backlog. Packet traces showed four causes.
+
+1. Pacing cut the rendezvous to one probe in 2 s, at both ends. Now only the slow end is limited, to four a second.
+2. Probes of the other end's dead spares took 20 kbit/s for ever. They now back off to one in 5 s.
+3. Two or three serving supernodes took every turn of the search, so the ends could miss each other for good. They now get every second turn.
+4. The queue had inflated the round trips, so dead attachments counted as healthy for over 10 s, and the end never asked the directory. It now pings them, and
+   asks if none has answered. Fetching a sample from the call was rejected: a late request would overwrite a newer location hint.
+
+| Change | Longest silence of 16 seeded calls at 30 kbit/s | At 54 | Real TCP end at 54 |
+|---|---|---|---|
+| None | Two never resumed | 7.9 s | 10, 10 s |
+| 1 for both ends alike, and 2 | 8.5 s | 6.4 s | |
+| 1 to 3 | 7.9 s | 6.2 s | 6, 8, 11, 11 s |
+| 1 to 4 | The fixture has no attachments | | 5 to 6 s in six runs |
+
+With 1 to 3, `scenarios/cases/pool-loss-slow-ends.toml` dropped 6 of 389 calls on seeds 1 to 4, against 13 of 387. Change 4 left seeds 1 and 2 at two each.
+
+**Tests.** `SlowPoolLossTest`, and `PoolLossTest.ClientWhoseCallFindsNoRelayAsksBeforeItsAttachmentsAreOverdue`.
+
+**Open.** At 20 kbit/s and below, states, signals and handshakes still fill the uplink: `VerySlowPoolLossTest.ExpectedFailureCallIsNeverSilentFor10Seconds`. The calls that the
+scenario above still drops were not traced; its slowest ends have 30 to 85 kbit/s, and also attach and resume. One budget for all that an end sends without a path would be the next step. A relay-only end does not search.
+About 2% of the calls of `pool-loss-drops-call` still fail, because they are dialled while no supernode is known.

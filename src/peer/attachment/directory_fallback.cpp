@@ -37,7 +37,7 @@ DirectoryFallback::DirectoryFallback(overlay::Context& context,
 
 void DirectoryFallback::start_session(TimePoint now, std::span<const Address> supernodes) {
   ++session_count_;
-  fetch_time_ = hint_update_time_ = no_deadline;
+  fetch_time_ = early_fetch_time_ = hint_update_time_ = no_deadline;
   earliest_request_time_ = TimePoint::min();
   fetch_count_ = 0;
   is_request_open_ = has_had_notice_holder_ = needs_validation_ = false;
@@ -97,9 +97,14 @@ void DirectoryFallback::handle_overlay_response(TimePoint now, const Address& so
 }
 
 void DirectoryFallback::expedite_fetch(TimePoint now) {
+  const TimePoint time = std::max(now, request_time_ + expedited_fetch_interval);
+  const auto has_answered = [](const Attachment& entry) {
+    return entry.is_healthy() && entry.request_number == 0;
+  };
   if (fetch_time_ != no_deadline) {
-    fetch_time_ = fetch_time_limit_ =
-        std::min(fetch_time_, std::max(now, request_time_ + expedited_fetch_interval));
+    fetch_time_ = fetch_time_limit_ = std::min(fetch_time_, time);
+  } else if (!is_request_open_ && attachments_.count_entries(has_answered) == 0) {
+    early_fetch_time_ = time;
   }
 }
 
@@ -149,9 +154,9 @@ void DirectoryFallback::update_requests(TimePoint now) {
 }
 
 TimePoint DirectoryFallback::poll_timeout() const {
-  return is_request_open_
-             ? no_deadline
-             : std::max(earliest_request_time_, std::min(fetch_time_, hint_update_time_));
+  return is_request_open_ ? no_deadline
+                          : std::max(earliest_request_time_,
+                                     std::min({fetch_time_, early_fetch_time_, hint_update_time_}));
 }
 
 void DirectoryFallback::send_request(TimePoint now) {
@@ -161,13 +166,14 @@ void DirectoryFallback::send_request(TimePoint now) {
       held.push_back(entry.address);
     }
   }
+  const bool is_hint_update = !held.empty() && hint_update_time_ != no_deadline;
   is_request_open_ = true;
   request_time_ = now;
-  fetch_time_ = hint_update_time_ = no_deadline;
+  fetch_time_ = early_fetch_time_ = hint_update_time_ = no_deadline;
   fetch_count_ += fetch_count_ < UINT8_MAX ? 1 : 0;
   directory_.fetch_supernodes(
       now, held, is_pool_unreachable(now),
-      [this, held, session_count = session_count_,
+      [this, held, is_hint_update, session_count = session_count_,
        is_validation = std::exchange(needs_validation_, false)](
           TimePoint now, const Result<overlay::PoolSample>& sample) {
         if (session_count != session_count_) {
@@ -183,7 +189,7 @@ void DirectoryFallback::send_request(TimePoint now) {
           handle_result_(now, {});
           return;
         }
-        earliest_request_time_ = held.empty() ? now : now + hint_update_interval;
+        earliest_request_time_ = is_hint_update ? now + hint_update_interval : now;
         supernode_count_ = std::max(supernode_count_, sample->supernode_count);
         update_pool_silence(now, *sample);
         set_location_hint(held, sample->supernodes);

@@ -33,7 +33,8 @@ class DirectoryFallback {
   /// An attachment was given up for its silence, or has begun to drain.
   void count_failed_attachment() { failure_count_ += failure_count_ < attachments_max ? 1 : 0; }
 
-  /// Skips the delay of a pending request for supernodes, which a silent call cannot afford.
+  /// Skips the delay of a pending request for supernodes, which a silent call cannot afford. If no
+  /// attachment has answered its latest request, it does not wait until they are overdue either.
   void expedite_fetch(TimePoint now);
 
   /// Ends the back-off of requests that failed while the client was cut off.
@@ -56,6 +57,8 @@ class DirectoryFallback {
   AttachmentSet& attachments_;
   ResultHandler handle_result_;
   TimePoint fetch_time_ = no_deadline;
+  /// Of a request that expedite_fetch makes although attachments still count as healthy.
+  TimePoint early_fetch_time_ = no_deadline;
   /// Responses postpone fetch_time_ no further than this.
   TimePoint fetch_time_limit_ = no_deadline;
   TimePoint hint_update_time_ = no_deadline;

@@ -31,6 +31,7 @@ class AudioStream {
   void update_sending(Schedule& schedule, const Conditions& conditions);
   /// Stops nearly all copies for a while, because this end's uplink may be full.
   void handle_congestion(TimePoint now) { congestion_time_ = now; }
+  bool is_congested(TimePoint now) const;
   /// Lowers the rate for a while, because the uplink delivers only `delivered_kbps`.
   void handle_backlog(TimePoint now, std::uint32_t delivered_kbps);
   /// Takes the frames of one packet.
@@ -54,7 +55,6 @@ class AudioStream {
   void send_packet(TimePoint now, ByteView plaintext);
   void send_copies(TimePoint now, ByteView frame, std::span<Path* const> targets,
                    std::size_t count_max);
-  bool is_congested(TimePoint now) const;
   /// Returns the path that carries every frame, or null if all do.
   const Path* choose_main_path(TimePoint now) const;
 

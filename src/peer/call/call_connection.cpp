@@ -320,7 +320,8 @@ void CallConnection::send_due_states(Schedule& schedule) {
   }
   // The other end may run any supernode that the search reaches, and would learn this address.
   if (!reserver_.is_joining_remote_relay(schedule)) {
-    rendezvous_.update_search(schedule, selector_.is_isolated() && allows_direct_path());
+    rendezvous_.update_search(schedule, selector_.is_isolated() && allows_direct_path(),
+                              paths_.is_paced(schedule.now) && audio_.is_congested(schedule.now));
   }
   if (allows_direct_path()) {
     const bool has_audio = audio_.is_streaming(schedule.now) || selector_.is_remote_streaming();

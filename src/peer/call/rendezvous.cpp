@@ -7,10 +7,11 @@ namespace {
 
 /// The ends normally meet at a spare within this time.
 constexpr Duration search_delay = 700ms;
-/// The rounds send 8 kbit/s while no target answers, and at most 25.
+/// The rounds send 8 kbit/s while no target answers, and at most 25. A slow uplink
+/// gets a quarter of that.
 constexpr Duration round_interval = 250ms;
 constexpr std::size_t targets_per_round_max = 4;
-/// For a full uplink, and for a call whose other end has most likely gone.
+/// For a call whose other end has most likely gone.
 constexpr Duration slow_round_interval = 2s;
 constexpr Duration fast_search_duration = 10s;
 /// The other end can reserve at a serving supernode at any moment.
@@ -59,7 +60,7 @@ void RendezvousSearch::update_targets() {
   }
 }
 
-void RendezvousSearch::update_search(Schedule& schedule, bool is_isolated) {
+void RendezvousSearch::update_search(Schedule& schedule, bool is_isolated, bool has_slow_uplink) {
   if (!is_isolated) {
     isolation_time_ = no_deadline;
     targets_.clear();
@@ -67,9 +68,8 @@ void RendezvousSearch::update_search(Schedule& schedule, bool is_isolated) {
   }
   const TimePoint now = schedule.now;
   isolation_time_ = std::min(isolation_time_, now);
-  const Duration interval = paths_.is_paced(now) || now > isolation_time_ + fast_search_duration
-                                ? slow_round_interval
-                                : round_interval;
+  const Duration interval =
+      now > isolation_time_ + fast_search_duration ? slow_round_interval : round_interval;
   if (!schedule.is_due(std::max(isolation_time_ + search_delay, round_time_ + interval))) {
     return;
   }
@@ -79,18 +79,25 @@ void RendezvousSearch::update_search(Schedule& schedule, bool is_isolated) {
   if (now >= isolation_time_ + 2 * search_delay &&
       std::ranges::none_of(targets_, &Target::has_answered)) {
     context_.attachments.report_missing_relay(now);
+    for (const Address& address : context_.attachments.get_attachments()) {
+      context_.attachments.report_unresponsive(now, address);
+    }
   }
-  const std::size_t count_max = paths_.is_paced(now) ? 1 : targets_per_round_max;
+  const std::size_t count_max = has_slow_uplink ? 1 : targets_per_round_max;
   for (std::size_t count = 0; count < std::min(count_max, targets_.size()); ++count) {
-    // A target that serves comes first. Among new ones, the newest is the most likely to serve.
-    Target& target = *std::ranges::min_element(
-        targets_.rbegin(), targets_.rend(), {}, [now](const Target& entry) {
-          return std::tuple(entry.get_due_time() > now, !entry.has_answered, entry.get_due_time());
+    // Targets that serve get only every second turn ahead of the rest, because the other end may
+    // have reserved at any. Among new ones, the newest is the most likely to serve.
+    const bool prefers_answered = sent_count_ % 2 == 0;
+    Target& target =
+        *std::ranges::min_element(targets_.rbegin(), targets_.rend(), {}, [&](const Target& entry) {
+          return std::tuple(entry.get_due_time() > now, entry.has_answered != prefers_answered,
+                            entry.get_due_time());
         });
     if (target.get_due_time() > now) {
       break;
     }
     target.send_time = now;
+    ++sent_count_;
     // Most targets are dead, and states for all of them would fill a slow uplink.
     const Bytes payload = target.has_answered ? sender_.encode_routed_state(now, false)
                                               : Bytes(call::packet_size_min);

@@ -19,7 +19,7 @@ class RendezvousSearch {
       : context_(context), paths_(paths), sender_(sender) {}
 
   /// Sends the datagrams that are due, once this end has been isolated for some time.
-  void update_search(Schedule& schedule, bool is_isolated);
+  void update_search(Schedule& schedule, bool is_isolated, bool has_slow_uplink);
   /// Returns whether `notice` answers this search, which shows that `source` serves.
   bool handle_notice(const Endpoint& source, const call::MediaDatagram& notice);
 
@@ -41,6 +41,7 @@ class RendezvousSearch {
   std::vector<Target> targets_;
   TimePoint isolation_time_ = no_deadline;
   TimePoint round_time_ = never;
+  std::size_t sent_count_ = 0;
 };
 
 }  // namespace cedarline::peer

@@ -11,8 +11,23 @@ constexpr Duration fast_probe_interval = 500ms;
 constexpr Duration paced_retry_interval = 700ms;
 /// A repetition waits behind the packet that it repeats.
 constexpr Duration paced_tcp_retry_interval = 2s;
+/// After this silence, a relay that has never answered is most likely dead.
+constexpr Duration unanswered_relay_timeout = 1s;
 static_assert(2 * slow_probe_interval < call::reservation_idle_timeout);
 static_assert(2 * slow_probe_interval < nat_timeout_min);
+
+/// A call without a path probes up to seven relays of the other end. If they are dead, one probe a
+/// second for each fills a slow uplink, and displaces the search for a live one.
+TimePoint get_backoff_time(const Path& path) {
+  const RetryTimer& timer = path.probe_timer;
+  if (!path.is_relay() || path.has_relay_answered || !timer.is_unanswered()) {
+    return never;
+  }
+  const Duration silence = timer.get_send_time() - timer.get_first_send_time();
+  return silence < unanswered_relay_timeout
+             ? never
+             : timer.get_send_time() + std::min<Duration>(2 * silence, slow_probe_interval);
+}
 
 }  // namespace
 
@@ -32,9 +47,10 @@ void StateSender::send_due_probes(Schedule& schedule, bool defers_state) {
       continue;
     }
     const auto get_deadline = [&] {
-      return std::min({defers_state ? no_deadline : get_state_deadline(schedule.now, path),
-                       get_relay_probe_deadline(schedule.now, path),
-                       get_rtt_probe_deadline(path, 2 * heartbeat_interval)});
+      return std::max(get_backoff_time(path),
+                      std::min({defers_state ? no_deadline : get_state_deadline(schedule.now, path),
+                                get_relay_probe_deadline(schedule.now, path),
+                                get_rtt_probe_deadline(path, 2 * heartbeat_interval)}));
     };
     if (schedule.is_due(get_deadline())) {
       send_probe(schedule.now, path, path.remote);

@@ -190,6 +190,21 @@ TEST_F(PoolLossTest, ClientWhoseCallFindsNoRelayAsksTheDirectoryAtOnce) {
   EXPECT_LE(fetch_count, 2);
 }
 
+// Behind a slow uplink, the round trips are so long that an attachment is overdue only after 10 s.
+TEST_F(PoolLossTest, ClientWhoseCallFindsNoRelayAsksBeforeItsAttachmentsAreOverdue) {
+  auto& attachments = start_and_kill_pool().front()->peer->attachments;
+  attachments.report_missing_relay(network.now);
+  network.run_for(1ms);
+  EXPECT_EQ(fetch_count, 0);
+  for (const Address& address : overlay::AddressList(attachments.get_attachments())) {
+    attachments.report_unresponsive(network.now, address);
+  }
+  network.run_for(1ms);
+  attachments.report_missing_relay(network.now);
+  network.run_for(1ms);
+  EXPECT_EQ(fetch_count, 1);
+}
+
 TEST_F(PoolLossTest, CandidatesServeBeforeADrainingPoolHasExited) {
   const Machines supernodes = add_supernodes(4);
   add_stable_peers(40);
