@@ -62,8 +62,12 @@ uplink, against 4 s without the earlier backlog. Packet traces showed four cause
 
 With 1 to 3, `scenarios/cases/pool-loss-slow-ends.toml` dropped 6 of 389 calls on seeds 1 to 4, against 13 of 387. Change 4 left seeds 1 and 2 at two each.
 
-**Tests.** `SlowPoolLossTest`, and `PoolLossTest.ClientWhoseCallFindsNoRelayAsksBeforeItsAttachmentsAreOverdue`.
+The scenario `pool-loss-drops-call` then dropped a call on its own seed. Its slow end heard the other 2 s before it was heard, as in two more traces, because copies of its audio still went to
+dead relays. They no longer do once another path delivers. That seed passed again, but `pool-loss-slow-ends` dropped 10 of 386. Any change reorders these runs, so the
+simulator shows no clear gain from this last change, and at most a small one from all five.
 
-**Open.** At 20 kbit/s and below, states, signals and handshakes still fill the uplink: `VerySlowPoolLossTest.ExpectedFailureCallIsNeverSilentFor10Seconds`. The calls that the
-scenario above still drops were not traced; its slowest ends have 30 to 85 kbit/s, and also attach and resume. One budget for all that an end sends without a path would be the next step. A relay-only end does not search.
+**Tests.** `SlowPoolLossTest`, `CallTest.AudioGoesToNoDeadRelayOnceANewOneDelivers` and `PoolLossTest.ClientWhoseCallFindsNoRelayAsksBeforeItsAttachmentsAreOverdue`.
+
+**Open.** At 20 kbit/s and below, states, signals and handshakes still fill the uplink: `VerySlowPoolLossTest.ExpectedFailureCallIsNeverSilentFor10Seconds`. The calls that
+`pool-loss-slow-ends` still drops were not traced by packet; its slowest ends have 30 to 85 kbit/s, and also attach and resume. One budget for all that an end sends without a path would be the next step. A relay-only end does not search.
 About 2% of the calls of `pool-loss-drops-call` still fail, because they are dialled while no supernode is known.
