@@ -119,3 +119,4 @@ a trial, but not behind a policer. `FullUplinkTest` failed in 25 of 48 cases, wi
 - A callee with 20 to 40 kbit/s often loses its ring with `permit_expired`, as in 0.2: the probes of the setup queue ahead of the permit's renewals. Since `answer` needs a
   permit too, an immediate answer no longer avoids that. Test: `SlowCalleeTest.ExpectedFailureRingLastsBehindADeepBuffer`.
 - Real TCP also acknowledges the other direction, which the emulator does not model, so the low rate takes about 26 kbit/s. At 20 to 30 kbit/s a real end lost 32 to 50% of its frames.
+  Test: `SlowCalleeTest.ExpectedFailureLowRateFitsBesideTcpAcknowledgements`.

@@ -94,7 +94,8 @@ def test_own_codec_passes_a_full_relay(tmp_path: Path, rate_mode: str) -> None:
             wait_until(lambda: measure_loss_rate(callers[index]) < 0.05)
         else:
             wait_until(lambda: any(measure_loss_rate(caller, 25) > 0.5 for caller in callers))
-            index = max(range(2), key=lambda item: callers[item].get_status()["call_loss_rate"])
+            loss_rates = [caller.get_status()["call_loss_rate"] for caller in callers]
+            index = loss_rates.index(max(loss_rates))
 
         callers[1 - index].run_command("hang_up", call_id=call_ids[1 - index])
         if rate_mode == "follow":

@@ -78,6 +78,16 @@ TEST_F(SlowCalleeTest, ExpectedFailureLowRateFitsABufferOfOnePacket) {
   expect_delivery_above(0.93);
 }
 
+// The emulator sends no acknowledgements, so their rate is subtracted from the link's.
+TEST_F(SlowCalleeTest, ExpectedFailureLowRateFitsBesideTcpAcknowledgements) {
+  constexpr double acknowledgement_kbps = 10;
+  follows_rate = true;
+  callee.links.get_protocol_selector().set_preferred_protocol(Protocol::tcp);
+  start_call(500ms, 1);
+  callee_uplink->set_free_rate(20 - acknowledgement_kbps);
+  expect_delivery_above(0.9);
+}
+
 TEST_F(SlowCalleeTest, RandomLossCostsAFixedRateFewOtherFrames) {
   connect_call();
   filter = [this](const Packet& packet) {
