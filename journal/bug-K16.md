@@ -41,8 +41,24 @@ So a thin pool may gain, though not on every run, and a pool in which every upli
 the moves, and each run has about 3,000 false displays where it had 300, because late groups show as `unknown`. The gain of 2 was not measured by itself.
 `relay-capacity-loss` now has a longest lag of 50 s.
 
-**Open: seed 2 of `thin-pool-presence`.** In the run with 124 s, one supernode sent at its estimated rate throughout, over half of it signalling. It left the
+**Seed 2 of `thin-pool-presence`.** In the run with 124 s, one supernode sent at its estimated rate throughout, over half of it signalling. It left the
 others' views 129 times, its table was up to 122 s stale, and a client stayed there for a minute with an incomplete subscription. Its own backlog was
-short, so it shed nobody. The trace suggests heavy loss, but its cause is not known. Shedding on the age of a client's subscription is the next thing to try.
+short, so it shed nobody. The cause was [an estimate of eight times its link](uplink-full-queue.md), which is fixed.
 
 The test of 120 contacts at one supernode became `PresenceUplinkTest.QuarterMegabitShowsTheLateOnesAsUnknown`, since no design delivers those records in time.
+
+## The failed calls at 256 kbit/s (open)
+
+The commands of the runs above were not recorded, and a tester could not reproduce their rates. This one fails far more calls, one run each:
+`simulate scenarios/sharp-storm.toml --set population.online=5000 --set supernode.uplink_kbps=256 --media-sample 0.1`.
+
+| Failed calls | Seed 4 | Seed 5 | Seed 5, 25,000 accounts | The same, 240 s of warm-up |
+|---|---|---|---|---|
+| Current | 23.6% | 19.9% | 23.6% | 17.2% |
+| Without the reserve (3) | 27.0% | 23.2% | | 21.9% |
+| Without admission and shedding (1) | 21.9% | 20.3% | | 20.0% |
+| Version 0.2.0 | | | 25.2% | 20.2% |
+
+So here the reserve lowers the failures, and admission has no clear effect. Both stay. With 25,000 accounts most failures are `unreachable`, supernodes
+send near their rate from the cold start on, about half of it signalling, and many members' tables stay stale or loading. Those runs have
+about 7,000 violations of `presence_lag` where 0.2.0 has 2,700, probably because `unknown` counts as wrong.
