@@ -44,12 +44,23 @@ void update_history_fence(const recovery::ClusterView& view, HistoryFence& fence
           fence.get_signed_history().get_version();
   fence.set_log_history(recovery::get_log_history(generation), !generation.has_configuration() ||
                                                                    is_unpublished ||
-                                                                   awaits_resizing_restore(own));
+                                                                   awaits_resizing_restore(view));
 }
 
-bool awaits_resizing_restore(const recovery::ReplicaStatus& status) {
-  const std::uint32_t replica_count = status.member().generation().configuration().replica_count();
-  return replica_count != 0 && (replica_count == 1) != (status.target_replica_count() == 1);
+bool awaits_resizing_restore(const recovery::ClusterView& view) {
+  const recovery::ReplicaStatus& own = view.get_own_status();
+  const recovery::Generation& generation = own.member().generation();
+  const std::uint32_t replica_count = generation.configuration().replica_count();
+  if (replica_count <= 1) {
+    return replica_count == 1 && own.target_replica_count() != 1;
+  }
+  // The target of a removal is only in memory, so a replica that has started since lacks it.
+  return own.target_replica_count() == 1 ||
+         std::ranges::any_of(view.statuses, [&](const auto& status) {
+           return status && status->target_replica_count() == 1 &&
+                  status->peer_addresses_size() > 1 &&
+                  status->member().generation().id() == generation.id();
+         });
 }
 
 }  // namespace cedarline::directory

@@ -19,6 +19,6 @@ void update_history_fence(const recovery::ClusterView& view, HistoryFence& fence
 
 /// Whether the operator is taking the directory from or to one replica. Its backup must then hold
 /// every write, so it serves no client.
-bool awaits_resizing_restore(const recovery::ReplicaStatus& status);
+bool awaits_resizing_restore(const recovery::ClusterView& view);
 
 }  // namespace cedarline::directory

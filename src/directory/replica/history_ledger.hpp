@@ -38,13 +38,15 @@ class HistoryLedger {
 
   /// Records that `history` is in force, unless a later one is.
   void record_history(const overlay::History& history);
+  /// Of the history that was last recorded, or 0.
+  std::uint32_t get_version() const { return version_; }
   /// The replica count that was last recorded, or 0 if there is none or `known_version` is later.
   std::uint32_t get_replica_count(std::uint32_t known_version) const {
     return version_ >= known_version ? replica_count_ : 0;
   }
   /// False if nobody has drawn its number.
   bool may_have_run(const overlay::History& history) const {
-    return history.number <= std::max(last_number_, first_history_number - 1);
+    return history.number <= std::max({last_number_, version_, first_history_number - 1});
   }
 
  private:

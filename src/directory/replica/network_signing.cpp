@@ -9,6 +9,7 @@
 #include "config/network_file.hpp"
 #include "config/values.hpp"
 #include "directory/recovery/history.hpp"
+#include "directory/replica/history_keeper.hpp"
 #include "directory/replica/history_ledger.hpp"
 #include "directory/replica/key_file.hpp"
 #include "directory/replica/origin.hpp"
@@ -104,11 +105,13 @@ void check_address_change(const overlay::NetworkConfig& network, const ReplicaCo
 }
 
 /// Returns the newest history under which a majority serves. One that `restore` has only staged, or
-/// a resize that has not committed, must stop no replica.
+/// a resize that has not committed, must stop no replica. Throws InputError if `ledger` lacks the
+/// only such history: status replies are not authenticated, so the operator must confirm it.
 overlay::History find_serving_history(const overlay::NetworkConfig& network,
                                       const ReplicaConfig& config, const HistoryLedger& ledger) {
   std::map<std::uint32_t, std::set<std::uint32_t>> replica_indexes_by_version;
   overlay::History newest;
+  std::uint32_t unknown_number = 0;
   for (const status::ReplicaReport& report : status::query_network_status(network).replicas) {
     if (!is_own_replica(report, config) || !report.status->is_serving) {
       continue;
@@ -117,12 +120,55 @@ overlay::History find_serving_history(const overlay::NetworkConfig& network,
                                    report.status->replica_count};
     auto& indexes = replica_indexes_by_version[history.get_version()];
     indexes.insert(report.status->replica_index);
-    if (indexes.size() > history.replica_count / 2 && ledger.may_have_run(history) &&
-        history.get_version() > newest.get_version()) {
+    if (indexes.size() <= history.replica_count / 2) {
+      continue;
+    }
+    if (!ledger.may_have_run(history)) {
+      unknown_number = history.number;
+    } else if (history.get_version() > newest.get_version()) {
       newest = history;
     }
   }
+  if (newest.number == 0 && unknown_number != 0 && unknown_number <= history_number_max) {
+    throw InputError(fmt::format(
+        "the replicas serve history {0}, which history-ledger.toml lacks: copy the newest ledger "
+        "beside the signing key, or if that history is the right one, record it with `cedarline "
+        "sign-history --epoch-floor {0}`; then repeat this command",
+        unknown_number));
+  }
   return newest;
+}
+
+/// Puts the history that is in force into `network` and `ledger`.
+void update_history(const ReplicaConfig& config, bool replaces_signing_key,
+                    overlay::NetworkConfig& network, HistoryLedger& ledger) {
+  overlay::History signed_history =
+      network::verify_history(crypto::get_sodium_suite(), network.signing_key,
+                              read_signed_history(config.runtime_directory))
+          .value_or(overlay::History());
+  if (network.history.get_version() > signed_history.get_version()) {
+    signed_history = network.history;
+  }
+  if (signed_history.number != 0) {
+    ledger.record_history(signed_history);
+  }
+  if (const overlay::History serving = find_serving_history(network, config, ledger);
+      serving.number != 0) {
+    ledger.record_history(serving);
+    // The first history of a network has no predecessor to stop.
+    if (serving.get_version() > std::max(network.history.get_version(), 1U)) {
+      network.history = serving;
+    }
+  } else if (replaces_signing_key) {
+    // Clients and replicas discard a history that only the previous key has signed.
+    if (ledger.get_version() > std::max(signed_history.get_version(), 1U)) {
+      throw InputError(fmt::format(
+          "--replace-signing-key: no majority serves, so the new key cannot confirm and sign "
+          "history {}: start the replicas first",
+          ledger.get_version()));
+    }
+    network.history = signed_history;
+  }
 }
 
 }  // namespace
@@ -158,14 +204,7 @@ SigningResult sign_network(const SigningOptions& options) {
   check_address_change(network, config);
   HistoryLedger ledger(path);
   if (!options.rotation_step) {
-    if (const overlay::History serving = find_serving_history(network, config, ledger);
-        serving.number != 0) {
-      ledger.record_history(serving);
-      // The first history of a network has no predecessor to stop.
-      if (serving.get_version() > std::max(network.history.get_version(), 1U)) {
-        network.history = serving;
-      }
-    }
+    update_history(config, options.replaces_signing_key, network, ledger);
   }
   if (options.rotation_step) {
     advance_rotation(*options.rotation_step, key_file);
