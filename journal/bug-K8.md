@@ -23,3 +23,17 @@ half of the time.
 No clock is read any more. The number comes from the ledger of [signed histories](signed-history.md), 2^22 above the previous one.
 `test_epochs_rise_with_each_restore_onto_a_new_machine_whatever_its_clock` replaces the expected failure. Epochs can still repeat if the ledger is lost with
 every disk, which no design avoids, or for a user with over 2^22 sign-ins in one history, which 64-bit epochs would avoid.
+
+## Gaps that a tester found
+
+A model, as a tester, ran the procedures with one part missing. The tests are in `tests/e2e/test_history_procedures.py`, and each failed before its fix.
+
+| Gap | Remedy |
+|---|---|
+| `sign-network` ignored a serving history above the ledger's last number, as after a `recover` with a copy of the key, or `--epoch-floor 1800000000` in release 0.2. No resize was signed, and the next restore onto new machines lowered the epochs | A verified history in the replica's files enters the ledger. Otherwise the command refuses and names the remedy. Signing the reported number would let a forged status reply fence the directory |
+| `--replace-signing-key` without a serving majority discarded the history, so a rolled-back machine served informed clients | It signs the verified history in the replica's files again, or refuses. The ledger's own version may never have been used, so signing that could fence a sound directory |
+| A replica that was absent during `remove-replicas --for-restore`, or restarted, acknowledged writes after the backup | It serves no client while a replica of its generation has that target. Storing the target would also survive a restart of every replica, but would not reach an absent one |
+
+**Open.** One output of `sign-history`, used for two restores onto new machines, repeats epochs, and the first restore's machines are not fenced.
+Both runs have the same inputs, so the remedy is to bind the signature to a nonce of the machines, which costs the operator another round trip.
+`test_history_that_is_reused_on_a_new_machine_repeats_no_epoch` is expected to fail.
