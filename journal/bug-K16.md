@@ -62,3 +62,5 @@ The commands of the runs above were not recorded, and a tester could not reprodu
 So here the reserve lowers the failures, and admission has no clear effect. Both stay. With 25,000 accounts most failures are `unreachable`, supernodes
 send near their rate from the cold start on, about half of it signalling, and many members' tables stay stale or loading. Those runs have
 about 7,000 violations of `presence_lag` where 0.2.0 has 2,700, probably because `unknown` counts as wrong.
+
+`test_storm_on_quarter_megabit_uplinks_fails_few_calls` is the expected failure: with 800 clients, 67% of the calls fail, and none at 5,000 kbit/s.
