@@ -31,3 +31,4 @@ Hearsay still enters the view at once, which is what the attempt above had lost.
 
 An account that really serves can still pass false addresses to each supernode once in 10 minutes, or three at a time more often. They stay for about one report
 (`ListedAccountGetsItsFalseAddressesIntoAViewOnlyOnce`). Without the directory, the earlier limits apply.
+That is not proven unavoidable: `ExpectedFailureListedAccountGetsNoFalseAddressIntoAView`.

@@ -95,6 +95,19 @@ TEST_F(FalseSupernodeTest, ListedAccountGetsItsFalseAddressesIntoAViewOnlyOnce) 
   EXPECT_LT(false_count, gossiper.real_count / 50);
 }
 
+// journal/bug-one-account-fills-pool-view.md
+TEST_F(FalseSupernodeTest, ExpectedFailureListedAccountGetsNoFalseAddressIntoAView) {
+  const Machine& target = *add_supernodes(60).front();
+  Machine& machine = *add_clients(1).front();
+  former_supernodes.insert(machine.host.address);
+  FalseGossiper gossiper(machine, true);
+  network.run_for(1s);
+  for (const TimePoint end = network.now + 90s; network.now < end; network.run_for(250ms)) {
+    gossiper.send_exchange(network.now, target.host.address);
+  }
+  EXPECT_EQ(gossiper.false_count, 0);
+}
+
 /// The parameter says whether the account also claims to be a supernode.
 struct FalseGossipTest : FalseSupernodeTest, testing::WithParamInterface<bool> {
   FalseGossipTest() { claims_role = GetParam(); }

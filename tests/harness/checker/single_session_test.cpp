@@ -108,6 +108,10 @@ TEST_F(SingleSession, RefusingTheOwnersResumeFails) {
   add_restart(20s, 1);
   add_record(21s, 1, record::SignInRefused{ErrorCode::superseded, 1000});
   expect_violation("single_session", "no other device has a newer login");
+  for (const ErrorCode error : {ErrorCode::stale_state, ErrorCode::not_signed_in}) {
+    records.back().body = record::SignInRefused{error, 1000};
+    expect_violation("single_session", "no other device has a newer login");
+  }
 }
 
 }  // namespace

@@ -82,10 +82,10 @@ struct CallTest : testing::Test {
     ASSERT_EQ(wait_for_reply(caller, dial_callee(caller)), std::nullopt);
   }
 
-  void connect_call() {
+  /// The audio starts `permit_rtt` after the answer.
+  void connect_call(Duration permit_rtt = 0s) {
     start_ringing();
-    // The answer's permit takes no time, so the audio starts with the answer.
-    const auto service_rtt = std::exchange(callee.service_rtt, 0s);
+    const auto service_rtt = std::exchange(callee.service_rtt, permit_rtt);
     ASSERT_EQ(run_command(callee, CommandKind::answer), std::nullopt);
     callee.service_rtt = service_rtt;
     stream_audio(2s);

@@ -25,22 +25,41 @@ struct PathQualityTest : CallTest {
   }
 };
 
-TEST_F(PathQualityTest, LeavesARelayWhoseQueueGrowsAndLosesNoFrame) {
+struct GrowingQueueTest : PathQualityTest {
+  void expect_lossless_move() {
+    const Address relay = caller.path.relays.front();
+    filter = [&, start_time = network.now](Packet& packet) {
+      if (packet.source == relay) {
+        packet.extra_delay = std::min<Duration>((network.now - start_time) / 2, 1s);
+      }
+      return true;
+    };
+    stream_audio(2s);
+    expect_both_ends_left(relay);
+    stream_audio(6s);
+    expect_gaps_below(50ms);
+    EXPECT_EQ(callee.audio_frames.size(), callee.audio_frames.rbegin()->first + 1);
+    EXPECT_EQ(supernodes.at(relay).relay.get_reservation_count(), 0);
+    EXPECT_EQ(count_reservations(), 2);
+  }
+};
+
+TEST_F(GrowingQueueTest, LeavesTheRelayAndLosesNoFrame) {
   connect_call();
-  const Address relay = caller.path.relays.front();
-  filter = [&, start_time = network.now](Packet& packet) {
-    if (packet.source == relay) {
-      packet.extra_delay = std::min<Duration>((network.now - start_time) / 2, 1s);
-    }
-    return true;
+  expect_lossless_move();
+}
+
+// journal/answer-permits.md
+TEST(GrowingQueuePhaseTest, ExpectedFailureLeavesTheRelayInTimeWheneverTheAudioStarts) {
+  struct DelayedCall : GrowingQueueTest {
+    void TestBody() override {}
   };
-  stream_audio(2s);
-  expect_both_ends_left(relay);
-  stream_audio(6s);
-  expect_gaps_below(50ms);
-  EXPECT_EQ(callee.audio_frames.size(), callee.audio_frames.rbegin()->first + 1);
-  EXPECT_EQ(supernodes.at(relay).relay.get_reservation_count(), 0);
-  EXPECT_EQ(count_reservations(), 2);
+  for (Duration permit_rtt = 10ms; permit_rtt <= 200ms; permit_rtt += 10ms) {
+    SCOPED_TRACE(to_milliseconds(permit_rtt).count());
+    DelayedCall call;
+    call.connect_call(permit_rtt);
+    call.expect_lossless_move();
+  }
 }
 
 TEST_F(PathQualityTest, LeavesALossyRelay) {

@@ -104,8 +104,11 @@ void SingleSession::check_session_end(const Device& device, ErrorCode cause) {
 }
 
 void SingleSession::handle_record(const Device& device, const record::SignInRefused& refusal) {
-  const bool rejects_device_secret =
-      device.attempt_kind == overlay::AttemptKind::resume && is_credential_error(refusal.error);
+  // A process that was killed during its login may have stored no session.
+  const bool is_revoked =
+      refusal.error == ErrorCode::not_signed_in && device.signed_in_at >= device.login_sent_at;
+  const bool rejects_device_secret = device.attempt_kind == overlay::AttemptKind::resume &&
+                                     (is_credential_error(refusal.error) || is_revoked);
   if (refusal.error == ErrorCode::superseded || refusal.error == ErrorCode::stale_state ||
       rejects_device_secret) {
     check_session_end(device, refusal.error);
