@@ -24,6 +24,12 @@ constexpr Duration failed_request_delay = 2s;
 constexpr Duration expedited_fetch_interval = 2s;
 /// The directory drops a dead supernode after 15 s, so one that it lists for longer is alive.
 constexpr Duration pool_unreachable_timeout = 20s;
+/// A live attachment normally answers within this time, which cancels an early request.
+constexpr Duration early_fetch_delay = 1s;
+
+bool has_answered(const Attachment& entry) {
+  return entry.is_healthy() && entry.request_number == 0;
+}
 
 }  // namespace
 
@@ -98,13 +104,10 @@ void DirectoryFallback::handle_overlay_response(TimePoint now, const Address& so
 
 void DirectoryFallback::expedite_fetch(TimePoint now) {
   const TimePoint time = std::max(now, request_time_ + expedited_fetch_interval);
-  const auto has_answered = [](const Attachment& entry) {
-    return entry.is_healthy() && entry.request_number == 0;
-  };
   if (fetch_time_ != no_deadline) {
     fetch_time_ = fetch_time_limit_ = std::min(fetch_time_, time);
   } else if (!is_request_open_ && attachments_.count_entries(has_answered) == 0) {
-    early_fetch_time_ = time;
+    early_fetch_time_ = std::min(early_fetch_time_, std::max(time, now + early_fetch_delay));
   }
 }
 
@@ -126,6 +129,9 @@ void DirectoryFallback::update_notice_holders(TimePoint now, bool is_hint_stale)
 
 void DirectoryFallback::update_requests(TimePoint now) {
   const bool is_attached = attachments_.count_entries(&Attachment::is_healthy) > 0;
+  if (attachments_.count_entries(has_answered) > 0) {
+    early_fetch_time_ = no_deadline;
+  }
   if (is_attached) {
     fetch_time_ = pool_silence_start_time_ = no_deadline;
     fetch_count_ = 0;

@@ -79,8 +79,11 @@ void RendezvousSearch::update_search(Schedule& schedule, bool is_isolated, bool 
   if (now >= isolation_time_ + 2 * search_delay &&
       std::ranges::none_of(targets_, &Target::has_answered)) {
     context_.attachments.report_missing_relay(now);
-    for (const Address& address : context_.attachments.get_attachments()) {
-      context_.attachments.report_unresponsive(now, address);
+    // A queue has lengthened the timeouts by which dead attachments are otherwise noticed.
+    if (paths_.is_paced(now)) {
+      for (const Address& address : context_.attachments.get_attachments()) {
+        context_.attachments.report_unresponsive(now, address);
+      }
     }
   }
   const std::size_t count_max = has_slow_uplink ? 1 : targets_per_round_max;

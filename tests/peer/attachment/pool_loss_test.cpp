@@ -201,7 +201,7 @@ TEST_F(PoolLossTest, ClientWhoseCallFindsNoRelayAsksBeforeItsAttachmentsAreOverd
   }
   network.run_for(1ms);
   attachments.report_missing_relay(network.now);
-  network.run_for(1ms);
+  network.run_for(1001ms);
   EXPECT_EQ(fetch_count, 1);
 }
 
