@@ -51,22 +51,25 @@ uplink, against 4 s without the earlier backlog. Packet traces showed four cause
 2. Probes of the other end's dead spares took 20 kbit/s for ever. They now back off to one in 5 s.
 3. Two or three serving supernodes took every turn of the search, so the ends could miss each other for good. They now get every second turn.
 4. The queue had inflated the round trips, so dead attachments counted as healthy for over 10 s, and the end never asked the directory. It now pings them, and
-   asks if none has answered. Fetching a sample from the call was rejected: a late request would overwrite a newer location hint.
+   asks if none answers within 1 s. Fetching a sample from the call was rejected: a late request would overwrite a newer location hint.
 
 | Change | Longest silence of 16 seeded calls at 30 kbit/s | At 54 | Real TCP end at 54 |
 |---|---|---|---|
 | None | Two never resumed | 7.9 s | 10, 10 s |
 | 1 for both ends alike, and 2 | 8.5 s | 6.4 s | |
 | 1 to 3 | 7.9 s | 6.2 s | 6, 8, 11, 11 s |
-| 1 to 4 | The fixture has no attachments | | 5 to 6 s in six runs |
+| 1 to 4 | The fixture has no attachments | | 6 to 7 s in six runs |
 
 With 1 to 3, `scenarios/cases/pool-loss-slow-ends.toml` dropped 6 of 389 calls on seeds 1 to 4, against 13 of 387. Change 4 left seeds 1 and 2 at two each.
 
-The scenario `pool-loss-drops-call` then dropped a call on its own seed. Its slow end heard the other 2 s before it was heard, as in two more traces, because copies of its audio still went to
-dead relays. They no longer do once another path delivers. That seed passed again, but `pool-loss-slow-ends` dropped 10 of 386. Any change reorders these runs, so the
-simulator shows no clear gain from this last change, and at most a small one from all five.
+Any change reorders these runs: one intermediate build dropped a call of `pool-loss-drops-call` on its own seed, and the final one does not.
 
-**Tests.** `SlowPoolLossTest`, `CallTest.AudioGoesToNoDeadRelayOnceANewOneDelivers` and `PoolLossTest.ClientWhoseCallFindsNoRelayAsksBeforeItsAttachmentsAreOverdue`.
+**Withdrawn.** In three traces the slow end heard the other 2 s before it was heard, so commit 0d67a3a sent no copies to dead relays once another path delivered. `pool-loss-slow-ends` then dropped
+10 of 386 calls, which is no gain, and the test of supernodes that are short of CPU time missed its amplification of 1.5 by 0.001.
+
+**Cost.** On five seeds of that test's scenario, the amplification rose from 1.20 to 1.24. It varies between seeds by far more.
+
+**Tests.** `SlowPoolLossTest` and `PoolLossTest.ClientWhoseCallFindsNoRelayAsksBeforeItsAttachmentsAreOverdue`.
 
 **Open.** At 20 kbit/s and below, states, signals and handshakes still fill the uplink: `VerySlowPoolLossTest.ExpectedFailureCallIsNeverSilentFor10Seconds`. The calls that
 `pool-loss-slow-ends` still drops were not traced by packet; its slowest ends have 30 to 85 kbit/s, and also attach and resume. One budget for all that an end sends without a path would be the next step. A relay-only end does not search.

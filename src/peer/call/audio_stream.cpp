@@ -8,8 +8,6 @@ namespace {
 constexpr Duration congestion_pause = 60s;
 /// Enough for a search to measure the delay of the other paths.
 constexpr std::uint32_t congested_packets_per_copy = 10;
-/// A path that answers no probe for this long gets no copy while another delivers.
-constexpr Duration silent_path_timeout = 2s;
 constexpr double yielding_kbps = call::low_rate_kbps / 2;
 /// Holds the frames that the application sends before it has followed a change of the rate.
 constexpr double burst_byte_count = 600;
@@ -106,20 +104,10 @@ void AudioStream::send_packet(TimePoint now, ByteView plaintext) {
   };
   const bool sends_in_turn =
       send_path == nullptr && (conditions_.is_yielding || uplink_limiter_.is_low_rate(now));
-  const auto is_silent = [now](const Path& path) {
-    return path.receive_time + silent_path_timeout < now;
-  };
-  const bool has_live_path = std::ranges::any_of(
-      paths_, [&](const Path& path) { return path.is_usable() && !is_silent(path); });
-  const auto is_candidate = [&](const Path& path) {
-    return path.may_deliver() &&
-           !(has_live_path && is_silent(path) && path.probe_timer.is_unanswered() &&
-             path.probe_timer.get_first_send_time() + silent_path_timeout < now);
-  };
   absl::InlinedVector<Path*, 4> targets;
   for (Path& path : paths_) {
     if (&path == send_path ||
-        (is_candidate(path) && (sends_in_turn || (sends_copies && takes_copy(path))))) {
+        (path.may_deliver() && (sends_in_turn || (sends_copies && takes_copy(path))))) {
       targets.push_back(&path);
     }
   }

@@ -40,31 +40,6 @@ INSTANTIATE_TEST_SUITE_P(Links, SlowPoolLossTest,
                          testing::Combine(testing::Values(30, 40, 54), testing::Bool(),
                                           testing::Range(1, 9)));
 
-// On a slow uplink, such copies displace the audio for the new relay.
-TEST_F(CallTest, AudioGoesToNoDeadRelayOnceANewOneDelivers) {
-  connect_call();
-  stream_audio(3s);
-  supernodes.clear();
-  stream_audio(4s);
-  const Address new_relay = get_supernode_address(20);
-  world.supernode_addresses.push_back(new_relay);
-  supernodes.try_emplace(new_relay, world, new_relay);
-  caller.audio_frames.clear();
-  int dead_packet_count = 0;
-  filter = [&](const Packet& packet) {
-    if (packet.source == caller.host.address && packet.destination.address != new_relay &&
-        !caller.audio_frames.empty()) {
-      ++dead_packet_count;
-    }
-    return true;
-  };
-  for (int count = 0; count < 500 && caller.audio_frames.size() < 25; ++count) {
-    stream_audio(audio_frame_interval);
-  }
-  EXPECT_GE(caller.audio_frames.size(), 25U);
-  EXPECT_LT(dead_packet_count, 20);
-}
-
 using VerySlowPoolLossTest = SlowPoolLossFixture;
 
 // The states, signals and handshakes of the search fill such a link.
