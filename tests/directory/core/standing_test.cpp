@@ -158,6 +158,16 @@ TEST_F(StandingTest, PartitionBetweenSupernodesWithTheSameClientCountEvictsNobod
   EXPECT_EQ(get_status().supernode_count, 4);
 }
 
+// journal/supernode-standing.md
+TEST_F(StandingTest, ExpectedFailurePartitionEvictsNoSupernodeThatHasClients) {
+  add_supernodes(4);
+  set_client_counts(7);
+  supernodes[0].report.client_count = 4;
+  get_outcome = [](const Reporter&, const Address&) { return AuditOutcome::silent; };
+  run_reports(3min);
+  EXPECT_EQ(get_status().evicted_supernode_count, 0);
+}
+
 TEST_F(StandingTest, SilenceOfAStoppedSupernodeDoesNotEvictItsNextRun) {
   add_supernodes(4);
   set_client_counts(20);
