@@ -19,3 +19,5 @@ do not separate that layout from the first one here. The directory would need to
 
 The second needs a probe from an address that the supernode has never contacted, such as a replica's dial-back on a new TCP connection, with its
 result in the log. The third needs records that outlast an eviction. None of these has been tried.
+
+**Also open, without a test.** A wrong host or port in `--advertise` is accepted. The peer then never serves, and prints no cause. Nor does an evicted one.

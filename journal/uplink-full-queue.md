@@ -25,3 +25,5 @@ the peer returns to its prior, since no train could raise it.
 the cold start, for several causes, and were not traced.
 
 **Wrong guess.** Shedding on the age of a client's subscription would not have helped: the subscriptions were current, and the groups were not.
+
+**Open.** In the same trace, clients stayed with the supernode that reported unconfirmed groups, although they had other attachments. No test shows it.
