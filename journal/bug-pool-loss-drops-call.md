@@ -62,7 +62,8 @@ uplink, against 4 s without the earlier backlog. Packet traces showed four cause
 
 With 1 to 3, `scenarios/cases/pool-loss-slow-ends.toml` dropped 6 of 389 calls on seeds 1 to 4, against 13 of 387. Change 4 left seeds 1 and 2 at two each.
 
-Any change reorders these runs: one intermediate build dropped a call of `pool-loss-drops-call` on its own seed, and the final one does not.
+Any change reorders these runs: one intermediate build dropped a call of `pool-loss-drops-call` on its own seed, and the final one does not. The final one drops
+one of `split-group-presence` on seed 2 instead of seed 4, and 11 of 394 of `pool-loss-slow-ends`. So the gain is shown on real processes and in the unit fixture, but not in simulated storms.
 
 **Withdrawn.** In three traces the slow end heard the other 2 s before it was heard, so commit 0d67a3a sent no copies to dead relays once another path delivered. `pool-loss-slow-ends` then dropped
 10 of 386 calls, which is no gain, and the test of supernodes that are short of CPU time missed its amplification of 1.5 by 0.001.
