@@ -21,6 +21,12 @@ publishes no record, and the directory withholds its hint, epoch and takeover no
 For such a call to work without the directory, witnesses would need the invisible flag, proof that the caller is a mutual contact, and the callee's
 supernodes, and would have to answer everyone else as for a user who has signed out.
 
+**A first implementation was not adopted.** Call routers answered `not_attached` and still forwarded the invite, to which the client replied only for a mutual
+contact. In a test with whole peers a stranger then got the offline result within 50 ms of its usual time. `sharp-storm` passed, but `pool-loss` had an
+`orphan_recovery_p99` of 4.02 s (limit 4 s; 3.20 s without the change), and the storm with supernodes short of CPU time had a `directory_amplification`
+of 1.60 (limit 1.5). Each is one run, and the cause is unknown: neither has an invisible user. Updates of an invisible user's hint also count as re-attachments.
+At 20 presence changes per user-hour, amplification was 2.09 with one for each change of attachments, and 1.53 with one only when the hint had no attachment left.
+
 **Test.** `UnexpectedInputTest.ExpectedFailureLookupOfABlockedAccountMissesAnInvisibleUser`.
 
 An invisible user was also `online` after a sign-in on a new device. That is [fixed](presence-with-the-account.md).
