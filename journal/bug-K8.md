@@ -37,3 +37,8 @@ A model, as a tester, ran the procedures with one part missing. The tests are in
 **Open.** One output of `sign-history`, used for two restores onto new machines, repeats epochs, and the first restore's machines are not fenced.
 Both runs have the same inputs, so the remedy is to bind the signature to a nonce of the machines, which costs the operator another round trip.
 `test_history_that_is_reused_on_a_new_machine_repeats_no_epoch` is expected to fail.
+
+**Open.** A replica that is paused during `remove-replicas --keep 1 --for-restore` acknowledges its queued requests on resuming, and a backup
+that was taken meanwhile lacks them. It presumably serves before its view shows the others' target. Waiting until it has ceased to participate
+changed nothing in 13 of 13 runs. The remedy is an entry in the log after which the state machine refuses writes, which would also survive a restart of every
+replica. `test_replica_that_is_paused_during_a_shrink_acknowledges_no_write` is expected to fail, but not strictly, because it is a race.

@@ -1,6 +1,7 @@
 """The procedures around a signed history, with a replica, a ledger or a machine missing."""
 
 import shutil
+import signal
 
 import pytest
 
@@ -40,6 +41,18 @@ def test_replica_that_starts_during_a_shrink_acknowledges_no_write(cluster: Clus
     run_successfully(*make_command(cluster, "remove-replicas", "--keep", 3))
     wait_until_serving(cluster.replicas)
     cluster.check_durability()
+
+
+@pytest.mark.xfail(strict=False, reason="it may serve before it sees the target of the others")
+def test_replica_that_is_paused_during_a_shrink_acknowledges_no_write(cluster: Cluster) -> None:
+    paused = next(replica for replica in reversed(cluster.list_leader_first())
+                  if replica is not cluster.replicas[0])
+    writer = cluster.start_writer(paused)
+    paused.signal_group(signal.SIGSTOP)
+    run_successfully(*make_command(cluster, "remove-replicas", "--keep", 1, "--for-restore"))
+    request_id = writer.send_request("add_contact", user="user1")
+    paused.signal_group(signal.SIGCONT)
+    assert not writer.wait_for_reply(request_id)["ok"]
 
 
 @single_replica
